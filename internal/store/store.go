@@ -1,0 +1,30 @@
+// Package store is Turntable's narrow view of an object store.
+package store
+
+import (
+	"context"
+	"errors"
+	"iter"
+)
+
+// ErrNotFound means that the store has no such object.
+var ErrNotFound = errors.New("no such object")
+
+// Object is one entry of a listing.
+type Object struct {
+	Key  string
+	Size int64
+}
+
+// Store is a bucket. Its methods are safe for concurrent use, and retry passing faults
+// a bounded number of times.
+type Store interface {
+	// Put returns once the object is durable. It does not keep body after it returns.
+	Put(ctx context.Context, key string, body []byte) error
+	// Get returns exactly length bytes from offset, or the whole object if length is negative.
+	Get(ctx context.Context, key string, offset, length int64) ([]byte, error)
+	// List yields, in key order, the objects under prefix whose keys sort above after.
+	List(ctx context.Context, prefix, after string) iter.Seq2[Object, error]
+	// Delete removes objects. Those already gone are no error.
+	Delete(ctx context.Context, keys []string) error
+}

@@ -1,0 +1,35 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Errors are sorted by what the caller does next. Package api turns them into statuses.
+// Every one but ErrOutcomeUnknown also promises that this try will never land.
+var (
+	// ErrInvalid: the request is wrong; correct it.
+	ErrInvalid = errors.New("invalid request")
+	// ErrNotFound: create the table first.
+	ErrNotFound = errors.New("no such table")
+	// ErrExists: the table or column is there already, in another shape.
+	ErrExists = errors.New("already exists in another shape")
+	// ErrNameReused: an earlier write had this name and another body; choose a new name.
+	ErrNameReused = errors.New("the write's name was already used for another body")
+	// ErrSuperseded: another checkpoint landed first; plan again from the new root.
+	ErrSuperseded = errors.New("another checkpoint landed first")
+	// ErrBusy: the node is overloaded; wait, or try another.
+	ErrBusy = errors.New("the node is overloaded")
+	// ErrUnavailable: the node is draining or out of touch; try another.
+	ErrUnavailable = errors.New("the node is unavailable")
+	// ErrOutcomeUnknown: the write may or may not land; send it again under the same name.
+	ErrOutcomeUnknown = errors.New("the outcome is unknown")
+)
+
+type invalidError string
+
+func (e invalidError) Error() string { return string(e) }
+func (invalidError) Unwrap() error   { return ErrInvalid }
+
+// Invalidf returns an ErrInvalid whose text is meant for the person who sent the request.
+func Invalidf(format string, args ...any) error { return invalidError(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,23 @@
+package table
+
+// MergedFile is a Parquet object of its own that holds every row of the versions First
+// to Last, in order, with VersionColumn beside the table's columns.
+type MergedFile struct {
+	Object   string `json:"object"`
+	Size     int64  `json:"size"`
+	Checksum uint32 `json:"checksum"` // of the whole object
+	Rows     int64  `json:"rows"`
+	First    uint64 `json:"first"`
+	Last     uint64 `json:"last"`
+	// Columns has an entry for each column that the table had when the file was written.
+	// Later columns are null throughout.
+	Columns []ColumnStats `json:"columns"`
+}
+
+// ColumnStats bounds one column's values in a file. Lower and Upper are in Iceberg's
+// single-value binary form, and nil when unknown.
+type ColumnStats struct {
+	Nulls int64  `json:"nulls,omitempty"`
+	Lower []byte `json:"lower,omitempty"`
+	Upper []byte `json:"upper,omitempty"`
+}

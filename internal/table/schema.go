@@ -1,0 +1,133 @@
+// Package table holds the words that every other package shares: schema, write,
+// file, version, head, ticket and epoch, with their stored forms. It does no I/O.
+package table
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"unicode/utf8"
+)
+
+// Primitive is a column type without its parameters.
+type Primitive uint8
+
+// The column types, which are Iceberg's.
+const (
+	Boolean Primitive = iota + 1
+	Int
+	Long
+	Float
+	Double
+	Decimal
+	Date
+	Timestamp
+	Timestamptz
+	String
+	UUID
+	Binary
+)
+
+var primitiveNames = []string{
+	Boolean: "boolean", Int: "int", Long: "long", Float: "float", Double: "double", Decimal: "decimal",
+	Date: "date", Timestamp: "timestamp", Timestamptz: "timestamptz", String: "string", UUID: "uuid",
+	Binary: "binary",
+}
+
+// Type is a column's type. Precision and Scale are set for a Decimal only.
+type Type struct {
+	Primitive        Primitive
+	Precision, Scale int
+}
+
+var decimalPattern = regexp.MustCompile(`^decimal\(\s*(\d{1,2})\s*,\s*(\d{1,2})\s*\)$`)
+
+// ParseType reads a type as Iceberg spells it, such as "long" or "decimal(9,2)".
+func ParseType(s string) (Type, error) {
+	if m := decimalPattern.FindStringSubmatch(s); m != nil {
+		t := Type{Primitive: Decimal}
+		_, err := fmt.Sscanf(m[1]+" "+m[2], "%d %d", &t.Precision, &t.Scale)
+		if err != nil || t.Precision < 1 || t.Precision > 38 || t.Scale > t.Precision {
+			return Type{}, Invalidf("%s: the precision must be 1 to 38, and the scale no more than that", s)
+		}
+		return t, nil
+	}
+	if i := slices.Index(primitiveNames, s); i > 0 && Primitive(i) != Decimal {
+		return Type{Primitive: Primitive(i)}, nil
+	}
+	return Type{}, Invalidf("unknown type %q: use boolean, int, long, float, double, decimal(P,S), date, "+
+		"timestamp, timestamptz, string, uuid or binary", s)
+}
+
+func (t Type) String() string {
+	if t.Primitive == Decimal {
+		return fmt.Sprintf("decimal(%d,%d)", t.Precision, t.Scale)
+	}
+	return primitiveNames[t.Primitive]
+}
+
+// MarshalText spells the type as ParseType reads it.
+func (t Type) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText is ParseType.
+func (t *Type) UnmarshalText(b []byte) (err error) {
+	*t, err = ParseType(string(b))
+	return err
+}
+
+// Column is one column of a table.
+type Column struct {
+	Name     string `json:"name"`
+	Type     Type   `json:"type"`
+	Required bool   `json:"required"`
+}
+
+// Schema is a table's columns. Columns are only ever added at the end, so the Iceberg
+// field id of column i is i+1, and every older schema is a prefix of the newest.
+type Schema []Column
+
+// Bounds on a schema.
+const (
+	MaxColumns        = 1000
+	MaxColumnNameSize = 255
+)
+
+// VersionColumn is the extra column by which a merged file tells which version each
+// row came in. It is in no table's schema, so outside engines ignore it.
+const VersionColumn = "_turntable_version"
+
+// Index returns the position of the named column, or -1.
+func (s Schema) Index(name string) int {
+	return slices.IndexFunc(s, func(c Column) bool { return c.Name == name })
+}
+
+// Validate reports why a table cannot have this schema.
+func (s Schema) Validate() error {
+	if len(s) == 0 || len(s) > MaxColumns {
+		return Invalidf("a table needs 1 to %d columns, not %d", MaxColumns, len(s))
+	}
+	for i, c := range s {
+		switch {
+		case c.Name == "" || len(c.Name) > MaxColumnNameSize || !utf8.ValidString(c.Name):
+			return Invalidf("column %d needs a name of 1 to %d bytes of UTF-8", i+1, MaxColumnNameSize)
+		case c.Name == VersionColumn:
+			return Invalidf("the column name %q is reserved", c.Name)
+		case c.Type.Primitive == 0:
+			return Invalidf("column %q needs a type", c.Name)
+		case s.Index(c.Name) != i:
+			return Invalidf("column %q is listed twice", c.Name)
+		}
+	}
+	return nil
+}
+
+var namePattern = regexp.MustCompile(`^[a-z][a-z0-9_]{0,62}$`)
+
+// CheckName reports why a table cannot have this name.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return Invalidf("table name %q must be a lower-case letter followed by up to 62 lower-case letters, "+
+			"digits or underscores", name)
+	}
+	return nil
+}
