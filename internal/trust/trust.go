@@ -1,0 +1,167 @@
+// Package trust turns the cluster's one secret into everything that its parts prove
+// themselves with: mutual TLS, the first admin token and the bundled store's keys.
+//
+// The secret seeds a certificate authority. Each process derives that same authority and
+// signs itself a fresh certificate, so there is nothing to hand out or renew. Whoever
+// holds a certificate of the authority is a member; host names and clocks play no part.
+package trust
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"math/big"
+	"strings"
+	"time"
+)
+
+// MemberName is the name in every member's certificate.
+const MemberName = "member.turntable.invalid"
+
+// MinSecretSize is the least length of a secret. Anyone who can reach a port sees a
+// certificate, and can test guesses against it at leisure.
+const MinSecretSize = 16
+
+// Certificates are valid for all time, so that a stepped clock cuts no one off.
+var (
+	notBefore = time.Unix(0, 0)
+	notAfter  = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+)
+
+// Trust is one process's credentials.
+type Trust struct {
+	master []byte
+	pem    PEM
+	cert   tls.Certificate
+	roots  *x509.CertPool
+}
+
+// PEM is a certificate with its key and its authority, as files hold them.
+type PEM struct{ Authority, Certificate, Key []byte }
+
+// NewSecret returns a secret that cannot be guessed.
+func NewSecret() string { return strings.ToLower(rand.Text() + rand.Text()) }
+
+// New derives credentials from the cluster's secret.
+func New(secret string) (*Trust, error) {
+	if len(secret) < MinSecretSize {
+		return nil, fmt.Errorf("the cluster's secret needs at least %d characters: set TURNTABLE_SECRET "+
+			"or --secret-file, for example to the output of `openssl rand -hex 32`", MinSecretSize)
+	}
+	master, err := hkdf.Extract(sha256.New, []byte(secret), []byte("turntable"))
+	if err != nil {
+		return nil, err
+	}
+	t := &Trust{master: master}
+	own, err := mint(ed25519.NewKeyFromSeed(t.derive("authority", ed25519.SeedSize)))
+	if err != nil {
+		return nil, err
+	}
+	return t, t.use(own)
+}
+
+// derive returns bytes that say nothing about the secret, or about those for another purpose.
+func (t *Trust) derive(purpose string, size int) []byte {
+	b, err := hkdf.Expand(sha256.New, t.master, purpose, size)
+	if err != nil {
+		panic(err) // only for sizes of several kilobytes
+	}
+	return b
+}
+
+// mint makes a member's certificate under the authority with the given key.
+func mint(authorityKey ed25519.PrivateKey) (PEM, error) {
+	authority := &x509.Certificate{
+		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: "Turntable cluster"},
+		NotBefore: notBefore, NotAfter: notAfter,
+		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+	authorityDER, err := x509.CreateCertificate(rand.Reader, authority, authority, authorityKey.Public(), authorityKey)
+	if err != nil {
+		return PEM{}, err
+	}
+	public, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return PEM{}, err
+	}
+	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		Subject: pkix.Name{CommonName: MemberName}, DNSNames: []string{MemberName},
+		NotBefore: notBefore, NotAfter: notAfter, KeyUsage: x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}, authority, public, authorityKey)
+	if err != nil {
+		return PEM{}, err
+	}
+	return encodePEM(authorityDER, der, key)
+}
+
+func encodePEM(authority, certificate []byte, key any) (PEM, error) {
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	return PEM{
+		Authority:   pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority}),
+		Certificate: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		Key:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
+	}, err
+}
+
+func (t *Trust) use(p PEM) (err error) {
+	if t.cert, err = tls.X509KeyPair(p.Certificate, p.Key); err != nil {
+		return err
+	}
+	t.pem, t.roots = p, x509.NewCertPool()
+	if !t.roots.AppendCertsFromPEM(p.Authority) {
+		return errors.New("the authority's file holds no certificate")
+	}
+	return nil
+}
+
+// PEM returns this process's certificate, for libraries that read only files.
+func (t *Trust) PEM() PEM { return t.pem }
+
+// ServerTLS returns a configuration that accepts only members.
+func (t *Trust) ServerTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{t.cert},
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		ClientCAs:              t.roots,
+		SessionTicketsDisabled: true, // connections are long; tickets would only be unread bytes
+	}
+}
+
+// ClientTLS returns a configuration that talks only to members, at whatever address.
+func (t *Trust) ClientTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{t.cert},
+		// The standard check insists on a host name. VerifyConnection does all the rest of it.
+		InsecureSkipVerify: true, //nolint:gosec
+		VerifyConnection: func(s tls.ConnectionState) error {
+			options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool()}
+			for _, c := range s.PeerCertificates[1:] {
+				options.Intermediates.AddCert(c)
+			}
+			if _, err := s.PeerCertificates[0].Verify(options); err != nil {
+				return fmt.Errorf("the other side is not of this cluster (is its secret the same?): %w", err)
+			}
+			return nil
+		},
+	}
+}
+
+// AdminToken returns the token that a cluster accepts before any other is made.
+func (t *Trust) AdminToken() string { return "tt_" + hex.EncodeToString(t.derive("admin token", 24)) }
+
+// StoreKeys returns the bundled store's default keys.
+func (t *Trust) StoreKeys() (access, secret string) {
+	return "TT" + strings.ToUpper(hex.EncodeToString(t.derive("store access key", 9))),
+		hex.EncodeToString(t.derive("store secret key", 20))
+}
