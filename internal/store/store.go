@@ -10,6 +10,9 @@ import (
 // ErrNotFound means that the store has no such object.
 var ErrNotFound = errors.New("no such object")
 
+// ErrDamaged means that an object's bytes did not match their checksum.
+var ErrDamaged = errors.New("the store returned damaged bytes")
+
 // Object is one entry of a listing.
 type Object struct {
 	Key  string

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
+)
+
+// The bucket and region of a store whose configuration names none.
+const (
+	DefaultBucket = "turntable"
+	DefaultRegion = "us-east-1"
+)
+
+// Config says where a bucket is and how to sign for it.
+type Config struct {
+	// URL is http[s]://host:port[/bucket[/prefix]], or s3://bucket[/prefix] for Amazon S3
+	// (or for the server that AWS_ENDPOINT_URL names).
+	URL string
+	// Region defaults to that of the AWS configuration, and then to DefaultRegion.
+	Region string
+	// LocalIP, if set, is the address to dial from.
+	LocalIP net.IP
+	// AccessKey and SecretKey, if set, are used whatever the AWS credential chain has.
+	AccessKey, SecretKey string
+	// FallbackAccessKey and FallbackSecretKey are used with an http[s] URL if the chain has no
+	// keys short of asking EC2's metadata service, or if the store says that it doesn't know them.
+	FallbackAccessKey, FallbackSecretKey string
+	// OnRequest, if set, is called for each request sent, retries included.
+	OnRequest func(method string)
+}
+
+// S3 is a Store in any server that speaks Amazon's S3 protocol.
+//
+// It uses the AWS SDK's signer and credential chain over plain net/http. The SDK's own S3
+// client costs several times the CPU for each request: see journal/1-store-client.md.
+type S3 struct {
+	endpoint       url.URL // scheme and host
+	host, root     string  // of requests: the bucket is named in one or the other
+	bucket, prefix string
+	region         string
+
+	keys, fallback aws.CredentialsProvider
+	fallenBack     atomic.Bool
+	signer         *v4.Signer
+	transport      *http.Transport
+	onRequest      func(method string)
+}
+
+var _ Store = (*S3)(nil)
+
+// Open sends no request, so that a node can start while the store is down.
+func Open(ctx context.Context, c Config) (*S3, error) {
+	u, err := url.Parse(c.URL)
+	if err != nil || u.Host == "" || u.User != nil || (u.Scheme != "s3" && u.Scheme != "http" && u.Scheme != "https") {
+		// The URL stays out of the message: it may hold a secret.
+		return nil, fmt.Errorf("the store's URL must look like http://host:port/bucket or s3://bucket/prefix")
+	}
+	chain, err := config.LoadDefaultConfig(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("reading the AWS configuration: %w", err)
+	}
+	s := &S3{
+		region:    cmp.Or(c.Region, chain.Region, DefaultRegion),
+		keys:      chain.Credentials,
+		signer:    v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
+		transport: newTransport(c.LocalIP),
+		onRequest: c.OnRequest,
+	}
+	if err := s.locate(u, aws.ToString(chain.BaseEndpoint)); err != nil {
+		return nil, err
+	}
+	switch {
+	case c.AccessKey != "":
+		s.keys = credentials.NewStaticCredentialsProvider(c.AccessKey, c.SecretKey, "")
+	case c.FallbackAccessKey != "" && u.Scheme != "s3":
+		s.fallback = credentials.NewStaticCredentialsProvider(c.FallbackAccessKey, c.FallbackSecretKey, "")
+		// The metadata service is the chain's last resort, and off EC2 asking it takes seconds.
+		s.fallenBack.Store(aws.IsCredentialsProvider(s.keys, (*ec2rolecreds.Provider)(nil)))
+	}
+	return s, nil
+}
+
+func (s *S3) locate(u *url.URL, customEndpoint string) error {
+	path, amazon := strings.Trim(u.Path, "/"), false
+	if u.Scheme == "s3" {
+		s.bucket, s.prefix, amazon = u.Host, path, customEndpoint == ""
+		var err error
+		if u, err = url.Parse(cmp.Or(customEndpoint, "https://s3."+s.region+".amazonaws.com")); err != nil {
+			return fmt.Errorf("the store's endpoint: %w", err)
+		}
+	} else {
+		s.bucket, s.prefix, _ = strings.Cut(cmp.Or(path, DefaultBucket), "/")
+	}
+	if s.prefix != "" {
+		s.prefix += "/"
+	}
+	s.endpoint = url.URL{Scheme: u.Scheme, Host: u.Host}
+	s.host, s.root = u.Host, "/"+s.bucket
+	// Amazon prefers the bucket in the host name, but its certificates don't cover one with dots.
+	if amazon && !strings.Contains(s.bucket, ".") {
+		s.host, s.root = s.bucket+"."+u.Host, ""
+	}
+	return nil
+}
+
+func newTransport(localIP net.IP) *http.Transport {
+	dialer := &net.Dialer{Timeout: tryTimeout}
+	if localIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: localIP}
+	}
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         dialer.DialContext,
+		TLSHandshakeTimeout: tryTimeout,
+		MaxIdleConnsPerHost: 1024,
+		IdleConnTimeout:     15 * time.Second, // Amazon hangs up after about 20.
+		DisableCompression:  true,
+		WriteBufferSize:     16 << 10, // A small PUT leaves in one system call.
+		ReadBufferSize:      8 << 10,
+	}
+}
+
+// Location returns s3://bucket or s3://bucket/prefix: an object's URI is that, a slash and its key.
+func (s *S3) Location() string { return strings.TrimSuffix("s3://"+s.bucket+"/"+s.prefix, "/") }
+
+// Endpoint returns the server's URL, without the bucket.
+func (s *S3) Endpoint() string { return s.endpoint.String() }
+
+// Region returns the region that requests are signed for.
+func (s *S3) Region() string { return s.region }
+
+// Close hangs up idle connections.
+func (s *S3) Close() { s.transport.CloseIdleConnections() }

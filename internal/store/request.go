@@ -1,0 +1,237 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/aws/smithy-go/encoding/httpbinding"
+)
+
+const (
+	// A try gets tryTimeout, and more time for its bytes at slowestRate a second.
+	tryTimeout  = 2 * time.Second
+	slowestRate = 4 << 20
+	// A request gets maxTries, but only one more after a try that timed out: a hung store
+	// gives an error after two timeouts, and a failing one in under a second.
+	maxTries     = 5
+	firstBackoff = 20 * time.Millisecond
+
+	// maxAnswer bounds what one answer can make us allocate.
+	maxAnswer = 2 << 30
+	// Bodies up to copyLimit are copied for net/http; see lend.
+	copyLimit = 16 << 10
+)
+
+var errTimeout = errors.New("the store did not answer in time")
+
+type request struct {
+	method, key, query string // without a key, it is about the bucket
+	header             http.Header
+	body               []byte
+	// check may refuse a successful answer, which is then asked for again.
+	check func(http.Header, []byte) error
+}
+
+// refusal is an error as the store words it.
+type refusal struct {
+	Status        int `xml:"-"`
+	Code, Message string
+}
+
+func (r *refusal) Error() string {
+	return fmt.Sprintf("the store answered %d %s %s", r.Status, r.Code, r.Message)
+}
+
+// Is takes only NoSuchKey for ErrNotFound. A missing bucket or a proxy's 404 proves nothing
+// about the object.
+func (r *refusal) Is(target error) bool { return target == ErrNotFound && r.Code == "NoSuchKey" }
+
+// passing reports whether the same request could succeed a moment later.
+func (r *refusal) passing() bool {
+	switch r.Code {
+	case "RequestTimeout", "BadDigest", "XAmzContentSHA256Mismatch", "IncompleteBody":
+		return true
+	}
+	return r.Status == http.StatusTooManyRequests ||
+		r.Status >= 500 && r.Status != http.StatusNotImplemented && r.Status != http.StatusInsufficientStorage
+}
+
+// do sends a request until it succeeds or its tries are spent. Every request that S3 makes
+// can be repeated safely, since no key is written with two contents.
+func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
+	sum := sha256.Sum256(r.body)
+	payloadHash := hex.EncodeToString(sum[:])
+	timedOut := false
+	for try := 1; ; try++ {
+		fallenBack := s.fallenBack.Load()
+		body, err := s.try(ctx, r, payloadHash, fallenBack)
+		if err == nil {
+			return body, nil
+		}
+		again := true
+		if refused, ok := errors.AsType[*refusal](err); ok {
+			again = refused.passing()
+			// Someone's own AWS keys in the environment must not lock them out of the bundled store.
+			if refused.Code == "InvalidAccessKeyId" && s.fallback != nil && !fallenBack {
+				s.fallenBack.Store(true)
+				again = true
+			}
+		} else if errors.Is(err, errTimeout) {
+			again, timedOut = !timedOut, true
+		}
+		if again && try < maxTries && ctx.Err() == nil {
+			backoff := firstBackoff << (try - 1)
+			select {
+			case <-time.After(backoff/2 + rand.N(backoff)):
+				continue
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() != nil {
+			err = ctx.Err()
+		}
+		return nil, fmt.Errorf("%s %s/%s: %w", r.method, s.bucket, r.key, err)
+	}
+}
+
+func allowance(size int64) time.Duration {
+	return tryTimeout + time.Duration(size)*(time.Second/slowestRate)
+}
+
+func (s *S3) try(ctx context.Context, r request, payloadHash string, fallenBack bool) (_ []byte, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(allowance(int64(len(r.body))), func() { cancel(errTimeout) })
+	defer func() {
+		if !timer.Stop() && err != nil {
+			err = errTimeout
+		}
+		cancel(nil)
+	}()
+
+	req, err := s.sign(ctx, r, payloadHash, fallenBack)
+	if err != nil {
+		return nil, err
+	}
+	defer lend(req, r.body)()
+	if s.onRequest != nil {
+		s.onRequest(r.method)
+	}
+	resp, err := s.transport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+
+	if resp.StatusCode/100 != 2 {
+		return nil, readRefusal(resp)
+	}
+	if r.method == http.MethodHead {
+		return []byte{}, nil
+	}
+	if resp.ContentLength > copyLimit {
+		timer.Reset(allowance(resp.ContentLength))
+	}
+	body, err := readAnswer(resp)
+	if err == nil && r.check != nil {
+		err = r.check(resp.Header, body)
+	}
+	return body, err
+}
+
+func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack bool) (*http.Request, error) {
+	provider := s.keys
+	if fallenBack {
+		provider = s.fallback
+	}
+	keys, err := provider.Retrieve(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("finding keys for the store: %w", err)
+	}
+	path := s.root
+	if r.key != "" || path == "" {
+		path += "/" + r.key
+	}
+	header := make(http.Header, 8)
+	for name, values := range r.header {
+		header[name] = values
+	}
+	header["X-Amz-Content-Sha256"] = []string{payloadHash}
+	req := (&http.Request{
+		Method: r.method, Header: header, ContentLength: int64(len(r.body)),
+		URL: &url.URL{
+			Scheme: s.endpoint.Scheme, Host: s.host,
+			Path: path, RawPath: httpbinding.EscapePath(path, false), RawQuery: r.query,
+		},
+	}).WithContext(ctx)
+	return req, s.signer.SignHTTP(ctx, keys, req, payloadHash, "s3", s.region, time.Now())
+}
+
+func readRefusal(resp *http.Response) error {
+	refused := &refusal{Status: resp.StatusCode}
+	if resp.Request.Method == http.MethodHead && resp.StatusCode == http.StatusNotFound {
+		refused.Code = "NoSuchKey" // HEAD has no body to say so in.
+	}
+	// An answer that isn't S3's XML still has its status.
+	if body, err := io.ReadAll(io.LimitReader(resp.Body, 64<<10)); err == nil {
+		_ = xml.Unmarshal(body, refused)
+	}
+	return refused
+}
+
+func readAnswer(resp *http.Response) ([]byte, error) {
+	switch {
+	case resp.ContentLength > maxAnswer:
+		return nil, fmt.Errorf("an answer of %d bytes is too large to hold", resp.ContentLength)
+	case resp.ContentLength < 0:
+		return io.ReadAll(http.MaxBytesReader(nil, resp.Body, maxAnswer))
+	}
+	body := make([]byte, resp.ContentLength)
+	_, err := io.ReadFull(resp.Body, body)
+	return body, err
+}
+
+// lend makes body the request's until takeBack is called. net/http may go on reading a body
+// after it has returned, and Put promises not to. A small body is copied, since net/http
+// sends it with the headers only if it is a bytes.Reader; a large one goes behind a lock.
+func lend(req *http.Request, body []byte) (takeBack func()) {
+	if len(body) <= copyLimit {
+		if len(body) > 0 {
+			req.Body = io.NopCloser(bytes.NewReader(bytes.Clone(body)))
+		}
+		return func() {}
+	}
+	l := &loan{rest: body}
+	req.Body = io.NopCloser(l)
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.rest = nil
+	}
+}
+
+type loan struct {
+	mu   sync.Mutex
+	rest []byte
+}
+
+func (l *loan) Read(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.rest) == 0 {
+		return 0, io.EOF
+	}
+	n := copy(p, l.rest)
+	l.rest = l.rest[n:]
+	return n, nil
+}

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/xml"
+	"fmt"
+	"hash/crc32"
+	"iter"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// deleteBatch is the most keys that S3 takes in one request.
+const deleteBatch = 1000
+
+// ChecksumHeader carries the CRC-32C of a whole object, as Checksum spells it.
+const ChecksumHeader = "X-Amz-Checksum-Crc32c"
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum spells a CRC as S3's headers do.
+func Checksum(crc uint32) string {
+	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc))
+}
+
+// Put implements Store. The signature covers the body, so the store refuses one damaged on the way.
+func (s *S3) Put(ctx context.Context, key string, body []byte) error {
+	_, err := s.do(ctx, request{
+		method: http.MethodPut, key: s.prefix + key, body: body,
+		header: http.Header{ChecksumHeader: {Checksum(crc32.Checksum(body, castagnoli))}},
+	})
+	return err
+}
+
+// Get implements Store. A whole object is checked against the checksum that it was stored with.
+// S3 has none for a range: whoever reads one checks it.
+func (s *S3) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	r := request{method: http.MethodGet, key: s.prefix + key}
+	switch {
+	case length < 0:
+		r.header, r.check = http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}, checkWhole
+		return s.do(ctx, r)
+	case offset < 0:
+		return nil, fmt.Errorf("%s: no object has bytes at %d", key, offset)
+	case length == 0:
+		r.method = http.MethodHead // HTTP has no empty range.
+		return s.do(ctx, r)
+	}
+	span := strconv.FormatInt(offset, 10) + "-" + strconv.FormatInt(offset+length-1, 10)
+	r.header = http.Header{"Range": {"bytes=" + span}}
+	body, err := s.do(ctx, r)
+	if err == nil && int64(len(body)) != length {
+		return nil, fmt.Errorf("%s: the store gave %d bytes for the range %s", key, len(body), span)
+	}
+	return body, err
+}
+
+func checkWhole(header http.Header, body []byte) error {
+	want := header.Get(ChecksumHeader)
+	// With a dash it is a checksum of an upload's parts, not of the bytes.
+	if want != "" && !strings.Contains(want, "-") && want != Checksum(crc32.Checksum(body, castagnoli)) {
+		return ErrDamaged
+	}
+	return nil
+}
+
+// List implements Store.
+func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		query := url.Values{"list-type": {"2"}, "prefix": {s.prefix + prefix}}
+		if after != "" {
+			query.Set("start-after", s.prefix+after)
+		}
+		for {
+			var page listing
+			if _, err := s.do(ctx, request{method: http.MethodGet, query: query.Encode(), check: decodeInto(&page)}); err != nil {
+				yield(Object{}, err)
+				return
+			}
+			for _, o := range page.Contents {
+				o.Key = strings.TrimPrefix(o.Key, s.prefix)
+				if !yield(o, nil) {
+					return
+				}
+			}
+			if !page.IsTruncated {
+				return
+			}
+			if page.NextContinuationToken == "" {
+				yield(Object{}, fmt.Errorf("listing %s: the store cut it short and gave no way to go on", prefix))
+				return
+			}
+			query.Del("start-after")
+			query.Set("continuation-token", page.NextContinuationToken)
+		}
+	}
+}
+
+type listing struct {
+	XMLName               xml.Name `xml:"ListBucketResult"`
+	Contents              []Object
+	IsTruncated           bool
+	NextContinuationToken string
+}
+
+// Delete implements Store.
+func (s *S3) Delete(ctx context.Context, keys []string) error {
+	for batch := range slices.Chunk(keys, deleteBatch) {
+		type object struct{ Key string }
+		ask := struct {
+			XMLName xml.Name `xml:"Delete"`
+			Quiet   bool
+			Object  []object
+		}{Quiet: true}
+		for _, key := range batch {
+			ask.Object = append(ask.Object, object{s.prefix + key})
+		}
+		body, err := xml.Marshal(ask)
+		if err != nil {
+			return err
+		}
+		sum := md5.Sum(body) // S3 demands it of this one request.
+		header := http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}}
+		if _, err := s.do(ctx, request{method: http.MethodPost, query: "delete=", header: header, body: body, check: checkDeleted}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDeleted looks for the failures that S3 reports key by key, under a status of 200.
+func checkDeleted(header http.Header, body []byte) error {
+	var answer struct {
+		XMLName xml.Name `xml:"DeleteResult"`
+		Error   []struct{ Key, Code, Message string }
+	}
+	if err := decodeInto(&answer)(header, body); err != nil {
+		return err
+	}
+	for _, e := range answer.Error {
+		if e.Code != "NoSuchKey" {
+			return fmt.Errorf("deleting %s: %s: %s", e.Key, e.Code, e.Message)
+		}
+	}
+	return nil
+}
+
+// decodeInto returns a check that leaves in *to nothing from an earlier try.
+func decodeInto[T any](to *T) func(http.Header, []byte) error {
+	return func(_ http.Header, body []byte) error {
+		*to = *new(T)
+		return xml.Unmarshal(body, to)
+	}
+}
