@@ -1,0 +1,197 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/turn"
+)
+
+// desk is one table's business on this node. Each handler records what happened and
+// calls advance, which alone decides what to do next.
+type desk struct {
+	m      *Machine
+	table  string
+	listed bool // in Machine.busy
+
+	line    turn.Line
+	claimed time.Duration // when our newest claim was made
+	resent  time.Duration
+
+	// mine is this node's tries that have no answer yet, oldest first.
+	mine []*submission
+	// queue is the entries that wait for this node's next swap; queued also has those in it.
+	queue  []*waiting
+	queued map[table.Try]*waiting
+
+	ledger *ledger
+	used   time.Duration
+	known  uint64 // the newest version that we have heard of
+	// reload says that the ledger may be behind in a way that known cannot show, until a
+	// load that began afterwards has come back.
+	reload       bool
+	loading      bool
+	loadingNames bool
+
+	swap     *table.Swap // in flight, or of unknown outcome
+	batch    []*waiting  // its entries
+	swapSent bool
+	asked    time.Duration // when the swap or load was first sent
+	// resting holds back requests until the next tick, after one has failed.
+	resting bool
+	// badView is a view in which a swap was refused because a newer one exists.
+	badView uint64
+}
+
+// submission is one of this node's own tries.
+type submission struct {
+	Entry
+	began time.Duration
+	// exposed: the entry has left this machine, so it may land without our hearing of it.
+	exposed bool
+}
+
+func newDesk(m *Machine, name string) *desk {
+	return &desk{m: m, table: name, line: turn.NewLine(m.Self), queued: map[table.Try]*waiting{}}
+}
+
+func (d *desk) submit(e Entry) {
+	if d.m.fenced || !d.m.inTouch {
+		d.m.emit(Answer{Result{Try: e.Write.Try, Outcome: NotWritten}})
+		return
+	}
+	d.mine = append(d.mine, &submission{Entry: e, began: d.m.now.Monotonic})
+	d.enqueue(e)
+	d.advance()
+}
+
+func (d *desk) receive(from table.Incarnation, msg *Message) {
+	switch msg.Kind {
+	case Claim:
+		if msg.Ticket.Incarnation == from {
+			d.tell(d.line.OnClaim(msg.Ticket), nil)
+		}
+	case Ack:
+		d.known = max(d.known, msg.Version)
+		if msg.Record != nil && d.ledger != nil && d.swap == nil {
+			d.ledger.advance(msg.Record)
+		}
+		d.tell(d.line.OnAck(from, msg.Ticket), nil)
+	}
+	d.advance()
+}
+
+func (d *desk) onView(joined, gone []table.Incarnation) {
+	if _, held := d.line.Held(); !held && len(gone) > 0 {
+		d.reload = true // the last holder may be among them, and will never say how far it got
+	}
+	d.tell(d.line.OnView(joined, gone), nil)
+	d.advance()
+}
+
+// onFenced turns the desk to settling. Fenced, none of our tries can land any more, so a
+// load from now on shows for certain which of them did.
+func (d *desk) onFenced() {
+	d.line, d.swap, d.batch, d.queue = turn.NewLine(d.m.Self), nil, nil, nil
+	clear(d.queued)
+	for _, s := range slices.Clone(d.mine) {
+		if s.exposed {
+			d.enqueue(s.Entry)
+		} else {
+			d.answer(Result{Try: s.Write.Try, Outcome: NotWritten})
+		}
+	}
+	d.reload = true
+	d.advance()
+}
+
+func (d *desk) tick() {
+	m := d.m
+	d.resting = false
+	cutOff := !m.inTouch && !m.fenced && m.since(m.touched) >= outOfTouchGrace
+	for len(d.mine) > 0 && (cutOff || m.since(d.mine[0].began) >= writeDeadline) {
+		d.giveUp(d.mine[0])
+	}
+	if m.since(d.resent) >= resendAfter {
+		d.resent = m.now.Monotonic
+		d.tell(d.line.Resend(), nil)
+	}
+	d.advance()
+}
+
+func (d *desk) giveUp(s *submission) {
+	outcome := NotWritten
+	if s.exposed {
+		outcome = Unknown
+	}
+	if w := d.queued[s.Write.Try]; w != nil && !slices.Contains(d.batch, w) {
+		d.dequeue(w)
+	}
+	d.answer(Result{Try: s.Write.Try, Outcome: outcome})
+}
+
+// answer ends one of our own tries, unless it has ended already.
+func (d *desk) answer(r Result) {
+	if i := d.findMine(r.Try); i >= 0 {
+		d.mine = slices.Delete(d.mine, i, i+1)
+		d.m.emit(Answer{r})
+	}
+}
+
+func (d *desk) findMine(try table.Try) int {
+	return slices.IndexFunc(d.mine, func(s *submission) bool { return s.Write.Try == try })
+}
+
+// advance does whatever the desk's state now calls for.
+func (d *desk) advance() {
+	if d.m.fenced {
+		if d.prepare() {
+			d.vet()
+		}
+	} else {
+		d.advanceClassic()
+	}
+	if !d.listed && !d.idle() {
+		d.listed = true
+		d.m.busy = append(d.m.busy, d)
+	}
+}
+
+func (d *desk) advanceClassic() {
+	if d.line.Claims() == 0 && len(d.queue) > 0 && d.m.inTouch && !d.waitsForStore() {
+		// Whoever claimed since our last turn has moved the head. Catch up while waiting.
+		d.reload = d.reload || d.line.Last().Incarnation != d.m.Self
+		d.claim()
+	}
+	d.serve()
+	if _, held := d.line.Held(); held && d.swap == nil && (len(d.queue) == 0 || !d.m.inTouch || d.waitsForStore()) {
+		d.tell(d.line.Release(), nil)
+	}
+}
+
+func (d *desk) claim() {
+	d.claimed, d.resent = d.m.now.Monotonic, d.m.now.Monotonic
+	d.tell(d.line.Claim(d.m.peers), nil)
+}
+
+// tell sends the line's messages. made is the record that this node has just landed, if any.
+func (d *desk) tell(sends []turn.Send, made *table.Record) {
+	for _, s := range sends {
+		msg := Message{Kind: Claim, Table: d.table, Ticket: s.Ticket}
+		if s.Ack {
+			msg.Kind, msg.Version, msg.Record = Ack, d.known, made
+		}
+		d.m.emit(Send{To: s.To, Message: msg})
+	}
+}
+
+func (d *desk) idle() bool {
+	return len(d.mine) == 0 && len(d.queued) == 0 && d.swap == nil && !d.loading && !d.resting && d.line.Open() == 0
+}
+
+func (d *desk) dropUnusedLedger() {
+	if d.idle() && !d.loadingNames && d.line.Claims() == 0 && d.m.since(d.used) >= ledgerKept {
+		d.ledger = nil
+	}
+}

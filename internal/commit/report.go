@@ -1,0 +1,65 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Health is what package member and the metrics need to know.
+type Health struct {
+	Awaited    []table.Incarnation // peers that have kept us waiting for a while
+	Stuck      bool                // a request to the catalog has gone unanswered for long
+	OpenClaims int                 // waiting or deferred here
+	Unanswered int                 // submissions without an answer yet
+}
+
+// Health reports as of the last Step.
+func (m *Machine) Health() Health {
+	var h Health
+	for _, d := range m.busy {
+		h.OpenClaims += d.line.Open()
+		h.Unanswered += len(d.mine)
+		h.Stuck = h.Stuck || (d.swap != nil || d.loading) && m.since(d.asked) >= stuckAfter
+		if m.since(d.claimed) >= awaitedAfter {
+			h.Awaited = append(h.Awaited, d.line.Missing()...)
+		}
+	}
+	slices.Sort(h.Awaited)
+	h.Awaited = slices.Compact(h.Awaited)
+	return h
+}
+
+// Turn is the line for one table's turn as this node sees it.
+type Turn struct {
+	Table    string
+	Held     table.Ticket   // zero unless this node holds the turn
+	Last     table.Ticket   // the end of the line
+	Deferred []table.Ticket // claims that wait for this node
+	Queued   int            // writes that wait for this node's next swap
+	// Head and Root are the newest that this node knows, and zero if it keeps no ledger.
+	Head table.Head
+	Root table.Root
+}
+
+// Turn describes one table.
+func (m *Machine) Turn(name string) Turn {
+	t := Turn{Table: name}
+	if d := m.desks[name]; d != nil {
+		t.Held, _ = d.line.Held()
+		t.Last, t.Deferred, t.Queued = d.line.Last(), slices.Clone(d.line.Deferred()), len(d.queue)
+		if d.ledger != nil {
+			t.Head, t.Root = d.ledger.head, d.ledger.root
+		}
+	}
+	return t
+}
+
+// Turns describes every table that this node has heard of.
+func (m *Machine) Turns() []Turn {
+	turns := make([]Turn, len(m.all))
+	for i, d := range m.all {
+		turns[i] = m.Turn(d.table)
+	}
+	return turns
+}

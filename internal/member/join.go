@@ -1,0 +1,51 @@
+package member
+
+import "time"
+
+const (
+	firstProbation = 500 * time.Millisecond
+	maxProbation   = 8 * time.Second // with the time to join, within the promised 15 s
+	forgiveAfter   = time.Minute
+)
+
+// joining is the state of getting into the view. Every claim waits for every member, so a
+// node that joins while it cannot reach them all stalls the cluster. It joins only once
+// it can; and each time it is evicted soon after the last, it must show that for longer.
+type joining struct {
+	reachable time.Duration // since when no member is unheard, or never
+	probation time.Duration
+	fenced    time.Duration // when we last were, or never
+}
+
+func (j *joining) onFenced(now time.Duration) {
+	if now-j.fenced > forgiveAfter {
+		j.probation = 0
+	}
+	j.probation = min(max(2*j.probation, firstProbation), maxProbation)
+	j.fenced, j.reachable = now, never
+}
+
+// tryJoin proposes a view with this node in it, and without the members proven dead:
+// after a whole cluster has crashed there is no one else to remove them.
+func (m *Machine) tryJoin() {
+	dead := verdicts{}
+	reachable, allHeard := m.now-m.renewed <= stuckAfter, true
+	for _, p := range m.peers {
+		if reason, ok := m.provenDead(p); ok {
+			dead[p.Incarnation] = reason
+			continue
+		}
+		reachable = reachable && !m.cannotHear(p)
+		allHeard = allHeard && m.hears(p)
+	}
+	m.mark(&m.join.reachable, reachable)
+	if !reachable || !allHeard || m.age(m.join.reachable) < m.join.probation {
+		return
+	}
+	next := m.view.without(dead, m.me.Name)
+	next.Issued++
+	me := m.me
+	me.Incarnation = next.Issued
+	next.Members = append(next.Members, me)
+	m.propose(next, dead)
+}
