@@ -1,0 +1,106 @@
+// Package iceberg shows Turntable's tables to outside engines, as a read-only Apache
+// Iceberg REST catalog.
+//
+// Nothing Iceberg-shaped is written when a version lands. Instead a load *publishes* the
+// head: it turns the tail, whose files lie inside packs, into Parquet objects of their
+// own, writes Iceberg metadata over those and the merged files, and swaps a small
+// pointer in the catalog so that all nodes tell one story. The snapshot's id is the
+// table's version.
+//
+// Everything here is derived, so it can simply die of age. A publication made in epoch e
+// needs only objects that outlive epoch e+grace: the merged files by upkeep's promise,
+// its own by the sweep's. It is handed out for the first half of that time, which leaves
+// the second half to whoever is reading it. After that a load publishes afresh, even if
+// the table has not moved.
+package iceberg
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/turntable-db/turntable/internal/archive"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Catalog is what this package needs of Turntable's catalog. Reads are linearizable.
+type Catalog interface {
+	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
+	Tables(ctx context.Context) ([]table.Snapshot, error)
+	Setting(ctx context.Context, key string) ([]byte, error)
+	SwapSetting(ctx context.Context, key string, old, value []byte) (bool, error)
+}
+
+// Archive finds a table's merged files.
+type Archive interface {
+	Manifest(ctx context.Context, root table.Root) (*archive.Manifest, error)
+}
+
+// Merger writes and uploads one Parquet object with the rows of the given files and versions.
+type Merger interface {
+	Merge(ctx context.Context, schema table.Schema, key func() string, merged []table.MergedFile,
+		tail []table.Record) (table.MergedFile, error)
+}
+
+// Bucket tells readers where the store is. It holds no keys: readers bring their own.
+type Bucket struct {
+	Location string // s3://bucket or s3://bucket/prefix
+	Endpoint string // the server, without the bucket
+	Region   string
+}
+
+// Config is what a Server is made from.
+type Config struct {
+	Catalog Catalog
+	Store   store.Store
+	Bucket  Bucket
+	Merger  Merger
+	Archive Archive
+	Log     *slog.Logger
+}
+
+const (
+	// grace is for how many epochs a merged file outlives the last read that could reach it.
+	grace = archive.GraceEpochs
+	// maxPublishing bounds the tables that one node publishes at once, and so the memory for merging.
+	maxPublishing = 4
+	// cachedPublications spares a load the fetch of a publication that this node has seen.
+	cachedPublications = 64
+)
+
+// Server is the http.Handler for /iceberg. It expects its caller to have checked the token.
+type Server struct {
+	cfg        Config
+	mux        *http.ServeMux
+	seen       *lru.Cache[string, *publication] // by stem
+	lines      sync.Map                         // table name → slots: one publisher at a time
+	publishing slots
+}
+
+// New returns a Server. It does no I/O.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, publishing: make(slots, maxPublishing)}
+	s.seen, _ = lru.New[string, *publication](cachedPublications) // fails only for a size below 1
+	s.mux = s.routes()
+	return s
+}
+
+// slots is a semaphore.
+type slots chan struct{}
+
+func (s slots) take(ctx context.Context) error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s slots) give() { <-s }
+
+func (s *Server) url(key string) string { return s.cfg.Bucket.Location + "/" + key }

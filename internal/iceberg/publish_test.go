@@ -1,0 +1,177 @@
+package iceberg
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Two nodes load while the table is written, merged, widened, left idle and cleaned up.
+// Whatever a load lists must stay readable for half the grace.
+func TestLoadsAreFreshAndOutliveTheirReaders(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			random, w := rand.New(rand.NewPCG(seed, 0)), newWorld()
+			nodes := []*Server{w.node(), w.node()}
+			due := map[table.Epoch]loadResult{}
+			w.write()
+			for range 250 {
+				switch n := random.IntN(20); {
+				case n < 5:
+					w.write()
+				case n < 6:
+					w.checkpoint(random.IntN(3))
+				case n < 7:
+					w.addColumn()
+				case n < 15:
+					for range 1 + random.IntN(3) {
+						w.pass(t, 1)
+						if loaded, ok := due[w.snap.Epoch]; ok {
+							w.check(t, loaded)
+						}
+					}
+				default:
+					loaded := load(t, nodes[random.IntN(2)])
+					if loaded.version() != w.snap.Head.Version || loaded.Metadata.LastColumnID != len(w.snap.Root.Schema) {
+						t.Fatalf("loaded version %d at head %d", loaded.version(), w.snap.Head.Version)
+					}
+					due[w.snap.Epoch+grace/2] = loaded
+				}
+			}
+			w.pass(t, grace)
+			for object := range w.store.List(t.Context(), prefix, "") {
+				t.Errorf("%s was left behind", object.Key)
+			}
+			w.check(t, load(t, nodes[0])) // idle for longer than anything published lives
+		})
+	}
+}
+
+func TestSnapshotsSayWhatHappened(t *testing.T) {
+	w := newWorld()
+	node := w.node()
+	var got []string
+	var last loadResult
+	for _, step := range []func(){
+		func() { w.write() },
+		func() { w.write() },
+		func() { w.checkpoint(0) },
+		func() { w.write(); w.checkpoint(0) },
+	} {
+		step()
+		last = load(t, node)
+	}
+	for _, s := range last.Metadata.Snapshots {
+		got = append(got, s.Summary["operation"])
+	}
+	if want := []string{"append", "append", "replace", "overwrite"}; !slices.Equal(got, want) {
+		t.Errorf("operations are %v, want %v", got, want)
+	}
+	if w.copied != 2 {
+		t.Errorf("%d writes were copied out of the tail, want each of 2 once", w.copied)
+	}
+	w.check(t, last)
+}
+
+func TestSnapshotsAndTailFilesAreBounded(t *testing.T) {
+	w := newWorld()
+	node := w.node()
+	var last loadResult
+	for range maxSnapshots + 5 {
+		w.write()
+		last = load(t, node)
+	}
+	if n := len(last.Metadata.Snapshots); n != maxSnapshots {
+		t.Errorf("%d snapshots are listed", n)
+	}
+	if s := last.Metadata.Snapshots[maxSnapshots-1]; len(w.entries(t, s)) > maxTailFiles {
+		t.Errorf("the tail is in %s files", s.Summary["total-data-files"])
+	}
+	w.check(t, last)
+}
+
+func TestALargeTailIsCopiedInRuns(t *testing.T) {
+	write := func(version uint64, rows, size int64) table.Record {
+		return table.Record{Version: version, Writes: []table.Write{{Rows: rows, File: table.File{Length: size}}}}
+	}
+	tail := []table.Record{write(1, 1, 9), write(2, 1, 9), write(3, 1, maxTailFileBytes), write(4, 0, 0), write(5, 1, 9)}
+	if got := runs(tail, 1); len(got) != 2 || got[0][0].Version != 2 || len(got[0]) != 2 || len(got[1]) != 2 {
+		t.Errorf("runs are %v", got)
+	}
+	if got := runs(tail[:4], 3); len(got) != 0 {
+		t.Errorf("a run without rows: %v", got)
+	}
+}
+
+func TestANodeThatLosesTheRace(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"to the same version": func(*world) {},
+		"to a later version":  func(w *world) { w.write() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld()
+			w.write()
+			var winner loadResult
+			w.onMerge = func() {
+				meanwhile(w)
+				winner = load(t, w.node())
+			}
+			if loser := load(t, w.node()); loser.Location != winner.Location {
+				t.Errorf("the nodes disagree: %s and %s", loser.Location, winner.Location)
+			}
+		})
+	}
+}
+
+func TestConcurrentLoadsAreNeverStale(t *testing.T) {
+	w := newWorld()
+	nodes := []*Server{w.node(), w.node(), w.node()}
+	var lists sync.Map // version → manifest list
+	var wg sync.WaitGroup
+	for i := range 9 {
+		wg.Go(func() {
+			for range 10 {
+				acknowledged := w.write()
+				loaded := load(t, nodes[i%len(nodes)])
+				if loaded.version() < acknowledged {
+					t.Errorf("loaded version %d after %d was acknowledged", loaded.version(), acknowledged)
+				}
+				for _, s := range loaded.Metadata.Snapshots {
+					if other, _ := lists.LoadOrStore(s.ID, s.ManifestList); other != s.ManifestList {
+						t.Errorf("snapshot %d is both %s and %s", s.ID, other, s.ManifestList)
+					}
+				}
+			}
+		})
+	}
+	wg.Wait()
+	w.check(t, load(t, nodes[0]))
+}
+
+func TestAnEmptyTableHasColumnsAndNoSnapshot(t *testing.T) {
+	w := newWorld()
+	before := load(t, w.node())
+	w.addColumn()
+	after := load(t, w.node())
+	w.check(t, after)
+	if m := after.Metadata; m.CurrentSnapshotID != nil || m.Schemas[0].NumFields() != 3 || after.Location == before.Location {
+		t.Errorf("after adding a column: %+v", after)
+	}
+}
+
+func TestStatistics(t *testing.T) {
+	w := newWorld()
+	w.write()
+	w.checkpoint(0)
+	w.addColumn()
+	f := w.entries(t, load(t, w.node()).Metadata.Snapshots[0])[0].DataFile()
+	got := fmt.Sprintf("%v %v %s %s", f.ValueCounts(), f.NullValueCounts()[3], f.LowerBoundValues()[1], f.UpperBoundValues()[1])
+	if want := "map[1:1 2:1 3:1] 1 a z"; got != want || len(f.LowerBoundValues()) != 1 {
+		t.Errorf("statistics are %q, want %q, and bounds for the string only: %v", got, want, f.LowerBoundValues())
+	}
+}

@@ -1,0 +1,51 @@
+package iceberg
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestAnswers(t *testing.T) {
+	const ns = "/iceberg/v1/namespaces"
+	w := newWorld()
+	node := w.node()
+	limited := WithAccess(t.Context(), func(name string) bool { return name == "other" })
+	for _, c := range []struct {
+		request       string
+		limited, down bool
+		status        int
+		holds         string
+	}{
+		{request: "GET /iceberg/v1/config", status: 200, holds: `"s3.endpoint":"http://store:7900"`},
+		{request: "GET " + ns, status: 200, holds: `[["default"]]`},
+		{request: "GET " + ns + "?parent=default", status: 200, holds: `"namespaces":[]`},
+		{request: "HEAD " + ns + "/default", status: 204},
+		{request: "GET " + ns + "/other/tables", status: 404, holds: "NoSuchNamespaceException"},
+		{request: "GET " + ns + "/default/tables", status: 200, holds: `"name":"scans"`},
+		{request: "GET " + ns + "/default/tables", limited: true, status: 200, holds: `"identifiers":[]`},
+		{request: "HEAD " + tablePath, status: 204},
+		{request: "HEAD " + tablePath + "2", status: 404},
+		{request: "GET " + tablePath, limited: true, status: 403, holds: "ForbiddenException"},
+		{request: "GET " + tablePath, status: 200, holds: `"format-version":2`},
+		{request: "GET " + tablePath, down: true, status: 503, holds: "ServiceUnavailableException"},
+		{request: "GET " + ns + "/default/tables/No-Such", status: 404, holds: "NoSuchTableException"},
+		{request: "GET " + ns + "/default%1Fscans/tables/snapshots", status: 404, holds: "NoSuchTableException"},
+		{request: "GET " + ns + "/default/views/scans", status: 404, holds: "NoSuchViewException"},
+		{request: "POST " + tablePath + "/metrics", status: 204},
+		{request: "POST " + tablePath, status: 403, holds: "read-only"},
+		{request: "DELETE " + tablePath, status: 403, holds: "read-only"},
+		{request: "POST /iceberg/v1/transactions/commit", status: 403, holds: "read-only"},
+		{request: "GET " + tablePath + "/credentials", status: http.StatusNotFound},
+	} {
+		ctx := t.Context()
+		if c.limited {
+			ctx = limited
+		}
+		w.down = c.down
+		method, path, _ := strings.Cut(c.request, " ")
+		if got := request(ctx, node, method, path); got.Code != c.status || !strings.Contains(got.Body.String(), c.holds) {
+			t.Errorf("%s: %d %s, want %d and %s", c.request, got.Code, got.Body, c.status, c.holds)
+		}
+	}
+}

@@ -1,0 +1,268 @@
+package iceberg
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	spec "github.com/apache/iceberg-go"
+
+	"github.com/turntable-db/turntable/internal/archive"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	bucket    = "s3://bucket/prefix"
+	tablePath = "/iceberg/v1/namespaces/default/tables/scans"
+)
+
+// world is a cluster with one table, "scans". A data file's content is the list of the
+// versions whose rows it holds, one row each.
+type world struct {
+	store store.Memory
+
+	mu        sync.Mutex
+	snap      table.Snapshot
+	appends   []uint64
+	manifests map[string][]table.MergedFile
+	replaced  map[string]table.Epoch
+	settings  map[string][]byte
+	copied    int    // records that Merge was given
+	onMerge   func() // runs once, during the next Merge
+	down      bool
+}
+
+func newWorld() *world {
+	return &world{
+		snap: table.Snapshot{Table: "scans", Epoch: 1, Head: table.Head{Time: 1e15}, Root: table.Root{Schema: table.Schema{
+			{Name: "parcel", Type: table.Type{Primitive: table.String}, Required: true},
+			{Name: "id", Type: table.Type{Primitive: table.UUID}},
+		}}},
+		manifests: map[string][]table.MergedFile{}, replaced: map[string]table.Epoch{}, settings: map[string][]byte{},
+	}
+}
+
+func (w *world) node() *Server {
+	return New(Config{
+		Catalog: w, Store: &w.store, Merger: w, Archive: w, Log: slog.New(slog.DiscardHandler),
+		Bucket: Bucket{Location: bucket, Endpoint: "http://store:7900", Region: "us-east-1"},
+	})
+}
+
+func (w *world) Manifest(_ context.Context, root table.Root) (*archive.Manifest, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return &archive.Manifest{Files: w.manifests[root.Manifest]}, nil
+}
+
+func (w *world) Read(_ context.Context, name string, after uint64) (table.Snapshot, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	snap := w.snap
+	snap.Tail = slices.DeleteFunc(slices.Clone(snap.Tail), func(r table.Record) bool { return r.Version <= after })
+	switch {
+	case w.down:
+		return snap, table.ErrUnavailable
+	case name != snap.Table:
+		return snap, table.ErrNotFound
+	}
+	return snap, nil
+}
+
+func (w *world) Tables(ctx context.Context) ([]table.Snapshot, error) {
+	snap, err := w.Read(ctx, "scans", noTail)
+	return []table.Snapshot{snap}, err
+}
+
+func (w *world) Setting(_ context.Context, key string) ([]byte, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.settings[key], nil
+}
+
+func (w *world) SwapSetting(_ context.Context, key string, old, value []byte) (bool, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	same := bytes.Equal(w.settings[key], old)
+	if same {
+		w.settings[key] = value
+	}
+	return same, nil
+}
+
+func (w *world) Merge(_ context.Context, schema table.Schema, key func() string, _ []table.MergedFile,
+	tail []table.Record,
+) (table.MergedFile, error) {
+	w.mu.Lock()
+	var versions []uint64
+	for _, r := range tail {
+		if r.Kind == table.Append {
+			versions = append(versions, r.Version)
+		}
+	}
+	f := w.putFile(key(), schema, versions)
+	w.copied += len(versions)
+	hook := w.onMerge
+	w.onMerge = nil
+	w.mu.Unlock()
+	if hook != nil {
+		hook()
+	}
+	return f, nil
+}
+
+func (w *world) putFile(key string, schema table.Schema, versions []uint64) table.MergedFile {
+	body, _ := json.Marshal(versions)
+	_ = w.store.Put(context.Background(), key, body)
+	stats := table.ColumnStats{Lower: []byte("a"), Upper: []byte("z")}
+	return table.MergedFile{
+		Object: key, Size: int64(len(body)), Rows: int64(len(versions)), First: versions[0], Last: versions[len(versions)-1],
+		Columns: slices.Repeat([]table.ColumnStats{stats}, len(schema)),
+	}
+}
+
+func (w *world) land(kind table.Kind, write table.Write) uint64 {
+	r := table.Record{Version: w.snap.Head.Version + 1, Kind: kind, Time: w.snap.Head.Time + 1000, Writes: []table.Write{write}}
+	w.snap.Head, w.snap.Tail = w.snap.Head.After(&r), append(w.snap.Tail, r)
+	return r.Version
+}
+
+func (w *world) write() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	version := w.land(table.Append, table.Write{Rows: 1, File: table.File{Length: 100}})
+	w.appends = append(w.appends, version)
+	return version
+}
+
+func (w *world) addColumn() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	name := fmt.Sprint("added", w.land(table.AddColumn, table.Write{}))
+	w.snap.Root.Schema = append(slices.Clip(w.snap.Root.Schema), table.Column{Name: name, Type: table.Type{Primitive: table.Long}})
+}
+
+// checkpoint merges the tail and all but the first keep merged files into one.
+func (w *world) checkpoint(keep int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	root := &w.snap.Root
+	files := w.manifests[root.Manifest]
+	keep = min(keep, len(files))
+	for _, f := range files[keep:] {
+		w.replaced[f.Object] = w.snap.Epoch
+	}
+	files = slices.Clone(files[:keep])
+	rest := slices.DeleteFunc(slices.Clone(w.appends), func(v uint64) bool { return keep > 0 && v <= files[keep-1].Last })
+	if len(rest) > 0 {
+		files = append(files, w.putFile(table.NewObjectKey("scans", "data", w.snap.Epoch, "parquet"), root.Schema, rest))
+	}
+	root.Through, root.Manifest, w.snap.Tail = w.snap.Head.Version, fmt.Sprint(w.snap.Head.Version), nil
+	w.manifests[root.Manifest] = files
+	w.land(table.Checkpoint, table.Write{})
+}
+
+// pass lets epochs go by, and deletes all that may be deleted as early as it may be.
+func (w *world) pass(t *testing.T, epochs table.Epoch) {
+	t.Helper()
+	w.snap.Epoch += epochs
+	for key, e := range w.replaced {
+		if w.snap.Epoch >= e+grace {
+			_ = w.store.Delete(t.Context(), []string{key})
+		}
+	}
+	if err := w.node().Sweep(t.Context(), w.snap.Epoch); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func request(ctx context.Context, s *Server, method, path string) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	s.ServeHTTP(response, httptest.NewRequestWithContext(ctx, method, path, nil))
+	return response
+}
+
+func load(t *testing.T, s *Server) (result loadResult) {
+	t.Helper()
+	response := request(t.Context(), s, http.MethodGet, tablePath)
+	if err := json.Unmarshal(response.Body.Bytes(), &result); err != nil || response.Code != http.StatusOK {
+		t.Errorf("load: %d %s: %v", response.Code, response.Body, err)
+	}
+	return result
+}
+
+func (w *world) fetch(t *testing.T, url string) []byte {
+	t.Helper()
+	body, err := w.store.Get(t.Context(), strings.TrimPrefix(url, bucket+"/"), 0, -1)
+	if err != nil {
+		t.Fatalf("in epoch %d: %v", w.snap.Epoch, err)
+	}
+	return body
+}
+
+// entries reads a snapshot's manifests as an engine would.
+func (w *world) entries(t *testing.T, s snapshotMetadata) (all []spec.ManifestEntry) {
+	t.Helper()
+	manifests, err := spec.ReadManifestList(bytes.NewReader(w.fetch(t, s.ManifestList)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range manifests {
+		entries, err := spec.ReadManifest(m, bytes.NewReader(w.fetch(t, m.FilePath())), false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, entries...)
+	}
+	return all
+}
+
+// check fails unless every snapshot that a load listed holds exactly the rows of its
+// version, is the child of the one before, and says truly what it added and dropped.
+func (w *world) check(t *testing.T, loaded loadResult) {
+	t.Helper()
+	if want, _ := json.Marshal(loaded.Metadata); !bytes.Equal(w.fetch(t, loaded.Location), want) {
+		t.Fatalf("%s differs from the load's answer", loaded.Location)
+	}
+	var before []string
+	for i, s := range loaded.Metadata.Snapshots {
+		var rows []uint64
+		var live, inherited []string
+		for _, e := range w.entries(t, s) {
+			path := e.DataFile().FilePath()
+			if e.Status() != spec.EntryStatusADDED {
+				inherited = append(inherited, path)
+			}
+			if e.Status() != spec.EntryStatusDELETED {
+				var versions []uint64
+				_ = json.Unmarshal(w.fetch(t, path), &versions)
+				rows, live = append(rows, versions...), append(live, path)
+			}
+		}
+		end, _ := slices.BinarySearch(w.appends, s.ID+1)
+		if !slices.Equal(rows, w.appends[:end]) || s.Summary["total-records"] != fmt.Sprint(end) {
+			t.Fatalf("snapshot %d (%v) has the rows of %v, want %v", s.ID, s.Summary, rows, w.appends[:end])
+		}
+		slices.Sort(inherited)
+		if i > 0 && (s.Parent == nil || uint64(*s.Parent) != loaded.Metadata.Snapshots[i-1].ID || !slices.Equal(inherited, before)) {
+			t.Fatalf("snapshot %d does not follow from the one before", s.ID)
+		}
+		before = slices.Sorted(slices.Values(live))
+	}
+}
+
+func (r loadResult) version() uint64 {
+	if r.Metadata.CurrentSnapshotID == nil {
+		return 0
+	}
+	return uint64(*r.Metadata.CurrentSnapshotID)
+}
