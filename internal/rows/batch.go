@@ -1,0 +1,164 @@
+// Package rows turns rows from one form into another: from NDJSON or a [Builder] into
+// the Parquet file of one write, from Parquet into a [Batch], and from batches into
+// NDJSON or, through a [Merger], into a merged file. It also knows what can be ruled out
+// without reading rows: see [Condition]. It does no I/O of its own.
+//
+// The package reads only the Parquet that it wrote: flat columns, version 1 data pages,
+// plain or dictionary encoding. That is also the dialect that every outside engine reads.
+package rows
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Vector is one column's values for a run of rows. Nulls take a place like any value.
+type Vector struct {
+	Type table.Type
+
+	nulls []bool
+	// A type for which hasBytes is false keeps its values in nums, floats as float64 bits.
+	nums []int64
+	// The others keep value i in data[offsets[i]:offsets[i+1]].
+	data    []byte
+	offsets []uint32
+}
+
+func hasBytes(t table.Type) bool {
+	p := t.Primitive
+	return p == table.String || p == table.Binary || p == table.UUID || p == table.Decimal
+}
+
+func isFloat(t table.Type) bool { return t.Primitive == table.Float || t.Primitive == table.Double }
+
+func newVector(t table.Type) *Vector {
+	v := new(Vector)
+	v.reset(t)
+	return v
+}
+
+// Len returns the number of rows.
+func (v *Vector) Len() int { return len(v.nulls) }
+
+// IsNull reports whether row i has no value.
+func (v *Vector) IsNull(i int) bool { return v.nulls[i] }
+
+// Int returns a boolean as 0 or 1, an int, a long, a date in days since 1970, or a time
+// in microseconds since then.
+func (v *Vector) Int(i int) int64 { return v.nums[i] }
+
+// Float returns a float or a double.
+func (v *Vector) Float(i int) float64 { return math.Float64frombits(uint64(v.nums[i])) }
+
+// Bytes returns a string, a binary, a uuid's 16 bytes, or a decimal's unscaled value as
+// 16 bytes of big-endian two's complement. The caller must not change them.
+func (v *Vector) Bytes(i int) []byte { return v.data[v.offsets[i]:v.offsets[i+1]] }
+
+func (v *Vector) reset(t table.Type) {
+	*v = Vector{Type: t, nulls: v.nulls[:0], nums: v.nums[:0], data: v.data[:0], offsets: append(v.offsets[:0], 0)}
+}
+
+func (v *Vector) addInt(n int64) {
+	v.nulls, v.nums = append(v.nulls, false), append(v.nums, n)
+}
+
+func (v *Vector) addFloat(f float64) { v.addInt(int64(math.Float64bits(f))) }
+
+func (v *Vector) addBytes(b []byte) {
+	v.data = append(v.data, b...)
+	v.nulls, v.offsets = append(v.nulls, false), append(v.offsets, uint32(len(v.data)))
+}
+
+func (v *Vector) addNull() {
+	v.nulls = append(v.nulls, true)
+	if hasBytes(v.Type) {
+		v.offsets = append(v.offsets, uint32(len(v.data)))
+	} else {
+		v.nums = append(v.nums, 0)
+	}
+}
+
+func (v *Vector) addFrom(src *Vector, i int) {
+	switch {
+	case src.nulls[i]:
+		v.addNull()
+	case hasBytes(v.Type):
+		v.addBytes(src.Bytes(i))
+	default:
+		v.addInt(src.nums[i])
+	}
+}
+
+// compare orders v's row i against w's row j. Neither may be null.
+func (v *Vector) compare(i int, w *Vector, j int) int {
+	switch {
+	case isFloat(v.Type):
+		return cmp.Compare(v.Float(i), w.Float(j))
+	case !hasBytes(v.Type):
+		return cmp.Compare(v.nums[i], w.nums[j])
+	}
+	a, b := v.Bytes(i), w.Bytes(j)
+	if v.Type.Primitive == table.Decimal && a[0] != b[0] {
+		return cmp.Compare(int8(a[0]), int8(b[0]))
+	}
+	return bytes.Compare(a, b)
+}
+
+// Batch is a run of rows, held by column.
+type Batch struct {
+	Schema  table.Schema
+	Rows    int
+	Columns []Vector
+}
+
+// NewBatch returns an empty batch.
+func NewBatch(s table.Schema) *Batch {
+	b := new(Batch)
+	b.reset(s)
+	return b
+}
+
+// reset empties b but keeps its memory.
+func (b *Batch) reset(s table.Schema) {
+	b.Schema, b.Rows = s, 0
+	b.Columns = slices.Grow(b.Columns[:0], len(s))[:len(s)]
+	for i := range s {
+		b.Columns[i].reset(s[i].Type)
+	}
+}
+
+// size is about how much memory the rows take.
+func (b *Batch) size() int {
+	const perValue = 9
+	n := b.Rows * len(b.Columns) * perValue
+	for i := range b.Columns {
+		n += len(b.Columns[i].data)
+	}
+	return n
+}
+
+// Slice returns the rows from lo up to hi. It shares b's memory.
+func (b *Batch) Slice(lo, hi int) *Batch {
+	part := &Batch{Schema: b.Schema, Rows: hi - lo, Columns: slices.Clone(b.Columns)}
+	for i := range part.Columns {
+		v := &part.Columns[i]
+		v.nulls = v.nulls[lo:hi]
+		if hasBytes(v.Type) {
+			v.offsets = v.offsets[lo : hi+1]
+		} else {
+			v.nums = v.nums[lo:hi]
+		}
+	}
+	return part
+}
+
+// WithVersion returns s followed by table.VersionColumn: the columns of a merged file.
+func WithVersion(s table.Schema) table.Schema {
+	return append(slices.Clip(s), table.Column{
+		Name: table.VersionColumn, Type: table.Type{Primitive: table.Long}, Required: true,
+	})
+}

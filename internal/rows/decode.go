@@ -1,0 +1,332 @@
+package rows
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/rle"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// ErrMalformed means that stored bytes are not Parquet as this package writes it.
+var ErrMalformed = errors.New("malformed Parquet")
+
+func malformed(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
+}
+
+// maxGroupRows is more than fit in any row group that we write.
+const maxGroupRows = 4 << 20
+
+// decoder walks footers and pages with the library's Thrift, RLE and zstd decoders, and
+// keeps their memory from file to file. parquet.OpenFile builds a schema and readers for
+// each file, which costs far more than the twenty rows in it.
+type decoder struct {
+	footer  format.FooterDecoder
+	source  thrift.BytesReader
+	headers *thrift.Decoder
+	header  format.PageHeader
+
+	page, levels []byte
+	indexes      []int32
+	dictionary   Vector
+	pageValues   Vector
+}
+
+var decoders = sync.Pool{New: func() any {
+	source := new(thrift.CompactProtocol).NewReaderFromBytes(nil)
+	return &decoder{source: source, headers: thrift.NewDecoder(source)}
+}}
+
+// Decode returns all rows of one write's file. Columns added to s since then are null.
+func Decode(s table.Schema, file []byte) (*Batch, error) {
+	b := NewBatch(s)
+	return b, b.appendFile(file, 0, func() error { return nil })
+}
+
+// appendFile appends the rows of one write's file, and calls afterGroup, which may empty b,
+// after each row group. If b has table.VersionColumn, it is filled with version.
+func (b *Batch) appendFile(file []byte, version uint64, afterGroup func() error) error {
+	footer, err := footerOf(file)
+	if err != nil {
+		return err
+	}
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	meta, _, err := d.footer.Decode(footer)
+	if err != nil {
+		return malformed("%v", err)
+	}
+	for i := range meta.RowGroups {
+		if err := d.appendGroup(b, file, &meta.RowGroups[i], version); err != nil {
+			return err
+		}
+		if err := afterGroup(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *decoder) appendGroup(b *Batch, file []byte, g *format.RowGroup, version uint64) error {
+	if g.NumRows < 0 || g.NumRows > maxGroupRows {
+		return malformed("a row group of %d rows", g.NumRows)
+	}
+	rows := int(g.NumRows)
+	for c := range b.Columns {
+		v := &b.Columns[c]
+		switch {
+		case b.Schema[c].Name == table.VersionColumn:
+			for range rows {
+				v.addInt(int64(version))
+			}
+		case c >= len(g.Columns):
+			v.addNulls(rows)
+		default:
+			m := &g.Columns[c].MetaData
+			offset, length := chunkRange(m)
+			if offset < 0 || length < 0 || offset > int64(len(file))-length {
+				return malformed("a column beyond the file's end")
+			}
+			if err := d.appendChunk(v, chunk{m, file[offset:][:length], rows, b.Schema[c].Required}, nil); err != nil {
+				return err
+			}
+		}
+	}
+	b.Rows += rows
+	return nil
+}
+
+func (v *Vector) addNulls(n int) {
+	for range n {
+		v.addNull()
+	}
+}
+
+// chunk is one column of one row group.
+type chunk struct {
+	meta     *format.ColumnMetaData
+	pages    []byte
+	rows     int
+	required bool
+}
+
+// appendChunk appends to v the rows listed, in rising order, in wanted, or all if that is
+// nil. Pages without a wanted row are not even decompressed.
+func (d *decoder) appendChunk(v *Vector, c chunk, wanted []int32) error {
+	if kind, _ := storage(v.Type); c.meta.Type != format.Type(kind) {
+		return malformed("a column of %s where %s belongs", c.meta.Type, v.Type)
+	}
+	d.dictionary.reset(v.Type)
+	row := 0
+	for len(c.pages) > 0 {
+		body, err := d.nextPage(&c)
+		if err != nil {
+			return err
+		}
+		if d.header.Type == format.DictionaryPage {
+			if err := d.readDictionary(c, body); err != nil {
+				return err
+			}
+			continue
+		}
+		n := int(d.header.DataPageHeader.V.NumValues)
+		if d.header.Type != format.DataPage || n <= 0 || n > pageRows {
+			return malformed("a %s of %d rows", d.header.Type, n)
+		}
+		if wanted == nil {
+			err = d.appendPage(v, c, body, n)
+		} else if here, _ := slices.BinarySearch(wanted, int32(row+n)); here > 0 {
+			err = d.appendFromPage(v, c, body, n, wanted[:here], row)
+			wanted = wanted[here:]
+		}
+		if err != nil {
+			return err
+		}
+		row += n
+	}
+	if row != c.rows {
+		return malformed("%d values for %d rows", row, c.rows)
+	}
+	return nil
+}
+
+// nextPage takes a page off c, and leaves its header in d.header.
+func (d *decoder) nextPage(c *chunk) (body []byte, err error) {
+	d.header = format.PageHeader{}
+	d.source.ResetBytes(c.pages)
+	if err := d.headers.Decode(&d.header); err != nil {
+		return nil, malformed("a page header: %v", err)
+	}
+	rest, size := c.pages[d.source.BytesRead():], int(d.header.CompressedPageSize)
+	if size < 0 || size > len(rest) {
+		return nil, malformed("a page beyond its column's end")
+	}
+	c.pages = rest[size:]
+	return rest[:size], nil
+}
+
+func (d *decoder) decompress(c chunk, body []byte) (_ []byte, err error) {
+	if c.meta.Codec == format.Uncompressed {
+		return body, nil
+	}
+	if d.page, err = compression.Decode(d.page, body); err != nil {
+		return nil, malformed("%v", err)
+	}
+	return d.page, nil
+}
+
+func (d *decoder) readDictionary(c chunk, body []byte) error {
+	body, err := d.decompress(c, body)
+	if err != nil {
+		return err
+	}
+	n := int(d.header.DictionaryPageHeader.V.NumValues)
+	if n < 0 || n > c.rows {
+		return malformed("a dictionary of %d values", n)
+	}
+	return d.dictionary.addPlain(body, d.allDefined(n))
+}
+
+func (d *decoder) allDefined(n int) []byte {
+	d.levels = slices.Grow(d.levels[:0], n)[:n]
+	for i := range d.levels {
+		d.levels[i] = 1
+	}
+	return d.levels
+}
+
+func (d *decoder) appendFromPage(v *Vector, c chunk, body []byte, n int, wanted []int32, first int) error {
+	d.pageValues.reset(v.Type)
+	if err := d.appendPage(&d.pageValues, c, body, n); err != nil {
+		return err
+	}
+	for _, i := range wanted {
+		v.addFrom(&d.pageValues, int(i)-first)
+	}
+	return nil
+}
+
+var levelEncoding = rle.Encoding{BitWidth: 1}
+
+func (d *decoder) appendPage(v *Vector, c chunk, body []byte, n int) error {
+	body, err := d.decompress(c, body)
+	if err != nil {
+		return err
+	}
+	if c.required {
+		d.allDefined(n)
+	} else {
+		var runs []byte
+		if runs, body, err = cutValue(body); err != nil {
+			return err
+		}
+		if d.levels, err = levelEncoding.DecodeLevels(d.levels, runs); err != nil || len(d.levels) < n {
+			return malformed("too few levels")
+		}
+	}
+	switch encoding := d.header.DataPageHeader.V.Encoding; encoding {
+	case format.Plain:
+		return v.addPlain(body, d.levels[:n])
+	case format.RLEDictionary:
+		return d.addIndexed(v, body, d.levels[:n])
+	default:
+		return malformed("the encoding %s", encoding)
+	}
+}
+
+// addIndexed adds a row for each level: null for a 0, else the dictionary's value at the next index.
+func (d *decoder) addIndexed(v *Vector, body, levels []byte) (err error) {
+	d.indexes, err = parquet.RLEDictionary.DecodeInt32(d.indexes, body)
+	if err != nil || len(d.indexes) < len(levels)-bytes.Count(levels, []byte{0}) {
+		return malformed("too few dictionary indexes")
+	}
+	next := d.indexes
+	for _, defined := range levels {
+		if defined == 0 {
+			v.addNull()
+			continue
+		}
+		if next[0] < 0 || int(next[0]) >= d.dictionary.Len() {
+			return malformed("an index beyond the dictionary")
+		}
+		v.addFrom(&d.dictionary, int(next[0]))
+		next = next[1:]
+	}
+	return nil
+}
+
+// addPlain adds a row for each level: null for a 0, else the next value in body.
+func (v *Vector) addPlain(body, levels []byte) (err error) {
+	kind, width := storage(v.Type)
+	values := len(levels) - bytes.Count(levels, []byte{0})
+	if values*width > len(body) || kind == parquet.Boolean && values > 8*len(body) {
+		return malformed("too few values")
+	}
+	taken := 0
+	for _, defined := range levels {
+		switch {
+		case defined == 0:
+			v.addNull()
+		case kind == parquet.ByteArray:
+			var value []byte
+			if value, body, err = cutValue(body); err != nil {
+				return err
+			}
+			v.addBytes(value)
+		case kind == parquet.Boolean:
+			v.addInt(int64(body[taken/8] >> (taken % 8) & 1))
+			taken++
+		default:
+			v.addFixed(kind, body[:width])
+			body = body[width:]
+		}
+	}
+	return nil
+}
+
+// addFixed adds one plainly encoded value of a type with a fixed width.
+func (v *Vector) addFixed(kind parquet.Kind, b []byte) {
+	var n int64
+	switch kind {
+	case parquet.FixedLenByteArray:
+		if len(b) == wideSize {
+			v.addBytes(b)
+		} else {
+			v.addWide(wideOf(b))
+		}
+		return
+	case parquet.Float:
+		v.addFloat(float64(math.Float32frombits(binary.LittleEndian.Uint32(b))))
+		return
+	case parquet.Int32:
+		n = int64(int32(binary.LittleEndian.Uint32(b)))
+	default:
+		n = int64(binary.LittleEndian.Uint64(b))
+	}
+	if v.Type.Primitive == table.Decimal {
+		v.addWide(wideOfInt(n))
+	} else {
+		v.addInt(n)
+	}
+}
+
+// cutValue splits off bytes that are led by their length.
+func cutValue(b []byte) (value, rest []byte, err error) {
+	if len(b) < 4 || int64(binary.LittleEndian.Uint32(b)) > int64(len(b)-4) {
+		return nil, nil, errValueTooLong
+	}
+	end := 4 + int(binary.LittleEndian.Uint32(b))
+	return b[4:end], b[end:], nil
+}
+
+var errValueTooLong = malformed("a value beyond its page's end")

@@ -1,0 +1,278 @@
+package rows
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// FromNDJSON makes the file of one write from a body with one JSON object on each line.
+// Blank lines are passed over. A bad row is a table.ErrInvalid that names line and column.
+//
+// Rows are flat, so the grammar is small enough to read here without allocating.
+// encoding/json would also let invalid UTF-8 and repeated keys through.
+func FromNDJSON(s table.Schema, body []byte) (File, error) {
+	p := parser{out: NewBuilder(s), schema: s}
+	line := 0
+	for p.rest = range bytes.Lines(body) {
+		line++
+		if err := p.row(); err != nil {
+			return File{}, fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+	return p.out.File()
+}
+
+type parser struct {
+	out       *Builder
+	schema    table.Schema
+	positions map[string]int // made when a key first comes out of order
+	rest      []byte         // of the current line
+	unescaped []byte
+}
+
+func (p *parser) row() error {
+	if p.skipSpace(); len(p.rest) == 0 {
+		return nil
+	}
+	if !p.take('{') {
+		return p.expected("a JSON object")
+	}
+	for column := -1; !p.take('}'); {
+		if column >= 0 && !p.take(',') {
+			return p.expected(fmt.Sprintf("a comma or a closing brace after column %q", p.schema[column].Name))
+		}
+		var err error
+		if column, err = p.key(column + 1); err != nil {
+			return err
+		}
+		if err := p.value(column); err != nil {
+			return err
+		}
+	}
+	if p.skipSpace(); len(p.rest) > 0 {
+		return p.expected("the end of the line")
+	}
+	return p.out.EndRow()
+}
+
+// key reads a name and its colon. Most writers send columns in order, so guess is tried first.
+func (p *parser) key(guess int) (column int, err error) {
+	name, ok := p.text()
+	if !ok {
+		return 0, p.expected("a column's name in quotes")
+	}
+	if !p.take(':') {
+		return 0, p.expected("a colon after " + excerpt(name))
+	}
+	if guess < len(p.schema) && p.schema[guess].Name == string(name) {
+		return guess, nil
+	}
+	if p.positions == nil {
+		p.positions = make(map[string]int, len(p.schema))
+		for i, c := range p.schema {
+			p.positions[c.Name] = i
+		}
+	}
+	if column, ok = p.positions[string(name)]; !ok {
+		return 0, UnknownColumn(string(name))
+	}
+	return column, nil
+}
+
+func (p *parser) value(column int) error {
+	c, v := &p.schema[column], &p.out.batch.Columns[column]
+	if text, ok := p.text(); ok {
+		if !isQuoted(c.Type) || !v.acceptText(text) {
+			return badValue(*c, "the string "+excerpt(text))
+		}
+		return nil
+	}
+	end := 0
+	for end < len(p.rest) && p.rest[end] != ',' && p.rest[end] != '}' && !isSpace(p.rest[end]) {
+		end++
+	}
+	word := p.rest[:end]
+	p.rest = p.rest[end:]
+	if string(word) == "null" {
+		v.addNull()
+		return nil
+	}
+	if isQuoted(c.Type) || c.Type.Primitive != table.Boolean && !isNumber(word) || !v.acceptText(word) {
+		return badValue(*c, "the JSON "+excerpt(word))
+	}
+	return nil
+}
+
+func (p *parser) expected(what string) error {
+	if rest := bytes.TrimRight(p.rest, "\r\n"); len(rest) > 0 {
+		return table.Invalidf("expected %s, but found %s", what, excerpt(rest))
+	}
+	return table.Invalidf("expected %s, but the line ends", what)
+}
+
+func isSpace(c byte) bool { return c == ' ' || c == '\n' || c == '\r' || c == '\t' }
+
+func (p *parser) skipSpace() {
+	for len(p.rest) > 0 && isSpace(p.rest[0]) {
+		p.rest = p.rest[1:]
+	}
+}
+
+func (p *parser) take(c byte) bool {
+	if p.skipSpace(); len(p.rest) == 0 || p.rest[0] != c {
+		return false
+	}
+	p.rest = p.rest[1:]
+	return true
+}
+
+// text reads a JSON string, or nothing if there is no whole one. The result is valid until
+// the next call, and is not yet known to be UTF-8.
+func (p *parser) text() ([]byte, bool) {
+	if p.skipSpace(); len(p.rest) == 0 || p.rest[0] != '"' {
+		return nil, false
+	}
+	s := p.rest[1:]
+	n := plainPrefix(s)
+	text := s[:n]
+	if s = s[n:]; len(s) > 0 && s[0] == '\\' {
+		text = append(p.unescaped[:0], text...)
+		for len(s) > 0 && s[0] == '\\' {
+			r, size := unescape(s)
+			if size == 0 {
+				return nil, false
+			}
+			n = size + plainPrefix(s[size:])
+			text, s = append(utf8.AppendRune(text, r), s[size:n]...), s[n:]
+		}
+		p.unescaped = text
+	}
+	if len(s) == 0 || s[0] != '"' {
+		return nil, false
+	}
+	p.rest = s[1:]
+	return text, true
+}
+
+// plainPrefix counts the leading bytes that stand for themselves in a JSON string.
+func plainPrefix(s []byte) int {
+	for i, c := range s {
+		if c < ' ' || c == '"' || c == '\\' {
+			return i
+		}
+	}
+	return len(s)
+}
+
+// The short escapes, and what each stands for.
+const escapeLetters, escapedBytes = `"\/bfnrt`, "\"\\/\b\f\n\r\t"
+
+// unescape reads the escape that starts s. Its size is 0 if it is malformed, or half a
+// surrogate pair, which UTF-8 cannot hold.
+func unescape(s []byte) (r rune, size int) {
+	if len(s) >= 2 {
+		if i := strings.IndexByte(escapeLetters, s[1]); i >= 0 {
+			return rune(escapedBytes[i]), 2
+		}
+	}
+	if r, size = codeUnit(s); !utf16.IsSurrogate(r) {
+		return r, size
+	}
+	low, _ := codeUnit(s[size:])
+	if r = utf16.DecodeRune(r, low); r == utf8.RuneError {
+		return 0, 0
+	}
+	return r, 2 * size
+}
+
+func codeUnit(s []byte) (r rune, size int) {
+	size = len(`\u0000`)
+	if len(s) < size || s[0] != '\\' || s[1] != 'u' {
+		return 0, 0
+	}
+	n, err := strconv.ParseUint(string(s[2:size]), 16, 16)
+	if err != nil {
+		return 0, 0
+	}
+	return rune(n), size
+}
+
+// isNumber holds s to JSON's grammar, which is stricter than strconv's.
+func isNumber(s []byte) bool {
+	digits := func() (n int) {
+		for n < len(s) && s[n] >= '0' && s[n] <= '9' {
+			n++
+		}
+		s = s[n:]
+		return n
+	}
+	s = bytes.TrimPrefix(s, []byte("-"))
+	leadingZero := len(s) > 0 && s[0] == '0'
+	n := digits()
+	ok := n == 1 || n > 1 && !leadingZero
+	if ok && len(s) > 0 && s[0] == '.' {
+		s = s[1:]
+		ok = digits() > 0
+	}
+	if ok && len(s) > 0 && (s[0] == 'e' || s[0] == 'E') {
+		s, _ = cutSign(s[1:])
+		ok = digits() > 0
+	}
+	return ok && len(s) == 0
+}
+
+// isQuoted reports whether JSON spells a type's values as strings.
+func isQuoted(t table.Type) bool {
+	return t.Primitive != table.Boolean && t.Primitive != table.Int && t.Primitive != table.Long && !isFloat(t)
+}
+
+// AppendNDJSON appends a line for each row, with every column in order, nulls included.
+func (b *Batch) AppendNDJSON(dst []byte) []byte {
+	keys := make([][]byte, len(b.Schema))
+	for c := range keys {
+		if c > 0 {
+			keys[c] = []byte{','}
+		}
+		keys[c] = append(appendString(keys[c], []byte(b.Schema[c].Name)), ':')
+	}
+	for i := range b.Rows {
+		dst = append(dst, '{')
+		for c := range b.Columns {
+			dst = append(dst, keys[c]...)
+			switch v := &b.Columns[c]; {
+			case v.IsNull(i):
+				dst = append(dst, "null"...)
+			case v.Type.Primitive == table.String:
+				dst = appendString(dst, v.Bytes(i))
+			case isQuoted(v.Type):
+				dst = append(v.AppendText(append(dst, '"'), i), '"')
+			default:
+				dst = v.AppendText(dst, i)
+			}
+		}
+		dst = append(dst, '}', '\n')
+	}
+	return dst
+}
+
+func appendString(dst, s []byte) []byte {
+	dst = append(dst, '"')
+	for {
+		n := plainPrefix(s)
+		if dst = append(dst, s[:n]...); n == len(s) {
+			return append(dst, '"')
+		}
+		if i := strings.IndexByte(escapedBytes, s[n]); i >= 0 {
+			dst = append(dst, '\\', escapeLetters[i])
+		} else {
+			dst = fmt.Appendf(dst, `\u%04x`, s[n])
+		}
+		s = s[n+1:]
+	}
+}

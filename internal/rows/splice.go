@@ -1,0 +1,153 @@
+package rows
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	magic       = "PAR1"
+	trailerSize = 4 + len(magic) // the footer's length, then magic
+	// maxBoundSize keeps long values out of footers and manifests.
+	maxBoundSize = 64
+)
+
+var (
+	compression = &zstd.Codec{Level: zstd.SpeedFastest}
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// groupSize is the Batch.size at which a row group is full. It sets the memory of a merge
+// or a read, and what a lookup fetches. Wide tables get more, or footers would outweigh rows.
+func groupSize(s table.Schema) int { return max(6<<20, len(s)*(32<<10)) }
+
+// splicer writes a Parquet file from row groups that were encoded one by one, or that
+// come from other such files. parquet.Writer fixes each column's encoding for a whole file,
+// and copies only groups that agree with it; here each group gets what suits its values.
+type splicer struct {
+	w        io.Writer
+	offset   int64
+	checksum uint32 // table.Checksum of all that was written
+	meta     format.FileMetaData
+}
+
+func (s *splicer) write(b []byte) error {
+	s.offset += int64(len(b))
+	s.checksum = crc32.Update(s.checksum, castagnoli, b)
+	_, err := s.w.Write(b)
+	return err
+}
+
+// encodedGroup is what encodeGroup learns on the way.
+type encodedGroup struct {
+	keys      []uint64 // the distinct keys of all columns
+	checksums []uint32 // of each column's chunk
+}
+
+func (s *splicer) encodeGroup(b *Batch) (g encodedGroup, err error) {
+	var repetitive []int
+	var set keySet
+	for c := range b.Columns {
+		if !isKey(b.Schema[c].Type) {
+			continue
+		}
+		before := len(g.keys)
+		g.keys = set.appendDistinct(g.keys, b, c)
+		if n := len(g.keys) - before; n > 0 && n <= b.Rows/2 {
+			repetitive = append(repetitive, c)
+		}
+		if b.Schema[c].Name == table.VersionColumn {
+			g.keys = g.keys[:before] // versions are in order, so their bounds say it all
+		}
+	}
+	file, err := newEncoder(b.Schema, repetitive, parquet.Compression(compression)).encode(b)
+	if err != nil {
+		return g, err
+	}
+	footer, err := footerOf(file)
+	if err != nil {
+		return g, err
+	}
+	meta, _, err := new(format.FooterDecoder).Decode(footer)
+	if err != nil {
+		return g, err
+	}
+	chunks := make([][]byte, len(b.Columns))
+	for c := range chunks {
+		offset, length := chunkRange(&meta.RowGroups[0].Columns[c].MetaData)
+		chunks[c] = file[offset : offset+length]
+		g.checksums = append(g.checksums, table.Checksum(chunks[c]))
+	}
+	return g, s.copyGroup(meta, 0, chunks)
+}
+
+func chunkRange(m *format.ColumnMetaData) (offset, length int64) {
+	if m.DictionaryPageOffset > 0 {
+		return m.DictionaryPageOffset, m.TotalCompressedSize
+	}
+	return m.DataPageOffset, m.TotalCompressedSize
+}
+
+// copyGroup appends one row group of the file that from describes, given its chunks.
+// Page indexes are left behind: they hold offsets, and none of our readers needs them.
+func (s *splicer) copyGroup(from *format.FileMetaData, group int, chunks [][]byte) error {
+	if s.offset == 0 {
+		s.meta = format.FileMetaData{
+			Version: from.Version, Schema: from.Schema, CreatedBy: from.CreatedBy, ColumnOrders: from.ColumnOrders,
+		}
+		if err := s.write([]byte(magic)); err != nil {
+			return err
+		}
+	}
+	g := from.RowGroups[group]
+	g.FileOffset, g.Ordinal, g.Columns = s.offset, int16(len(s.meta.RowGroups)), slices.Clone(g.Columns)
+	for c, chunk := range chunks {
+		m := g.Columns[c].MetaData
+		was, _ := chunkRange(&m)
+		m.DataPageOffset += s.offset - was
+		if m.DictionaryPageOffset > 0 {
+			m.DictionaryPageOffset = s.offset
+		}
+		if stats := &m.Statistics; max(len(stats.MinValue), len(stats.MaxValue)) > maxBoundSize {
+			stats.MinValue, stats.MaxValue = nil, nil
+		}
+		g.Columns[c] = format.ColumnChunk{MetaData: m}
+		if err := s.write(chunk); err != nil {
+			return err
+		}
+	}
+	s.meta.RowGroups = append(s.meta.RowGroups, g)
+	s.meta.NumRows += g.NumRows
+	return nil
+}
+
+// close writes the footer, and returns it without the trailer.
+func (s *splicer) close() (footer []byte, err error) {
+	if footer, err = thrift.Marshal(new(thrift.CompactProtocol), &s.meta); err != nil {
+		return nil, fmt.Errorf("encoding a footer: %w", err)
+	}
+	return footer, s.write(append(binary.LittleEndian.AppendUint32(footer, uint32(len(footer))), magic...))
+}
+
+func footerOf(file []byte) ([]byte, error) {
+	end := len(file) - trailerSize
+	if end < 0 || !bytes.HasSuffix(file, []byte(magic)) {
+		return nil, malformed("no trailer")
+	}
+	size := int64(binary.LittleEndian.Uint32(file[end:]))
+	if size > int64(end) {
+		return nil, malformed("a footer longer than the file")
+	}
+	return file[end-int(size) : end], nil
+}

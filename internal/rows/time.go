@@ -1,0 +1,104 @@
+package rows
+
+import "time"
+
+// Times are parsed here because time.Parse takes more than RFC 3339 does (a comma before
+// the fraction, an hour of one digit), and has no fast path for a time without a zone.
+
+const (
+	secondsPerDay = 24 * 60 * 60
+	microsPerDay  = secondsPerDay * 1_000_000
+	// RFC 3339 can spell only the years 0000 to 9999.
+	minDay, maxDay = -719_528, 2_932_896
+	dateSize       = len("2006-01-02")
+)
+
+// number reads a run of digits, and returns -1 for anything else.
+func number(digits []byte) int {
+	n := 0
+	for _, c := range digits {
+		if c < '0' || c > '9' {
+			return -1
+		}
+		n = n*10 + int(c-'0')
+	}
+	return n
+}
+
+func parseDate(text []byte) (days int64, ok bool) {
+	if len(text) != dateSize || text[4] != '-' || text[7] != '-' {
+		return 0, false
+	}
+	year, month, day := number(text[:4]), number(text[5:7]), number(text[8:])
+	t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
+	return t.Unix() / secondsPerDay, year >= 0 && month >= 1 && month <= 12 && t.Day() == day
+}
+
+// parseClock reads "15:04" as minutes.
+func parseClock(text []byte) (minutes int64, ok bool) {
+	h, m := number(text[:2]), number(text[3:5])
+	return int64(h*60 + m), text[2] == ':' && h >= 0 && h < 24 && m >= 0 && m < 60
+}
+
+// parseTime drops digits finer than a microsecond. If zoned, the text needs an offset;
+// if not, it may have none but UTC's.
+func parseTime(text []byte, zoned bool) (micros int64, ok bool) {
+	const size = len("2006-01-02T15:04:05")
+	if len(text) < size || text[16] != ':' || text[10] != 'T' && text[10] != 't' && text[10] != ' ' {
+		return 0, false
+	}
+	days, dateOK := parseDate(text[:dateSize])
+	minutes, clockOK := parseClock(text[11:16])
+	seconds := int64(number(text[17:size]))
+	fraction, zone := parseFraction(text[size:])
+	offset, zoneOK := parseOffset(zone)
+	if !zoned {
+		zoneOK = len(zone) == 0 || zoneOK && offset == 0
+	}
+	micros = days*microsPerDay + ((minutes-offset)*60+seconds)*1_000_000 + fraction
+	return micros, dateOK && clockOK && zoneOK && seconds >= 0 && seconds < 60
+}
+
+func parseFraction(text []byte) (micros int64, rest []byte) {
+	if len(text) == 0 || text[0] != '.' {
+		return 0, text
+	}
+	i := 1
+	for weight := int64(100_000); i < len(text) && text[i] >= '0' && text[i] <= '9'; weight /= 10 {
+		micros += int64(text[i]-'0') * weight
+		i++
+	}
+	if i == 1 {
+		return 0, text
+	}
+	return micros, text[i:]
+}
+
+func parseOffset(zone []byte) (minutes int64, ok bool) {
+	if len(zone) == 1 {
+		return 0, zone[0] == 'Z' || zone[0] == 'z'
+	}
+	clock, negative := cutSign(zone)
+	if len(zone) != len("+07:00") || len(clock) != len("07:00") {
+		return 0, false
+	}
+	if minutes, ok = parseClock(clock); negative {
+		minutes = -minutes
+	}
+	return minutes, ok
+}
+
+func appendDate(dst []byte, days int64) []byte {
+	return time.Unix(days*secondsPerDay, 0).UTC().AppendFormat(dst, time.DateOnly)
+}
+
+// appendTime always writes six digits of fraction, so that times sort as text, and no zone.
+func appendTime(dst []byte, micros int64) []byte {
+	t := time.UnixMicro(micros).UTC()
+	dst = t.AppendFormat(dst, time.RFC3339) // the one layout with a fast path
+	dst[len(dst)-1] = '.'
+	for weight := 100_000_000; weight >= 1000; weight /= 10 {
+		dst = append(dst, byte('0'+t.Nanosecond()/weight%10))
+	}
+	return dst
+}
