@@ -165,3 +165,9 @@ func (t *Trust) StoreKeys() (access, secret string) {
 	return "TT" + strings.ToUpper(hex.EncodeToString(t.derive("store access key", 9))),
 		hex.EncodeToString(t.derive("store secret key", 20))
 }
+
+// StoreReadKeys returns the bundled store's default read-only keys, for outside readers.
+func (t *Trust) StoreReadKeys() (access, secret string) {
+	return "TR" + strings.ToUpper(hex.EncodeToString(t.derive("store read access key", 9))),
+		hex.EncodeToString(t.derive("store read secret key", 20))
+}

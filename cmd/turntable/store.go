@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/internal/local/objects"
+)
+
+func storeCommand() *cobra.Command {
+	var (
+		config objects.Config
+		listen string
+		secret secretFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "store",
+		Short: "Run the bundled S3-compatible object store",
+		Long: "Run the bundled S3-compatible object store: one bucket, named turntable, on one machine.\n\n" +
+			"An object is neither acknowledged nor visible before it is on disk. Unless --access-key is\n" +
+			"given, both pairs of keys are derived from the cluster's secret.",
+		Example: "  turntable store --listen 127.0.0.1:7900 --dir /var/lib/turntable/store --secret-file /etc/turntable/secret",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if config.Keys == (objects.Keys{}) {
+				cluster, err := secret.trust()
+				if err != nil {
+					return err
+				}
+				config.Keys.Access, config.Keys.Secret = cluster.StoreKeys()
+				if config.ReadOnlyKeys == (objects.Keys{}) {
+					config.ReadOnlyKeys.Access, config.ReadOnlyKeys.Secret = cluster.StoreReadKeys()
+				}
+			}
+			server, err := objects.Open(config)
+			if err != nil {
+				return err
+			}
+			// Only now, so that whoever can connect will be answered.
+			listener, err := net.Listen("tcp", listen)
+			if err == nil {
+				slog.Info("the store is serving", "address", listener.Addr().String(), "dir", config.Dir)
+				err = server.Serve(cmd.Context(), listener)
+			}
+			return errors.Join(err, server.Close())
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&listen, "listen", "127.0.0.1:7900", "the address to serve S3 on")
+	flags.StringVar(&config.Dir, "dir", "./turntable-store", "where the objects are kept")
+	flags.DurationVar(&config.Latency, "latency", 0, "imitate cloud storage: add this to each request at the median, and five times this at p99")
+	flags.StringVar(&config.Keys.Access, "access-key", "", "the access key that may read and write")
+	flags.StringVar(&config.Keys.Secret, "secret-key", "", "its secret; set it as TURNTABLE_SECRET_KEY, since other users can see a command line")
+	flags.StringVar(&config.ReadOnlyKeys.Access, "read-access-key", "", "an access key that may only read")
+	flags.StringVar(&config.ReadOnlyKeys.Secret, "read-secret-key", "", "its secret; set it as TURNTABLE_READ_SECRET_KEY")
+	secret.register(flags)
+	return cmd
+}

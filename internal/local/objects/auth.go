@@ -1,0 +1,156 @@
+package objects
+
+import (
+	"crypto/subtle"
+	"encoding/hex"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/smithy-go/aws-http-auth/credentials"
+	"github.com/aws/smithy-go/aws-http-auth/sigv4"
+	sigv4options "github.com/aws/smithy-go/aws-http-auth/v4"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"github.com/turntable-db/turntable/internal/store"
+)
+
+// maxSkew bounds for how long an overheard request can be replayed. Amazon allows 15 minutes;
+// we allow more so that a node with a wrong clock goes on working.
+const maxSkew = 25 * time.Hour
+
+const (
+	payloadHashHeader = "X-Amz-Content-Sha256"
+	unsignedPayload   = "UNSIGNED-PAYLOAD"
+)
+
+type account struct {
+	keys     aws.Credentials
+	mayWrite bool
+	signer   *v4.Signer // keeps the day's derived key
+}
+
+func newAccount(k Keys, mayWrite bool) *account {
+	return &account{aws.Credentials{AccessKeyID: k.Access, SecretAccessKey: k.Secret}, mayWrite, newSigner()}
+}
+
+func newSigner() *v4.Signer {
+	return v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+}
+
+// signature is what a request says about how it was signed.
+type signature struct {
+	access, region string
+	headers        []string
+	value          string
+	payloadHash    string
+	time           time.Time
+}
+
+func parseSignature(header http.Header) (s signature, ok bool) {
+	fields, ok := strings.CutPrefix(header.Get("Authorization"), "AWS4-HMAC-SHA256 ")
+	for field := range strings.SplitSeq(fields, ",") {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
+		case "Credential":
+			if scope := strings.Split(value, "/"); len(scope) == 5 {
+				s.access, s.region = scope[0], scope[2]
+			}
+		case "SignedHeaders":
+			s.headers = strings.Split(value, ";")
+		case "Signature":
+			s.value = value
+		}
+	}
+	var err error
+	s.time, err = time.Parse("20060102T150405Z", header.Get("X-Amz-Date"))
+	s.payloadHash = header.Get(payloadHashHeader)
+	return s, ok && err == nil && s.value != "" && s.payloadHash != ""
+}
+
+// authenticate checks the request's signature, and sets c.body to check the rest as it is read.
+func (s *Server) authenticate(c *call) error {
+	claimed, ok := parseSignature(c.r.Header)
+	if !ok {
+		return errUnsigned
+	}
+	// These headers can change what a request does.
+	for name := range c.r.Header {
+		if strings.HasPrefix(name, "X-Amz-") && name != "X-Amz-User-Agent" &&
+			!slices.ContainsFunc(claimed.headers, func(signed string) bool { return strings.EqualFold(signed, name) }) {
+			return errUnsigned
+		}
+	}
+	a := s.accounts[claimed.access]
+	if a == nil {
+		return errUnknownKey
+	}
+	want, err := a.sign(c.r, claimed)
+	switch {
+	case err != nil || subtle.ConstantTimeCompare([]byte(want), []byte(claimed.value)) != 1:
+		return errSignature
+	case time.Since(claimed.time).Abs() > maxSkew:
+		return errSkew
+	case c.r.Method == http.MethodGet || c.r.Method == http.MethodHead:
+		return nil
+	case !a.mayWrite:
+		return errReadOnly
+	}
+	return c.openBody(a, claimed)
+}
+
+// sign returns the signature that the request should have, by having Amazon's own code sign
+// a copy that has just the headers which the client signed.
+func (a *account) sign(r *http.Request, claimed signature) (string, error) {
+	again := &http.Request{
+		Method: r.Method, Host: r.Host, Header: make(http.Header, len(claimed.headers)),
+		URL: &url.URL{Host: r.Host, Path: r.URL.Path, RawPath: httpbinding.EscapePath(r.URL.Path, false), RawQuery: r.URL.RawQuery},
+	}
+	for _, name := range claimed.headers {
+		// Names stay in lower case: under their usual spelling the signer leaves some out.
+		switch name {
+		case "host", "x-amz-date": // The signer adds these.
+		case "content-length":
+			again.ContentLength, again.Header[name] = r.ContentLength, r.Header["Content-Length"]
+		case "transfer-encoding":
+			again.Header[name] = r.TransferEncoding
+		default:
+			again.Header[name] = r.Header.Values(name)
+		}
+	}
+	var err error
+	switch {
+	case again.ContentLength == 0 && again.Header["content-length"] != nil:
+		err = a.signEmpty(again, claimed)
+	case claimed.region == store.DefaultRegion:
+		err = a.signer.SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, "s3", claimed.region, claimed.time)
+	default: // A signer's cache grows with every region that it is given.
+		err = newSigner().SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, "s3", claimed.region, claimed.time)
+	}
+	_, value, _ := strings.Cut(again.Header.Get("Authorization"), "Signature=")
+	return value, err
+}
+
+// signEmpty is for requests that sign "Content-Length: 0", as those of the Java and C++ SDKs do.
+// The Go SDK's signer can't be made to. Amazon's standalone one can, but it can't sign a chunked
+// body and keeps no keys, so it does only this.
+func (a *account) signEmpty(r *http.Request, claimed signature) (err error) {
+	payloadHash := []byte(claimed.payloadHash)
+	if claimed.payloadHash != unsignedPayload {
+		if payloadHash, err = hex.DecodeString(claimed.payloadHash); err != nil {
+			return err
+		}
+	}
+	signer := sigv4.New(func(o *sigv4options.SignerOptions) { o.HeaderRules, o.DisableDoublePathEscape = everyHeader{}, true })
+	return signer.SignRequest(&sigv4.SignRequestInput{
+		Request: r, PayloadHash: payloadHash, Service: "s3", Region: claimed.region, Time: claimed.time,
+		Credentials: credentials.Credentials{AccessKeyID: a.keys.AccessKeyID, SecretAccessKey: a.keys.SecretAccessKey},
+	})
+}
+
+type everyHeader struct{}
+
+func (everyHeader) IsSigned(string) bool { return true }

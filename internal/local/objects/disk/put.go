@@ -1,0 +1,124 @@
+package disk
+
+import (
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// An object of up to maxSmall bytes goes in the log. A larger one would hold up its batch.
+	maxSmall = 1 << 20
+	// reserve is the space that puts leave on the file system, so that deleting can still work.
+	reserve = 256 << 20
+	// Objects are read and written this many bytes at a time.
+	chunkSize = 16 * blockSize
+)
+
+// Condition decides whether a put may happen, atomically with it.
+type Condition func(current Info, exists bool) bool
+
+// chunkBuffer has room for the blocks of a chunk.
+type chunkBuffer [chunkSize / blockSize * storedSize]byte
+
+var buffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
+
+// Put stores size bytes from body under key, and returns once they are durable.
+// It stores nothing unless body then ends with io.EOF, so body can refuse at the last moment.
+func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) (Info, error) {
+	if key == "" || len(key) > MaxKey || size < 0 {
+		return Info{}, fmt.Errorf("cannot store %d bytes under a key of %d", size, len(key))
+	}
+	if d.free.Load()-size < reserve {
+		return Info{}, ErrFull
+	}
+	d.free.Add(-size)
+
+	ch := change{record: record{kind: smallObject, key: key}}
+	if condition != nil {
+		ch.condition = func(e entry, exists bool) bool { return condition(e.Info, exists) }
+	}
+	in := intake{body: body, left: size, md5: md5.New()}
+	var err error
+	if size <= maxSmall {
+		ch.blocks, err = in.next(make([]byte, blocksLength(size)))
+	} else {
+		ch.kind, ch.large = largeObject, rand.Uint64()|1
+		err = d.writeLarge(ch.large, &in)
+	}
+	if err == nil {
+		ch.Info = Info{Size: size, Modified: time.Now().UnixNano(), CRC32C: in.crc}
+		in.md5.Sum(ch.MD5[:0])
+		err = d.submit([]change{ch})
+		if err != nil && ch.large != 0 && !errors.Is(err, errBroken) {
+			d.removeLarge(ch.large)
+		}
+	}
+	return ch.Info, err
+}
+
+func (d *Disk) writeLarge(id uint64, in *intake) (err error) {
+	f, err := os.OpenFile(d.largePath(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return asFull(err)
+	}
+	defer func() {
+		if err = asFull(errors.Join(err, f.Close())); err != nil {
+			d.removeLarge(id)
+		}
+	}()
+	buffer := buffers.Get().(*chunkBuffer)
+	defer buffers.Put(buffer)
+	for in.left > 0 {
+		blocks, err := in.next(buffer[:])
+		if err != nil {
+			return err
+		}
+		if _, err := f.Write(blocks); err != nil {
+			return err
+		}
+	}
+	return errors.Join(d.sync(f), d.syncDir(d.largeDir()))
+}
+
+// intake turns a body into blocks.
+type intake struct {
+	body io.Reader
+	left int64
+	md5  hash.Hash
+	crc  uint32
+}
+
+// next fills buffer, which has room for whole blocks or for all that is left.
+func (in *intake) next(buffer []byte) ([]byte, error) {
+	used := 0
+	for in.left > 0 && used < len(buffer) {
+		data := buffer[used:][:min(in.left, blockSize)]
+		if _, err := io.ReadFull(in.body, data); errors.Is(err, io.EOF) {
+			return nil, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return nil, err
+		}
+		in.md5.Write(data)
+		in.crc = crc32.Update(in.crc, castagnoli, data)
+		le.PutUint32(buffer[used+len(data):], crc32.Checksum(data, castagnoli))
+		in.left -= int64(len(data))
+		used += len(data) + crc32.Size
+	}
+	if in.left == 0 {
+		var extra [1]byte
+		if _, err := io.ReadFull(in.body, extra[:]); err == nil {
+			return nil, errors.New("the body is longer than was said")
+		} else if !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+	}
+	return buffer[:used], nil
+}

@@ -1,0 +1,116 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+)
+
+// recover rebuilds the index from the log, and clears away what a crash left unfinished.
+func (d *Disk) recover() error {
+	ids, err := fileIDs(d.logDir())
+	if err != nil {
+		return err
+	}
+	for i, id := range ids {
+		if id != ids[0]+uint64(i) {
+			return fmt.Errorf("%s has lost the segment before %s: %w", d.logDir(), fileName(id), ErrDamaged)
+		}
+		if err := d.replay(id, i == len(ids)-1); err != nil {
+			return err
+		}
+	}
+	if len(ids) == 0 {
+		if err := d.addSegment(1); err != nil {
+			return err
+		}
+	}
+	// If only the process died, what it never synced is still there to be read, and is about
+	// to become visible.
+	last := d.segments[len(d.segments)-1].file
+	if err := errors.Join(d.sync(last), d.syncDir(d.logDir()), d.syncDir(d.dir), d.syncDir(filepath.Dir(filepath.Clean(d.dir)))); err != nil {
+		return err
+	}
+	return d.removeOrphans()
+}
+
+func (d *Disk) replay(id uint64, last bool) error {
+	path := filepath.Join(d.logDir(), fileName(id))
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	s := &segment{id: id, file: f}
+	d.segments = append(d.segments, s)
+
+	for s.size < int64(len(contents)) {
+		r, ok := parseRecord(contents, id, s.size)
+		if ok && r.kind > lastKind {
+			return fmt.Errorf("%s was written by a newer version of Turntable", path)
+		}
+		if last && !(ok && allIntact(r.blocks)) && !wasDurable(contents, id, s.size) {
+			slog.Warn("dropping the end of the store's log, which a crash cut short", "bytes", int64(len(contents))-s.size)
+			return f.Truncate(s.size)
+		}
+		// Damaged blocks spoil one object, and reading it says so. Behind a damaged header could
+		// be any change to any key, so no answer could be trusted.
+		if !ok {
+			return fmt.Errorf("%s, at byte %d: %w", path, s.size, ErrDamaged)
+		}
+		d.apply(r.key, r.entry(id, s.size))
+		s.size += r.length()
+	}
+	return nil
+}
+
+// wasDurable tells damage from a torn write. A batch is written only after the one before is
+// durable, so a bad record with a later batch behind it was once good, and was acknowledged.
+// A good record of the same batch proves nothing: a crash can keep a batch's end and lose its start.
+func wasDurable(contents []byte, segment uint64, bad int64) bool {
+	for offset := bad + 1; offset < int64(len(contents)); offset++ {
+		if r, ok := parseRecord(contents, segment, offset); ok && r.batch > bad {
+			return true
+		}
+	}
+	return false
+}
+
+// removeOrphans removes the large files that no record names.
+func (d *Disk) removeOrphans() error {
+	ids, err := fileIDs(d.largeDir())
+	if err != nil {
+		return err
+	}
+	used := make(map[uint64]bool)
+	d.index.Scan(func(_ string, e entry) bool {
+		if e.large != 0 {
+			used[e.large] = true
+		}
+		return true
+	})
+	for _, id := range ids {
+		if !used[id] {
+			d.removeLarge(id)
+		}
+	}
+	return nil
+}
+
+// fileIDs returns, in order, the numbers that name files of ours in dir.
+func fileIDs(dir string) ([]uint64, error) {
+	files, err := os.ReadDir(dir)
+	var ids []uint64
+	for _, f := range files {
+		if id, err := strconv.ParseUint(f.Name(), 16, 64); err == nil && id != 0 && f.Name() == fileName(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}

@@ -1,0 +1,238 @@
+// Package objects is the bundled object store: the part of Amazon's S3 protocol that
+// Turntable and the common table readers use, for one bucket kept by package disk.
+package objects
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/turntable-db/turntable/internal/local/objects/disk"
+	"github.com/turntable-db/turntable/internal/store"
+)
+
+// HealthPath answers 200 to anyone while the store is serving.
+const HealthPath = "/healthz"
+
+// Keys is an access key and its secret.
+type Keys struct{ Access, Secret string }
+
+// Config describes a store.
+type Config struct {
+	Dir  string
+	Keys Keys
+	// ReadOnlyKeys, if set, may get and list, and nothing else.
+	ReadOnlyKeys Keys
+	// Latency imitates cloud storage: each request takes this much longer at the median,
+	// log-normal, and five times this at p99.
+	Latency time.Duration
+}
+
+// Server is an open store.
+type Server struct {
+	disk     *disk.Disk
+	accounts map[string]*account
+	latency  time.Duration
+}
+
+// Open recovers the store in c.Dir, or makes an empty one.
+func Open(c Config) (*Server, error) {
+	s := &Server{latency: c.Latency, accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, true)}}
+	if c.ReadOnlyKeys != (Keys{}) {
+		if c.ReadOnlyKeys.Access == c.Keys.Access {
+			return nil, errors.New("the read-only access key must differ from the other")
+		}
+		s.accounts[c.ReadOnlyKeys.Access] = newAccount(c.ReadOnlyKeys, false)
+	}
+	for _, a := range s.accounts {
+		if a.keys.AccessKeyID == "" || a.keys.SecretAccessKey == "" {
+			return nil, errors.New("an access key and a secret key go together")
+		}
+	}
+	var err error
+	if s.disk, err = disk.Open(c.Dir); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close releases the directory.
+func (s *Server) Close() error { return s.disk.Close() }
+
+// Serve answers requests until ctx ends, and gives those under way a moment to finish.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler: s, MaxHeaderBytes: 64 << 10,
+		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
+		ReadTimeout: 15 * time.Minute, WriteTimeout: 15 * time.Minute,
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// call is one request whose signature is good.
+type call struct {
+	w     http.ResponseWriter
+	r     *http.Request
+	query url.Values
+	key   string
+	body  io.Reader // ends in an error unless it is what was signed
+	size  int64     // of body, or -1
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == HealthPath {
+		return
+	}
+	if s.latency > 0 {
+		time.Sleep(drawLatency(s.latency))
+	}
+	c := &call{w: w, r: r}
+	if r.URL.RawQuery != "" {
+		c.query = r.URL.Query()
+	}
+	err := s.authenticate(c)
+	if err == nil {
+		err = s.route(c)
+	}
+	if err != nil {
+		c.refuse(err)
+	}
+}
+
+func drawLatency(median time.Duration) time.Duration {
+	const z99 = 2.3263 // standard deviations from the median to p99
+	return time.Duration(float64(median) * math.Pow(5, rand.NormFloat64()/z99))
+}
+
+// parameters are all that this server understands. One such as ?tagging or ?acl turns a request
+// into another operation, which must not be mistaken for a put or a delete.
+var parameters = map[string]bool{
+	"list-type": true, "prefix": true, "delimiter": true, "marker": true, "start-after": true, "max-keys": true,
+	"continuation-token": true, "encoding-type": true, "fetch-owner": true, "location": true,
+	"delete": true, "uploads": true, "uploadId": true, "partNumber": true, "x-id": true,
+}
+
+func (s *Server) route(c *call) error {
+	for name := range c.query {
+		if !parameters[name] {
+			return errNotImplemented
+		}
+	}
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(c.r.URL.Path, "/"), "/")
+	c.key = key
+	switch {
+	case bucket == "" && c.r.Method == http.MethodGet:
+		return listBuckets(c)
+	case bucket != store.DefaultBucket:
+		return errNoSuchBucket
+	case key == "":
+		return s.routeBucket(c)
+	case !validKey(key):
+		return errInvalidKey
+	case c.query.Has("uploads") || c.query.Has("uploadId") || c.query.Has("partNumber"):
+		return s.routeUpload(c)
+	}
+	switch c.r.Method {
+	case http.MethodGet, http.MethodHead:
+		return s.get(c)
+	case http.MethodPut:
+		if c.r.Header.Get(copySourceHeader) != "" {
+			return s.copy(c)
+		}
+		return s.put(c, key, c.condition())
+	case http.MethodDelete:
+		return c.answerEmpty(s.disk.Delete(key))
+	}
+	return errNotImplemented
+}
+
+func (s *Server) routeBucket(c *call) error {
+	switch method := c.r.Method; {
+	case method == http.MethodHead, method == http.MethodPut:
+		return nil // It exists, and creating it again is no error.
+	case method == http.MethodPost && c.query.Has("delete"):
+		return s.deleteMany(c)
+	case method == http.MethodGet && c.query.Has("location"):
+		return c.answer("LocationConstraint", struct{}{})
+	case method == http.MethodGet && !c.query.Has("uploads"):
+		return s.list(c)
+	}
+	return errNotImplemented
+}
+
+// validKey admits what a listing's XML can carry. That leaves keys with a NUL for uploads' parts.
+func validKey(key string) bool {
+	return key != "" && len(key) <= disk.MaxKey && utf8.ValidString(key) &&
+		!strings.ContainsFunc(key, func(r rune) bool { return r < ' ' })
+}
+
+// answer sends v as an XML document.
+func (c *call) answer(name string, v any) error {
+	return c.sendXML(http.StatusOK, xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: name}, v)
+}
+
+func (c *call) sendXML(status int, name xml.Name, v any) error {
+	var body strings.Builder
+	body.WriteString(xml.Header)
+	if err := xml.NewEncoder(&body).EncodeElement(v, xml.StartElement{Name: name}); err != nil {
+		return err
+	}
+	c.w.Header().Set("Content-Type", "application/xml")
+	c.w.Header().Set("Content-Length", strconv.Itoa(body.Len()))
+	c.w.WriteHeader(status)
+	_, _ = io.WriteString(c.w, body.String()) // If the client has left, there is no one to tell.
+	return nil
+}
+
+func (c *call) answerEmpty(err error) error {
+	if err == nil {
+		c.w.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+// readXML decodes the request's body.
+func (c *call) readXML(v any) error {
+	body, err := io.ReadAll(http.MaxBytesReader(c.w, io.NopCloser(c.body), 4<<20))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge || err == nil && xml.Unmarshal(body, v) != nil {
+		return errMalformedXML
+	}
+	return err
+}
+
+func (c *call) refuse(err error) {
+	e := asRefusal(err)
+	if e == errInternal {
+		c.log(err)
+	}
+	clear(c.w.Header())
+	_ = c.sendXML(e.status, xml.Name{Local: "Error"}, e) // Two strings can always be encoded.
+}
+
+func (c *call) log(err error) {
+	slog.Error("a store request failed", "method", c.r.Method, "path", c.r.URL.Path, "error", err)
+}
