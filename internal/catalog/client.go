@@ -1,0 +1,104 @@
+// Package catalog is Turntable's narrow view of etcd: the tables' heads and recent
+// versions, the cluster's view, and the epoch. Every read is linearizable.
+//
+// It speaks etcd's gRPC API directly, because etcd's own client spreads requests over
+// all members and keeps sending to one that has gone silent. This one talks to the
+// leader, which saves a hop on every swap, and looks for another as soon as a call fails.
+package catalog
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// callTimeout bounds one request. A swap that runs into it has an unknown outcome.
+	callTimeout = 2 * time.Second
+	// readPatience is how long a read is retried, which covers the election of a leader.
+	readPatience = 4 * time.Second
+	retryPause   = 50 * time.Millisecond
+)
+
+// Config says where the catalog is.
+type Config struct {
+	Endpoints []string    // http:// or https:// URLs of etcd members
+	TLS       *tls.Config // for the https ones
+	LocalIP   net.IP      // to dial from, if set
+	// Latency is added to every request, half on the way there and half on the way back.
+	Latency time.Duration
+	OnCall  func()
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config   Config
+	router   *router
+	revision atomic.Int64
+}
+
+// Open returns a client without waiting for the catalog to answer.
+func Open(c Config) (*Client, error) {
+	if len(c.Endpoints) == 0 {
+		return nil, errors.New("no catalog given: pass --catalog URL")
+	}
+	r, err := newRouter(c)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{config: c, router: r}, nil
+}
+
+// Close ends every call in flight.
+func (c *Client) Close() { c.router.close() }
+
+// Revision returns a revision that the catalog has recently reached.
+func (c *Client) Revision() int64 { return c.revision.Load() }
+
+// txn sends one transaction once. After an error it may still be applied, at any time.
+func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if c.config.OnCall != nil {
+		c.config.OnCall()
+	}
+	c.travel()
+	call, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	resp, err := c.router.current().kv.Txn(call, req)
+	if err != nil {
+		if ctx.Err() == nil {
+			c.router.reconsider()
+		}
+		return nil, fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
+	}
+	c.revision.Store(resp.Header.Revision)
+	c.router.sawTerm(resp.Header.RaftTerm)
+	c.travel()
+	return resp, nil
+}
+
+func (c *Client) travel() { time.Sleep(c.config.Latency / 2) }
+
+// retry sends a transaction that is safe to repeat until it gets an answer.
+func (c *Client) retry(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	deadline := time.Now().Add(readPatience)
+	for {
+		resp, err := c.txn(ctx, min(callTimeout, time.Until(deadline)), req)
+		if err == nil || ctx.Err() != nil || time.Until(deadline) < 2*retryPause {
+			return resp, err
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+// do applies operations that are safe to repeat, atomically.
+func (c *Client) do(ctx context.Context, operations ...*pb.RequestOp) (*pb.TxnResponse, error) {
+	return c.retry(ctx, &pb.TxnRequest{Success: operations})
+}

@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/wire"
+)
+
+// renewTimeout is short because a failed renewal is also what finds a silent member.
+const renewTimeout = time.Second
+
+// View reads who is alive.
+func (c *Client) View(ctx context.Context) (member.View, error) {
+	resp, err := c.do(ctx, get(viewKey))
+	if err != nil {
+		return member.View{}, err
+	}
+	return decodeView(valueOf(resp, 0))
+}
+
+func decodeView(b []byte) (v member.View, err error) {
+	if b == nil {
+		return v, nil // no node has ever joined
+	}
+	if err := wire.Unmarshal(b, &v); err != nil {
+		return v, damaged("the view", err)
+	}
+	return v, nil
+}
+
+func viewIs(id uint64) []*pb.Compare {
+	if id == 0 {
+		return []*pb.Compare{is(viewIDKey, nil)}
+	}
+	return []*pb.Compare{is(viewIDKey, number(id))}
+}
+
+// Renew carries out a member.Renew, and reads the epoch on the way.
+func (c *Client) Renew(ctx context.Context, r member.Renew) (member.Renewed, table.Epoch, error) {
+	req := &pb.TxnRequest{
+		Compare: viewIs(r.View),
+		Success: []*pb.RequestOp{get(epochKey)},
+		Failure: []*pb.RequestOp{get(epochKey), get(viewKey)},
+	}
+	if r.ReadPulses {
+		req.Success = append(req.Success, getAll(pulsePrefix))
+	}
+	if r.Self != 0 {
+		req.Success = append(req.Success, put(pulseKey(r.Self), wire.Marshal(&r.Pulse)))
+	}
+	resp, err := c.txn(ctx, renewTimeout, req)
+	if err != nil {
+		return member.Renewed{Failed: true}, 0, err
+	}
+	epoch := table.Epoch(numberAtEnd(valueOf(resp, 0)))
+	if !resp.Succeeded {
+		view, err := decodeView(valueOf(resp, 1))
+		return member.Renewed{View: &view, Failed: err != nil}, epoch, err
+	}
+	var renewed member.Renewed
+	if r.ReadPulses {
+		renewed.Pulses = map[table.Incarnation]member.Pulse{}
+		for _, kv := range found(resp, 1) {
+			var p member.Pulse
+			if wire.Unmarshal(kv.Value, &p) == nil {
+				renewed.Pulses[table.Incarnation(numberAtEnd(kv.Key))] = p
+			}
+		}
+	}
+	return renewed, epoch, nil
+}
+
+// Propose swaps the view, which is the only way to join, leave or fence. It returns the
+// view afterwards, and whether that is the one proposed.
+func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bool, error) {
+	req := &pb.TxnRequest{
+		Compare: viewIs(p.Next.ID - 1),
+		Success: []*pb.RequestOp{
+			put(viewKey, wire.Marshal(&p.Next)),
+			put(viewIDKey, number(p.Next.ID)),
+		},
+		Failure: []*pb.RequestOp{get(viewKey)},
+	}
+	if len(p.Removed) > 0 {
+		// One operation however many leave. Those who stay renew within the half second.
+		req.Success = append(req.Success, remove(pulsePrefix, endOf(pulsePrefix)))
+	}
+	if p.Next.ID == 1 {
+		req.Success = append(req.Success, put(epochKey, number(1)))
+	}
+	resp, err := c.txn(ctx, callTimeout, req)
+	if err != nil || resp.Succeeded {
+		return p.Next, err == nil, err
+	}
+	view, err := decodeView(valueOf(resp, 0))
+	return view, false, err
+}
+
+// WatchView calls seen with each new view until ctx ends. It may miss some: it only makes
+// news travel faster than renewals would.
+func (c *Client) WatchView(ctx context.Context, seen func(member.View)) {
+	for ctx.Err() == nil {
+		c.watchView(ctx, seen)
+		select {
+		case <-ctx.Done():
+		case <-time.After(2 * retryPause):
+		}
+	}
+}
+
+func (c *Client) watchView(ctx context.Context, seen func(member.View)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewWatchClient(c.router.current().conn).Watch(ctx)
+	if err != nil {
+		return
+	}
+	err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte(viewKey)},
+	}})
+	for err == nil {
+		var resp *pb.WatchResponse
+		if resp, err = stream.Recv(); err != nil || resp.Canceled {
+			return
+		}
+		if n := len(resp.Events); n > 0 {
+			if view, err := decodeView(resp.Events[n-1].Kv.Value); err == nil {
+				c.travel()
+				seen(view)
+			}
+		}
+	}
+}
+
+// AdvanceEpoch moves the epoch on by one, if it is still from.
+func (c *Client) AdvanceEpoch(ctx context.Context, from table.Epoch) error {
+	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
+		Compare: []*pb.Compare{is(epochKey, number(uint64(from)))},
+		Success: []*pb.RequestOp{put(epochKey, number(uint64(from+1)))},
+	})
+	return err
+}
+
+// Compact lets etcd forget the revisions before this one. Turntable never reads an old one.
+func (c *Client) Compact(ctx context.Context, revision int64) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := c.router.current().kv.Compact(ctx, &pb.CompactionRequest{Revision: revision})
+	return err
+}

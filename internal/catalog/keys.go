@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Prefix starts every key that Turntable keeps. Numbers in keys, and the values that are
+// plain numbers, are eight big-endian bytes, so that etcd orders and compares them rightly.
+const Prefix = "/turntable/"
+
+const (
+	viewKey = Prefix + "view"
+	// viewIDKey repeats the view's ID, so that a swap compares eight bytes and not the view.
+	viewIDKey     = Prefix + "view-id"
+	epochKey      = Prefix + "epoch"
+	pulsePrefix   = Prefix + "pulse/"
+	headPrefix    = Prefix + "head/"
+	rootPrefix    = Prefix + "root/"
+	versionPrefix = Prefix + "version/"
+	settingPrefix = Prefix + "setting/"
+	scratchPrefix = Prefix + "scratch/"
+)
+
+func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// numberAtEnd reads the number that ends a key or makes up a value.
+func numberAtEnd(b []byte) uint64 {
+	if len(b) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(b[len(b)-8:])
+}
+
+func versionKey(name string, version uint64) string {
+	return versionPrefix + name + "/" + string(number(version))
+}
+
+func pulseKey(inc table.Incarnation) string { return pulsePrefix + string(number(uint64(inc))) }
+
+// endOf returns the first key above all that start with prefix.
+func endOf(prefix string) string {
+	return prefix[:len(prefix)-1] + string([]byte{prefix[len(prefix)-1] + 1})
+}
+
+func get(key string) *pb.RequestOp { return getRange(key, "") }
+
+func getAll(prefix string) *pb.RequestOp { return getRange(prefix, endOf(prefix)) }
+
+func getRange(from, to string) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{
+		RequestRange: &pb.RangeRequest{Key: []byte(from), RangeEnd: []byte(to)},
+	}}
+}
+
+func put(key string, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
+}
+
+// remove deletes the keys from from up to but not including to; or, with to empty, one key.
+func remove(from, to string) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{
+		RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(to)},
+	}}
+}
+
+func compare(key string, how pb.Compare_CompareResult, value []byte) *pb.Compare {
+	return &pb.Compare{Key: []byte(key), Target: pb.Compare_VALUE, Result: how, TargetUnion: &pb.Compare_Value{Value: value}}
+}
+
+// is compares a key's value. A nil value means that the key is absent.
+func is(key string, value []byte) *pb.Compare {
+	if value == nil {
+		return &pb.Compare{Key: []byte(key), Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{}}
+	}
+	return compare(key, pb.Compare_EQUAL, value)
+}
+
+// found returns what the i-th operation of a transaction read.
+func found(resp *pb.TxnResponse, i int) []*mvccpb.KeyValue {
+	return resp.Responses[i].GetResponseRange().GetKvs()
+}
+
+// valueOf returns the value that the i-th operation read, or nil if the key is absent.
+func valueOf(resp *pb.TxnResponse, i int) []byte {
+	if kvs := found(resp, i); len(kvs) > 0 {
+		return kvs[0].Value
+	}
+	return nil
+}
+
+func damaged(what string, err error) error {
+	return fmt.Errorf("%w: the catalog's copy of %s is unreadable: %w", table.ErrUnavailable, what, err)
+}

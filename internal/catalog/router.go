@@ -1,0 +1,193 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+const (
+	surveyTimeout = 400 * time.Millisecond
+	surveyPause   = 100 * time.Millisecond
+	// A connection that is silent for this long is dialled afresh: after a long cut, TCP's
+	// own retries would come too seldom to notice the heal in time.
+	redialAfter = 3 * time.Second
+	// Fixed flow-control windows turn off gRPC's bandwidth probes, a ping per exchange.
+	windowSize = 4 << 20
+)
+
+// endpoint is a connection to one member of the catalog.
+type endpoint struct {
+	url    string
+	conn   *grpc.ClientConn
+	kv     pb.KVClient
+	silent time.Time // since when, or zero
+}
+
+// router keeps calls pointed at the catalog's leader, or failing that at a member that has one.
+type router struct {
+	config Config
+	all    []*endpoint // owned by run
+	chosen atomic.Pointer[endpoint]
+	term   atomic.Uint64
+	nudge  chan struct{}
+	stop   context.CancelFunc
+	done   sync.WaitGroup
+}
+
+func newRouter(c Config) (*router, error) {
+	r := &router{config: c, nudge: make(chan struct{}, 1)}
+	for _, u := range c.Endpoints {
+		e, err := r.dial(u)
+		if err != nil {
+			return nil, err
+		}
+		r.all = append(r.all, e)
+	}
+	r.chosen.Store(r.all[0])
+	var ctx context.Context
+	ctx, r.stop = context.WithCancel(context.Background())
+	r.done.Go(func() { r.run(ctx) })
+	return r, nil
+}
+
+func (r *router) dial(raw string) (*endpoint, error) {
+	u, err := url.Parse(raw)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("catalog address %q must look like https://HOST:PORT", raw)
+	}
+	security := insecure.NewCredentials()
+	if u.Scheme == "https" {
+		security = credentials.NewTLS(r.config.TLS)
+	}
+	var dialer net.Dialer
+	if r.config.LocalIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: r.config.LocalIP}
+	}
+	conn, err := grpc.NewClient("passthrough:///"+u.Host,
+		grpc.WithTransportCredentials(security),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: retryPause, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second / 2},
+			MinConnectTimeout: redialAfter,
+		}),
+		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
+		grpc.WithDisableRetry(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("catalog %s: %w", raw, err)
+	}
+	return &endpoint{url: raw, conn: conn, kv: pb.NewKVClient(conn)}, nil
+}
+
+func (r *router) current() *endpoint { return r.chosen.Load() }
+
+// reconsider asks for a survey of the members.
+func (r *router) reconsider() {
+	select {
+	case r.nudge <- struct{}{}:
+	default:
+	}
+}
+
+func (r *router) sawTerm(term uint64) {
+	if r.term.Load() != term {
+		r.term.Store(term)
+		r.reconsider()
+	}
+}
+
+func (r *router) close() {
+	r.stop()
+	r.done.Wait()
+	for _, e := range r.all {
+		_ = e.conn.Close()
+	}
+}
+
+func (r *router) run(ctx context.Context) {
+	const mostSurveys = 20 // for one nudge: the leader may simply not be on our list
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.nudge:
+		}
+		for range mostSurveys {
+			found := r.survey(ctx)
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(surveyPause):
+			}
+			if found {
+				break
+			}
+		}
+	}
+}
+
+// survey asks every member who leads, moves to the best, and reports whether that is the leader.
+func (r *router) survey(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	type report struct {
+		at     int
+		status *pb.StatusResponse
+	}
+	reports := make(chan report, len(r.all))
+	for i, e := range r.all {
+		go func() {
+			status, _ := pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{})
+			reports <- report{i, status}
+		}()
+	}
+	was := r.current()
+	var bestRank uint64
+	for range r.all {
+		got := <-reports
+		e, status := r.all[got.at], got.status
+		if status == nil {
+			if e.silent.IsZero() {
+				e.silent = time.Now()
+			}
+			continue
+		}
+		e.silent = time.Time{}
+		// A deposed leader may not know it yet, so a later term outranks being the leader.
+		rank := 2 * status.RaftTerm
+		if status.Leader == status.Header.MemberId {
+			rank++
+		}
+		if status.Leader != 0 && !status.IsLearner && rank > bestRank {
+			bestRank = rank
+			r.chosen.Store(e)
+		}
+	}
+	for i, e := range r.all {
+		// Closing the connection that we have left also ends the calls that hang on it.
+		left := e == was && e != r.current()
+		if !e.silent.IsZero() && (left || time.Since(e.silent) >= redialAfter) {
+			if fresh, err := r.dial(e.url); err == nil {
+				r.all[i] = fresh
+				r.chosen.CompareAndSwap(e, fresh)
+				_ = e.conn.Close()
+			}
+		}
+	}
+	return bestRank%2 == 1
+}

@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// Setting reads one of the small values that the cluster shares, or nil if it is absent.
+func (c *Client) Setting(ctx context.Context, key string) ([]byte, error) {
+	resp, err := c.do(ctx, get(settingPrefix+key))
+	if err != nil {
+		return nil, err
+	}
+	return valueOf(resp, 0), nil
+}
+
+// Settings reads those whose keys start with prefix.
+func (c *Client) Settings(ctx context.Context, prefix string) (map[string][]byte, error) {
+	resp, err := c.do(ctx, getAll(settingPrefix+prefix))
+	if err != nil {
+		return nil, err
+	}
+	all := map[string][]byte{}
+	for _, kv := range found(resp, 0) {
+		all[string(kv.Key[len(settingPrefix):])] = kv.Value
+	}
+	return all, nil
+}
+
+// SwapSetting replaces a setting if it still has the value old. Nil means absent, on
+// either side. After an error the outcome is unknown.
+func (c *Client) SwapSetting(ctx context.Context, key string, old, next []byte) (bool, error) {
+	key = settingPrefix + key
+	change := put(key, next)
+	if next == nil {
+		change = remove(key, "")
+	}
+	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Compare: []*pb.Compare{is(key, old)}, Success: []*pb.RequestOp{change}})
+	return err == nil && resp.Succeeded, err
+}
+
+// Floor does one plain compare-and-swap that writes a scratch key: the least that any
+// commit could cost, which the benchmark measures beside the real thing.
+func (c *Client) Floor(ctx context.Context, key string) error {
+	key = scratchPrefix + key
+	write := []*pb.RequestOp{put(key, number(1))}
+	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Compare: []*pb.Compare{is(key, number(1))}, Success: write, Failure: write})
+	return err
+}

@@ -1,0 +1,168 @@
+// Package mesh carries frames between nodes over mutually authenticated TLS.
+//
+// Each node dials every peer that it has something to say to, and only writes on that
+// connection, so there is no race about who dials whom. Delivery is best effort: Send
+// never blocks, and frames are dropped when a connection breaks or a queue is full. The
+// protocols above repeat what matters.
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// greeting opens each connection, followed by the dialler's own address.
+	greeting = "turntable-peer/1 "
+
+	maxFrame         = 4 << 20
+	maxHandshakes    = 1024
+	handshakeTimeout = 5 * time.Second
+)
+
+// Config describes one node's end of the mesh.
+type Config struct {
+	Address              string // as peers dial it
+	ServerTLS, ClientTLS *tls.Config
+	LocalIP              net.IP        // to dial from, if set
+	Latency              time.Duration // added to each round trip
+	// Receive gets each frame, which it may keep. It is called concurrently and must not block.
+	Receive func(from string, frame []byte)
+	// Refused says that nothing listens at an address: the quickest sign of a killed peer.
+	Refused func(address string)
+	Log     *slog.Logger
+}
+
+// Mesh is safe for concurrent use.
+type Mesh struct {
+	config Config
+	ctx    context.Context
+	stop   context.CancelFunc
+	done   sync.WaitGroup
+
+	mu    sync.RWMutex
+	links map[string]*link
+}
+
+// New returns a mesh that can send. It receives once Serve is called.
+func New(c Config) *Mesh {
+	m := &Mesh{config: c, links: map[string]*link{}}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	return m
+}
+
+// Serve accepts peers' connections in the background, until Close.
+func (m *Mesh) Serve(listener net.Listener) {
+	context.AfterFunc(m.ctx, func() { _ = listener.Close() })
+	handshakes := make(chan struct{}, maxHandshakes)
+	m.done.Go(func() {
+		for m.ctx.Err() == nil {
+			conn, err := listener.Accept()
+			if err != nil {
+				time.Sleep(firstRedial) // closed, or out of descriptors
+				continue
+			}
+			select {
+			case handshakes <- struct{}{}:
+				m.done.Go(func() { m.receive(conn, handshakes) })
+			default:
+				_ = conn.Close()
+			}
+		}
+	})
+}
+
+// Close ends every connection.
+func (m *Mesh) Close() {
+	m.mu.Lock()
+	m.stop()
+	m.mu.Unlock()
+	m.done.Wait()
+}
+
+// Send queues a copy of frame for the peer at address.
+func (m *Mesh) Send(address string, frame []byte) {
+	m.mu.RLock()
+	l := m.links[address]
+	m.mu.RUnlock()
+	if l == nil {
+		if l = m.open(address); l == nil {
+			return
+		}
+	}
+	l.enqueue(frame)
+}
+
+func (m *Mesh) open(address string) *link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.links[address]
+	if l == nil && m.ctx.Err() == nil {
+		l = &link{mesh: m, address: address, wake: make(chan struct{}, 1)}
+		m.links[address] = l
+		m.done.Go(l.run)
+	}
+	return l
+}
+
+func (m *Mesh) forget(l *link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.links, l.address)
+}
+
+func (m *Mesh) receive(raw net.Conn, handshakes chan struct{}) {
+	defer context.AfterFunc(m.ctx, func() { _ = raw.Close() })()
+	defer func() { _ = raw.Close() }()
+	in := bufio.NewReaderSize(tls.Server(raw, m.config.ServerTLS), 2048)
+	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout))
+	hello, err := readFrame(in)
+	<-handshakes
+	if err != nil {
+		m.config.Log.Debug("turned away a connection to the peer port", "from", raw.RemoteAddr(), "error", err)
+		return
+	}
+	from, ok := strings.CutPrefix(string(hello), greeting)
+	if !ok {
+		m.config.Log.Warn("a peer speaks another version of the peer protocol; upgrade the older node",
+			"from", raw.RemoteAddr(), "ours", greeting, "theirs", fmt.Sprintf("%.40q", hello))
+		return
+	}
+	_ = raw.SetDeadline(time.Time{})
+	for {
+		frame, err := readFrame(in)
+		if err != nil {
+			return
+		}
+		m.config.Receive(from, frame)
+	}
+}
+
+var errFrameTooLong = errors.New("frame too long")
+
+func appendFrame(dst, frame []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(frame))), frame...)
+}
+
+func readFrame(in *bufio.Reader) ([]byte, error) {
+	size, err := binary.ReadUvarint(in)
+	if err != nil {
+		return nil, err
+	}
+	if size > maxFrame {
+		return nil, errFrameTooLong
+	}
+	frame := make([]byte, size)
+	_, err = io.ReadFull(in, frame)
+	return frame, err
+}

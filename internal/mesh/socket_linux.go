@@ -1,0 +1,14 @@
+package mesh
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+func limitUnacknowledged(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) {
+		// Without the option a heal is only noticed later, so a failure to set it is no error.
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedLimit.Milliseconds()))
+	})
+}
