@@ -19,6 +19,7 @@ import (
 func TestEveryStore(t *testing.T) {
 	stores := map[string]func(*testing.T) store.Store{
 		"memory": func(*testing.T) store.Store { return new(store.Memory) },
+		"hedged": func(*testing.T) store.Store { return store.Hedge(new(store.Memory)) },
 		"bundled": func(t *testing.T) store.Store {
 			return objectstest.Client(t, objectstest.Start(t), objectstest.Keys)
 		},

@@ -1,0 +1,165 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
+	"github.com/turntable-db/turntable/internal/store"
+)
+
+// A fault answers a request in place of the store, which is next.
+type fault func(w http.ResponseWriter, r *http.Request, next http.Handler)
+
+// behind returns a client whose first n requests meet the fault, and the count of all its requests.
+func behind(t *testing.T, storeURL string, n int64, f fault) (*store.S3, *atomic.Int64) {
+	target, _ := url.Parse(storeURL)
+	next, requests := httputil.NewSingleHostReverseProxy(target), new(atomic.Int64)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requests.Add(1) <= n {
+			f(w, r, next)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	return objectstest.Client(t, proxy.URL, objectstest.Keys), requests
+}
+
+func status(code int) fault {
+	return func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(code) }
+}
+
+// spoil changes the body of the request if it has one, and otherwise that of the answer.
+func spoil(change func([]byte) []byte) fault {
+	return func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		body, _ := io.ReadAll(r.Body)
+		if len(body) > 0 {
+			r.Body = io.NopCloser(bytes.NewReader(change(body)))
+			next.ServeHTTP(w, r)
+			return
+		}
+		answer := httptest.NewRecorder()
+		next.ServeHTTP(answer, r)
+		for name, values := range answer.Header() {
+			w.Header()[name] = values
+		}
+		w.Write(change(answer.Body.Bytes()))
+	}
+}
+
+func TestPassingFaultsAreRetriedAndLastingOnesReported(t *testing.T) {
+	faults := map[string]fault{
+		"500":           status(500),
+		"503":           status(503),
+		"reset":         func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) },
+		"a flipped bit": spoil(func(b []byte) []byte { b[len(b)/2] ^= 1; return b }),
+		"cut short":     spoil(func(b []byte) []byte { return b[:len(b)/2] }),
+	}
+	for name, f := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			storeURL, want := objectstest.Start(t), random(100<<10)
+			s, _ := behind(t, storeURL, 2, f)
+			put(t, s, "key", want)
+			s, _ = behind(t, storeURL, 2, f)
+			if got, err := s.Get(t.Context(), "key", 0, -1); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("got %d other bytes, %v", len(got), err)
+			}
+
+			s, requests := behind(t, storeURL, 100, f)
+			_, getErr := s.Get(t.Context(), "key", 0, -1)
+			if putErr := s.Put(t.Context(), "other", want); getErr == nil || putErr == nil || requests.Load() != 10 {
+				t.Errorf("under a lasting fault, %d requests ended in %v and %v", requests.Load(), getErr, putErr)
+			}
+		})
+	}
+}
+
+func TestRefusalsAreNotRetriedNorTakenForAMissingObject(t *testing.T) {
+	for _, code := range []int{403, 404, 507} {
+		s, requests := behind(t, "http://unused", 100, status(code))
+		if _, err := s.Get(t.Context(), "key", 0, -1); err == nil || errors.Is(err, store.ErrNotFound) || requests.Load() != 1 {
+			t.Errorf("%d: %d requests ended in %v", code, requests.Load(), err)
+		}
+	}
+}
+
+func TestHungStoreGivesAnError(t *testing.T) {
+	t.Parallel()
+	s, requests := behind(t, "http://unused", 100, func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+		io.Copy(io.Discard, r.Body)
+		select {
+		case <-r.Context().Done():
+		case <-time.After(time.Minute):
+		}
+	})
+	if err := s.Put(t.Context(), "key", []byte("x")); err == nil || requests.Load() != 2 {
+		t.Errorf("%d requests ended in %v", requests.Load(), err)
+	}
+}
+
+func withoutAWSConfiguration(t *testing.T) {
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("AWS_CONFIG_FILE", filepath.Join(t.TempDir(), "none"))
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", filepath.Join(t.TempDir(), "none"))
+}
+
+func TestWhichKeysSign(t *testing.T) {
+	storeURL, good := objectstest.Start(t), objectstest.Keys
+	metadata := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		t.Error("the EC2 metadata service was asked")
+	}))
+	defer metadata.Close()
+	for name, c := range map[string]struct{ access, secret, fallback string }{
+		"the chain's":                     {good.Access, good.Secret, "wrong"},
+		"the fallback, on an empty chain": {"", "", good.Secret},
+		"the fallback, for unknown keys":  {"AKIAPERSONAL", "personal", good.Secret},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withoutAWSConfiguration(t)
+			t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", metadata.URL)
+			t.Setenv("AWS_ACCESS_KEY_ID", c.access)
+			t.Setenv("AWS_SECRET_ACCESS_KEY", c.secret)
+			s, err := store.Open(t.Context(), store.Config{URL: storeURL, FallbackAccessKey: good.Access, FallbackSecretKey: c.fallback})
+			if err != nil {
+				t.Fatal(err)
+			}
+			put(t, s, "key", nil)
+		})
+	}
+}
+
+func TestURLs(t *testing.T) {
+	withoutAWSConfiguration(t)
+	for given, want := range map[string]string{
+		"http://host:1":         "http://host:1 s3://turntable",
+		"https://host/b/p/q/":   "https://host s3://b/p/q",
+		"s3://b/p":              "https://s3.eu-west-2.amazonaws.com s3://b/p",
+		"host:1":                "",
+		"http://me:secret@host": "",
+	} {
+		got := ""
+		if s, err := store.Open(t.Context(), store.Config{URL: given, Region: "eu-west-2"}); err == nil {
+			got = s.Endpoint() + " " + s.Location()
+		}
+		if got != want {
+			t.Errorf("%s: got %q, want %q", given, got, want)
+		}
+	}
+}
