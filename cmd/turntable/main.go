@@ -12,10 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/turntable-db/turntable/internal/local/up"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	up.FollowLeash()
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -35,6 +38,7 @@ func rootCommand() *cobra.Command {
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 	}
 	root.AddCommand(storeCommand())
+	root.AddCommand(upCommand(), catalogCommand())
 	return root
 }
 

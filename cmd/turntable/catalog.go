@@ -1,0 +1,61 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/internal/local/etcd"
+)
+
+func catalogCommand() *cobra.Command {
+	var (
+		cfg    etcd.Config
+		secret secretFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "catalog",
+		Short: "Run one member of the bundled catalog",
+		Long: "Run one member of the bundled catalog, an etcd that admits only those who hold the cluster's secret.\n\n" +
+			"A member whose disk is empty, or may be old, copies from the others before it votes or answers.",
+		Example: "  # One of three members. Give each the same --members.\n" +
+			"  turntable catalog --dir /var/lib/turntable --listen 0.0.0.0:7800 --advertise a:7800 --members a:7800,b:7800,c:7800\n\n" +
+			"  # Replace the third member, whose machine or disk is lost, by machine d.\n" +
+			"  turntable catalog --replace --dir /var/lib/turntable --listen 0.0.0.0:7800 --advertise d:7800 --members a:7800,b:7800,d:7800",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Trust, err = secret.trust(); err != nil {
+				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(400) // etcd's heap is small, and its garbage plentiful
+			}
+			cfg.Log = slog.New(slog.NewJSONHandler(os.Stderr, nil))
+			member, err := etcd.Start(cmd.Context(), cfg)
+			if err != nil {
+				return unlessInterrupted(cmd, err)
+			}
+			defer member.Close()
+			return member.Wait(cmd.Context())
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Dir, "dir", "./turntable-catalog", "where this member keeps its data")
+	flags.StringVar(&cfg.Listen, "listen", "127.0.0.1:7800", "HOST:PORT for nodes; members talk to each other on the next port")
+	flags.StringSliceVar(&cfg.Members, "members", nil, "HOST:PORT of all 1, 3 or 5 members, in the same order on each (default: only this one)")
+	flags.StringVar(&cfg.Advertise, "advertise", "", "this member's entry in --members (default: --listen)")
+	flags.BoolVar(&cfg.Replace, "replace", false, "take the place of the member at this position in --members: discard --dir and copy from the others")
+	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote without hearing from the others first; loses writes if this disk is old")
+	secret.register(flags)
+	return cmd
+}
+
+// unlessInterrupted drops the error of a server that was asked to stop while it was starting.
+func unlessInterrupted(cmd *cobra.Command, err error) error {
+	if cmd.Context().Err() != nil {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/internal/local/up"
+)
+
+func upCommand() *cobra.Command {
+	var (
+		cfg    up.Config
+		secret secretFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: "Run a whole cluster on this machine, each part its own process, until Ctrl-C.\n\n" +
+			"Once every node takes writes, DIR/cluster.json holds the token, the addresses and each part's command.\n" +
+			"Nodes inherit TURNTABLE_* variables, so any flag of `turntable node` can be set for all of them.",
+		Example: "  turntable up\n" +
+			"  turntable up --nodes 48 --catalog-members 3 --store-latency 25ms --catalog-latency 5ms --peer-latency 1ms",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Nodes == 0 || cfg.CatalogMembers == 0 {
+				return errors.New("--nodes and --catalog-members cannot be 0")
+			}
+			if !cmd.Flags().Changed("catalog-members") {
+				cfg.CatalogMembers = 0 // as many as the directory has
+			}
+			if cfg.Secret, err = secret.value(); err != nil {
+				return err
+			}
+			cfg.OnExit = func(p up.Process, err error) {
+				how := "exited"
+				if err != nil {
+					how = fmt.Sprintf("died (%v)", err)
+				}
+				cmd.PrintErrf("%s (pid %d) %s and is not restarted; see %s\n", p.Name, p.PID, how, p.Log)
+			}
+			began := time.Now()
+			cluster, err := up.Start(cmd.Context(), cfg)
+			if err != nil {
+				return unlessInterrupted(cmd, err)
+			}
+			defer cluster.Stop()
+			announce(cmd, cluster.Info(), cfg.Dir, time.Since(began))
+			<-cmd.Context().Done()
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&cfg.Nodes, "nodes", 3, "database nodes")
+	flags.IntVar(&cfg.CatalogMembers, "catalog-members", 1, "1, 3 or 5; fixed on a directory's first run")
+	flags.StringVar(&cfg.Dir, "dir", up.DefaultDir, "where all data goes, and one log file for each process")
+	flags.IntVar(&cfg.BasePort, "base-port", 7400, "the first node's HTTP port, and the first of the 1000 that may be used; 0 picks a free one")
+	flags.StringVar(&cfg.Turns, "turns", "", "how nodes take turns: classic or shared (default: the best one)")
+	flags.DurationVar(&cfg.StoreLatency, "store-latency", 0, "imitate cloud storage: the median added to a store request, with five times that at p99")
+	flags.DurationVar(&cfg.CatalogLatency, "catalog-latency", 0, "round trip added between a node and the catalog")
+	flags.DurationVar(&cfg.PeerLatency, "peer-latency", 0, "round trip added between nodes")
+	flags.BoolVar(&cfg.OwnAddresses, "own-addresses", false, "give each process its own 127.x.y.z address, so that a firewall can cut any link (Linux)")
+	secret.register(flags)
+	return cmd
+}
+
+func announce(cmd *cobra.Command, info up.Info, dir string, took time.Duration) {
+	urls := info.NodeURLs()
+	nodes := urls[0]
+	if len(urls) > 1 {
+		nodes += " to " + urls[len(urls)-1]
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Turntable is up after %.1f s. Ctrl-C stops it.\n  nodes  %s\n  token  in %s\n  logs   %s\n",
+		took.Seconds(), nodes, filepath.Join(dir, "cluster.json"), filepath.Join(dir, "logs"))
+}

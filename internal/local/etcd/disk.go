@@ -1,0 +1,167 @@
+package etcd
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"golang.org/x/sys/unix"
+
+	"github.com/turntable-db/turntable/internal/local/filelock"
+	"github.com/turntable-db/turntable/internal/trust"
+)
+
+// disk is a member's directory. etcd owns member/ in it, and run/ holds the certificate
+// (etcd reads only files) and the seal.
+type disk struct {
+	dir  string
+	lock *os.File
+}
+
+// learning is the seal of a disk that a learner is filling. It has promised nothing yet.
+const learning = "learning"
+
+func openDisk(dir string, pem trust.PEM) (*disk, error) {
+	d := &disk{dir: dir}
+	err := os.MkdirAll(d.runFile(""), 0o700)
+	if err != nil {
+		return nil, err
+	}
+	if d.lock, err = filelock.Try(dir); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	info := d.peerTLS()
+	if err := errors.Join(
+		os.WriteFile(info.TrustedCAFile, pem.Authority, 0o600),
+		os.WriteFile(info.CertFile, pem.Certificate, 0o600),
+		os.WriteFile(info.KeyFile, pem.Key, 0o600),
+	); err != nil {
+		d.close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *disk) close() { d.lock.Close() }
+
+func (d *disk) runFile(name string) string { return filepath.Join(d.dir, "run", name) }
+
+func (d *disk) peerTLS() transport.TLSInfo {
+	return transport.TLSInfo{
+		TrustedCAFile: d.runFile("ca.pem"), CertFile: d.runFile("cert.pem"), KeyFile: d.runFile("key.pem"),
+		ClientCertAuth: true, ServerName: trust.MemberName, SkipClientSANVerify: true,
+	}
+}
+
+// fingerprint changes when the directory is copied, renamed or has its contents swapped, and
+// when the machine restarts, which is when a whole disk can be rolled back unseen. It is
+// empty where the system does not tell one boot from the next.
+func (d *disk) fingerprint() string {
+	var s unix.Stat_t
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || unix.Stat(d.dir, &s) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%sdevice %d inode %d changed %d\n", boot, s.Dev, s.Ino, s.Ctim.Nano())
+}
+
+func (d *disk) seal() string {
+	b, _ := os.ReadFile(d.runFile("seal")) // unreadable is as good as absent: the disk is in doubt
+	return string(b)
+}
+
+// setSeal does not sync. A seal lost with the power would have been void after the restart.
+func (d *disk) setSeal(s string) error { return os.WriteFile(d.runFile("seal"), []byte(s), 0o600) }
+
+// vouch records that the disk holds all that this member has ever promised.
+func (d *disk) vouch() error    { return d.setSeal(d.fingerprint()) }
+func (d *disk) distrust() error { return d.setSeal("") }
+
+// vouched reports whether these are the very files that the member last wrote.
+func (d *disk) vouched() bool {
+	f := d.fingerprint()
+	return f != "" && f == d.seal()
+}
+
+// wipe removes etcd's data. The rename makes it all or nothing.
+func (d *disk) wipe() error {
+	discarded := d.runFile("discarded")
+	if err := os.RemoveAll(discarded); err != nil {
+		return err
+	}
+	if err := os.Rename(datadir.ToMemberDir(d.dir), discarded); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(discarded)
+}
+
+// position is the last entry of a raft log. The zero value is an empty disk.
+type position struct{ Term, Index uint64 }
+
+// compare orders logs as a raft election does.
+func (p position) compare(q position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+func (d *disk) hasLog() bool { return wal.Exist(datadir.ToWALDir(d.dir)) }
+
+// position reads the log's end. It is safe beside a running etcd.
+func (d *disk) position() (position, error) {
+	if !d.hasLog() || d.seal() == learning {
+		return position{}, nil
+	}
+	dir := datadir.ToWALDir(d.dir)
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil || len(snapshots) == 0 {
+		return position{}, cmp.Or(err, wal.ErrSnapshotNotFound)
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	w, err := wal.OpenForRead(zap.NewNop(), dir, snapshot)
+	if err != nil {
+		return position{}, err
+	}
+	defer w.Close()
+	_, _, entries, err := w.ReadAll()
+	if err != nil {
+		return position{}, err
+	}
+	p := position{snapshot.GetTerm(), snapshot.GetIndex()}
+	if n := len(entries); n > 0 {
+		p = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
+	}
+	if p.Term <= 1 {
+		return position{}, nil // only the founding entries: this member never heard a leader
+	}
+	return p, nil
+}
+
+// readdress makes the stored peer URLs those of the flags. etcd itself can change them only
+// through a quorum, which it cannot have after all members have moved.
+func (d *disk) readdress(urls map[string]string) error {
+	path := datadir.ToBackendFileName(d.dir)
+	if _, err := os.Stat(path); err != nil {
+		return err
+	}
+	db := backend.NewDefaultBackend(zap.NewNop(), path)
+	stored := schema.NewMembershipBackend(zap.NewNop(), db)
+	members, _ := stored.MustReadMembersFromBackend()
+	// The count is one short while a member is being replaced, and 0 before the first commit.
+	if n := len(members); n != 0 && n != len(urls) && n != len(urls)-1 {
+		return errors.Join(fmt.Errorf("%s belongs to a catalog of %d, not %d, members", d.dir, n, len(urls)), db.Close())
+	}
+	for _, member := range members {
+		if u, ok := urls[member.Name]; ok {
+			member.PeerURLs = []string{u}
+			stored.MustSaveMemberToBackend(member)
+		}
+	}
+	return db.Close()
+}

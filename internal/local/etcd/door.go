@@ -1,0 +1,116 @@
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/trust"
+)
+
+const (
+	// standingProtocol is the TLS application protocol by which one asks for a member's standing.
+	standingProtocol = "turntable-standing/1"
+	handshakeTimeout = 10 * time.Second
+	maxStandingSize  = 4 << 10
+)
+
+// door is a member's client port. It tells the member's standing from the very start, since
+// members need that before any of them runs etcd. As a net.Listener it yields gRPC
+// connections, but hangs up on them until the member has caught up, so clients go elsewhere.
+type door struct {
+	net.Listener
+	standing  func() (standing, error)
+	admitting atomic.Bool
+	clients   chan net.Conn
+	closed    chan struct{}
+	once      sync.Once
+}
+
+func openDoor(address string, config *tls.Config, standing func() (standing, error)) (*door, error) {
+	config.NextProtos = []string{"h2", standingProtocol}
+	l, err := tls.Listen("tcp", address, config)
+	if err != nil {
+		return nil, err
+	}
+	d := &door{Listener: l, standing: standing, clients: make(chan net.Conn), closed: make(chan struct{})}
+	go func() {
+		for {
+			c, err := l.Accept()
+			switch {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil:
+				time.Sleep(pollInterval) // out of descriptors, most likely
+			default:
+				go d.greet(c.(*tls.Conn))
+			}
+		}
+	}()
+	return d, nil
+}
+
+func (d *door) greet(c *tls.Conn) {
+	err := errors.Join(c.SetDeadline(time.Now().Add(handshakeTimeout)), c.Handshake())
+	switch {
+	case err != nil:
+	case c.ConnectionState().NegotiatedProtocol == standingProtocol:
+		if s, err := d.standing(); err == nil {
+			_ = json.NewEncoder(c).Encode(s) // the asker tries again
+		}
+	case d.admitting.Load() && c.SetDeadline(time.Time{}) == nil:
+		select {
+		case d.clients <- c:
+			return
+		case <-d.closed:
+		}
+	}
+	c.Close()
+}
+
+// Accept implements net.Listener.
+func (d *door) Accept() (net.Conn, error) {
+	select {
+	case c := <-d.clients:
+		return c, nil
+	case <-d.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Close implements net.Listener.
+func (d *door) Close() error {
+	d.once.Do(func() { close(d.closed) })
+	return d.Listener.Close()
+}
+
+// ask returns a member's standing, or nil if it gives none in time.
+func ask(ctx context.Context, address string, tr *trust.Trust) *standing {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	dialer := tls.Dialer{Config: tr.ClientTLS()}
+	dialer.Config.NextProtos = []string{standingProtocol}
+	c, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil
+	}
+	defer c.Close()
+	context.AfterFunc(ctx, func() { c.Close() })
+	var s standing
+	if json.NewDecoder(io.LimitReader(c, maxStandingSize)).Decode(&s) != nil {
+		return nil
+	}
+	return &s
+}
+
+// Serving reports whether the member at address has caught up and answers clients.
+func Serving(ctx context.Context, address string, tr *trust.Trust) bool {
+	s := ask(ctx, address, tr)
+	return s != nil && s.Serving
+}

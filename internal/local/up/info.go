@@ -1,0 +1,113 @@
+package up
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// The roles of a cluster's parts.
+const (
+	RoleNode    = "node"
+	RoleCatalog = "catalog"
+	RoleStore   = "store"
+)
+
+const (
+	// DefaultDir is where a cluster keeps its data unless told otherwise.
+	DefaultDir = "./turntable-data"
+	infoFile   = "cluster.json"
+	secretFile = "secret"
+)
+
+// Info is DIR/cluster.json: all that a program needs to use, or to break, a running cluster.
+type Info struct {
+	Token string `json:"token"`
+	// Secret is the cluster's. The catalog admits only those who derive their TLS from it.
+	Secret    string      `json:"secret"`
+	Store     StoreInfo   `json:"store"`
+	Catalog   CatalogInfo `json:"catalog"`
+	Processes []Process   `json:"processes"`
+}
+
+// StoreInfo is how to reach the store.
+type StoreInfo struct {
+	Endpoint  string `json:"endpoint"`
+	Bucket    string `json:"bucket"`
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+}
+
+// CatalogInfo is how to reach the catalog.
+type CatalogInfo struct {
+	Endpoints []string `json:"endpoints"`
+	// LatencyMicros is what nodes add to each of their requests. The catalog itself adds nothing.
+	LatencyMicros int64 `json:"latency_us"`
+}
+
+// Process is one part. Running Argv with Env as its whole environment starts it again.
+type Process struct {
+	Role string   `json:"role"`
+	Name string   `json:"name"`
+	PID  int      `json:"pid"`
+	Host string   `json:"host"`
+	URL  string   `json:"url"`
+	Dir  string   `json:"dir,omitempty"` // its data; nodes have none
+	Log  string   `json:"log"`
+	Argv []string `json:"argv"`
+	Env  []string `json:"env"`
+}
+
+// ReadInfo reads the cluster.json of the cluster that runs in dir.
+func ReadInfo(dir string) (Info, error) {
+	var info Info
+	path := filepath.Join(dir, infoFile)
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return info, err
+	}
+	if err := json.Unmarshal(b, &info); err != nil {
+		return info, fmt.Errorf("%s: %w", path, err)
+	}
+	return info, nil
+}
+
+// Role returns the parts with one role, in the order of their numbers.
+func (i Info) Role(role string) (parts []Process) {
+	for _, p := range i.Processes {
+		if p.Role == role {
+			parts = append(parts, p)
+		}
+	}
+	return parts
+}
+
+// NodeURLs returns the base URL of each node's API.
+func (i Info) NodeURLs() (urls []string) {
+	for _, p := range i.Role(RoleNode) {
+		urls = append(urls, p.URL)
+	}
+	return urls
+}
+
+// writePrivate replaces a file atomically and durably, with mode 0600.
+func writePrivate(path string, content []byte) error {
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if _, err := f.Write(content); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}

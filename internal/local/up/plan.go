@@ -1,0 +1,217 @@
+package up
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/trust"
+)
+
+// Config describes a cluster. Only Dir is needed.
+type Config struct {
+	Binary         string // the turntable command; by default the running one
+	Dir            string
+	Nodes          int // by default 3
+	CatalogMembers int // by default as many as Dir has, or 1
+	BasePort       int // by default any that is free
+	Turns          string
+	StoreLatency   time.Duration
+	CatalogLatency time.Duration
+	PeerLatency    time.Duration
+	OwnAddresses   bool
+	// Secret is by default the one kept in Dir, which is made on the first run.
+	Secret string
+	// Env is added to this process's environment. Of both, nodes get the TURNTABLE_*
+	// variables, by which any of their flags can be set, and all parts get Go's own.
+	Env []string
+	// OnExit hears of each part that ends without having been told to.
+	OnExit func(p Process, err error)
+}
+
+// MaxNodes is what fits into a cluster's 1000 ports.
+const MaxNodes = 400
+
+// Where each kind of port starts, counted from the base port.
+const (
+	nodeOffset    = 0
+	catalogOffset = 400 // two for each member
+	storeOffset   = 500
+	peerOffset    = 600
+	portSpan      = 1000
+)
+
+const bucket = "turntable"
+
+func (c *Config) setDefaults() (err error) {
+	if c.Binary == "" {
+		if c.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if c.Dir, err = filepath.Abs(c.Dir); err != nil {
+		return err
+	}
+	existing := 0 // by the highest number, since a member's directory may have been lost
+	for _, n := range []int{1, 3, 5} {
+		for i := max(0, n-2); i < n; i++ {
+			if _, err := os.Stat(filepath.Join(c.Dir, partName(RoleCatalog, i))); err == nil {
+				existing = n
+			}
+		}
+	}
+	c.Nodes, c.CatalogMembers = cmp.Or(c.Nodes, 3), cmp.Or(c.CatalogMembers, existing, 1)
+	switch {
+	case c.Nodes < 1 || c.Nodes > MaxNodes:
+		return fmt.Errorf("--nodes must be 1 to %d", MaxNodes)
+	case !slices.Contains([]int{1, 3, 5}, c.CatalogMembers):
+		return errors.New("--catalog-members must be 1, 3 or 5")
+	case existing != 0 && existing != c.CatalogMembers:
+		return fmt.Errorf("%s was made with --catalog-members %d, which cannot be changed", c.Dir, existing)
+	case c.BasePort < 0 || c.BasePort+portSpan > 1<<16:
+		return fmt.Errorf("--base-port must be at most %d", 1<<16-portSpan)
+	case min(c.StoreLatency, c.CatalogLatency, c.PeerLatency) < 0:
+		return errors.New("a latency cannot be negative")
+	case c.OwnAddresses && runtime.GOOS != "linux":
+		return errors.New("--own-addresses works only on Linux")
+	}
+	return nil
+}
+
+func partName(role string, i int) string { return role + "-" + strconv.Itoa(i+1) }
+
+// offsets returns every port that the cluster listens on, counted from the base port.
+func (c *Config) offsets() (offsets []int) {
+	for i := range c.Nodes {
+		offsets = append(offsets, nodeOffset+i, peerOffset+i)
+	}
+	for i := range 2 * c.CatalogMembers {
+		offsets = append(offsets, catalogOffset+i)
+	}
+	return append(offsets, storeOffset)
+}
+
+// host returns the address of the part that owns a port. An own address spells the part's
+// first port (7401 gives 127.1.74.101), so that two clusters never share one.
+func (c *Config) host(offset int) string {
+	switch {
+	case !c.OwnAddresses:
+		return "127.0.0.1"
+	case offset >= peerOffset:
+		offset -= peerOffset
+	case offset >= catalogOffset && offset < storeOffset:
+		offset -= offset % 2
+	}
+	port := c.BasePort + offset
+	return fmt.Sprintf("127.%d.%d.%d", 1+port/10000, port/100%100, 100+port%100)
+}
+
+func (c *Config) address(offset int) string {
+	return net.JoinHostPort(c.host(offset), strconv.Itoa(c.BasePort+offset))
+}
+
+func (c *Config) catalogAddresses() (addresses []string) {
+	for i := range c.CatalogMembers {
+		addresses = append(addresses, c.address(catalogOffset+2*i))
+	}
+	return addresses
+}
+
+// plan returns the cluster as it will be, but for the process ids. Secrets go by the
+// environment only, since every user of the machine can read a command line.
+func (c *Config) plan(tr *trust.Trust, leash string) Info {
+	inherited := map[string]string{}
+	for _, entry := range append(os.Environ(), c.Env...) {
+		name, value, _ := strings.Cut(entry, "=")
+		inherited[name] = value
+	}
+	info := Info{
+		Token:   cmp.Or(inherited["TURNTABLE_TOKEN"], tr.AdminToken()),
+		Secret:  c.Secret,
+		Store:   StoreInfo{Endpoint: "http://" + c.address(storeOffset), Bucket: bucket},
+		Catalog: CatalogInfo{LatencyMicros: c.CatalogLatency.Microseconds()},
+	}
+	info.Store.AccessKey, info.Store.SecretKey = tr.StoreKeys()
+	for _, address := range c.catalogAddresses() {
+		info.Catalog.Endpoints = append(info.Catalog.Endpoints, "https://"+address)
+	}
+
+	common := []string{"TURNTABLE_SECRET=" + c.Secret, leashVariable + "=" + leash}
+	// With the keys named, a node never mistakes the user's own AWS credentials for the store's.
+	forNodes := []string{"AWS_ACCESS_KEY_ID=" + info.Store.AccessKey, "AWS_SECRET_ACCESS_KEY=" + info.Store.SecretKey}
+	for name, value := range inherited {
+		if slices.Contains(runtimeVariables, name) {
+			common = append(common, name+"="+value)
+		} else if strings.HasPrefix(name, "TURNTABLE_") && !slices.ContainsFunc(ownVariables, func(prefix string) bool {
+			return strings.HasPrefix(name, prefix)
+		}) {
+			forNodes = append(forNodes, name+"="+value)
+		}
+	}
+	if inherited["GOMAXPROCS"] == "" {
+		// Dozens of schedulers that each spin on every core would spend the machine on looking for work.
+		cores := runtime.GOMAXPROCS(0)
+		forNodes = append(forNodes, "GOMAXPROCS="+strconv.Itoa(min(cores, max(2, 4*cores/c.Nodes))))
+	}
+
+	add := func(role, name, scheme string, offset int, env []string, args ...string) {
+		p := Process{
+			Role: role, Name: name, Host: c.host(offset), URL: scheme + "://" + c.address(offset),
+			Log:  filepath.Join(c.Dir, "logs", name+".log"),
+			Argv: append([]string{c.Binary, role, "--listen", c.address(offset)}, args...),
+			Env:  slices.Sorted(slices.Values(slices.Concat(common, env))),
+		}
+		if role != RoleNode {
+			p.Dir = filepath.Join(c.Dir, name)
+			p.Argv = append(p.Argv, "--dir", p.Dir)
+		}
+		info.Processes = append(info.Processes, p)
+	}
+	for i := range c.Nodes {
+		add(RoleNode, partName(RoleNode, i), "http", nodeOffset+i, forNodes, c.nodeArgs(i, info)...)
+	}
+	for i := range c.CatalogMembers {
+		add(RoleCatalog, partName(RoleCatalog, i), "https", catalogOffset+2*i, nil,
+			"--members", strings.Join(c.catalogAddresses(), ","))
+	}
+	add(RoleStore, RoleStore, "http", storeOffset, nil, latencyArgs("--latency", c.StoreLatency)...)
+	return info
+}
+
+var (
+	// runtimeVariables reach every part.
+	runtimeVariables = []string{"GOCOVERDIR", "GODEBUG", "GOGC", "GOMAXPROCS", "GOMEMLIMIT", "GORACE", "GOTRACEBACK", "TMPDIR"}
+	// ownVariables are the prefixes of those that no node inherits, because they would
+	// point it at another cluster's credentials.
+	ownVariables = []string{"TURNTABLE_SECRET", leashVariable}
+)
+
+func (c *Config) nodeArgs(i int, info Info) []string {
+	host := c.host(nodeOffset + i)
+	args := []string{
+		"--name", partName(RoleNode, i), "--peer-listen", c.address(peerOffset + i), "--advertise", host,
+		"--catalog", strings.Join(info.Catalog.Endpoints, ","), "--store", info.Store.Endpoint,
+	}
+	if c.OwnAddresses {
+		args = append(args, "--dial-from", host)
+	}
+	if c.Turns != "" {
+		args = append(args, "--turns", c.Turns)
+	}
+	return slices.Concat(args, latencyArgs("--catalog-latency", c.CatalogLatency), latencyArgs("--peer-latency", c.PeerLatency))
+}
+
+func latencyArgs(flag string, d time.Duration) []string {
+	if d == 0 {
+		return nil
+	}
+	return []string{flag, d.String()}
+}
