@@ -143,7 +143,7 @@ func (t *Trust) ClientTLS() *tls.Config {
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{t.cert},
 		// The standard check insists on a host name. VerifyConnection does all the rest of it.
-		InsecureSkipVerify: true, //nolint:gosec
+		InsecureSkipVerify: true,
 		VerifyConnection: func(s tls.ConnectionState) error {
 			options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool()}
 			for _, c := range s.PeerCertificates[1:] {

@@ -1,0 +1,40 @@
+# `make test` and `make lint` need only Go. Checks that need more (a model checker, outside
+# readers, a browser, a firewall) each have a file in mk/, whose target installs what it
+# needs and adds itself to CI_TARGETS.
+
+RACE ?= false
+TEST_FLAGS ?=
+BENCH_FLAGS ?=
+CI_TARGETS := lint
+
+# Real-process tests keep a few cores busy each, so only so many run at once.
+CORES := $(shell getconf _NPROCESSORS_ONLN)
+TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( $(CORES) / 4 + 1 )))
+
+.PHONY: build test lint bench ci-targets clean
+
+build: ## Build bin/turntable
+	go build -o bin/turntable ./cmd/turntable
+
+test: ## Run the tests; RACE=true adds the race detector, to the started processes too
+	go build -race=$(RACE) -o bin/turntable-under-test ./cmd/turntable
+	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable-under-test \
+		go test -race=$(RACE) -count=1 -p $(TEST_PACKAGES_AT_ONCE) -timeout 15m $(TEST_FLAGS) ./...
+
+lint: bin/golangci-lint ## Check the code's format and style
+	bin/golangci-lint run
+	go mod tidy -diff
+
+bin/golangci-lint: tools/go.mod
+	go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+
+bench: build ## Run the benchmark on a cluster of its own
+	bin/turntable bench $(BENCH_FLAGS)
+
+clean:
+	rm -rf bin
+
+-include mk/*.mk
+
+ci-targets: ## List what CI runs besides the tests
+	@echo $(CI_TARGETS)
