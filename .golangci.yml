@@ -19,7 +19,7 @@ linters:
     - wastedassign
   settings:
     staticcheck:
-      checks: [all, -ST1020, -ST1021, -ST1022, -QF*]
+      checks: [all, -ST1016, -ST1020, -ST1021, -ST1022, -QF*]
   exclusions:
     presets: [std-error-handling]
     rules:

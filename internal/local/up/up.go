@@ -3,6 +3,7 @@
 package up
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -199,7 +200,7 @@ func (c *Cluster) AwaitReady(ctx context.Context, names ...string) error {
 		}
 		for _, name := range names {
 			if other, err := c.child(name); err == nil && other.ended() {
-				return fmt.Errorf("%s ended (%v): %s", name, other.err, other.lastWords())
+				return fmt.Errorf("%s ended (%w): %s", name, cmp.Or(other.err, errors.New("exit status 0")), other.lastWords())
 			}
 		}
 		select {

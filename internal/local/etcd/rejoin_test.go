@@ -1,0 +1,97 @@
+package etcd
+
+import (
+	"math/bits"
+	"slices"
+	"strconv"
+	"testing"
+)
+
+// everyColdStart yields each way that n members can come back: with one of three logs or
+// none, and with a disk that is vouched for or in doubt.
+func everyColdStart(n int, yield func(all []*standing)) {
+	const kinds = 7
+	total := 1
+	for range n {
+		total *= kinds
+	}
+	logs := []position{{}, {2, 9}, {2, 12}, {3, 10}}
+	for code := range total {
+		all := make([]*standing, n)
+		for i := range all {
+			kind := code % kinds
+			all[i] = &standing{Process: strconv.Itoa(i), Position: logs[(kind+1)/2], Running: kind > 0 && kind%2 == 0}
+			code /= kinds
+		}
+		yield(all)
+	}
+}
+
+func TestNoQuorumAfterAColdStartCanForgetAWrite(t *testing.T) {
+	for _, n := range []int{3, 5} {
+		everyColdStart(n, func(all []*standing) {
+			best := slices.MaxFunc(all, func(a, b *standing) int { return a.Position.compare(b.Position) }).Position
+			var vouched, haveBest, haveLog uint
+			for i, s := range all {
+				if s.Running {
+					vouched |= 1 << i
+				}
+				if s.Position == best {
+					haveBest |= 1 << i
+				}
+				if s.Position != (position{}) {
+					haveLog |= 1 << i
+				}
+			}
+			// All who may resume do so at once, which is the worst that a race can do.
+			running := vouched
+			for range n {
+				var resuming []int
+				for i, s := range all {
+					switch d, _ := decide(i, all); {
+					case s.Running:
+					case d == found && haveLog != 0:
+						t.Fatalf("member %d founds a new catalog over logs %b", i, haveLog)
+					case d == resume:
+						resuming = append(resuming, i)
+					}
+				}
+				for _, i := range resuming {
+					all[i].Running, running = true, running|1<<i
+				}
+			}
+			quorum := n/2 + 1
+			for voters := range uint(1 << n) {
+				if voters&^running == 0 && bits.OnesCount(voters) >= quorum && voters&haveBest == 0 && voters&^vouched != 0 {
+					t.Fatalf("members %b can elect a leader without the best log (%b); vouched for: %b", voters, haveBest, vouched)
+				}
+			}
+			if bits.OnesCount(haveLog) >= quorum && bits.OnesCount(running) < quorum {
+				t.Fatalf("members %b have logs, but only %b run", haveLog, running)
+			}
+		})
+	}
+}
+
+func TestMemberInDoubtWaitsForASilentOne(t *testing.T) {
+	for _, mine := range []position{{}, {2, 5}, {9, 99}} {
+		all := []*standing{{Process: "me", Position: mine}, {Process: "other", Position: position{2, 5}, Running: true}, nil}
+		if d, _ := decide(0, all); d != wait {
+			t.Errorf("with log %v: decision %d", mine, d)
+		}
+		all[1].Led = true
+		if d, _ := decide(0, all); d != replace {
+			t.Errorf("with log %v and a working catalog: decision %d", mine, d)
+		}
+	}
+}
+
+func TestOnlyTheProcessThatWasSeenEmptyJoinsAFounding(t *testing.T) {
+	founder := &standing{Process: "a", Running: true, Founders: []string{"a", "b", "c"}}
+	if d, _ := decide(1, []*standing{founder, {Process: "b"}, nil}); d != found {
+		t.Errorf("the same process: decision %d", d)
+	}
+	if d, _ := decide(1, []*standing{founder, {Process: "b again"}, {Process: "c"}}); d != wait {
+		t.Errorf("a later process, which may have voted and lost its disk: decision %d", d)
+	}
+}
