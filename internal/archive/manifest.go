@@ -65,6 +65,8 @@ type Manifest struct {
 	// between two files, and versions without rows may be in none.
 	Files  []table.MergedFile
 	Pieces Pieces
+	// Added holds the versions up to Through that added a column, in order.
+	Added []uint64
 
 	// The first so many files and pieces are stored in the object shelf, not in the manifest's own.
 	shelf         string
@@ -75,11 +77,25 @@ type Manifest struct {
 // Clone returns a copy whose lists may be changed.
 func (m *Manifest) Clone() *Manifest {
 	c := *m
-	c.Files = slices.Clone(m.Files)
+	c.Files, c.Added = slices.Clone(m.Files), slices.Clone(m.Added)
 	for s := range c.Pieces {
 		c.Pieces[s] = slices.Clone(m.Pieces[s])
 	}
 	return &c
+}
+
+// Extend adds records, which follow Through, given the files and pieces made of them.
+func (m *Manifest) Extend(name string, records []table.Record, files []table.MergedFile, pieces Pieces) {
+	m.Table, m.Through = name, records[len(records)-1].Version
+	m.Files = append(m.Files, files...)
+	for s := range pieces {
+		m.Pieces[s] = append(m.Pieces[s], pieces[s]...)
+	}
+	for i := range records {
+		if records[i].Kind == table.AddColumn {
+			m.Added = append(m.Added, records[i].Version)
+		}
+	}
 }
 
 // Shelved returns how many of the first files, and how many pieces in all, Shelve has moved.
@@ -144,6 +160,7 @@ func (m *Manifest) Encode(w *wire.Writer) {
 	w.Text(m.Table)
 	w.Uint(m.Through)
 	w.Text(m.shelf)
+	encodeList(w, m.Added, func(v *uint64, w *wire.Writer) { w.Uint(*v) })
 	encodeList(w, m.Files[m.shelvedFiles:], encodeFile)
 	for s, pieces := range m.Pieces {
 		encodeList(w, pieces[m.shelvedPieces[s]:], (*Piece).encode)
@@ -154,6 +171,7 @@ func (m *Manifest) Encode(w *wire.Writer) {
 func (m *Manifest) Decode(r *wire.Reader) {
 	r.Format("a manifest", format)
 	m.Table, m.Through, m.shelf = r.Text(), r.Uint(), r.Text()
+	m.Added = decodeList(r, 1, func(v *uint64, r *wire.Reader) { *v = r.Uint() })
 	m.Files = decodeList(r, 7, decodeFile)
 	for s := range m.Pieces {
 		m.Pieces[s] = decodeList(r, 10, (*Piece).decode)

@@ -14,6 +14,13 @@ import (
 // spans for Producers.
 const namesPerBucket = 256
 
+func seriesOf(n table.Name) Series {
+	if n.Kind == table.ByProducer {
+		return Producers
+	}
+	return Keys
+}
+
 type entry struct {
 	hash hash
 	table.Landing

@@ -20,9 +20,10 @@ func (a *Archive) Add(ctx context.Context, records []table.Record, newKey func()
 		r := &records[i]
 		whole.Epoch = max(whole.Epoch, r.Epoch)
 		for j := range r.Writes {
-			w, s := &r.Writes[j], Keys
-			if w.Name.Kind == table.ByProducer {
-				s, landed = Producers, append(landed, spanOf(w.Name))
+			w := &r.Writes[j]
+			s := seriesOf(w.Name)
+			if s == Producers {
+				landed = append(landed, spanOf(w.Name))
 			}
 			entries[s] = append(entries[s], entry{hashOf(w.Name), table.Landing{Version: r.Version, Digest: w.Digest, Try: w.Try}})
 		}
@@ -50,8 +51,7 @@ func (a *Archive) Add(ctx context.Context, records []table.Record, newKey func()
 }
 
 // Merge uploads one piece that can replace the pieces from … to-1 of one of m's series.
-// Only a merge that starts right after the last final piece may be final. It calls newKey
-// just before the upload, so that the work done until then cannot outlive the object's epoch.
+// Only a merge that starts right after the last final piece may be final.
 func (a *Archive) Merge(ctx context.Context, m *Manifest, s Series, from, to int, final bool, newKey func() string) (Piece, error) {
 	if finals := CountFinal(m.Pieces[s]); from < finals || final && from > finals {
 		return Piece{}, fmt.Errorf("a merge from piece %d would leave the %d final pieces out of order", from, finals)

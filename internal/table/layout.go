@@ -14,8 +14,11 @@ const PackPrefix = "packs/"
 // PackPrefixOf returns the prefix of one epoch's packs. Epochs sort as their prefixes do.
 func PackPrefixOf(e Epoch) string { return fmt.Sprintf("%s%08x/", PackPrefix, uint64(e)) }
 
+// TablesPrefix is where upkeep's objects go.
+const TablesPrefix = "tables/"
+
 // Prefix returns the prefix of all that upkeep writes for one table.
-func Prefix(table string) string { return "tables/" + table + "/" }
+func Prefix(table string) string { return TablesPrefix + table + "/" }
 
 // NewObjectKey names a new object of a table, such as tables/scans/data/EPOCH-RANDOM.parquet.
 // No key is ever written with two different contents.

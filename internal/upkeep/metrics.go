@@ -1,0 +1,26 @@
+package upkeep
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	checkpoints, superseded, mergedBytes, deleted prometheus.Counter
+	failures                                      *prometheus.CounterVec
+}
+
+func newMetrics(r prometheus.Registerer) *metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(r).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		checkpoints: counter("turntable_checkpoints_total", "Checkpoints that this node made."),
+		superseded:  counter("turntable_checkpoints_superseded_total", "Checkpoints that lost to another node's."),
+		mergedBytes: counter("turntable_merged_bytes_total", "Bytes of merged files that this node wrote."),
+		deleted:     counter("turntable_deleted_objects_total", "Objects that this node's clean-up deleted."),
+		failures: promauto.With(r).NewCounterVec(prometheus.CounterOpts{
+			Name: "turntable_upkeep_failures_total", Help: "Upkeep tasks that failed and will be tried again.",
+		}, []string{"task"}),
+	}
+}
