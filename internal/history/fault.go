@@ -1,0 +1,162 @@
+package history
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+// The limits that promise 4 sets.
+const (
+	// StallLimit bounds the delay of other writers, and the time to recover once a fault ends.
+	StallLimit = 15 * time.Second
+	// RefusalLimit is how soon a node that is cut off from its peers refuses writes.
+	RefusalLimit = 5 * time.Second
+)
+
+// Fault is something that was done to the cluster during a run. Whoever injects faults
+// from outside writes these to a file, one a line.
+type Fault struct {
+	Name  string    `json:"name"`
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"` // when it was undone
+	// Victims are the nodes whose own clients may suffer. Everyone else is an "other writer".
+	Victims []string `json:"victims,omitempty"`
+	// Sides, in place of Victims, are two groups of which the cluster may keep either.
+	// The one that acknowledged the smaller share of its writes counts as the victims.
+	Sides [][]string `json:"sides,omitempty"`
+	// CutOff tells that the victims ran, but could not reach most of their peers.
+	CutOff bool `json:"cut_off,omitempty"`
+	// Outage tells that the catalog or the store was down, so stalls count from End.
+	Outage bool `json:"outage,omitempty"`
+}
+
+// Stall is what a fault did to other writers. Its Victims are always filled in.
+type Stall struct {
+	Fault
+	// LongestMS is the longest that a write waited without any of its tries going to a
+	// victim, during the fault or while the cluster recovered from it.
+	LongestMS float64 `json:"longest_ms"`
+	Writes    int     `json:"writes"` // how many such writes there were
+}
+
+// span is a fault on the record's clock.
+type span struct {
+	start, end, until time.Duration
+	victim            []bool // by node
+}
+
+// Stalls measures each fault, and reports to findings where promise 4 was broken.
+func (r *Record) Stalls(faults []Fault, findings *Findings) []Stall {
+	stalls, spans := make([]Stall, len(faults)), make([]span, len(faults))
+	for i, f := range faults {
+		s := span{start: f.Start.Sub(r.Start), end: f.End.Sub(r.Start)}
+		s.until = s.end + StallLimit
+		for _, next := range faults {
+			if next.Start.After(f.End) {
+				s.until = min(s.until, next.Start.Sub(r.Start))
+			}
+		}
+		if len(f.Sides) == 2 {
+			f.Victims = f.Sides[0]
+			if r.answers(s, f.Sides[1]).share() < r.answers(s, f.Sides[0]).share() {
+				f.Victims = f.Sides[1]
+			}
+		}
+		s.victim = r.among(f.Victims)
+		stalls[i].Fault, spans[i] = f, s
+	}
+	ends := r.endsOfOthers(spans)
+	for i, s := range spans {
+		stall := &stalls[i]
+		var longest time.Duration
+		for w, end := range ends {
+			due := r.Writes[w].Due
+			if end > s.start && due < s.until {
+				if stall.Outage {
+					due = max(due, s.end)
+				}
+				longest = max(longest, end-due)
+				stall.Writes++
+			}
+		}
+		stall.LongestMS = float64(longest.Microseconds()) / 1000
+		if longest > StallLimit {
+			findings.Add(Violationf(Stalled, "%s of %v held a write through other nodes for %v", stall.Name, stall.Victims, longest))
+		}
+		if stall.Writes == 0 {
+			findings.Add(Violationf(Unproven, "no other node was written through during %s", stall.Name))
+		}
+		if stall.CutOff {
+			r.checkRefusals(stall.Fault, s, findings)
+		}
+	}
+	return stalls
+}
+
+func (r *Record) among(names []string) []bool {
+	in := make([]bool, len(r.Nodes))
+	for i, name := range r.Nodes {
+		in[i] = slices.Contains(names, name)
+	}
+	return in
+}
+
+// endsOfOthers returns for each write when it ended or first turned to a victim, whichever
+// came first; or 0 if it began with a victim.
+func (r *Record) endsOfOthers(spans []span) []time.Duration {
+	ends, begins := make([]time.Duration, len(r.Writes)), make([]time.Duration, len(r.Writes))
+	for w, f := range r.Fates() {
+		ends[w], begins[w] = f.Ended, never
+	}
+	for _, t := range r.Tries {
+		begins[t.Write] = min(begins[t.Write], t.Sent)
+	}
+	for _, t := range r.Tries {
+		if slices.ContainsFunc(spans, func(s span) bool { return s.victim[t.Node] && t.Answered > s.start && t.Sent < s.until }) {
+			if ends[t.Write] = min(ends[t.Write], t.Sent); t.Sent == begins[t.Write] {
+				ends[t.Write] = 0
+			}
+		}
+	}
+	return ends
+}
+
+// answers is how some nodes answered the tries sent once they had had time to notice a fault.
+type answers struct {
+	refused, acknowledged int
+	other                 []Try // neither of 503 nor unsent
+}
+
+func (a answers) share() float64 {
+	return float64(a.acknowledged) / float64(a.refused+len(a.other)+1)
+}
+
+func (r *Record) answers(s span, nodes []string) (a answers) {
+	in := r.among(nodes)
+	for _, t := range r.Tries {
+		// A refusal is at once. A try sent just before the end may rightly see the cluster healed.
+		if !in[t.Node] || t.Sent < s.start+RefusalLimit || t.Sent > s.end-time.Second || t.Outcome == NotSent {
+			continue
+		}
+		if t.Status == http.StatusServiceUnavailable {
+			a.refused++
+			continue
+		}
+		if a.other = append(a.other, t); t.Outcome.Acknowledged() {
+			a.acknowledged++
+		}
+	}
+	return a
+}
+
+func (r *Record) checkRefusals(f Fault, s span, findings *Findings) {
+	a := r.answers(s, f.Victims)
+	for _, t := range a.other {
+		findings.Add(Violationf(NotRefused, "%v into %s, %s was sent a write and answered with status %d after %v",
+			t.Sent-s.start, f.Name, r.Nodes[t.Node], t.Status, t.Answered-t.Sent))
+	}
+	if a.refused+len(a.other) == 0 && s.end-s.start > 2*RefusalLimit {
+		findings.Add(Violationf(Unproven, "no write was sent to the nodes that %s cut off", f.Name))
+	}
+}

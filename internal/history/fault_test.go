@@ -1,0 +1,92 @@
+package history
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	a = iota
+	b
+	c
+)
+
+// script builds a record of three nodes, one write at a time.
+type script struct{ Record }
+
+func (s *script) write(tries ...Try) {
+	for _, t := range tries {
+		t.Write = int32(len(s.Writes))
+		s.Tries = append(s.Tries, t)
+	}
+	s.Writes = append(s.Writes, Write{Due: tries[0].Sent})
+}
+
+func try(node int16, sent, answered time.Duration, status int16) Try {
+	t := Try{Node: node, Sent: sent * time.Second, Answered: answered * time.Second, Status: status}
+	switch status {
+	case http.StatusOK:
+		t.Outcome, t.Version = Landed, 1
+	case http.StatusServiceUnavailable:
+		t.Outcome = Refused
+	}
+	return t
+}
+
+func TestStalls(t *testing.T) {
+	start := time.Now()
+	for name, test := range map[string]struct {
+		fault   Fault // from 10 s to 30 s
+		writes  [][]Try
+		longest float64
+		broken  []Broken
+	}{
+		"a victim's own clients do not count": {
+			Fault{Victims: []string{"a"}},
+			[][]Try{{try(a, 11, 29, 0), try(b, 29, 30, 200)}, {try(b, 10, 13, 200)}}, 3000, nil,
+		},
+		"a write counts until it turns to a victim": {
+			Fault{Victims: []string{"a"}},
+			[][]Try{{try(b, 10, 12, 503), try(a, 12, 29, 0), try(c, 29, 30, 200)}}, 2000, nil,
+		},
+		"retries through healthy nodes add up": {
+			Fault{Victims: []string{"a"}},
+			[][]Try{{try(b, 10, 20, 0), try(c, 20, 26, 200)}}, 16000, []Broken{Stalled},
+		},
+		"an outage counts from its end": {
+			Fault{Outage: true}, [][]Try{{try(b, 10, 20, 0), try(c, 20, 32, 200)}}, 2000, nil,
+		},
+		"the side that refuses is the victim": {
+			Fault{Sides: [][]string{{"a"}, {"b"}}, CutOff: true},
+			[][]Try{{try(a, 16, 17, 200)}, {try(b, 16, 16, 503), try(a, 25, 26, 200)}}, 1000, nil,
+		},
+		"both sides write": {
+			Fault{Sides: [][]string{{"a"}, {"b"}}, CutOff: true},
+			[][]Try{{try(a, 16, 17, 200)}, {try(b, 16, 17, 200)}}, 1000, []Broken{NotRefused},
+		},
+		"a node that is cut off hangs": {
+			Fault{Victims: []string{"a"}, CutOff: true},
+			[][]Try{{try(a, 16, 26, 0)}, {try(b, 16, 17, 200)}}, 1000, []Broken{NotRefused},
+		},
+		"nobody wrote": {Fault{Victims: []string{"a"}}, [][]Try{{try(b, 1, 2, 200)}}, 0, []Broken{Unproven}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := script{Record{Start: start, Nodes: []string{"a", "b", "c"}}}
+			for _, tries := range test.writes {
+				s.write(tries...)
+			}
+			test.fault.Start, test.fault.End = start.Add(10*time.Second), start.Add(30*time.Second)
+			var findings Findings
+			stall := s.Stalls([]Fault{test.fault}, &findings)[0]
+			var broken []Broken
+			for _, v := range findings.List() {
+				broken = append(broken, v.Broken)
+			}
+			if stall.LongestMS != test.longest || !slices.Equal(broken, test.broken) {
+				t.Errorf("got a stall of %v ms and %v, want %v ms and %v", stall.LongestMS, findings.List(), test.longest, test.broken)
+			}
+		})
+	}
+}
