@@ -39,6 +39,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(storeCommand())
 	root.AddCommand(upCommand(), catalogCommand())
+	root.AddCommand(benchCommand())
 	return root
 }
 

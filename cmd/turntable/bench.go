@@ -1,0 +1,260 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/turntable-db/turntable/internal/bench"
+	"github.com/turntable-db/turntable/internal/bench/fault"
+	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/store"
+)
+
+type benchFlags struct {
+	config bench.Config
+	output benchOutput
+	record string
+
+	scale              float64
+	singleTable        bool
+	traffic            []string
+	shard, startAt     string
+	faults             []string
+	faultLength        time.Duration
+	outsideFaults      bool
+	faultLog           string
+	up                 up.Config
+	cloud              bool
+	clusterFile, store string
+	urls, catalog      []string
+	secret             secretFlags
+}
+
+func benchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Load a cluster, time every write, and check every answer",
+		Long: "Send the Harrowgate load, time every write from when it was due, then read everything back and check it.\n" +
+			"Without --cluster or --urls it starts a cluster of its own. It fails if any promise was broken.\n\n" +
+			"Faults strike the hottest table's holder, or any node with :random after their name:\n" + fault.Help(),
+		Example: "  turntable bench --scale 0.1 --duration 10s\n" +
+			"  turntable bench --nodes 48 --cloud --json run.json\n" +
+			"  turntable bench --nodes 6 --scale 0.1 --faults kill,pause,drain:random --plot faults.svg\n" +
+			"  turntable bench --urls http://a:7400,http://b:7400 --shard 1/2 --start-at 2030-01-01T12:00:00Z --json 1.json",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	f.registerLoad(cmd.Flags())
+	f.registerCluster(cmd.Flags())
+	f.output.register(cmd.Flags())
+	cmd.Flags().StringVar(&f.record, "record", "", "write every try and read to this file, as JSON")
+	cmd.Flags().SortFlags = false
+	cmd.MarkFlagsMutuallyExclusive("scale", "rate")
+	cmd.MarkFlagsMutuallyExclusive("tables", "single-table")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "faults")
+	cmd.AddCommand(benchReportCommand())
+	return cmd
+}
+
+func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
+	c := &f.config
+	flags.Float64Var(&f.scale, "scale", 1, "multiple of the Harrowgate load, which is 3,000 writes/s of about 20 rows")
+	flags.Float64Var(&c.Shape.Rate, "rate", 0, "writes a second over all shards, in place of --scale")
+	flags.IntVar(&c.Shape.Tables, "tables", load.Tables, "how many tables: four hot ones, then a Zipf tail")
+	flags.BoolVar(&f.singleTable, "single-table", false, "send every write to one table")
+	flags.StringVar(&c.TablePrefix, "table-prefix", "bench", "the tables are PREFIX_000, PREFIX_001, ...")
+	flags.StringVar((*string)(&c.Shape.Names), "names", string(load.Mixed), "how writes are named: key, producer or mixed")
+	flags.StringSliceVar(&f.traffic, "traffic", nil, fmt.Sprintf("make the load uneven, with any of %v", load.AllTraffic))
+	flags.DurationVar(&c.Duration, "duration", time.Minute, "how long to measure; with --faults, by default as long as they take")
+	flags.DurationVar(&c.Warmup, "warmup", 10*time.Second, "load before that, which is checked but not timed")
+	flags.DurationVar(&c.GiveUp, "give-up", time.Minute, "how long after it was due a write is still retried")
+	flags.BoolVar(&c.Overload, "overload", false, "do not retry a write that got 429, to measure goodput")
+	flags.Float64Var(&c.FloorRate, "floor-rate", 200, "samples of the floor a second")
+	flags.StringSliceVar(&c.Probes, "probes", nil, fmt.Sprintf("time reads beside the load, any of %v", bench.AllProbes))
+	flags.Float64Var(&c.ProbeRate, "probe-rate", 5, "probes of each kind a second; with faults, 50 by default")
+	flags.Uint64Var(&c.Shape.Seed, "seed", 1, "decides the schedule and random faults; the rows are new in every run")
+	flags.StringVar(&f.shard, "shard", "1/1", "send part I of N of the load, and check that part")
+	flags.StringVar(&f.startAt, "start-at", "", "begin at this moment (RFC 3339), so that shards begin together")
+	flags.StringSliceVar(&f.faults, "faults", nil, "faults to inject after the warm-up, one after another")
+	flags.DurationVar(&f.faultLength, "fault-length", fault.DefaultLength, "how long each fault lasts")
+	flags.BoolVar(&f.outsideFaults, "outside-faults", false, "check as with --faults while someone else injects them")
+	flags.StringVar(&f.faultLog, "fault-log", "", "like --outside-faults, with their times in this file once the load ends")
+}
+
+func (f *benchFlags) registerCluster(flags *pflag.FlagSet) {
+	flags.IntVar(&f.up.Nodes, "nodes", 3, "nodes to start")
+	flags.BoolVar(&f.cloud, "cloud", false, "three catalog members, and latencies of 25ms (store), 5ms (catalog) and 1ms (peers)")
+	flags.IntVar(&f.up.CatalogMembers, "catalog-members", 1, "1, 3 or 5")
+	flags.DurationVar(&f.up.StoreLatency, "store-latency", 0, "as for up")
+	flags.DurationVar(&f.up.CatalogLatency, "catalog-latency", 0, "as for up; with --catalog, added to the floor's swap")
+	flags.DurationVar(&f.up.PeerLatency, "peer-latency", 0, "as for up")
+	flags.StringVar(&f.up.Turns, "turns", "", "as for up")
+	flags.BoolVar(&f.up.OwnAddresses, "own-addresses", false, "as for up; cuts imply it")
+	flags.IntVar(&f.up.BasePort, "base-port", 0, "as for up (default: any that is free)")
+	flags.StringVar(&f.up.Dir, "dir", "", "keep the cluster's data and logs here (default: a temporary directory)")
+	flags.StringVar(&f.clusterFile, "cluster", "", "load the running cluster of this cluster.json, or of this directory")
+	flags.StringSliceVar(&f.urls, "urls", nil, "load these running nodes")
+	flags.StringVar(&f.config.Token, "token", "", "with --urls: a token that may create tables")
+	flags.StringSliceVar(&f.catalog, "catalog", nil, "with --urls, --store and the secret: as for a node, to measure the floor")
+	flags.StringVar(&f.store, "store", "", "see --catalog")
+	f.secret.register(flags)
+}
+
+// settle works out the settings that depend on other flags.
+func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
+	c := &f.config
+	imply := func(when bool, defaults map[string]string) {
+		for name, value := range defaults {
+			if when && !flags.Changed(name) {
+				err = errors.Join(err, flags.Set(name, value))
+			}
+		}
+	}
+	if f.outsideFaults || f.faultLog != "" {
+		c.Faults = bench.Outside(f.faultLog)
+	}
+	imply(f.singleTable, map[string]string{"tables": "1"})
+	imply(f.cloud, map[string]string{"catalog-members": "3", "store-latency": "25ms", "catalog-latency": "5ms", "peer-latency": "1ms"})
+	imply(len(f.faults) > 0, map[string]string{"duration": "1s"})
+	imply(len(f.faults) > 0 || c.Faults != nil, map[string]string{"probes": bench.ReadBack, "probe-rate": "50", "traffic": string(load.Repeats)})
+	c.Shape.Rate = cmp.Or(c.Shape.Rate, f.scale*load.Rate)
+	for _, t := range f.traffic {
+		c.Shape.Traffic = append(c.Shape.Traffic, load.Traffic(t))
+	}
+	if _, err := fmt.Sscanf(f.shard, "%d/%d", &c.Shape.Shard, &c.Shape.Shards); err != nil {
+		return fmt.Errorf("--shard must be like 2/4, not %q", f.shard)
+	}
+	if f.startAt != "" && c.StartAt.UnmarshalText([]byte(f.startAt)) != nil {
+		return fmt.Errorf("--start-at must be like %s, not %q", time.Now().UTC().Format(time.RFC3339), f.startAt)
+	}
+	if slices.ContainsFunc(c.Probes, func(p string) bool { return !slices.Contains(bench.AllProbes, p) }) {
+		return fmt.Errorf("--probes must be among %v", bench.AllProbes)
+	}
+	if c.Duration <= 0 || c.Warmup < 0 || c.ProbeRate <= 0 {
+		return errors.New("--duration and --probe-rate must be above 0, and --warmup not below it")
+	}
+	return errors.Join(err, c.Shape.Validate())
+}
+
+func (f *benchFlags) run(cmd *cobra.Command) error {
+	if err := f.settle(cmd.Flags()); err != nil {
+		return err
+	}
+	ctx, c := cmd.Context(), &f.config
+	c.Progress = cmd.ErrOrStderr()
+	switch {
+	case len(f.urls) > 0:
+		if err := f.aimAtURLs(ctx); err != nil {
+			return err
+		}
+	case f.clusterFile != "":
+		info, err := up.ReadInfo(filepath.Clean(strings.TrimSuffix(f.clusterFile, "cluster.json")))
+		if err != nil {
+			return err
+		}
+		if err := f.aimAt(ctx, info); err != nil {
+			return err
+		}
+	default:
+		stop, err := f.startCluster(ctx)
+		defer stop()
+		if err != nil {
+			return err
+		}
+	}
+	// The generator's heap is small, and its collections would show up as the cluster's latency.
+	debug.SetGCPercent(400)
+	report, record, err := bench.Run(ctx, *c)
+	if c.Floor != nil {
+		if err := c.Floor.Close(ctx); err != nil && ctx.Err() == nil {
+			cmd.PrintErrln("the floor's objects are left in the store, under bench/:", err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	saved := writeFile(f.record, func(w io.Writer) error { return json.NewEncoder(w).Encode(record) })
+	return errors.Join(saved, f.output.write(cmd, report))
+}
+
+// startCluster starts the run's own cluster. stop is to be called even after an error.
+func (f *benchFlags) startCluster(ctx context.Context) (stop func(), err error) {
+	var cluster *up.Cluster
+	var temporary string
+	stop = func() {
+		if cluster != nil {
+			cluster.Stop()
+		}
+		_ = os.RemoveAll(temporary) // nothing to be done about it
+	}
+	specs, err := fault.Parse(f.faults)
+	if err != nil {
+		return stop, err
+	}
+	if f.up.Dir == "" {
+		if temporary, err = os.MkdirTemp("", "turntable-bench-"); err != nil {
+			return stop, err
+		}
+		f.up.Dir = temporary
+	}
+	c := &f.config
+	f.up.OwnAddresses = f.up.OwnAddresses || fault.NeedFirewall(specs)
+	f.up.OnExit = func(p up.Process, err error) {
+		fmt.Fprintf(c.Progress, "%s ended by itself (%v); see %s\n", p.Name, err, p.Log)
+	}
+	if cluster, err = up.Start(ctx, f.up); err != nil {
+		return stop, err
+	}
+	c.Conditions = fmt.Sprintf("%s turns, %d in the catalog, latency: store %v, catalog %v, peers %v",
+		cmp.Or(f.up.Turns, "default"), f.up.CatalogMembers, f.up.StoreLatency, f.up.CatalogLatency, f.up.PeerLatency)
+	if len(specs) > 0 {
+		if c.Faults, err = fault.New(cluster, specs, f.faultLength, c.Shape.Seed); err != nil {
+			return stop, err
+		}
+	}
+	return stop, f.aimAt(ctx, cluster.Info())
+}
+
+func (f *benchFlags) aimAt(ctx context.Context, info up.Info) (err error) {
+	f.config.Aim(info)
+	f.config.Floor, err = bench.OpenLocalFloor(ctx, info)
+	return err
+}
+
+func (f *benchFlags) aimAtURLs(ctx context.Context) (err error) {
+	c := &f.config
+	floor := len(f.catalog) > 0 && f.store != ""
+	if floor || c.Token == "" {
+		t, err := f.secret.trust()
+		if err != nil {
+			return fmt.Errorf("--urls needs --token or the cluster's secret, and the floor needs the secret: %w", err)
+		}
+		c.Token = cmp.Or(c.Token, t.AdminToken())
+		objects := store.Config{URL: f.store}
+		objects.FallbackAccessKey, objects.FallbackSecretKey = t.StoreKeys()
+		if floor {
+			c.Floor, err = bench.OpenFloor(ctx, objects, catalog.Config{Endpoints: f.catalog, TLS: t.ClientTLS(), Latency: f.up.CatalogLatency})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.Nodes, err = bench.NodesAt(ctx, f.urls, c.Token)
+	return err
+}

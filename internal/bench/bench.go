@@ -1,0 +1,297 @@
+// Package bench drives the Harrowgate load against a cluster, records all that its clients
+// send and get, reads everything back, and reports the waits and costs of a run whose
+// answers were all checked. It uses the public API only, except to measure the floor.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/history"
+)
+
+const progressGap = 5 * time.Second
+
+// Config describes one run.
+type Config struct {
+	Nodes []Node
+	Token string
+	// Processes lists by role the catalog and store processes on this machine, for their CPU time.
+	Processes map[string][]int
+	// Conditions says how the cluster was set up, for the report.
+	Conditions string
+
+	Shape       load.Shape
+	TablePrefix string
+	// StartAt, if set, is when the warm-up begins: the same moment for all shards.
+	StartAt          time.Time
+	Warmup, Duration time.Duration
+	// GiveUp is how long after it was due a write is still retried.
+	GiveUp time.Duration
+	// Overload drops a write that gets a 429, so that the offered load stays what was asked for.
+	Overload bool
+
+	// Floor, if set, is sampled FloorRate times a second.
+	Floor     *Floor
+	FloorRate float64
+	// Probes, of AllProbes, are each sent ProbeRate times a second.
+	Probes    []string
+	ProbeRate float64
+
+	// Faults, if set, runs once the warm-up is over. The load goes on until it returns.
+	Faults Faults
+
+	Progress io.Writer
+}
+
+// Faults is what is done to the cluster during a run.
+type Faults interface {
+	// Longest bounds how long Inject takes.
+	Longest() time.Duration
+	// Inject does its faults to the load's hottest table and undoes them. It returns a
+	// history.Violation if the cluster does not recover.
+	Inject(ctx context.Context, target Target) error
+	// Log returns the faults that there were. It is called when all else is over.
+	Log() ([]history.Fault, error)
+}
+
+// run is the state of one run.
+type run struct {
+	Config
+	cluster       *cluster
+	links         []*link
+	plan          *load.Plan
+	bases         []uint64        // each table's version before the run
+	lateness      []time.Duration // by write: how long after it was due its goroutine ran
+	readBackEvery int32
+	findings      history.Findings
+	busy          sync.WaitGroup // all that makes requests during the load
+	open          atomic.Int64   // writes that are due and not over
+
+	mu        sync.Mutex
+	record    *history.Record
+	timings   []timing
+	recent    Waits   // since the last line of progress
+	hotWrites []int32 // the first table's acknowledged writes
+}
+
+// Run runs the load and checks it. Broken promises are in the report; an error means that
+// the run could not be made or checked.
+func Run(ctx context.Context, c Config) (*Report, *history.Record, error) {
+	r, err := prepare(ctx, c)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer r.hangUp()
+	report, err := r.drive(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if c.Faults != nil {
+		faults, err := c.Faults.Log()
+		if err != nil {
+			return nil, nil, err
+		}
+		report.Stalls = r.record.Stalls(faults, &r.findings)
+	}
+	// What was measured is reported even if the tables cannot be read back.
+	if report.Counts.RowsChecked, err = r.checkTables(ctx); ctx.Err() != nil {
+		return nil, nil, ctx.Err()
+	} else if err != nil {
+		r.findings.Add(history.Violationf(history.Unproven, "%v", err))
+	}
+	if c.Shape.Shards == 1 { // other shards may still be writing
+		r.checkClaims(ctx)
+	}
+	if report.Counts.Acknowledged == 0 {
+		r.findings.Add(history.Violationf(history.Unproven, "no write was acknowledged"))
+	}
+	report.Violations = r.findings.List()
+	return report, r.record, nil
+}
+
+func prepare(ctx context.Context, c Config) (*run, error) {
+	length := c.Warmup + c.Duration
+	if c.Faults != nil {
+		length = max(length, c.Warmup+c.Faults.Longest())
+	}
+	plan, err := load.NewPlan(c.Shape, len(c.Nodes), length)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{
+		Config: c, plan: plan, lateness: make([]time.Duration, len(plan.Writes)), recent: newWaits(coarse),
+		record: &history.Record{Tries: make([]history.Try, 0, len(plan.Writes)*11/10)},
+	}
+	if r.cluster, err = newCluster(c.Nodes, c.Token); err != nil {
+		return nil, err
+	}
+	for _, n := range c.Nodes {
+		r.record.Nodes = append(r.record.Nodes, n.Name)
+	}
+	for t := range c.Shape.Tables {
+		r.record.Tables = append(r.record.Tables, fmt.Sprintf("%s_%03d", c.TablePrefix, t))
+	}
+	r.links = newLinks(r.cluster, r.record.Tables)
+	if slices.Contains(c.Probes, ReadBack) {
+		r.readBackEvery = int32(max(c.Shape.Rate/c.ProbeRate, 1))
+	}
+	return r, r.createTables(ctx)
+}
+
+func (r *run) createTables(ctx context.Context) error {
+	r.bases = make([]uint64, len(r.record.Tables))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	for t, name := range r.record.Tables {
+		group.Go(func() error {
+			return r.cluster.persist(ctx, tryTimeout, func(ctx context.Context, node int) (err error) {
+				if err = r.cluster.call(ctx, node, http.MethodPut, "/v1/tables/"+name, load.Schema, discard); err == nil {
+					r.bases[t], err = r.cluster.version(ctx, node, name)
+				}
+				return err
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (r *run) hangUp() {
+	r.cluster.http.CloseIdleConnections()
+	for _, l := range r.links {
+		l.client.CloseIdleConnections()
+	}
+}
+
+// drive sends the load, waits until every write is over, and reports all but the checks.
+func (r *run) drive(ctx context.Context) (*Report, error) {
+	r.record.Start = time.Now()
+	if !r.StartAt.IsZero() {
+		wait := time.Until(r.StartAt)
+		if wait < 0 {
+			return nil, fmt.Errorf("ready %v too late for the start time: give the shards longer", -wait.Round(time.Millisecond))
+		}
+		r.record.Start = r.record.Start.Add(wait) // and keep the monotonic clock
+	}
+	r.progressf("%.0f writes/s to %d tables through %d nodes", r.Shape.Rate/float64(r.Shape.Shards), r.Shape.Tables, len(r.Nodes))
+	defer r.every(progressGap, r.showProgress)()
+
+	loading, stopLoading := context.WithCancel(ctx)
+	defer stopLoading()
+	var due int
+	r.busy.Go(func() { due = r.sendWrites(ctx, loading) })
+	r.startProbes(ctx, loading)
+
+	r.await(ctx, r.Warmup)
+	m := &monitor{run: r, last: make([]metrics, len(r.Nodes)), cpu: map[int]float64{}, totals: map[string]float64{}}
+	m.sample(ctx)
+	stopSampling := r.every(sampleGap, func() { m.sample(ctx) })
+	err := r.injectFaults(ctx)
+	end := max(r.Warmup+r.Duration, r.now())
+	if err == nil {
+		r.await(ctx, end)
+	}
+	stopLoading()
+	stopSampling()
+	m.sample(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if r.busy.Wait(); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	for _, w := range r.plan.Writes[:due] {
+		r.record.Writes = append(r.record.Writes, history.Write{Due: w.Due, Rows: w.Rows, Table: w.Table})
+	}
+	report := r.report(end)
+	report.Counters, report.Samples = m.totals, m.samples
+	return report, nil
+}
+
+func (r *run) startProbes(ctx, loading context.Context) {
+	start := func(class string, rate float64, probe func(context.Context) error) {
+		r.busy.Go(func() { r.sendProbes(ctx, loading, class, rate/float64(r.Shape.Shards), probe) })
+	}
+	if r.Floor != nil && r.FloorRate > 0 {
+		start(classFloor, r.FloorRate, r.Floor.sample)
+	}
+	if slices.Contains(r.Probes, Parcel) {
+		start(Parcel, r.ProbeRate, r.probeParcel)
+	}
+	if slices.Contains(r.Probes, Iceberg) {
+		start(Iceberg, r.ProbeRate, r.probeIceberg)
+	}
+}
+
+// checkClaims demands that an idle cluster is left with no open claim. Upkeep makes claims
+// of its own, so each node need only be seen without one once.
+func (r *run) checkClaims(ctx context.Context) {
+	open := map[int]float64{}
+	for node := range r.Nodes {
+		open[node] = 0
+	}
+	for began := time.Now(); len(open) > 0 && time.Since(began) < history.StallLimit; time.Sleep(2 * retryGap) {
+		for node, m := range r.cluster.scrape(ctx) {
+			if _, watched := open[node]; watched {
+				if open[node] = m["turntable_open_claims"]; open[node] == 0 {
+					delete(open, node)
+				}
+			}
+		}
+	}
+	for node, claims := range open {
+		r.findings.Add(history.Violationf(history.ClaimsLeft, "%s still has %.0f open claims", r.Nodes[node].Name, claims))
+	}
+}
+
+// now is the run's clock.
+func (r *run) now() time.Duration { return time.Since(r.record.Start) }
+
+// await sleeps until a moment on the run's clock, or reports that ctx ended first. For a
+// moment that has passed it always succeeds, so a generator that runs late skips nothing.
+func (r *run) await(ctx context.Context, moment time.Duration) bool {
+	for {
+		left := moment - r.now()
+		if left <= 0 || ctx.Err() != nil {
+			return left <= 0
+		}
+		time.Sleep(min(left, retryGap))
+	}
+}
+
+// every calls f at intervals. The function that it returns stops that, and waits for f.
+func (r *run) every(gap time.Duration, f func()) (stop func()) {
+	done := make(chan struct{})
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for ticks := time.Tick(gap); ; {
+			select {
+			case <-done:
+				return
+			case <-ticks:
+				f()
+			}
+		}
+	})
+	return func() { close(done); wg.Wait() }
+}
+
+func (r *run) showProgress() {
+	r.mu.Lock()
+	recent := r.recent
+	r.recent = newWaits(coarse)
+	r.mu.Unlock()
+	r.progressf("%4.0f s  %6.0f writes/s  p50 %7.1f ms  p99 %7.1f ms  %d waiting", r.now().Seconds(),
+		float64(recent.Count())/progressGap.Seconds(), recent.Percentile(50), recent.Percentile(99), r.open.Load())
+}
+
+func (r *run) progressf(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }

@@ -1,0 +1,114 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"encoding/xml"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/history"
+)
+
+func config(nodes []Node) Config {
+	return Config{
+		Nodes: nodes, TablePrefix: "scans", Duration: time.Second, GiveUp: time.Minute,
+		Shape:  load.Shape{Rate: 300, Tables: 1, Names: load.Mixed, Traffic: []load.Traffic{load.Repeats}, Shard: 1, Shards: 1},
+		Probes: []string{ReadBack}, ProbeRate: 30, Progress: io.Discard,
+	}
+}
+
+// The whole path is under test: what is sent, what is recorded, what is read back, and the checker.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
+	var wg sync.WaitGroup
+	for bug, want := range map[string]history.Broken{
+		"none":              "",
+		"lost":              history.Lost,
+		"doubled":           history.Doubled,
+		"rows doubled":      history.Doubled,
+		"repeat called new": history.Doubled,
+		"partial":           history.Partial,
+		"damaged":           history.Damaged,
+		"misplaced":         history.Misplaced,
+		"reordered":         history.Reordered,
+		"stale":             history.StaleRead,
+		"gap":               history.BrokenChain,
+		"ticket falls":      history.BrokenChain,
+		"refused lands":     history.RefusedLands,
+		"conflict":          history.WrongAnswer,
+		"claim left":        history.ClaimsLeft,
+	} {
+		nodes := startFake(t, bug)
+		wg.Go(func() {
+			report, _, err := Run(t.Context(), config(nodes))
+			if err != nil {
+				t.Errorf("bug %q: %v", bug, err)
+				return
+			}
+			caught := slices.ContainsFunc(report.Violations, func(v history.Violation) bool { return v.Broken == want })
+			if want == "" && len(report.Violations) > 0 || want != "" && !caught {
+				t.Errorf("bug %q: want %q, got %v", bug, want, report.Violations)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func TestOverloadDropsWhatIsRefused(t *testing.T) {
+	t.Parallel()
+	c := config(startFake(t, "none"))
+	c.Overload, c.Shape.Traffic = true, nil
+	report, _, err := Run(t.Context(), c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n := report.Counts; n.Dropped == 0 || n.Dropped != n.Overloaded || report.Waits[classAll].Count() != n.Due-n.Dropped {
+		t.Errorf("got %+v and %d waits", n, report.Waits[classAll].Count())
+	}
+}
+
+func TestShardsCheckTheirOwnWritesAndMerge(t *testing.T) {
+	t.Parallel()
+	c := config(startFake(t, "none"))
+	c.Shape.Shards = 2
+	var reports [2]Report
+	var wg sync.WaitGroup
+	for i := range reports {
+		c := c
+		c.Shape.Shard = i + 1
+		wg.Go(func() {
+			var file bytes.Buffer
+			report, _, err := Run(t.Context(), c)
+			if err != nil || report.WriteJSON(&file) != nil || json.Unmarshal(file.Bytes(), &reports[i]) != nil {
+				t.Errorf("shard %d: %v: %s", i+1, err, &file)
+			}
+		})
+	}
+	if wg.Wait(); t.Failed() {
+		return
+	}
+	merged, due := &reports[0], reports[0].Counts.Due+reports[1].Counts.Due
+	if err := merged.Merge(&reports[1]); err != nil {
+		t.Fatal(err)
+	}
+	if due < 250 || due > 350 || merged.Waits[classAll].Count() != due || len(merged.Violations) > 0 {
+		t.Errorf("%d writes were due, %d have a wait; violations: %v", due, merged.Waits[classAll].Count(), merged.Violations)
+	}
+	if merged.Merge(&reports[1]) == nil {
+		t.Error("a shard was merged twice")
+	}
+
+	var text, plot bytes.Buffer
+	if err := merged.WriteText(&text); err != nil || !strings.HasSuffix(text.String(), " violations=0\n") {
+		t.Errorf("%v: the summary is not the last line of %s", err, &text)
+	}
+	if err := merged.WriteSVG(&plot); err != nil || xml.Unmarshal(plot.Bytes(), new(struct{})) != nil {
+		t.Errorf("%v: the plot is not XML: %s", err, &plot)
+	}
+}

@@ -1,0 +1,126 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/history"
+)
+
+// Node is one node that takes load.
+type Node struct{ Name, URL string }
+
+// cluster makes every request but the writes.
+type cluster struct {
+	urls   []*url.URL
+	bearer string
+	http   *http.Client
+}
+
+func newCluster(nodes []Node, token string) (*cluster, error) {
+	c := &cluster{bearer: "Bearer " + token, http: &http.Client{Transport: &http.Transport{
+		MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second, DisableCompression: true, ReadBufferSize: 64 << 10,
+	}}}
+	for _, n := range nodes {
+		u, err := url.Parse(strings.TrimSuffix(n.URL, "/"))
+		if err != nil || u.Host == "" {
+			return nil, fmt.Errorf("%q is not a node's URL, such as http://127.0.0.1:7400", n.URL)
+		}
+		c.urls = append(c.urls, u)
+	}
+	return c, nil
+}
+
+// statusError is an answer other than success.
+type statusError struct {
+	status int
+	text   string
+}
+
+func (e *statusError) Error() string { return e.text }
+
+// passing reports whether the API allows err in answer to a correct request.
+func passing(err error) bool {
+	s, ok := errors.AsType[*statusError](err)
+	return !ok || s.status == http.StatusTooManyRequests || s.status == http.StatusServiceUnavailable
+}
+
+// call makes one request, and hands a successful answer to use.
+func (c *cluster) call(ctx context.Context, node int, method, path, body string, use func(*http.Response) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, c.urls[node].String()+path, strings.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", c.bearer)
+	if body != "" {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		detail, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
+		return &statusError{response.StatusCode, fmt.Sprintf("%s %s: %s %s", method, request.URL, response.Status, detail)}
+	}
+	return use(response)
+}
+
+func (c *cluster) get(ctx context.Context, node int, path string, use func(*http.Response) error) error {
+	return c.call(ctx, node, http.MethodGet, path, "", use)
+}
+
+func into(value any) func(*http.Response) error {
+	return func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(value) }
+}
+
+func discard(r *http.Response) error {
+	_, err := io.Copy(io.Discard, r.Body)
+	return err
+}
+
+// persist tries one node after another until attempt succeeds within limit, for a minute at least.
+func (c *cluster) persist(ctx context.Context, limit time.Duration, attempt func(ctx context.Context, node int) error) error {
+	const patience, leastTries = time.Minute, 5
+	began, first := time.Now(), rand.IntN(len(c.urls))
+	for tries := 0; ; tries++ {
+		limited, cancel := context.WithTimeout(ctx, limit)
+		err := attempt(limited, (first+tries)%len(c.urls))
+		cancel()
+		if err == nil || ctx.Err() != nil || !passing(err) || tries >= leastTries && time.Since(began) > patience {
+			return err
+		}
+		time.Sleep(min(time.Duration(tries)*retryGap, time.Second))
+	}
+}
+
+func (c *cluster) version(ctx context.Context, node int, table string) (uint64, error) {
+	var t struct{ Version uint64 }
+	err := c.get(ctx, node, "/v1/tables/"+table, into(&t))
+	return t.Version, err
+}
+
+// chain returns a table's history above a version.
+func (c *cluster) chain(ctx context.Context, node int, table string, after uint64) (chain []history.Version, err error) {
+	err = c.get(ctx, node, fmt.Sprintf("/v1/tables/%s/versions?after=%d", table, after), func(r *http.Response) error {
+		for decoder := json.NewDecoder(r.Body); ; {
+			var v history.Version
+			if err := decoder.Decode(&v); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			chain = append(chain, v)
+		}
+	})
+	return chain, err
+}

@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/history"
+)
+
+// fake is a whole cluster behind one mutex, with one table. It keeps every promise, but for
+// the bug that is planted in it, which strikes once, at the write numbered victim.
+type fake struct {
+	bug string
+
+	mu       sync.Mutex
+	writes   int
+	versions []history.Version
+	bodies   [][]byte
+	landed   map[string]int
+	spare    int // an empty version, for a later write to slip into
+}
+
+const victim = 100
+
+func startFake(t *testing.T, bug string) []Node {
+	f := &fake{bug: bug, landed: map[string]int{}}
+	mux := http.NewServeMux()
+	handle := func(pattern string, h func(http.ResponseWriter, *http.Request, []byte)) {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			h(w, r, body)
+		})
+	}
+	handle("/v1/tables/{table}", func(w http.ResponseWriter, _ *http.Request, _ []byte) {
+		fmt.Fprintf(w, `{"version": %d}`, len(f.versions))
+	})
+	handle("POST /v1/tables/{table}/rows", f.write)
+	handle("GET /v1/tables/{table}/rows", f.read)
+	handle("GET /v1/tables/{table}/versions", func(w http.ResponseWriter, r *http.Request, _ []byte) {
+		after, _ := strconv.Atoi(r.FormValue("after"))
+		for _, v := range f.versions[after:] {
+			_ = json.NewEncoder(w).Encode(v)
+		}
+	})
+	handle("GET /metrics", func(w http.ResponseWriter, _ *http.Request, _ []byte) {
+		fmt.Fprintf(w, "# HELP\nturntable_store_requests_total{method=\"PUT\"} %d\n", f.writes)
+		if bug == "claim left" {
+			fmt.Fprintln(w, "turntable_open_claims 1")
+		}
+	})
+	var nodes []Node
+	for i := range 2 {
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		nodes = append(nodes, Node{Name: fmt.Sprint("node-", i+1), URL: server.URL})
+	}
+	return nodes
+}
+
+func (f *fake) append(body []byte, writes ...history.Entry) int {
+	n := uint64(len(f.versions))
+	f.versions = append(f.versions, history.Version{
+		Version: n + 1, Parent: n, Kind: "append", Ticket: fmt.Sprint(n, ".1"), Node: "node-1", Writes: writes,
+	})
+	f.bodies = append(f.bodies, body)
+	return len(f.versions)
+}
+
+func (f *fake) write(w http.ResponseWriter, r *http.Request, body []byte) {
+	key := r.Header.Get("Idempotency-Key")
+	if key == "" {
+		key = r.Header.Get("Turntable-Producer") + "/" + r.Header.Get("Turntable-Sequence")
+	}
+	entry := history.Entry{Key: key, Rows: int64(bytes.Count(body, []byte("\n")))}
+	answer := func(version int, duplicate bool) {
+		fmt.Fprintf(w, `{"table": %q, "version": %d, "rows": %d, "duplicate": %v}`, r.PathValue("table"), version, entry.Rows, duplicate)
+	}
+	refuse := func(status int, outcome string) {
+		w.Header().Set("Retry-After", "0")
+		w.WriteHeader(status)
+		fmt.Fprintf(w, `{"outcome": %q}`, outcome)
+	}
+	if version, ok := f.landed[key]; ok {
+		answer(version, f.bug != "repeat called new")
+		return
+	}
+	if f.writes++; f.writes == 1 {
+		f.spare = f.append(nil)
+	}
+	bug := ""
+	if f.writes == victim {
+		bug = f.bug
+	}
+	switch {
+	case f.writes%10 == 3:
+		refuse(http.StatusTooManyRequests, "not_written")
+		return
+	case bug == "conflict":
+		refuse(http.StatusConflict, "not_written")
+		return
+	case bug == "lost":
+		answer(f.append(nil), false)
+		return
+	case bug == "reordered":
+		f.versions[f.spare-1].Writes, f.bodies[f.spare-1], f.landed[key] = []history.Entry{entry}, body, f.spare
+		answer(f.spare, false)
+		return
+	case bug == "doubled":
+		f.append(body, entry)
+	case bug == "rows doubled":
+		body = append(body, body...)
+	case bug == "partial":
+		_, body, _ = bytes.Cut(body, []byte("\n"))
+	case bug == "damaged":
+		body = bytes.Replace(body, []byte(`"depot":`), []byte(`"depot":9`), 1)
+	}
+	version := f.append(body, entry)
+	f.landed[key] = version
+	switch {
+	case bug == "gap":
+		f.versions[version-1].Parent--
+	case bug == "ticket falls":
+		f.versions[version-1].Ticket = "0.1"
+	case bug == "misplaced":
+		version--
+	case f.bug == "refused lands" && f.writes%10 == 5:
+		refuse(http.StatusServiceUnavailable, "not_written")
+		return
+	case f.writes%10 == 7:
+		refuse(http.StatusGatewayTimeout, "unknown")
+		return
+	}
+	answer(version, false)
+}
+
+func (f *fake) read(w http.ResponseWriter, r *http.Request, _ []byte) {
+	after, _ := strconv.Atoi(r.FormValue("after"))
+	version, err := strconv.Atoi(r.FormValue("version"))
+	if err != nil {
+		if version = len(f.versions); f.bug == "stale" {
+			version = after
+		}
+	}
+	w.Header().Set("Turntable-Version", strconv.Itoa(version))
+	for _, body := range f.bodies[after:version] {
+		_, _ = w.Write(body)
+	}
+}

@@ -1,0 +1,168 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/local/up"
+)
+
+// kind is one way to break a cluster.
+type kind struct {
+	name, help string
+	// do gets every node, the one aimed at first. If it leaves something to undo, the fault
+	// is held for its length; if not, it is over when do returns.
+	do         action
+	leastNodes int
+	firewall   bool
+}
+
+type action func(ctx context.Context, s *strike, nodes []string) error
+
+var kinds = []kind{
+	{name: "kill", help: "kill -9 a node, and start it again afterwards", do: some(one, (*strike).kill)},
+	{name: "restart", help: "kill -9 a node, and start it again at once", do: restart},
+	{name: "drain", help: "stop a node with SIGTERM, and start it again afterwards", do: some(one, (*strike).drain)},
+	{name: "pause", help: "freeze a node with SIGSTOP", do: some(one, (*strike).pause)},
+	{name: "flap", help: "freeze and wake a node again and again, for about as long as it takes to notice", do: flap},
+	{name: "kill-three", help: "kill three successive holders", do: successive((*strike).kill), leastNodes: 4},
+	{name: "pause-three", help: "freeze three successive holders", do: successive((*strike).pause), leastNodes: 4},
+	{name: "kill-third", help: "kill a third of the nodes at once", do: some(third, (*strike).kill)},
+	{name: "kill-two-thirds", help: "kill two thirds of the nodes at once", do: some(twoThirds, (*strike).kill)},
+	{name: "pause-two-thirds", help: "freeze two thirds of the nodes at once", do: some(twoThirds, (*strike).pause)},
+
+	{name: "cut-node", help: "cut a node off from its peers", do: cutOff(one), firewall: true},
+	{name: "cut-minority", help: "cut a third of the nodes off from the rest", do: cutOff(third), firewall: true},
+	{name: "cut-half", help: "split the nodes evenly", do: cutInHalf, leastNodes: 4, firewall: true},
+	{name: "cut-link", help: "cut the link between two nodes", do: cutLink(true), firewall: true},
+	{name: "cut-one-way", help: "drop what one node sends to one other", do: cutLink(false), firewall: true},
+	{name: "cut-catalog", help: "cut a node off from the catalog", do: cutFrom(up.RoleCatalog), firewall: true},
+	{name: "cut-store", help: "cut a node off from the store", do: cutFrom(up.RoleStore), firewall: true},
+	{name: "cut-all", help: "cut a node off from all but its clients", do: cutAll, firewall: true},
+	{name: "lose", help: "drop one in ten packets between a node and its peers and the catalog", do: spoil(10, "drop"), firewall: true},
+	{name: "reset", help: "reset a node's connections to its peers and the catalog, at one in a hundred packets", do: spoil(1, "reject with tcp reset"), firewall: true},
+}
+
+func one(int) int         { return 1 }
+func third(n int) int     { return n / 3 }
+func twoThirds(n int) int { return 2 * n / 3 }
+
+// stop stops nodes, all at once, and notes how to bring them back.
+func (s *strike) stop(nodes []string, do, undo func(node string) error) error {
+	s.Victims = append(s.Victims, nodes...)
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error { return do(node) })
+		s.undo = append(s.undo, func() error { return undo(node) })
+	}
+	return group.Wait()
+}
+
+func (s *strike) start(node string) error    { return s.cluster.Restart(node) }
+func (s *strike) kill(nodes []string) error  { return s.stop(nodes, s.cluster.Kill, s.start) }
+func (s *strike) drain(nodes []string) error { return s.stop(nodes, s.cluster.Terminate, s.start) }
+func (s *strike) pause(nodes []string) error { return s.stop(nodes, s.cluster.Pause, s.cluster.Resume) }
+
+func some(count func(int) int, how func(*strike, []string) error) action {
+	return func(_ context.Context, s *strike, nodes []string) error { return how(s, nodes[:count(len(nodes))]) }
+}
+
+// successive strikes each holder as soon as it is seen to have made a version.
+func successive(how func(*strike, []string) error) action {
+	return func(ctx context.Context, s *strike, nodes []string) (err error) {
+		for node := nodes[0]; err == nil; {
+			if err = how(s, []string{node}); err != nil || len(s.Victims) == 3 {
+				break
+			}
+			node, err = s.aim(ctx)
+		}
+		return err
+	}
+}
+
+func restart(_ context.Context, s *strike, nodes []string) error {
+	s.Victims = nodes[:1]
+	return errors.Join(s.cluster.Kill(nodes[0]), s.start(nodes[0]))
+}
+
+func flap(ctx context.Context, s *strike, nodes []string) (err error) {
+	s.Victims = nodes[:1]
+	between := func(least, most time.Duration) time.Duration {
+		return least + time.Duration(s.random.Int64N(int64(most-least)))
+	}
+	for err == nil && time.Since(s.Start) < s.length {
+		err = errors.Join(
+			s.cluster.Pause(nodes[0]), sleep(ctx, between(time.Second/2, 3*time.Second)),
+			s.cluster.Resume(nodes[0]), sleep(ctx, between(time.Second/20, time.Second)))
+	}
+	return err
+}
+
+// cut installs the rules that add makes.
+func (s *strike) cut(add func(*firewall)) error {
+	f := newFirewall(s.cluster.Info())
+	add(f)
+	s.undo = append(s.undo, f.lift)
+	return f.apply()
+}
+
+func (s *strike) parts(role string) (names []string) {
+	for _, p := range s.cluster.Info().Role(role) {
+		names = append(names, p.Name)
+	}
+	return names
+}
+
+func (s *strike) sever(these, those []string) error {
+	return s.cut(func(f *firewall) { f.both(these, those, "drop") })
+}
+
+func cutOff(count func(int) int) action {
+	return func(_ context.Context, s *strike, nodes []string) error {
+		n := count(len(nodes))
+		s.Victims, s.CutOff = nodes[:n], true
+		return s.sever(nodes[:n], nodes[n:])
+	}
+}
+
+func cutInHalf(_ context.Context, s *strike, nodes []string) error {
+	half := len(nodes) / 2
+	s.Sides, s.CutOff = [][]string{nodes[:half], nodes[half:]}, true
+	return s.sever(nodes[:half], nodes[half:])
+}
+
+// cutLink may cost the cluster either end of the link, but only one.
+func cutLink(bothWays bool) action {
+	return func(_ context.Context, s *strike, nodes []string) error {
+		s.Sides = [][]string{nodes[:1], nodes[1:2]}
+		if bothWays {
+			return s.sever(nodes[:1], nodes[1:2])
+		}
+		return s.cut(func(f *firewall) { f.add(nodes[:1], nodes[1:2], "drop") })
+	}
+}
+
+func cutFrom(role string) action {
+	return func(_ context.Context, s *strike, nodes []string) error {
+		s.Victims = nodes[:1]
+		return s.sever(nodes[:1], s.parts(role))
+	}
+}
+
+func cutAll(_ context.Context, s *strike, nodes []string) error {
+	s.Victims, s.CutOff = nodes[:1], true
+	return s.sever(nodes[:1], slices.Concat(nodes[1:], s.parts(up.RoleCatalog), s.parts(up.RoleStore)))
+}
+
+func spoil(percent int, verdict string) action {
+	return func(_ context.Context, s *strike, nodes []string) error {
+		s.Victims = nodes[:1]
+		return s.cut(func(f *firewall) {
+			f.both(nodes[:1], slices.Concat(nodes[1:], s.parts(up.RoleCatalog)), sometimes(percent, verdict))
+		})
+	}
+}

@@ -1,0 +1,226 @@
+// Package load plans the Harrowgate load: which write is due when, to which table and
+// through which node, and what is in its rows. It does no I/O.
+//
+// The whole run is planned before it starts. Sending then takes no lock and no random
+// number, and any row that is read back can be made again and compared, so no body is kept.
+package load
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+)
+
+// The Harrowgate load at scale 1.
+const (
+	Rate   = 3000 // writes a second
+	Tables = 400
+	Depots = 30000
+
+	hotTables = 4
+	hotShare  = 0.1 // of all writes, for each hot table
+	leastRows = 10
+	mostRows  = 30
+)
+
+// Names is how writes name themselves.
+type Names string
+
+// The ways to name writes.
+const (
+	ByKey      Names = "key"
+	ByProducer Names = "producer"
+	Mixed      Names = "mixed" // half of the depots each way
+)
+
+// Traffic is one way in which the load is uneven. They can be combined.
+type Traffic string
+
+// The kinds of uneven traffic.
+const (
+	// Bursts sends one second in five at three times the rate, and the rest at half of it.
+	Bursts Traffic = "bursts"
+	// Moving makes other tables the hot ones every five seconds.
+	Moving Traffic = "moving"
+	// Backlog adds a depot that sends five batches of 5,000 rows a second to the hottest table.
+	Backlog Traffic = "backlog"
+	// Repeats sends three writes in ten twice: half of them racing, half after the answer.
+	Repeats Traffic = "repeats"
+	// OneNode sends all of the hottest table's writes through the first node.
+	OneNode Traffic = "one-node"
+)
+
+// AllTraffic lists the kinds of uneven traffic.
+var AllTraffic = []Traffic{Bursts, Moving, Backlog, Repeats, OneNode}
+
+const (
+	period      = 5 * time.Second // of Bursts and Moving
+	backlogGap  = time.Second / 5
+	backlogRows = 5000
+	repeatShare = 0.3
+	maxCount    = 1<<15 - 1 // of tables, and of nodes
+)
+
+// Shape describes a load. Equal shapes give equal schedules.
+type Shape struct {
+	Rate    float64   `json:"rate"` // writes a second, over all shards
+	Tables  int       `json:"tables"`
+	Names   Names     `json:"names"`
+	Traffic []Traffic `json:"traffic,omitempty"`
+	Seed    uint64    `json:"seed"`
+	// Shard, from 1 to Shards, is the part of the depots that this plan is for.
+	Shard  int `json:"shard"`
+	Shards int `json:"shards"`
+}
+
+// Validate reports what is wrong with s.
+func (s Shape) Validate() error {
+	switch {
+	case !(s.Rate > 0):
+		return fmt.Errorf("the rate must be above 0, not %v", s.Rate)
+	case s.Tables < 1 || s.Tables > maxCount:
+		return fmt.Errorf("there must be 1 to %d tables, not %d", maxCount, s.Tables)
+	case s.Shard < 1 || s.Shard > s.Shards:
+		return fmt.Errorf("there is no shard %d of %d: they count from 1", s.Shard, s.Shards)
+	case s.Names != ByKey && s.Names != ByProducer && s.Names != Mixed:
+		return fmt.Errorf("names must be key, producer or mixed, not %q", s.Names)
+	}
+	for _, t := range s.Traffic {
+		if !slices.Contains(AllTraffic, t) {
+			return fmt.Errorf("unknown traffic %q: use any of %s", t, strings.Trim(fmt.Sprint(AllTraffic), "[]"))
+		}
+	}
+	return nil
+}
+
+func (s Shape) has(t Traffic) bool { return slices.Contains(s.Traffic, t) }
+
+// Repeat tells whether a write is sent a second time although nothing went wrong.
+type Repeat uint8
+
+// When the second copy is sent.
+const (
+	Once   Repeat = iota
+	Racing        // at once, through another node
+	Later         // after the first was acknowledged
+)
+
+// Write is one planned write. It holds no pointer, so millions cost the collector nothing.
+type Write struct {
+	Due      time.Duration // since the start
+	Depot    int32
+	Sequence uint32 // 0 for a write that is named by a key
+	Rows     int32
+	Table    int16
+	Rank     int16 // of its table at that moment; 0 is the hottest
+	Node     int16 // of the first try
+	Repeat   Repeat
+}
+
+// Large reports whether w is one of Backlog's batches.
+func (w *Write) Large() bool { return w.Rows > mostRows }
+
+// Plan is every write of a run, in the order in which they are due.
+type Plan struct {
+	Writes []Write
+	tag    uint64 // tells this plan's names and parcels from those of other runs and shards
+	start  int64  // Unix microseconds, for the rows' timestamps only
+}
+
+// NewPlan plans length of the load s through the given number of nodes.
+func NewPlan(s Shape, nodes int, length time.Duration) (*Plan, error) {
+	if err := s.Validate(); err != nil {
+		return nil, err
+	}
+	rate := s.Rate / float64(s.Shards)
+	expected := rate * length.Seconds()
+	if expected > 1<<(writeBits-1) || nodes < 1 || nodes > maxCount {
+		return nil, fmt.Errorf("cannot plan %.0f writes through %d nodes: split the run into shards", expected, nodes)
+	}
+	p := &Plan{Writes: make([]Write, 0, int(expected*1.02)), tag: rand.Uint64N(1 << tagBits), start: time.Now().UnixMicro()}
+	random := rand.New(rand.NewPCG(s.Seed, uint64(s.Shard)))
+	shares := cumulativeShares(s.Tables)
+	for due := s.next(0, rate, random); due < length; due = s.next(due, rate, random) {
+		// One draw picks both, so that a depot keeps to one table and all depots are equally busy.
+		draw := random.Float64()
+		depot := int(draw*Depots)/s.Shards*s.Shards + s.Shard - 1
+		w := Write{
+			Due: due, Depot: int32(depot), Rank: int16(sort.SearchFloat64s(shares, draw)),
+			Rows: leastRows + random.Int32N(mostRows-leastRows+1), Node: int16(random.IntN(nodes)),
+		}
+		if s.has(Repeats) && random.Float64() < repeatShare {
+			w.Repeat = Racing + Repeat(random.IntN(2))
+		}
+		p.Writes = append(p.Writes, w)
+	}
+	if s.has(Backlog) && s.Shard == 1 {
+		for due := backlogGap; due < length; due += backlogGap {
+			p.Writes = append(p.Writes, Write{Due: due, Depot: Depots, Rows: backlogRows, Node: int16(random.IntN(nodes))})
+		}
+		slices.SortStableFunc(p.Writes, func(a, b Write) int { return cmp.Compare(a.Due, b.Due) })
+	}
+	s.address(p.Writes)
+	return p, nil
+}
+
+// next returns the Poisson arrival after the one at due. For bursts it draws at the
+// peak rate and thins, which is exact across the edges of a burst.
+func (s Shape) next(due time.Duration, rate float64, random *rand.Rand) time.Duration {
+	const peak, lull = 3.0, 0.5
+	if s.has(Bursts) {
+		rate *= peak
+	}
+	for {
+		due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+		if !s.has(Bursts) || due%period < time.Second || random.Float64() < lull/peak {
+			return due
+		}
+	}
+}
+
+// address gives each write its table and its name.
+func (s Shape) address(writes []Write) {
+	sequences := map[[2]int32]uint32{}
+	for i := range writes {
+		w := &writes[i]
+		w.Table = w.Rank
+		if s.has(Moving) {
+			// A step of just under half makes a cold table the hottest each time.
+			w.Table = int16((int(w.Rank) + int(w.Due/period)*max(1, s.Tables/2-hotTables-1)) % s.Tables)
+		}
+		if s.has(OneNode) && w.Rank == 0 {
+			w.Node = 0
+		}
+		if s.Names == ByProducer || s.Names == Mixed && int(w.Depot)/s.Shards%2 == 0 {
+			stream := [2]int32{w.Depot, int32(w.Table)}
+			sequences[stream]++
+			w.Sequence = sequences[stream]
+		}
+	}
+}
+
+// cumulativeShares returns, for each rank, the share of writes that go to it or a hotter
+// table: four equally hot tables, then a Zipf tail with exponent 1.
+func cumulativeShares(tables int) []float64 {
+	fullTail := 0.0
+	for k := 1; k <= Tables-hotTables; k++ {
+		fullTail += 1 / float64(k)
+	}
+	shares, sum := make([]float64, tables), 0.0
+	for rank := range shares {
+		if rank < hotTables {
+			sum += fullTail * hotShare / (1 - hotTables*hotShare)
+		} else {
+			sum += 1 / float64(rank-hotTables+1)
+		}
+		shares[rank] = sum
+	}
+	for rank := range shares {
+		shares[rank] /= sum
+	}
+	return shares
+}

@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	sampleGap     = 5 * time.Second
+	scrapeTimeout = 2 * time.Second
+)
+
+// counters maps the nodes' counters to their names in a report.
+var counters = map[string]string{
+	"turntable_writes_total":                       "writes",
+	"turntable_swaps_total":                        "swaps",
+	"turntable_swap_refusals_total":                "swap_refusals",
+	"turntable_evictions_total":                    "evictions",
+	"turntable_peer_messages_sent_total":           "peer_messages",
+	"turntable_catalog_calls_total":                "catalog_calls",
+	`turntable_store_requests_total{method="PUT"}`: "puts",
+	`turntable_store_requests_total{method="GET"}`: "gets",
+	"process_cpu_seconds_total":                    "node_cpu_seconds",
+}
+
+// Sample is the cluster's size at one moment.
+type Sample struct {
+	Second         float64 `json:"second"` // since the start of the warm-up
+	NodeRSSMeanMiB float64 `json:"node_rss_mean_mib"`
+	NodeRSSMaxMiB  float64 `json:"node_rss_max_mib"`
+	CatalogMiB     float64 `json:"catalog_mib,omitempty"`
+}
+
+// metrics is one node's /metrics. Each series is there in full, and summed under its bare name.
+type metrics map[string]float64
+
+// scrape returns each node's metrics, or nil for a node that does not answer.
+func (c *cluster) scrape(ctx context.Context) []metrics {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	all := make([]metrics, len(c.urls))
+	var wg sync.WaitGroup
+	for node := range all {
+		wg.Go(func() {
+			m := metrics{}
+			if c.get(ctx, node, "/metrics", m.parse) == nil {
+				all[node] = m
+			}
+		})
+	}
+	wg.Wait()
+	return all
+}
+
+func (m metrics) parse(r *http.Response) error {
+	lines := bufio.NewScanner(r.Body)
+	for lines.Scan() {
+		line := lines.Text()
+		space := strings.LastIndexByte(line, ' ')
+		if value, err := strconv.ParseFloat(line[space+1:], 64); err == nil && space > 0 && line[0] != '#' {
+			m[line[:space]] = value
+			if name, _, labelled := strings.Cut(line, "{"); labelled {
+				m[name] += value
+			}
+		}
+	}
+	return lines.Err()
+}
+
+// monitor adds up how far the cluster's counters rise. It samples often, so that a node
+// which is killed takes only a few seconds' counts with it.
+type monitor struct {
+	run     *run
+	last    []metrics
+	cpu     map[int]float64 // by process id
+	totals  map[string]float64
+	samples []Sample
+}
+
+func (m *monitor) sample(ctx context.Context) {
+	s := Sample{Second: m.run.now().Round(time.Millisecond).Seconds()}
+	m.sampleProcess("bench", os.Getpid())
+	for role, pids := range m.run.Processes {
+		for _, pid := range pids {
+			m.sampleProcess(role, pid)
+		}
+	}
+	answered := 0.0
+	for node, now := range m.run.cluster.scrape(ctx) {
+		if now == nil {
+			continue
+		}
+		if last := m.last[node]; last != nil {
+			restarted := now["process_cpu_seconds_total"] < last["process_cpu_seconds_total"]
+			for series, name := range counters {
+				if m.totals[name] += now[series]; !restarted && now[series] >= last[series] {
+					m.totals[name] -= last[series]
+				}
+			}
+		}
+		m.last[node] = now
+		resident := now["process_resident_memory_bytes"] / (1 << 20)
+		answered++
+		s.NodeRSSMeanMiB += (resident - s.NodeRSSMeanMiB) / answered
+		s.NodeRSSMaxMiB = max(s.NodeRSSMaxMiB, resident)
+	}
+	if m.run.Floor != nil {
+		s.CatalogMiB = m.run.Floor.catalogMiB(ctx)
+	}
+	m.samples = append(m.samples, s)
+}
+
+// sampleProcess counts the CPU time of a process on this machine, where there is a /proc.
+func (m *monitor) sampleProcess(role string, pid int) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return
+	}
+	if stat, err := process.Stat(); err == nil {
+		if last, ok := m.cpu[pid]; ok {
+			m.totals[role+"_cpu_seconds"] += stat.CPUTime() - last
+		}
+		m.cpu[pid] = stat.CPUTime()
+	}
+}

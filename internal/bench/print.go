@@ -1,0 +1,214 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// classTitles lists the classes of waits in the order that they are printed.
+var classTitles = [][2]string{
+	{classHottest, "hottest table"}, {classAll, "all tables"}, {classCold, "cold half"}, {classLarge, "large batches"},
+	{classFirst, "first 5 minutes"}, {classLast, "last 5 minutes"}, {classFloor, "floor (PUT, then swap)"},
+	{ReadBack, "read back on another node"}, {Parcel, "look up one parcel"}, {Iceberg, "load through Iceberg"},
+	{classLateness, "generator's own lateness"},
+}
+
+// Figure is one of a report's headline numbers.
+type Figure struct {
+	Key   string
+	Value float64
+}
+
+// Summary is a report's headline numbers. Those that were not measured are left out.
+type Summary []Figure
+
+// Summary works out the headline numbers.
+func (r *Report) Summary() (s Summary) {
+	add := func(key string, value float64) { s = append(s, Figure{key, math.Round(value*1000) / 1000}) }
+	for _, c := range classTitles {
+		if w := r.Waits[c[0]]; w.Count() > 0 {
+			add(c[0]+"_p50_ms", w.Percentile(50))
+			add(c[0]+"_p99_ms", w.Percentile(99))
+		}
+	}
+	add("all_p999_ms", r.Waits[classAll].Percentile(99.9))
+	add("all_max_ms", r.Waits[classAll].Percentile(100))
+	add("worst_table_p99_ms", r.ByTable[r.ByTable.worst()].Percentile(99))
+	add("worst_node_p99_ms", r.ByNode[r.ByNode.worst()].Percentile(99))
+	add("offered_per_s", float64(r.Counts.Due)/r.Duration)
+	add("writes_per_s", float64(r.Counts.Acknowledged)/r.Duration)
+	add("versions_per_s", r.versions()/r.Duration)
+	for _, name := range []string{"peer_messages", "catalog_calls", "puts", "gets"} {
+		add(name+"_per_write", r.perWrite(name))
+	}
+	for _, role := range roles {
+		if cpu, ok := r.cpuPerWrite(role); ok {
+			add(role+"_cpu_ms_per_write", cpu)
+		}
+	}
+	peak := r.peak()
+	add("node_rss_max_mib", peak.NodeRSSMaxMiB)
+	if peak.CatalogMiB > 0 {
+		add("catalog_mib", peak.CatalogMiB)
+	}
+	if len(r.Stalls) > 0 {
+		longest := 0.0
+		for _, stall := range r.Stalls {
+			longest = max(longest, stall.LongestMS)
+		}
+		add("stall_ms", longest)
+	}
+	add("status_429", float64(r.Counts.Overloaded))
+	add("status_503", float64(r.Counts.Unavailable))
+	add("failed", float64(r.Counts.Failed))
+	add("evictions", r.Counters["evictions"])
+	add("swap_refusals", r.Counters["swap_refusals"])
+	add("rows_checked", float64(r.Counts.RowsChecked))
+	add("violations", float64(len(r.Violations)))
+	return s
+}
+
+func (s Summary) join(format, separator string) string {
+	pairs := make([]string, len(s))
+	for i, f := range s {
+		pairs[i] = fmt.Sprintf(format, f.Key, strconv.FormatFloat(f.Value, 'f', -1, 64))
+	}
+	return strings.Join(pairs, separator)
+}
+
+// String returns one line of key=value pairs.
+func (s Summary) String() string { return s.join("%s=%s", " ") }
+
+// MarshalJSON returns an object whose keys are in the summary's order.
+func (s Summary) MarshalJSON() ([]byte, error) { return []byte("{" + s.join("%q:%s", ",") + "}"), nil }
+
+// WriteJSON writes the summary, and then all of the report.
+func (r *Report) WriteJSON(w io.Writer) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", " ")
+	return encoder.Encode(struct {
+		Summary Summary `json:"summary"`
+		*Report
+	}{r.Summary(), r})
+}
+
+var roles = []string{"node", "catalog", "store", "bench"}
+
+func (r *Report) versions() (n float64) {
+	for _, span := range r.Versions {
+		n += float64(span[1] - span[0] + 1)
+	}
+	return n
+}
+
+// perWrite divides one of the whole cluster's counters by the writes of all shards. Those
+// that the report does not cover are taken to have done as well as the rest.
+func (r *Report) perWrite(counter string) float64 {
+	return r.Counters[counter] * float64(len(r.Shards)) / float64(r.Shape.Shards) / float64(max(r.Counts.Acknowledged, 1))
+}
+
+func (r *Report) cpuPerWrite(role string) (ms float64, measured bool) {
+	seconds, measured := r.Counters[role+"_cpu_seconds"]
+	if role == "bench" { // the only counter that is each shard's own
+		return 1000 * seconds / float64(max(r.Counts.Acknowledged, 1)), measured
+	}
+	return 1000 * r.perWrite(role+"_cpu_seconds"), measured
+}
+
+func (r *Report) peak() (peak Sample) {
+	for _, s := range r.Samples {
+		peak.NodeRSSMeanMiB = max(peak.NodeRSSMeanMiB, s.NodeRSSMeanMiB)
+		peak.NodeRSSMaxMiB = max(peak.NodeRSSMaxMiB, s.NodeRSSMaxMiB)
+		peak.CatalogMiB = max(peak.CatalogMiB, s.CatalogMiB)
+	}
+	return peak
+}
+
+// Title says in one line what was run.
+func (r *Report) Title() string {
+	title := fmt.Sprintf("%.0f writes/s to %d tables through %d nodes for %.0f s", r.Shape.Rate, r.Shape.Tables, r.Nodes, r.Duration)
+	if len(r.Shape.Traffic) > 0 {
+		title += fmt.Sprintf(", traffic %v", r.Shape.Traffic)
+	}
+	if r.Shape.Shards > 1 {
+		title += fmt.Sprintf(", shards %v of %d", r.Shards, r.Shape.Shards)
+	}
+	if r.Conditions != "" {
+		title += "; " + r.Conditions
+	}
+	return title
+}
+
+// WriteText writes the report for a person, and last the summary as one line.
+func (r *Report) WriteText(out io.Writer) error {
+	var b bytes.Buffer
+	fmt.Fprintf(&b, "\n%s\n\n", r.Title())
+	r.printWaits(&b)
+	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	r.printCosts(w)
+	if len(r.Stalls) > 0 {
+		fmt.Fprint(w, "\nfault\tat\tlongest stall of other writers\tvictims\n")
+	}
+	for _, s := range r.Stalls {
+		victims := strings.Join(s.Victims, " ")
+		if len(s.Victims) > 4 {
+			victims = fmt.Sprintf("%d nodes", len(s.Victims))
+		}
+		fmt.Fprintf(w, "%s\t%.0f s\t%.0f ms, of %d writes\t%s\n", s.Name, s.Start.Sub(r.Start).Seconds(), s.LongestMS, s.Writes, victims)
+	}
+	_ = w.Flush() // to memory
+	if len(r.Violations) == 0 {
+		fmt.Fprintf(&b, "\nEvery promise held: %d rows were read back and checked.\n", r.Counts.RowsChecked)
+	}
+	for _, v := range r.Violations {
+		fmt.Fprintf(&b, "\nBROKEN %v\n", v)
+	}
+	fmt.Fprintf(&b, "\n%s\n", r.Summary())
+	_, err := b.WriteTo(out)
+	return err
+}
+
+func (r *Report) printWaits(out io.Writer) {
+	fmt.Fprintf(out, "%-32s %9s %9s %9s %9s %9s\n", "wait in ms, from when due", "count", "p50", "p99", "p99.9", "max")
+	line := func(title string, w Waits) {
+		if w.Count() > 0 {
+			fmt.Fprintf(out, "%-32s %9d %9.1f %9.1f %9.1f %9.1f\n", title, w.Count(),
+				w.Percentile(50), w.Percentile(99), w.Percentile(99.9), w.Percentile(100))
+		}
+	}
+	for _, c := range classTitles {
+		if line(c[1], r.Waits[c[0]]); c[0] == classCold {
+			table, node := r.ByTable.worst(), r.ByNode.worst()
+			line("worst table, "+table, r.ByTable[table])
+			line("worst node, "+node, r.ByNode[node])
+		}
+	}
+}
+
+func (r *Report) printCosts(w io.Writer) {
+	c, peak := r.Counts, r.peak()
+	fmt.Fprintf(w, "\neach second\t%.0f writes offered, %.0f acknowledged, in %.0f versions\n",
+		float64(c.Due)/r.Duration, float64(c.Acknowledged)/r.Duration, r.versions()/r.Duration)
+	fmt.Fprintf(w, "each write\t%.2f peer messages, %.2f catalog calls, %.2f PUTs, %.2f GETs\n",
+		r.perWrite("peer_messages"), r.perWrite("catalog_calls"), r.perWrite("puts"), r.perWrite("gets"))
+	var cpu []string
+	for _, role := range roles {
+		if ms, ok := r.cpuPerWrite(role); ok {
+			cpu = append(cpu, fmt.Sprintf("%s %.3f ms", role, ms))
+		}
+	}
+	fmt.Fprintf(w, "CPU a write\t%s\n", strings.Join(cpu, ", "))
+	fmt.Fprintf(w, "peak size\tnodes %.0f MiB on average, %.0f at most", peak.NodeRSSMeanMiB, peak.NodeRSSMaxMiB)
+	if peak.CatalogMiB > 0 {
+		fmt.Fprintf(w, "; catalog %.0f MiB", peak.CatalogMiB)
+	}
+	fmt.Fprintf(w, "\ntries\t%d: %d got 429, %d got 503, %d had an unknown outcome\n", c.Tries, c.Overloaded, c.Unavailable, c.Unknown)
+	fmt.Fprintf(w, "not done\t%d writes given up, %d refused and not retried, %d probes failed\n", c.Failed, c.Dropped, c.FailedProbes)
+	fmt.Fprintf(w, "cluster\t%.0f evictions, %.0f swaps refused\n", r.Counters["evictions"], r.Counters["swap_refusals"])
+}

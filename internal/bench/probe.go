@@ -1,0 +1,131 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/history"
+)
+
+// The probes, which are timed reads beside the load. Each is also a class of waits.
+const (
+	// ReadBack reads a write through another node as soon as it is acknowledged.
+	ReadBack = "read_back"
+	// Parcel looks up one parcel, from any time of the run, in the first table.
+	Parcel = "parcel"
+	// Iceberg loads the first table through the Iceberg REST catalog.
+	Iceberg = "iceberg"
+)
+
+// AllProbes lists the probes.
+var AllProbes = []string{ReadBack, Parcel, Iceberg}
+
+// maxProbes bounds the probes of one kind that are in flight. Beyond it a probe fails unsent.
+const maxProbes = 2000
+
+// timing is one probe, or one sample of the floor.
+type timing struct {
+	class     string
+	due, wait time.Duration
+	failed    bool
+}
+
+// measure times one probe from when it was due. One that fails counts as having timed out.
+func (r *run) measure(ctx context.Context, class string, due time.Duration, probe func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+	defer cancel()
+	err := probe(ctx)
+	t := timing{class: class, due: due, wait: r.now() - due, failed: err != nil}
+	if t.failed {
+		t.wait = max(t.wait, tryTimeout)
+	}
+	if !passing(err) {
+		r.findings.Add(history.Violationf(history.WrongAnswer, "%v", err))
+	}
+	r.mu.Lock()
+	r.timings = append(r.timings, t)
+	r.mu.Unlock()
+}
+
+// sendProbes starts a probe at Poisson arrivals of the given rate, until loading ends.
+func (r *run) sendProbes(ctx, loading context.Context, class string, rate float64, probe func(context.Context) error) {
+	slots := make(chan struct{}, maxProbes)
+	limited := func(ctx context.Context) error {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+			return probe(ctx)
+		default:
+			return errors.New("too many probes are in flight")
+		}
+	}
+	for next := time.Duration(0); ; {
+		next += time.Duration(rand.ExpFloat64() / rate * float64(time.Second))
+		due := next
+		if !r.await(loading, due) {
+			return
+		}
+		r.busy.Go(func() { r.measure(ctx, class, due, limited) })
+	}
+}
+
+func (r *run) keep(read history.Read) {
+	r.mu.Lock()
+	r.record.Reads = append(r.record.Reads, read)
+	r.mu.Unlock()
+}
+
+// probeReadBack names no version to read as of, so a node that lags would show it.
+func (r *run) probeReadBack(ctx context.Context, try history.Try) {
+	// Nodes that asked for a rest are not avoided: they are the likeliest to lag.
+	node := (int(try.Node) + 1 + rand.IntN(max(len(r.links)-1, 1))) % len(r.links)
+	read := history.Read{Table: r.plan.Writes[try.Write].Table, Node: int16(node), After: try.Version - 1}
+	r.measure(ctx, ReadBack, try.Answered, func(ctx context.Context) error {
+		err := r.readRows(ctx, &read, fmt.Sprintf("after=%d", read.After))
+		if err == nil {
+			r.keep(read)
+		}
+		return err
+	})
+}
+
+// hotWrite returns one of the first table's acknowledged writes, waiting for the first if need be.
+func (r *run) hotWrite(ctx context.Context) (int32, error) {
+	for ; ctx.Err() == nil; time.Sleep(retryGap) {
+		r.mu.Lock()
+		writes := r.hotWrites
+		r.mu.Unlock()
+		if len(writes) > 0 {
+			return writes[rand.IntN(len(writes))], nil
+		}
+	}
+	return 0, ctx.Err()
+}
+
+func (r *run) probeParcel(ctx context.Context) error {
+	write, err := r.hotWrite(ctx)
+	if err != nil {
+		return err
+	}
+	row := rand.Int32N(r.plan.Writes[write].Rows)
+	parcel := string(r.plan.AppendParcel(nil, write, row))
+	read := history.Read{Node: int16(rand.IntN(len(r.links)))}
+	if err := r.readRows(ctx, &read, "where=parcel.eq."+parcel); err != nil {
+		return err
+	}
+	var want history.Tally
+	if want.Add(write, row); read.Rows != want {
+		r.findings.Add(history.Violationf(history.StaleRead, "looking up parcel %s of acknowledged write %s on %s gave %d rows, not that one",
+			parcel, r.plan.Key(write), r.record.Nodes[read.Node], read.Rows.Count))
+	}
+	read.After, read.Rows = read.Version, history.Tally{}
+	r.keep(read)
+	return nil
+}
+
+func (r *run) probeIceberg(ctx context.Context) error {
+	return r.cluster.get(ctx, rand.IntN(len(r.links)), "/iceberg/v1/namespaces/default/tables/"+r.record.Tables[0], discard)
+}

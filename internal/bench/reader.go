@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/history"
+)
+
+const (
+	// windowRows is about how many rows one request of the read-back asks for, so that one
+	// large table is read through many nodes at once and a failure repeats little.
+	windowRows    = 250_000
+	windowTimeout = 2 * time.Minute
+	chainTimeout  = 5 * time.Minute
+	readers       = 12
+)
+
+// readRows reads the rows that query selects into read's Version and Rows, and compares
+// each with what was sent.
+func (r *run) readRows(ctx context.Context, read *history.Read, query string) error {
+	name := r.record.Tables[read.Table]
+	read.Sent, read.Rows = r.now(), history.Tally{}
+	err := r.cluster.get(ctx, int(read.Node), "/v1/tables/"+name+"/rows?"+query, func(response *http.Response) error {
+		version, err := strconv.ParseUint(response.Header.Get("Turntable-Version"), 10, 64)
+		if err != nil || read.Pinned && version != read.Version {
+			return &statusError{response.StatusCode, fmt.Sprintf("%s has Turntable-Version %q",
+				response.Request.URL, response.Header.Get("Turntable-Version"))}
+		}
+		read.Version = version
+		lines := bufio.NewReaderSize(response.Body, 32<<10)
+		for {
+			// A line that an aborted stream cut short comes with the error, and is not judged.
+			line, err := lines.ReadSlice('\n')
+			if errors.Is(err, io.EOF) && len(line) == 0 {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			write, row, err := r.plan.Identify(line[:len(line)-1])
+			if err != nil {
+				r.findings.Add(history.Violationf(history.Damaged, "table %s on %s: %v", name, r.record.Nodes[read.Node], err))
+			}
+			if err != nil || write == load.Foreign {
+				read.Rows.Count++
+			} else {
+				read.Rows.Add(write, row)
+			}
+		}
+	})
+	read.Answered = r.now()
+	return err
+}
+
+// checkTables reads every table's history and rows back, and holds the record against them.
+// It keeps no rows, and only the histories of the tables that it is working on.
+func (r *run) checkTables(ctx context.Context) (rows int64, err error) {
+	checker := history.NewChecker(r.record, r.plan.Key, &r.findings)
+	var done, total atomic.Int64
+	defer r.every(progressGap, func() {
+		r.progressf("checking: %d of %d tables, %d rows", done.Load(), len(r.record.Tables), total.Load())
+	})()
+
+	var windows errgroup.Group
+	windows.SetLimit(readers)
+	tables, ctx := errgroup.WithContext(ctx)
+	tables.SetLimit(readers)
+	for t, name := range r.record.Tables {
+		tables.Go(func() error {
+			var chain []history.Version
+			err := r.cluster.persist(ctx, chainTimeout, func(ctx context.Context, node int) (err error) {
+				chain, err = r.cluster.chain(ctx, node, name, r.bases[t])
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("read the history of %s: %w", name, err)
+			}
+			reads := splitIntoWindows(t, r.bases[t], chain)
+			results := make(chan error, len(reads))
+			for i := range reads {
+				windows.Go(func() error {
+					results <- r.readWindow(ctx, &reads[i])
+					total.Add(reads[i].Rows.Count)
+					return nil
+				})
+			}
+			for range reads {
+				if err := <-results; err != nil {
+					return fmt.Errorf("read the rows of %s: %w", name, err)
+				}
+			}
+			checker.Check(t, r.bases[t], chain, reads)
+			done.Add(1)
+			return nil
+		})
+	}
+	err = errors.Join(tables.Wait(), windows.Wait())
+	return total.Load(), err
+}
+
+func (r *run) readWindow(ctx context.Context, read *history.Read) error {
+	return r.cluster.persist(ctx, windowTimeout, func(ctx context.Context, node int) error {
+		read.Node = int16(node)
+		return r.readRows(ctx, read, fmt.Sprintf("after=%d&version=%d", read.After, read.Version))
+	})
+}
+
+func splitIntoWindows(table int, base uint64, chain []history.Version) (reads []history.Read) {
+	var rows int64
+	for i, v := range chain {
+		for _, w := range v.Writes {
+			rows += w.Rows
+		}
+		if rows >= windowRows || i == len(chain)-1 {
+			reads = append(reads, history.Read{Table: int16(table), After: base, Version: v.Version, Pinned: true})
+			base, rows = v.Version, 0
+		}
+	}
+	return reads
+}

@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/history"
+)
+
+// Target is what Faults may ask about the cluster under load.
+type Target interface {
+	// Holder returns the node that made the hottest table's newest version. It asks none of
+	// the nodes in failed, and waits until the answer is not one of them.
+	Holder(ctx context.Context, failed []string) (string, error)
+	// Ready reports whether a node takes writes.
+	Ready(ctx context.Context, node string) bool
+	// Logf adds a line to the run's progress.
+	Logf(format string, args ...any)
+}
+
+type target struct{ *run }
+
+func (r *run) injectFaults(ctx context.Context) error {
+	if r.Faults == nil {
+		return nil
+	}
+	err := r.Faults.Inject(ctx, target{r})
+	if v, ok := errors.AsType[history.Violation](err); ok {
+		r.findings.Add(v)
+		return nil
+	}
+	return err
+}
+
+func (t target) Holder(ctx context.Context, failed []string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, history.StallLimit)
+	defer cancel()
+	for node := 0; ctx.Err() == nil; node = (node + 1) % len(t.Nodes) {
+		if slices.Contains(failed, t.Nodes[node].Name) {
+			continue
+		}
+		if version, err := t.cluster.version(ctx, node, t.record.Tables[0]); err == nil && version > 0 {
+			chain, err := t.cluster.chain(ctx, node, t.record.Tables[0], version-1)
+			if err == nil && len(chain) > 0 && !slices.Contains(failed, chain[len(chain)-1].Node) {
+				return chain[len(chain)-1].Node, nil
+			}
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return "", ctx.Err()
+	}
+	return "", history.Violationf(history.Stalled, "no node but %v made a version of %s within %v", failed, t.record.Tables[0], history.StallLimit)
+}
+
+func (t target) Ready(ctx context.Context, node string) bool {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	return t.cluster.get(ctx, slices.Index(t.record.Nodes, node), "/readyz", discard) == nil
+}
+
+func (t target) Logf(format string, args ...any) {
+	t.progressf("%4.0f s  %s", t.now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+// Outside stands for faults that someone else injects. It is the path of a file with one
+// history.Fault a line, or empty if their times are not known.
+type Outside string
+
+// Longest implements Faults.
+func (Outside) Longest() time.Duration { return 0 }
+
+// Inject implements Faults.
+func (Outside) Inject(context.Context, Target) error { return nil }
+
+// Log implements Faults.
+func (path Outside) Log() (faults []history.Fault, err error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(string(path))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	lines := bufio.NewScanner(file)
+	for n := 1; lines.Scan(); n++ {
+		if strings.TrimSpace(lines.Text()) == "" {
+			continue
+		}
+		var f history.Fault
+		if err := json.Unmarshal(lines.Bytes(), &f); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, n, err)
+		}
+		if f.Start.IsZero() || f.End.Before(f.Start) {
+			return nil, fmt.Errorf("%s, line %d: a fault needs a start, and an end after it", path, n)
+		}
+		faults = append(faults, f)
+	}
+	return faults, lines.Err()
+}
