@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
 	"strings"
@@ -19,6 +20,15 @@ type Memory struct {
 func (m *Memory) Put(_ context.Context, key string, body []byte) error {
 	m.objects.Store(key, bytes.Clone(body))
 	return nil
+}
+
+// Upload implements Store.
+func (m *Memory) Upload(ctx context.Context, key string, body io.Reader) error {
+	all, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	return m.Put(ctx, key, all)
 }
 
 // Get implements Store.

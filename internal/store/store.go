@@ -4,6 +4,7 @@ package store
 import (
 	"context"
 	"errors"
+	"io"
 	"iter"
 )
 
@@ -24,6 +25,8 @@ type Object struct {
 type Store interface {
 	// Put returns once the object is durable. It does not keep body after it returns.
 	Put(ctx context.Context, key string, body []byte) error
+	// Upload is Put for a body too large to hold. If reading it fails, no object appears.
+	Upload(ctx context.Context, key string, body io.Reader) error
 	// Get returns exactly length bytes from offset, or the whole object if length is negative.
 	Get(ctx context.Context, key string, offset, length int64) ([]byte, error)
 	// List yields, in key order, the objects under prefix whose keys sort above after.

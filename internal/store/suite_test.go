@@ -5,10 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
 	"testing"
+	"testing/iotest"
 
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 	"github.com/turntable-db/turntable/internal/store"
@@ -40,6 +42,7 @@ func TestEveryStore(t *testing.T) {
 	}
 	checks := map[string]func(*testing.T, store.Store){
 		"whole objects and ranges": testRanges,
+		"uploads":                  testUploads,
 		"missing objects":          testMissing,
 		"odd keys":                 testOddKeys,
 		"long listing and delete":  testManyKeys,
@@ -161,5 +164,25 @@ func testManyKeys(t *testing.T, s store.Store) {
 	}
 	if got, want := list(t, s, "", ""), []string{"pack", keys[0], "packs0"}; !slices.Equal(got, want) {
 		t.Errorf("left %q, want %q", got, want)
+	}
+}
+
+func testUploads(t *testing.T, s store.Store) {
+	const part = 5 << 20
+	for _, size := range []int{10, part, part + 10} {
+		key, body := fmt.Sprint("upload/", size), random(size)
+		if err := s.Upload(t.Context(), key, bytes.NewReader(body)); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := s.Get(t.Context(), key, 0, -1); err != nil || !bytes.Equal(got, body) {
+			t.Errorf("%d bytes came back as %d others: %v", size, len(got), err)
+		}
+		broken := io.MultiReader(bytes.NewReader(body), iotest.ErrReader(io.ErrUnexpectedEOF))
+		if err := s.Upload(t.Context(), "broken/"+key, broken); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("a body that broke after %d bytes gave the error %v", size, err)
+		}
+	}
+	if keys := list(t, s, "broken/", ""); len(keys) > 0 {
+		t.Errorf("broken uploads left %v", keys)
 	}
 }

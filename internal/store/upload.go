@@ -1,0 +1,82 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+// partSize is the least that S3 allows, and all that an Upload holds in memory.
+const partSize = 5 << 20
+
+type uploadedPart struct {
+	PartNumber int
+	ETag       string
+}
+
+// Upload implements Store, with one Put if the body is shorter than a part.
+func (s *S3) Upload(ctx context.Context, key string, body io.Reader) error {
+	var part bytes.Buffer
+	if _, err := part.ReadFrom(io.LimitReader(body, partSize)); err != nil {
+		return err
+	}
+	if part.Len() < partSize {
+		return s.Put(ctx, key, part.Bytes())
+	}
+	var begun struct {
+		XMLName xml.Name `xml:"InitiateMultipartUploadResult"`
+		ID      string   `xml:"UploadId"`
+	}
+	begin := request{method: http.MethodPost, key: s.prefix + key, query: "uploads=", check: decodeInto(&begun)}
+	if _, err := s.do(ctx, begin); err != nil {
+		return err
+	}
+	upload := request{key: begin.key, query: url.Values{"uploadId": {begun.ID}}.Encode()}
+	err := s.sendParts(ctx, upload, &part, body)
+	if err != nil {
+		// If this fails too, or we die first, the parts are left to the bucket's own clean-up.
+		upload.method = http.MethodDelete
+		_, _ = s.do(context.WithoutCancel(ctx), upload)
+	}
+	return err
+}
+
+// sendParts sends part and then the rest, and completes the upload.
+func (s *S3) sendParts(ctx context.Context, upload request, part *bytes.Buffer, rest io.Reader) (err error) {
+	var sent struct {
+		XMLName xml.Name `xml:"CompleteMultipartUpload"`
+		Part    []uploadedPart
+	}
+	for part.Len() > 0 {
+		p := uploadedPart{PartNumber: len(sent.Part) + 1}
+		_, err := s.do(ctx, request{
+			method: http.MethodPut, key: upload.key, body: part.Bytes(),
+			query: "partNumber=" + strconv.Itoa(p.PartNumber) + "&" + upload.query,
+			check: func(header http.Header, _ []byte) error {
+				p.ETag = header.Get("ETag")
+				return nil
+			},
+		})
+		if err != nil {
+			return err
+		}
+		sent.Part = append(sent.Part, p)
+		part.Reset()
+		if _, err := part.ReadFrom(io.LimitReader(rest, partSize)); err != nil {
+			return err
+		}
+	}
+	// S3 may answer 200 and still fail, with another element than this.
+	var completed struct {
+		XMLName xml.Name `xml:"CompleteMultipartUploadResult"`
+	}
+	upload.method, upload.check = http.MethodPost, decodeInto(&completed)
+	if upload.body, err = xml.Marshal(sent); err == nil {
+		_, err = s.do(ctx, upload)
+	}
+	return err
+}
