@@ -202,6 +202,9 @@ func encodeFile(f *table.MergedFile, w *wire.Writer) {
 	for _, v := range []uint64{uint64(f.Size), uint64(f.Checksum), uint64(f.Rows), f.First, f.Last} {
 		w.Uint(v)
 	}
+	for _, v := range []int64{f.Footer.Offset, f.Footer.Length, int64(f.Footer.Checksum), int64(f.Stripes), f.StripeSize} {
+		w.Uint(uint64(v))
+	}
 	encodeList(w, f.Columns, func(c *table.ColumnStats, w *wire.Writer) {
 		w.Uint(uint64(c.Nulls))
 		encodeBound(w, c.Lower)
@@ -212,6 +215,8 @@ func encodeFile(f *table.MergedFile, w *wire.Writer) {
 func decodeFile(f *table.MergedFile, r *wire.Reader) {
 	f.Object, f.Size, f.Checksum = r.Text(), r.Size(), uint32(r.Uint())
 	f.Rows, f.First, f.Last = r.Size(), r.Uint(), r.Uint()
+	f.Footer = table.Extent{Offset: r.Size(), Length: r.Size(), Checksum: uint32(r.Uint())}
+	f.Stripes, f.StripeSize = int(r.Size()), r.Size()
 	f.Columns = decodeList(r, 3, func(c *table.ColumnStats, r *wire.Reader) {
 		c.Nulls, c.Lower, c.Upper = r.Size(), decodeBound(r), decodeBound(r)
 	})

@@ -1,7 +1,7 @@
 // Package rows turns rows from one form into another: from NDJSON or a [Builder] into
 // the Parquet file of one write, from Parquet into a [Batch], and from batches into
 // NDJSON or, through a [Merger], into a merged file. It also knows what can be ruled out
-// without reading rows: see [Condition]. It does no I/O of its own.
+// without reading rows: see [Selection]. It does no I/O of its own.
 //
 // The package reads only the Parquet that it wrote: flat columns, version 1 data pages,
 // plain or dictionary encoding. That is also the dialect that every outside engine reads.

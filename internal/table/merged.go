@@ -12,6 +12,18 @@ type MergedFile struct {
 	// Columns has an entry for each column that the table had when the file was written.
 	// Later columns are null throughout.
 	Columns []ColumnStats `json:"columns"`
+	// Footer is Parquet's, which has the checksums of the row groups. Just before it lies
+	// an index for lookups, in Stripes parts of StripeSize bytes each: see package rows.
+	Footer     Extent `json:"footer"`
+	Stripes    int    `json:"stripes"`
+	StripeSize int64  `json:"stripe_size"`
+}
+
+// Extent is a range of an object's bytes, with their Checksum.
+type Extent struct {
+	Offset   int64  `json:"offset"`
+	Length   int64  `json:"length"`
+	Checksum uint32 `json:"checksum"`
 }
 
 // ColumnStats bounds one column's values in a file. Lower and Upper are in Iceberg's

@@ -1,0 +1,182 @@
+package rows
+
+import (
+	"encoding/binary"
+	"encoding/json"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/bloom"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// notesKey is the footer's entry with a groupNotes for each row group, as JSON.
+const notesKey = "turntable.groups.v1"
+
+// groupNotes is what we keep about a row group beyond what Parquet does. The manifest
+// has the footer's checksum and the footer has these, so every ranged read can be checked.
+type groupNotes struct {
+	Size       int      `json:"size"` // its Batch.size
+	FilterSize int      `json:"filter"`
+	Checksums  []uint32 `json:"checksums"` // of each chunk
+}
+
+// Footer describes the row groups of a merged file.
+type Footer struct {
+	Groups []Group
+
+	meta    *format.FileMetaData
+	stripes int
+}
+
+// Group is one row group of a merged file.
+type Group struct {
+	Rows        int
+	First, Last uint64 // the versions of its first and last row; a version may span groups
+	// Chunks has the columns that the table had when the file was written, then table.VersionColumn.
+	Chunks []table.Extent
+
+	groupNotes
+	footer   *Footer
+	number   int
+	inStripe int // where its filter's share of each stripe starts
+}
+
+// ParseFooter reads the bytes at f.Footer.
+func ParseFooter(f *table.MergedFile, data []byte) (*Footer, error) {
+	meta, _, err := new(format.FooterDecoder).Decode(data)
+	if err != nil {
+		return nil, malformed("%v", err)
+	}
+	var notes []groupNotes
+	if kv := meta.KeyValueMetadata; len(kv) != 1 || kv[0].Key != notesKey ||
+		json.Unmarshal([]byte(kv[0].Value), &notes) != nil || len(notes) != len(meta.RowGroups) {
+		return nil, malformed("the footer lacks %s; another version of Turntable may have written it", notesKey)
+	}
+	if f.Stripes != 1 && f.Stripes != maxStripes {
+		return nil, malformed("an index of %d stripes", f.Stripes)
+	}
+	footer := &Footer{Groups: make([]Group, len(notes)), meta: meta, stripes: f.Stripes}
+	inStripe := 0
+	for i := range footer.Groups {
+		g := &footer.Groups[i]
+		*g = Group{groupNotes: notes[i], footer: footer, number: i, inStripe: inStripe}
+		if err := g.describe(f); err != nil {
+			return nil, err
+		}
+		_, length := share(g.FilterSize, 0, f.Stripes)
+		inStripe += length
+	}
+	if int64(inStripe+checksumSize) != f.StripeSize {
+		return nil, malformed("the filters do not fill the index")
+	}
+	return footer, nil
+}
+
+// describe fills in and checks the exported fields.
+func (g *Group) describe(f *table.MergedFile) error {
+	meta := &g.footer.meta.RowGroups[g.number]
+	blocks := g.FilterSize / bloom.BlockSize
+	if meta.NumRows < 1 || meta.NumRows > maxGroupRows || len(meta.Columns) != len(f.Columns)+1 ||
+		len(g.Checksums) != len(meta.Columns) || blocks < 1 || int64(g.FilterSize) > f.Size ||
+		blocks%maxStripes != 0 && maxStripes%blocks != 0 {
+		return malformed("row group %d does not fit the file", g.number)
+	}
+	g.Rows = int(meta.NumRows)
+	for c, checksum := range g.Checksums {
+		offset, length := chunkRange(g.chunkMeta(c))
+		if offset < 0 || length < 0 || offset > f.Size-length {
+			return malformed("a column beyond the file's end")
+		}
+		g.Chunks = append(g.Chunks, table.Extent{Offset: offset, Length: length, Checksum: checksum})
+	}
+	versions := &g.chunkMeta(g.columns()).Statistics
+	if len(versions.MinValue) != 8 || len(versions.MaxValue) != 8 {
+		return malformed("row group %d has no versions", g.number)
+	}
+	g.First, g.Last = binary.LittleEndian.Uint64(versions.MinValue), binary.LittleEndian.Uint64(versions.MaxValue)
+	return nil
+}
+
+// columns is how many of the table's columns the group has.
+func (g *Group) columns() int { return len(g.Chunks) - 1 }
+
+func (g *Group) chunkMeta(c int) *format.ColumnMetaData {
+	return &g.footer.meta.RowGroups[g.number].Columns[c].MetaData
+}
+
+// chunkOf returns which chunk holds column c of s, or -1 if the column is newer than the file.
+func (g *Group) chunkOf(s table.Schema, c int) int {
+	switch {
+	case s[c].Name == table.VersionColumn:
+		return g.columns()
+	case c < g.columns():
+		return c
+	default:
+		return -1
+	}
+}
+
+// appendColumn appends the wanted rows, or all if that is nil, of column c of s to v.
+// chunks has the bytes of g.Chunks, or at least of the one needed.
+func (g *Group) appendColumn(v *Vector, s table.Schema, c int, chunks [][]byte, wanted []int32) error {
+	i := g.chunkOf(s, c)
+	switch {
+	case i >= 0:
+		d := decoders.Get().(*decoder)
+		defer decoders.Put(d)
+		return d.appendChunk(v, chunk{g.chunkMeta(i), chunks[i], g.Rows, s[c].Required}, wanted)
+	case wanted == nil:
+		v.addNulls(g.Rows)
+	default:
+		v.addNulls(len(wanted))
+	}
+	return nil
+}
+
+// statsOf turns Parquet's statistics into Iceberg's. Only decimals differ.
+func statsOf(t table.Type, s *format.Statistics) table.ColumnStats {
+	stats := table.ColumnStats{Nulls: s.NullCount, Lower: s.MinValue, Upper: s.MaxValue}
+	if t.Primitive == table.Decimal {
+		stats.Lower, stats.Upper = decimalBound(t, s.MinValue), decimalBound(t, s.MaxValue)
+	}
+	return stats
+}
+
+// decimalBound returns the shortest big-endian form of a plainly encoded decimal.
+func decimalBound(t table.Type, plain []byte) []byte {
+	kind, width := storage(t)
+	if len(plain) != width {
+		return nil
+	}
+	v := newVector(t)
+	v.addFixed(kind, plain)
+	b := v.Bytes(0)
+	for len(b) > 1 && int8(b[0]) == int8(b[1])>>7 {
+		b = b[1:]
+	}
+	return b
+}
+
+// boundOf reads a bound of table.ColumnStats as a vector of one row, or nil if it is unknown.
+func boundOf(t table.Type, b []byte) *Vector {
+	v := newVector(t)
+	switch kind, width := storage(t); {
+	case b == nil:
+		return nil
+	case kind == parquet.ByteArray:
+		v.addBytes(b)
+	case len(b) == 0 || len(b) > wideSize:
+		return nil
+	case t.Primitive == table.Decimal:
+		v.addWide(wideOf(b))
+	case kind == parquet.Boolean:
+		v.addInt(int64(b[0]))
+	case len(b) == width:
+		v.addFixed(kind, b)
+	default:
+		return nil
+	}
+	return v
+}

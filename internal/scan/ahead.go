@@ -1,0 +1,105 @@
+package scan
+
+import (
+	"context"
+	"iter"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// How far reads and merges fetch ahead, in bytes.
+const (
+	readWindow   = 16 << 20
+	mergeWindow  = 8 << 20
+	glanceWindow = 256 << 10 // a read of the first few rows, which the first part is likely to have
+	spareBytes   = 32 << 20  // for all of a node's reads and merges together
+	// A request fills at least so much of a window, which bounds the number in flight.
+	requestWeight = 64 << 10
+	maxJobsAhead  = 128
+)
+
+// job is one step of fetching.
+type job[T any] struct {
+	bytes, requests int64
+	run             func(context.Context) (T, error)
+}
+
+// promise is a job that has been started.
+type promise[T any] struct {
+	value   T
+	err     error
+	done    chan struct{}
+	release func() // gives back the memory that it was allowed
+}
+
+// ahead runs the jobs that list adds side by side, and yields their results in order, up to
+// the first error. Jobs that are started but not yet consumed fit in window. Beyond one of
+// them, they also borrow from spare, and do without if it has run out. So a node's memory is
+// bounded by spare and one job for each reader, and a stalled reader can slow others but not stop them.
+func ahead[T any](ctx context.Context, spare *semaphore.Weighted, window int64,
+	list func(ctx context.Context, add func(job[T]) error) error,
+) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		started := make(chan *promise[T], maxJobsAhead)
+		var listErr error
+		go func() {
+			defer close(started)
+			a := allowance{spare: spare, window: semaphore.NewWeighted(window), own: semaphore.NewWeighted(1)}
+			listErr = list(ctx, func(j job[T]) error {
+				release, err := a.take(ctx, j.bytes, min(max(j.bytes, j.requests*requestWeight), window))
+				if err != nil {
+					return err
+				}
+				p := &promise[T]{done: make(chan struct{}), release: release}
+				started <- p
+				go func() {
+					defer close(p.done)
+					p.value, p.err = j.run(ctx)
+				}()
+				return nil
+			})
+		}()
+		defer func() {
+			cancel()
+			for p := range started {
+				p.release()
+			}
+		}()
+		for p := range started {
+			if !p.deliver(yield) {
+				return
+			}
+		}
+		if listErr != nil {
+			var none T
+			yield(none, listErr)
+		}
+	}
+}
+
+func (p *promise[T]) deliver(yield func(T, error) bool) (more bool) {
+	defer p.release() // even if the consumer panics, as an HTTP handler does to abort
+	<-p.done
+	return yield(p.value, p.err) && p.err == nil
+}
+
+// allowance is what one call of ahead may hold.
+type allowance struct{ spare, window, own *semaphore.Weighted }
+
+func (a allowance) take(ctx context.Context, bytes, weight int64) (release func(), err error) {
+	if err := a.window.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	from := a.spare
+	if !from.TryAcquire(bytes) {
+		from, bytes = a.own, 1
+		if err := from.Acquire(ctx, bytes); err != nil {
+			return nil, err
+		}
+	}
+	return func() {
+		from.Release(bytes)
+		a.window.Release(weight)
+	}, nil
+}

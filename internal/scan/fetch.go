@@ -1,0 +1,133 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// maxGap is the most unwanted bytes that are fetched to save a request.
+	maxGap = 128 << 10
+	// damagedTries is how often bytes are fetched before their damage is taken to be lasting.
+	damagedTries = 3
+	// requestTimeout ends a shared request, which no single reader's context may do.
+	requestTimeout = time.Minute
+	// maxObjectRequests bounds one fetch's requests in flight.
+	maxObjectRequests = 16
+)
+
+// fetcher gets extents from the store. No byte leaves it, or enters its cache, unchecked.
+type fetcher struct {
+	store   store.Store
+	cache   *cache
+	flights singleflight.Group
+}
+
+// Remember offers the cache the file of a write that was just uploaded. It does not keep data.
+func (s *Scanner) Remember(f table.File, data []byte) {
+	if table.Checksum(data) == f.Checksum {
+		s.fetcher.cache.add(cacheKey{f.Object, extentOf(&f)}, data)
+	}
+}
+
+// fetch returns the bytes of each extent, which the caller must not change. Extents may be
+// empty, in any order, and repeated. It adds to the cache only if keep is set.
+func (f *fetcher) fetch(ctx context.Context, object string, extents []table.Extent, keep bool) ([][]byte, error) {
+	data := make([][]byte, len(extents))
+	var missing []int
+	for i, e := range extents {
+		if data[i] = f.cache.get(cacheKey{object, e}); data[i] == nil && e.Length > 0 {
+			missing = append(missing, i)
+		}
+	}
+	slices.SortFunc(missing, func(a, b int) int { return cmp.Compare(extents[a].Offset, extents[b].Offset) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxObjectRequests)
+	for len(missing) > 0 {
+		r := request{object: object, extents: extents, data: data}
+		missing = r.cover(missing)
+		group.Go(func() error { return f.do(ctx, r, keep) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, unavailable(err)
+	}
+	return data, nil
+}
+
+// request is one ranged GET, which fills data[i] for each i in serves.
+type request struct {
+	object     string
+	start, end int64
+	extents    []table.Extent
+	data       [][]byte
+	serves     []int
+}
+
+// cover takes on as many of the missing extents, which are in order, as lie close together.
+func (r *request) cover(missing []int) (rest []int) {
+	r.start = r.extents[missing[0]].Offset
+	r.end = r.start
+	n := 0
+	for ; n < len(missing) && r.extents[missing[n]].Offset <= r.end+maxGap; n++ {
+		e := r.extents[missing[n]]
+		r.end = max(r.end, e.Offset+e.Length)
+	}
+	r.serves = missing[:n]
+	return missing[n:]
+}
+
+func (f *fetcher) do(ctx context.Context, r request, keep bool) (err error) {
+	for range damagedTries {
+		var body []byte
+		if body, err = f.get(ctx, r); err == nil {
+			err = r.split(body)
+		}
+		if !errors.Is(err, store.ErrDamaged) {
+			break
+		}
+	}
+	if err == nil && keep {
+		for _, i := range r.serves {
+			f.cache.add(cacheKey{r.object, r.extents[i]}, r.data[i])
+		}
+	}
+	return err
+}
+
+// get shares one GET among all who want the same range at the same time, as a table's followers do.
+func (f *fetcher) get(ctx context.Context, r request) ([]byte, error) {
+	flight := f.flights.DoChan(fmt.Sprint(r.start, r.end, " ", r.object), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		defer cancel()
+		return f.store.Get(ctx, r.object, r.start, r.end-r.start)
+	})
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case result := <-flight:
+		body, _ := result.Val.([]byte)
+		return body, result.Err
+	}
+}
+
+func (r *request) split(body []byte) error {
+	for _, i := range r.serves {
+		e := r.extents[i]
+		at := e.Offset - r.start
+		if int64(len(body)) < at+e.Length || table.Checksum(body[at:][:e.Length]) != e.Checksum {
+			return fmt.Errorf("%s, %d bytes from %d: %w", r.object, e.Length, e.Offset, store.ErrDamaged)
+		}
+		r.data[i] = body[at:][:e.Length:e.Length]
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package scan
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/turntable-db/turntable/internal/rows"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// everything plans to fetch all rows of some files and records, past the cache.
+func everything(schema table.Schema, files []table.MergedFile, tail []table.Record) (plan, error) {
+	selection, err := rows.NewSelection(schema, nil, nil)
+	return plan{
+		files: files, tail: tail, through: math.MaxUint64, selection: selection, wholeIndex: true, window: mergeWindow,
+	}, err
+}
+
+// Merge writes the rows of merged, and then those of tail, into one new merged file with the
+// columns of schema, which must be no older than any input. There must be at least one row.
+// The file is uploaded as it is made, and key is called once its first bytes are ready.
+func (s *Scanner) Merge(ctx context.Context, schema table.Schema, key func() string,
+	merged []table.MergedFile, tail []table.Record,
+) (table.MergedFile, error) {
+	p, err := everything(schema, merged, tail)
+	if err != nil {
+		return table.MergedFile{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r, w := io.Pipe()
+	var f table.MergedFile
+	written := make(chan error, 1)
+	go func() {
+		var err error
+		f, err = s.write(ctx, schema, p, w)
+		w.CloseWithError(err)
+		written <- err
+	}()
+
+	var object string
+	body := bufio.NewReader(r)
+	if _, err = body.Peek(1); err == nil {
+		object = key()
+		err = s.fetcher.store.Upload(ctx, object, body)
+	}
+	r.CloseWithError(err)
+	cancel()
+	if writeErr := <-written; err != nil || writeErr != nil {
+		return table.MergedFile{}, fmt.Errorf("merging: %w", cmp.Or(err, writeErr))
+	}
+	f.Object = object
+	return f, nil
+}
+
+func (s *Scanner) write(ctx context.Context, schema table.Schema, p plan, w io.Writer) (table.MergedFile, error) {
+	merger := rows.NewMerger(schema, w, s.groupBytes)
+	for part, err := range s.parts(ctx, p) {
+		if err == nil {
+			err = part.addTo(merger)
+		}
+		if err != nil {
+			return table.MergedFile{}, err
+		}
+	}
+	f, err := merger.Close()
+	// The inputs are deleted on the strength of this file, so count before anyone commits it.
+	if want := p.rows(); err == nil && f.Rows != want {
+		err = fmt.Errorf("the inputs should hold %d rows, but hold %d", want, f.Rows)
+	}
+	return f, err
+}
+
+func (p *part) addTo(merger *rows.Merger) error {
+	if p.group != nil {
+		return merger.AddGroup(p.group, p.data, p.stripes)
+	}
+	for i, file := range p.data {
+		if err := merger.AddFile(p.versions[i], file); err != nil {
+			return fmt.Errorf("a file of version %d: %w", p.versions[i], err)
+		}
+	}
+	return nil
+}
+
+func (p *plan) rows() (n int64) {
+	for i := range p.files {
+		n += p.files[i].Rows
+	}
+	for i := range p.tail {
+		for j := range p.tail[i].Writes {
+			n += p.tail[i].Writes[j].Rows
+		}
+	}
+	return n
+}
+
+// Verify reads all that reads can need of a merged file, with bounded memory, and reports
+// the first thing that is missing, damaged, out of order or at odds with f.
+func (s *Scanner) Verify(ctx context.Context, schema table.Schema, f table.MergedFile) error {
+	p, err := everything(schema, []table.MergedFile{f}, nil)
+	if err != nil {
+		return err
+	}
+	count, version := int64(0), f.First
+	check := func(b *rows.Batch) error {
+		versions := &b.Columns[len(b.Columns)-1]
+		for i := range b.Rows {
+			v := uint64(versions.Int(i))
+			if v < version || v > f.Last {
+				return fmt.Errorf("%s: a row of version %d is out of place", f.Object, v)
+			}
+			count, version = count+1, v
+		}
+		return nil
+	}
+	reader := p.selection.Reader(p.after, p.through)
+	for part, err := range s.parts(ctx, p) {
+		if err == nil {
+			err = part.decode(reader, check)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if count != f.Rows {
+		return fmt.Errorf("%s: holds %d rows, not %d", f.Object, count, f.Rows)
+	}
+	return nil
+}
