@@ -75,7 +75,7 @@ func (f *fixture) add(versions ...[]table.Name) {
 		}
 		f.records = append(f.records, r)
 	}
-	f.m.Extend("t", f.records[start:], nil, must(f.Add(f.Context(), f.records[start:], newKey)))
+	f.m.Extend(&table.Snapshot{Table: "t", Tail: f.records[start:]}, len(versions), nil, must(f.Add(f.Context(), f.records[start:], newKey)))
 }
 
 func (f *fixture) merge(s Series, from, to int, final bool) {
@@ -355,6 +355,20 @@ func positive(v reflect.Value) {
 		for i := range v.Len() {
 			positive(v.Index(i))
 		}
+	}
+}
+
+func TestTheSchemaIsThatOfThrough(t *testing.T) {
+	long := table.Type{Primitive: table.Long}
+	snap := table.Snapshot{
+		Root: table.Root{Schema: table.Schema{{Name: "a", Type: long}, {Name: "b", Type: long}, {Name: "c", Type: long}}},
+		Tail: []table.Record{{Version: 1, Kind: table.AddColumn}, {Version: 2, Kind: table.Append}, {Version: 3, Kind: table.AddColumn}},
+	}
+	var m, got Manifest
+	m.Extend(&snap, 2, nil, Pieces{})
+	err := wire.Unmarshal(wire.Marshal(&m), &got)
+	if err != nil || got.Through != 2 || !slices.Equal(got.Schema, snap.Root.Schema[:2]) || !slices.Equal(got.Added, []uint64{1}) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 

@@ -65,8 +65,9 @@ type Manifest struct {
 	// between two files, and versions without rows may be in none.
 	Files  []table.MergedFile
 	Pieces Pieces
-	// Added holds the versions up to Through that added a column, in order.
-	Added []uint64
+	// Schema is the columns as of Through, and Added the versions that added the last of them.
+	Schema table.Schema
+	Added  []uint64
 
 	// The first so many files and pieces are stored in the object shelf, not in the manifest's own.
 	shelf         string
@@ -84,16 +85,20 @@ func (m *Manifest) Clone() *Manifest {
 	return &c
 }
 
-// Extend adds records, which follow Through, given the files and pieces made of them.
-func (m *Manifest) Extend(name string, records []table.Record, files []table.MergedFile, pieces Pieces) {
-	m.Table, m.Through = name, records[len(records)-1].Version
+// Extend adds the first taken records of snap's tail, given the files and pieces made of them.
+func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.MergedFile, pieces Pieces) {
+	m.Table, m.Through, m.Schema = snap.Table, snap.Tail[taken-1].Version, snap.Root.Schema
 	m.Files = append(m.Files, files...)
 	for s := range pieces {
 		m.Pieces[s] = append(m.Pieces[s], pieces[s]...)
 	}
-	for i := range records {
-		if records[i].Kind == table.AddColumn {
-			m.Added = append(m.Added, records[i].Version)
+	for i := range snap.Tail {
+		switch {
+		case snap.Tail[i].Kind != table.AddColumn:
+		case i < taken:
+			m.Added = append(m.Added, snap.Tail[i].Version)
+		default:
+			m.Schema = m.Schema[:len(m.Schema)-1]
 		}
 	}
 }
@@ -142,7 +147,7 @@ func (m *Manifest) prepend(shelf *Manifest) {
 
 func (m *Manifest) weight() int {
 	const perEntry, perColumn = 200, 80
-	n := perEntry
+	n := perEntry + perColumn*len(m.Schema)
 	for i := range m.Files {
 		n += perEntry + perColumn*len(m.Files[i].Columns)
 	}
@@ -158,8 +163,7 @@ func (m *Manifest) weight() int {
 func (m *Manifest) Encode(w *wire.Writer) {
 	w.Byte(format)
 	w.Text(m.Table)
-	w.Uint(m.Through)
-	w.Text(m.shelf)
+	(&table.Root{Schema: m.Schema, Manifest: m.shelf, Through: m.Through}).Encode(w)
 	encodeList(w, m.Added, func(v *uint64, w *wire.Writer) { w.Uint(*v) })
 	encodeList(w, m.Files[m.shelvedFiles:], encodeFile)
 	for s, pieces := range m.Pieces {
@@ -170,7 +174,10 @@ func (m *Manifest) Encode(w *wire.Writer) {
 // Decode reads what Encode wrote.
 func (m *Manifest) Decode(r *wire.Reader) {
 	r.Format("a manifest", format)
-	m.Table, m.Through, m.shelf = r.Text(), r.Uint(), r.Text()
+	m.Table = r.Text()
+	var root table.Root
+	root.Decode(r)
+	m.Schema, m.shelf, m.Through = root.Schema, root.Manifest, root.Through
 	m.Added = decodeList(r, 1, func(v *uint64, r *wire.Reader) { *v = r.Uint() })
 	m.Files = decodeList(r, 7, decodeFile)
 	for s := range m.Pieces {

@@ -114,7 +114,7 @@ func (k *Keeper) archiveTail(ctx context.Context, snap *table.Snapshot, chunks [
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	next.Extend(snap.Table, snap.Tail[:taken], files, pieces)
+	next.Extend(snap, taken, files, pieces)
 	return nil
 }
 
