@@ -45,7 +45,7 @@ type Config struct {
 // S3 is a Store in any server that speaks Amazon's S3 protocol.
 //
 // It uses the AWS SDK's signer and credential chain over plain net/http. The SDK's own S3
-// client costs several times the CPU for each request: see journal/1-store-client.md.
+// client costs twice the CPU for each request: see journal/1-store-client.md.
 type S3 struct {
 	endpoint       url.URL // scheme and host
 	host, root     string  // of requests: the bucket is named in one or the other
