@@ -1,0 +1,132 @@
+package api
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/turntable-db/turntable/internal/auth"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// serveFunc answers a request, or returns an error without having sent anything.
+type serveFunc func(http.ResponseWriter, *http.Request) error
+
+// route is one method on one path. A {table} in the path is the table that the right is needed on.
+type route struct {
+	method, path string
+	right        auth.Right
+	serve        serveFunc
+}
+
+const (
+	open      auth.Right = 0 // needs no token
+	anyMethod            = ""
+)
+
+// routes lists what this package answers itself.
+func (h *handler) routes() []route {
+	return []route{
+		{http.MethodPost, "/v1/tables/{table}/rows", auth.Write, h.write},
+		{http.MethodGet, "/v1/tables/{table}/rows", auth.Read, h.read},
+		{http.MethodGet, "/v1/tables/{table}/versions", auth.Read, h.history},
+		{http.MethodPut, "/v1/tables/{table}", auth.Admin, h.createTable},
+		{http.MethodGet, "/v1/tables/{table}", auth.Read, h.describeTable},
+		{http.MethodGet, "/v1/tables", auth.Read, h.listTables},
+		{http.MethodGet, "/v1/cluster", auth.Read, h.cluster},
+		{http.MethodGet, "/healthz", open, healthy},
+		{http.MethodGet, "/readyz", open, h.ready},
+	}
+}
+
+// mounts lists what other packages answer.
+func (h *handler) mounts() (routes []route) {
+	mount := func(to http.Handler, method string, right auth.Right, paths ...string) {
+		if to == nil {
+			return
+		}
+		for _, path := range paths {
+			routes = append(routes, route{method, path, right, func(w http.ResponseWriter, r *http.Request) error {
+				to.ServeHTTP(w, r)
+				return nil
+			}})
+		}
+	}
+	mount(h.Metrics, http.MethodGet, open, "/metrics")
+	mount(h.Page, http.MethodGet, open, "/{$}", "/ui/")
+	mount(h.Status, http.MethodGet, auth.Read, "/v1/status")
+	// The longer paths are there so that a token limited to some tables is held to them.
+	const icebergTable = "/iceberg/v1/namespaces/{namespace}/tables/{table}"
+	mount(h.Iceberg, anyMethod, auth.Read, "/iceberg", "/iceberg/", icebergTable, icebergTable+"/")
+	return routes
+}
+
+// mux matches paths only, and leaves methods to dispatch, because its own 404 and 405
+// are plain text and would come before the check of the token.
+func (h *handler) mux() *http.ServeMux {
+	paths := map[string]map[string]route{"/": nil}
+	for _, rt := range append(h.routes(), h.mounts()...) {
+		if paths[rt.path] == nil {
+			paths[rt.path] = map[string]route{}
+		}
+		paths[rt.path][rt.method] = rt
+		if rt.method == http.MethodGet {
+			paths[rt.path][http.MethodHead] = rt
+		}
+	}
+	mux := http.NewServeMux()
+	for path, methods := range paths {
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			if err := h.dispatch(w, r, methods); err != nil {
+				h.fail(w, r, err)
+			}
+		})
+	}
+	return mux
+}
+
+func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[string]route) error {
+	rt, ok := methods[r.Method]
+	if !ok {
+		if rt, ok = methods[anyMethod]; !ok {
+			return h.noRoute(w, r, methods)
+		}
+	}
+	if rt.right != open {
+		if err := h.Auth.Authorize(bearer(r), rt.right, r.PathValue("table")); err != nil {
+			return err
+		}
+	}
+	return rt.serve(w, r)
+}
+
+func (h *handler) noRoute(w http.ResponseWriter, r *http.Request, methods map[string]route) error {
+	if first, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/"); first == "v1" || first == "iceberg" {
+		if err := h.Auth.Authorize(bearer(r), auth.Read, ""); err != nil {
+			return err
+		}
+	}
+	if len(methods) == 0 {
+		return fmt.Errorf("%w: tables are under /v1/tables", errNoRoute)
+	}
+	allowed := strings.Join(slices.Sorted(maps.Keys(methods)), ", ")
+	w.Header().Set("Allow", allowed)
+	return fmt.Errorf("%w: use %s", errMethod, allowed)
+}
+
+// bearer returns the request's token, or nothing.
+func bearer(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimLeft(token, " ")
+}
+
+// tableName returns the table in the request's path.
+func tableName(r *http.Request) (string, error) {
+	name := r.PathValue("table")
+	return name, table.CheckName(name)
+}

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	streamBuffer = 32 << 10
+	// streamWait is how long a client may leave one buffer's worth unread.
+	streamWait = time.Minute
+)
+
+// stream is a response of any length. Its headers go out with its first bytes, so until
+// then a failure can still be answered properly.
+type stream struct {
+	w       http.ResponseWriter
+	headers map[string]string
+	started bool
+}
+
+// Write sends p piece by piece, each with a fresh deadline.
+func (s *stream) Write(p []byte) (sent int, err error) {
+	s.start()
+	for sent < len(p) && err == nil {
+		var n int
+		n, err = s.w.Write(p[sent:min(sent+streamBuffer, len(p))])
+		sent += n
+		s.extend()
+	}
+	return sent, err
+}
+
+func (s *stream) start() {
+	if !s.started {
+		s.started = true
+		for name, value := range s.headers {
+			s.w.Header().Set(name, value)
+		}
+	}
+	s.extend()
+}
+
+func (s *stream) extend() {
+	// This fails only on a closed connection, which the next write reports.
+	_ = http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(streamWait))
+}
+
+// send streams what produce writes. If produce fails after bytes have left, the connection
+// is broken off without the closing chunk, so that no client takes a part for the whole.
+func (h *handler) send(r *http.Request, s *stream, produce func(*bufio.Writer) error) error {
+	var err error
+	if r.Method != http.MethodHead {
+		buffer := bufio.NewWriterSize(s, streamBuffer)
+		if err = produce(buffer); err == nil {
+			err = buffer.Flush()
+		}
+	}
+	switch {
+	case err == nil:
+		s.start()
+	case s.started:
+		if r.Context().Err() == nil {
+			h.Log.Warn("stream aborted", "path", r.URL.Path, "error", err)
+		}
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// admitRead waits a while for a place among the reads that are streaming. Call leaveRead after.
+func (h *handler) admitRead(ctx context.Context) error {
+	select {
+	case h.reads <- struct{}{}:
+		return nil
+	case <-time.After(readWait):
+		return fmt.Errorf("%w: it is serving %d reads", table.ErrBusy, maxReads)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (h *handler) leaveRead() { <-h.reads }

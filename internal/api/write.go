@@ -1,0 +1,134 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/rows"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const ndjsonType = "application/x-ndjson"
+
+// write is the main path: admit, read, parse, and wait for the version.
+func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
+	tbl := r.PathValue("table")
+	name, err := writeName(r.Header)
+	if err != nil {
+		return err
+	}
+	parse, err := parserFor(r.Header)
+	if err != nil {
+		return err
+	}
+	var b body
+	defer b.close()
+	if err := h.readBody(w, &b, r.Body, r.ContentLength); err != nil {
+		return err
+	}
+	file, err := h.toFile(r.Context(), tbl, parse, b.bytes)
+	if err != nil {
+		return err
+	}
+	digest := table.Digest(b.bytes)
+	b.drop()
+
+	receipt, err := h.Node.Write(r.Context(), tbl, name, digest, file)
+	if err != nil {
+		return afterSubmitting(err)
+	}
+	sendReceipt(w, tbl, receipt, file.Rows)
+	return nil
+}
+
+// parser turns a body into a file, and does not keep the body.
+type parser func(table.Schema, []byte) (rows.File, error)
+
+func parserFor(header http.Header) (parser, error) {
+	if encoding := header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return nil, fmt.Errorf("%w: send it without Content-Encoding", errMediaType)
+	}
+	switch mediaType(header.Get("Content-Type")) {
+	case ndjsonType, "":
+		return rows.FromNDJSON, nil
+	}
+	return nil, fmt.Errorf("%w: send Content-Type: %s, with one JSON object a line", errMediaType, ndjsonType)
+}
+
+// mediaType returns a Content-Type, or one item of an Accept, without its parameters.
+func mediaType(value string) string {
+	value, _, _ = strings.Cut(value, ";")
+	return strings.ToLower(strings.TrimSpace(value))
+}
+
+// toFile parses under the cached schema. That may lack a column added through another
+// node, so only the catalog can say that a column is unknown.
+func (h *handler) toFile(ctx context.Context, tbl string, parse parser, body []byte) (rows.File, error) {
+	schema, err := h.schemas.get(ctx, tbl)
+	if err != nil {
+		return rows.File{}, err
+	}
+	start := time.Now()
+	file, err := parse(schema, body)
+	if h.ParseSeconds != nil {
+		h.ParseSeconds.Observe(time.Since(start).Seconds())
+	}
+	if errors.Is(err, rows.ErrUnknownColumn) {
+		newest, refreshErr := h.schemas.refresh(ctx, tbl)
+		if refreshErr != nil {
+			return rows.File{}, refreshErr
+		}
+		if len(newest) > len(schema) {
+			file, err = parse(newest, body)
+		}
+	}
+	return file, err
+}
+
+const maxNameSize = 128
+
+// writeName returns the name that the client gave its write, or the zero Name.
+func writeName(header http.Header) (table.Name, error) {
+	key, producer, sequence := header["Idempotency-Key"], header["Turntable-Producer"], header["Turntable-Sequence"]
+	switch {
+	case len(key)+len(producer)+len(sequence) == 0:
+		return table.Name{}, nil
+	case len(key) == 1 && len(producer)+len(sequence) == 0:
+		return table.Name{Kind: table.ByKey, Key: key[0]}, checkPrintable("Idempotency-Key", key[0])
+	case len(key) == 0 && len(producer) == 1 && len(sequence) == 1:
+		n, err := strconv.ParseUint(sequence[0], 10, 63)
+		if err != nil || n == 0 {
+			return table.Name{}, table.Invalidf("Turntable-Sequence must be a whole number from 1 to %d", math.MaxInt64)
+		}
+		return table.Name{Kind: table.ByProducer, Key: producer[0], Sequence: n}, checkPrintable("Turntable-Producer", producer[0])
+	}
+	return table.Name{}, table.Invalidf("name a write with one Idempotency-Key, " +
+		"or else with one Turntable-Producer and one Turntable-Sequence")
+}
+
+func checkPrintable(header, value string) error {
+	if value == "" || len(value) > maxNameSize || strings.ContainsFunc(value, func(c rune) bool { return c < ' ' || c > '~' }) {
+		return table.Invalidf("%s must be 1 to %d printable ASCII characters", header, maxNameSize)
+	}
+	return nil
+}
+
+// jsonHeader is shared by all receipts, to spare an allocation. Nothing may change it.
+var jsonHeader = []string{jsonType}
+
+// sendReceipt spells the JSON by hand, which is safe because a table's name needs no escaping.
+func sendReceipt(w http.ResponseWriter, tbl string, receipt table.Receipt, rowCount int64) {
+	b := append(make([]byte, 0, 80+len(tbl)), `{"table":"`...)
+	b = append(b, tbl...)
+	b = strconv.AppendUint(append(b, `","version":`...), receipt.Version, 10)
+	b = strconv.AppendInt(append(b, `,"rows":`...), rowCount, 10)
+	b = strconv.AppendBool(append(b, `,"duplicate":`...), receipt.Duplicate)
+	w.Header()["Content-Type"] = jsonHeader
+	_, _ = w.Write(append(b, "}\n"...)) // a client that has gone will ask again
+}
