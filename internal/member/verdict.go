@@ -165,5 +165,5 @@ func (m *Machine) resolveCut() verdicts {
 
 // undecided reports whether an unheard peer may yet prove to be dead, not cut off.
 func (m *Machine) undecided(p *peer) bool {
-	return p.pulseStill > 1 || m.age(p.unanswered) < linkAfter
+	return p.pulse.Count == 0 || p.pulseStill > 1 || m.age(p.unanswered) < linkAfter
 }

@@ -90,3 +90,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum is the CRC-32C by which reads notice damaged bytes.
 func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// Name returns the name for a write that came without one, which no other can have.
+func (t Try) Name() Name {
+	return Name{Kind: ByNode, Key: "auto-" + strconv.FormatUint(uint64(t.Uploader), 10) + "-" + strconv.FormatUint(t.Serial, 10)}
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/internal/api"
+	"github.com/turntable-db/turntable/internal/commit"
+	"github.com/turntable-db/turntable/internal/node"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func nodeCommand() *cobra.Command {
+	var (
+		config       node.Config
+		secret       secretFlags
+		turns, debug string
+	)
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one database node",
+		Long: "Run one database node. It keeps nothing on disk, and finds its peers through the catalog.\n\n" +
+			"SIGTERM drains it: it finishes its writes and leaves without making the others wait.",
+		Example: "  turntable node --listen 127.0.0.1:7400 --peer-listen 127.0.0.1:7800 --advertise 127.0.0.1 \\\n" +
+			"    --catalog https://127.0.0.1:7910 --store http://127.0.0.1:7900 --secret-file /etc/turntable/secret",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if config.Turns = commit.Mode(turns); config.Turns != commit.Classic {
+				return fmt.Errorf("--turns must be %s", commit.Classic)
+			}
+			if config.EpochLength < 100*time.Millisecond {
+				return errors.New("--epoch-length must be at least 100ms")
+			}
+			if config.Trust, err = secret.trust(); err != nil {
+				return err
+			}
+			if err := serveProfiles(debug); err != nil {
+				return err
+			}
+			return node.Run(cmd.Context(), config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Name, "name", "", "the name that the API shows (default: its peer address)")
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:7400", "the address to serve clients on")
+	flags.StringVar(&config.PeerListen, "peer-listen", "127.0.0.1:7800", "the address to serve peers on")
+	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
+	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")
+	flags.StringSliceVar(&config.Catalog, "catalog", nil, "the URLs of the catalog's members")
+	flags.StringVar(&config.Store, "store", "", "the store: s3://BUCKET[/PREFIX], or http[s]://HOST:PORT[/BUCKET[/PREFIX]]")
+	flags.StringVar(&config.Token, "token", "", "the admin token (default: derived from the secret); set it as TURNTABLE_TOKEN")
+	flags.StringVar(&turns, "turns", string(commit.Classic), "how nodes take turns")
+	flags.Int64Var(&config.MaxBody, "max-body", api.DefaultMaxBody, "the largest body of a write, in bytes")
+	flags.Int64Var(&config.CacheBytes, "cache-bytes", 32<<20, "memory for data read from the store")
+	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
+	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,
+		"the unit of clean-up's waiting; for tests only, since a shorter one also shortens how long keys are remembered")
+	flags.DurationVar(&config.CatalogLatency, "catalog-latency", 0, "imitate distance: add this to each catalog request")
+	flags.DurationVar(&config.PeerLatency, "peer-latency", 0, "imitate distance: add this to each round trip between nodes")
+	flags.StringVar(&debug, "debug-listen", "", "an address to serve Go profiles on, without authentication")
+	secret.register(flags)
+	return cmd
+}
+
+func serveProfiles(address string) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	slog.Info("serving profiles", "address", listener.Addr().String())
+	go func() { _ = (&http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}).Serve(listener) }()
+	return nil
+}

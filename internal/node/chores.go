@@ -1,0 +1,68 @@
+package node
+
+import (
+	"hash/fnv"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// compactEvery is also how much history etcd keeps, and so bounds its size under load.
+const compactEvery = 5 * time.Second
+
+// Epoch returns the cluster's epoch as of the latest renewal, or 0 before the first.
+func (n *Node) Epoch() table.Epoch { return table.Epoch(n.epoch.Load()) }
+
+// Keeps reports whether this node should do a table's upkeep, or with "" the cluster's.
+// It only spreads the work: nothing breaks if two nodes think so, or for a while none.
+func (n *Node) Keeps(tbl string) bool {
+	s := n.liveness.standing()
+	if !s.InTouch() || n.gate.closed.Load() {
+		return false
+	}
+	h := fnv.New64a()
+	_, _ = h.Write([]byte(tbl))
+	mine := score(h.Sum64(), s.Self)
+	for _, m := range s.View.Members {
+		if score(h.Sum64(), m.Incarnation) > mine {
+			return false
+		}
+	}
+	return true
+}
+
+// score ranks members for a chore, so that a change of view moves few chores.
+func score(chore uint64, inc table.Incarnation) uint64 {
+	x := chore + uint64(inc)*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// tendCatalog advances the epoch and compacts etcd's history, when those are this node's chores.
+func (n *Node) tendCatalog() {
+	var (
+		epoch     table.Epoch
+		seen      time.Time // when we first saw epoch; it began no later
+		revision  int64
+		compacted time.Time
+	)
+	n.every(min(time.Second, n.config.EpochLength/4), func() {
+		if now := n.Epoch(); now != epoch {
+			epoch, seen = now, time.Now()
+		}
+		if !n.Keeps("") {
+			return
+		}
+		// A failure of either is only a delay, and is tried again.
+		if time.Since(seen) >= n.config.EpochLength {
+			_ = n.catalog.AdvanceEpoch(n.ctx, epoch)
+		}
+		if n.config.CompactCatalog && time.Since(compacted) >= compactEvery {
+			if revision != 0 {
+				_ = n.catalog.Compact(n.ctx, revision)
+			}
+			revision, compacted = n.catalog.Revision(), time.Now()
+		}
+	})
+}

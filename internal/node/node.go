@@ -1,0 +1,223 @@
+// Package node wires one database node together, and gives the pure state machines of
+// packages member and commit their clock, their sockets and their catalog.
+//
+// A write enters in write.go. liveness.go drives membership, and starts a session.go for
+// each incarnation to drive its commits.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/api"
+	"github.com/turntable-db/turntable/internal/archive"
+	"github.com/turntable-db/turntable/internal/auth"
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/commit"
+	"github.com/turntable-db/turntable/internal/ingest"
+	"github.com/turntable-db/turntable/internal/member"
+	"github.com/turntable-db/turntable/internal/mesh"
+	"github.com/turntable-db/turntable/internal/scan"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/trust"
+)
+
+// Config is everything that a node is told. It learns of its peers from the catalog.
+type Config struct {
+	Name       string // defaults to its peer address
+	Listen     string
+	PeerListen string
+	Advertise  string // the host by which peers and clients reach it
+	DialFrom   net.IP
+
+	Catalog []string
+	Store   string
+	Trust   *trust.Trust
+	Token   string // defaults to the one that Trust derives
+
+	Turns          commit.Mode
+	EpochLength    time.Duration
+	CompactCatalog bool
+	MaxBody        int64
+	CacheBytes     int64
+
+	CatalogLatency, PeerLatency time.Duration
+}
+
+// Node is one running database node.
+type Node struct {
+	config  Config
+	me      member.Member // without an incarnation
+	log     *slog.Logger
+	metrics *metrics
+	started time.Time
+
+	// ctx outlives the drain, which still needs the catalog, the store and the peers.
+	ctx        context.Context
+	background sync.WaitGroup
+
+	catalog  *catalog.Client
+	bucket   *store.S3
+	archive  *archive.Archive
+	scanner  *scan.Scanner
+	uploader *ingest.Uploader
+	mesh     *mesh.Mesh
+
+	liveness *liveness
+	epoch    atomic.Uint64
+	gate     gate
+}
+
+// Run serves until ctx ends, and then drains.
+func Run(ctx context.Context, c Config) error {
+	clients, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = clients.Close() }()
+	peers, err := net.Listen("tcp", c.PeerListen)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = peers.Close() }()
+
+	me := member.Member{Process: rand.Uint64(), URL: "http://" + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
+	me.Name = cmp.Or(c.Name, me.Address)
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	n := &Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
+	if err := n.connect(); err != nil {
+		return err
+	}
+	n.mesh.Serve(peers)
+	n.background.Go(n.liveness.run)
+	n.background.Go(func() { n.catalog.WatchView(life, n.liveness.onView) })
+	n.background.Go(func() { n.uploader.Run(life) })
+	n.background.Go(n.tendCatalog)
+
+	server := api.NewServer(n.handler())
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(clients) }()
+	n.log.Info("serving", "url", me.URL, "peers", me.Address, "turns", c.Turns)
+	select {
+	case <-ctx.Done():
+	case err = <-failed:
+	}
+
+	n.drain(server)
+	end()
+	n.mesh.Close()
+	n.catalog.Close()
+	n.background.Wait()
+	return err
+}
+
+func advertised(host string, l net.Listener) string {
+	return net.JoinHostPort(host, strconv.Itoa(l.Addr().(*net.TCPAddr).Port))
+}
+
+// connect makes the node's parts. None of them waits for anything outside.
+func (n *Node) connect() (err error) {
+	c := n.config
+	n.metrics = newMetrics(n)
+	access, secret := c.Trust.StoreKeys()
+	n.bucket, err = store.Open(n.ctx, store.Config{
+		URL: c.Store, LocalIP: c.DialFrom, FallbackAccessKey: access, FallbackSecretKey: secret,
+		OnRequest: func(method string) { n.metrics.storeRequests.WithLabelValues(method).Inc() },
+	})
+	if err != nil {
+		return err
+	}
+	n.catalog, err = catalog.Open(catalog.Config{
+		Endpoints: c.Catalog, TLS: c.Trust.ClientTLS(), LocalIP: c.DialFrom,
+		Latency: c.CatalogLatency, OnCall: n.metrics.catalogCalls.Inc,
+	})
+	if err != nil {
+		return err
+	}
+	reader := store.Hedge(n.bucket)
+	n.archive = archive.New(reader)
+	n.scanner = scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, CacheBytes: c.CacheBytes})
+	n.uploader = ingest.New(ingest.Config{Store: n.bucket, Epoch: n.Epoch})
+	n.liveness = newLiveness(n)
+	n.mesh = mesh.New(mesh.Config{
+		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
+		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log,
+		Receive: n.receive, Refused: func(address string) { n.liveness.step(member.Refused{Address: address}) },
+	})
+	return nil
+}
+
+func (n *Node) handler() http.Handler {
+	return api.New(api.Config{
+		Node: n, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster,
+		Auth:    auth.AdminToken(cmp.Or(n.config.Token, n.config.Trust.AdminToken())),
+		Metrics: n.metrics.handler(), Registerer: n.metrics.registry, ParseSeconds: n.metrics.parse,
+		MaxBody: n.config.MaxBody, Log: n.log,
+	})
+}
+
+// cluster asks the catalog, since this node's own view may be that of the cut-off.
+func (n *Node) cluster(ctx context.Context) (api.Cluster, error) {
+	view, err := n.catalog.View(ctx)
+	if err != nil {
+		return api.Cluster{}, fmt.Errorf("reading the members: %w", err)
+	}
+	cluster := api.Cluster{View: view.ID}
+	for _, m := range view.Members {
+		cluster.Nodes = append(cluster.Nodes, api.Member{Name: m.Name, Incarnation: m.Incarnation, URL: m.URL})
+	}
+	return cluster, nil
+}
+
+// How long each step of a drain may take.
+const (
+	finishWritesWait = 5 * time.Second
+	leaveWait        = 2 * time.Second
+	finishReadsWait  = time.Second
+)
+
+// drain leaves without making anyone wait: it refuses new writes, finishes those that it
+// has, and takes itself out of the view before it stops answering its peers.
+func (n *Node) drain(server *http.Server) {
+	n.log.Info("draining")
+	n.gate.close()
+	waitUntil(finishWritesWait, n.gate.empty)
+	n.liveness.step(member.Leave{})
+	waitUntil(leaveWait, func() bool { return n.liveness.standing().Self == 0 })
+	ctx, cancel := context.WithTimeout(n.ctx, finishReadsWait)
+	defer cancel()
+	if err := server.Shutdown(ctx); errors.Is(err, context.DeadlineExceeded) {
+		_ = server.Close()
+	}
+}
+
+func waitUntil(limit time.Duration, done func() bool) {
+	for began := time.Now(); !done() && time.Since(began) < limit; {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+// every calls f at each interval until the node stops.
+func (n *Node) every(interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		f()
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
