@@ -38,7 +38,7 @@ func rootCommand() *cobra.Command {
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 	}
 	root.AddCommand(storeCommand())
-	root.AddCommand(upCommand(), catalogCommand())
+	root.AddCommand(upCommand(), nodeCommand(), catalogCommand())
 	root.AddCommand(benchCommand())
 	return root
 }

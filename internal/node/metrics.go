@@ -82,7 +82,9 @@ func newMetrics(n *Node) *metrics {
 	return m
 }
 
-func (m *metrics) handler() http.Handler { return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}) }
+func (m *metrics) handler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+}
 
 // wrote counts a write that has just been answered.
 func (m *metrics) wrote(r table.Receipt, rows int64, began, uploaded time.Time) {
