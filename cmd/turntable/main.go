@@ -39,6 +39,8 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(storeCommand())
 	root.AddCommand(upCommand(), nodeCommand(), catalogCommand())
+	root.AddCommand(verifyCommand())
+	root.AddCommand(upCommand(), catalogCommand())
 	root.AddCommand(benchCommand())
 	return root
 }

@@ -194,7 +194,7 @@ func TestNamesAndHistorySurviveAnyMerges(t *testing.T) {
 			}
 			for _, s := range []Series{Keys, Producers} {
 				for _, p := range f.m.Pieces[s] {
-					if err := f.CheckRun(t.Context(), snap, names, s, &p); err != nil {
+					if err := f.CheckRun(t.Context(), snap, s, &p); err != nil {
 						t.Fatalf("seed %d: %v", seed, err)
 					}
 				}

@@ -8,9 +8,8 @@ import (
 )
 
 // CheckRun reads one of the name runs of snap's manifest whole, and holds it against the
-// history: it must have just the names of the versions that it covers, and names, which
-// is what a holder would load, must not deny any of them.
-func (a *Archive) CheckRun(ctx context.Context, snap table.Snapshot, names *Names, s Series, p *Piece) error {
+// history: it must have just the names of the versions that it covers.
+func (a *Archive) CheckRun(ctx context.Context, snap table.Snapshot, s Series, p *Piece) error {
 	r, err := a.openRun(ctx, s, p)
 	if err != nil {
 		return err
@@ -38,7 +37,7 @@ func (a *Archive) CheckRun(ctx context.Context, snap table.Snapshot, names *Name
 				continue
 			}
 			h := hashOf(w.Name)
-			if versions[h] != record.Version || !names.MayHold(w.Name) {
+			if versions[h] != record.Version {
 				return fmt.Errorf("%s: lacks the name %q of version %d", p.Object, w.Name, record.Version)
 			}
 			delete(versions, h)

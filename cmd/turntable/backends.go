@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/pflag"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/store"
+)
+
+// backendFlags are the flags of the commands that go to the catalog and the store
+// themselves, and so work with no node running.
+type backendFlags struct {
+	dir, store string
+	catalog    []string
+	secret     secretFlags
+}
+
+func (b *backendFlags) register(flags *pflag.FlagSet) {
+	flags.StringVar(&b.dir, "dir", up.DefaultDir, "the directory of a running local cluster, used unless --catalog is given")
+	flags.StringSliceVar(&b.catalog, "catalog", nil, "the URLs of the catalog's members")
+	flags.StringVar(&b.store, "store", "", "the store, as the nodes are given it")
+	b.secret.register(flags)
+}
+
+// open returns clients that the caller must close.
+func (b *backendFlags) open(ctx context.Context) (*catalog.Client, *store.S3, error) {
+	config := store.Config{URL: b.store}
+	if b.catalog == nil {
+		info, err := up.ReadInfo(b.dir)
+		if err != nil {
+			return nil, nil, fmt.Errorf("found no local cluster, so give --dir, or --catalog, --store and the secret: %w", err)
+		}
+		b.catalog, b.secret = info.Catalog.Endpoints, secretFlags{secret: info.Secret}
+		config = store.Config{URL: info.Store.Endpoint, AccessKey: info.Store.AccessKey, SecretKey: info.Store.SecretKey}
+	} else if b.store == "" {
+		return nil, nil, errors.New("--catalog needs --store too")
+	}
+	trust, err := b.secret.trust()
+	if err != nil {
+		return nil, nil, err
+	}
+	config.FallbackAccessKey, config.FallbackSecretKey = trust.StoreKeys()
+	bucket, err := store.Open(ctx, config)
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := catalog.Open(catalog.Config{Endpoints: b.catalog, TLS: trust.ClientTLS()})
+	if err != nil {
+		bucket.Close()
+		return nil, nil, err
+	}
+	return client, bucket, nil
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/internal/verify"
+)
+
+func verifyCommand() *cobra.Command {
+	var (
+		backends backendFlags
+		asJSON   bool
+	)
+	cmd := &cobra.Command{
+		Use:   "verify [TABLE…]",
+		Short: "Check tables' histories, files and checksums",
+		Long: "Read all of some tables, or of all tables, and name each version or object that is wrong.\n\n" +
+			"It goes straight to the catalog and the store, changes nothing, and is safe beside writers.",
+		Example: "  turntable verify scans\n" +
+			"  turntable verify --catalog https://10.0.0.5:7910 --store s3://freight --secret-file /etc/turntable/secret",
+		RunE: func(cmd *cobra.Command, names []string) error {
+			catalog, bucket, err := backends.open(cmd.Context())
+			if err != nil {
+				return err
+			}
+			defer catalog.Close()
+			defer bucket.Close()
+			if len(names) == 0 {
+				all, err := catalog.Tables(cmd.Context())
+				if err != nil {
+					return err
+				}
+				for i := range all {
+					names = append(names, all[i].Table)
+				}
+			}
+			damaged := 0
+			for _, name := range names {
+				report, err := verify.Table(cmd.Context(), catalog, bucket, name)
+				if err != nil {
+					return fmt.Errorf("%s: %w", name, err)
+				}
+				if len(report.Problems) > 0 {
+					damaged++
+				}
+				if err := printReport(cmd.OutOrStdout(), &report, asJSON); err != nil {
+					return err
+				}
+			}
+			if damaged > 0 {
+				return fmt.Errorf("found problems in %d of %d tables", damaged, len(names))
+			}
+			return nil
+		},
+	}
+	backends.register(cmd.Flags())
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object for each table")
+	return cmd
+}
+
+func printReport(w io.Writer, r *verify.Report, asJSON bool) error {
+	if asJSON {
+		return json.NewEncoder(w).Encode(r)
+	}
+	verdict := "ok"
+	if len(r.Problems) > 0 {
+		verdict = "DAMAGED"
+	}
+	text := fmt.Sprintf("%s: %s; %d versions, %d writes, %d rows, %d bytes in %d merged and %d small files\n",
+		r.Table, verdict, r.Versions, r.Writes, r.Rows, r.Bytes, r.MergedFiles, r.TailFiles)
+	for _, p := range r.Problems {
+		text += "  " + p + "\n"
+	}
+	_, err := io.WriteString(w, text)
+	return err
+}
