@@ -40,7 +40,6 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(storeCommand())
 	root.AddCommand(upCommand(), nodeCommand(), catalogCommand())
 	root.AddCommand(verifyCommand())
-	root.AddCommand(upCommand(), catalogCommand())
 	root.AddCommand(benchCommand())
 	return root
 }
