@@ -46,7 +46,7 @@ func NodesAt(ctx context.Context, urls []string, token string) ([]Node, error) {
 	}
 	defer c.http.CloseIdleConnections()
 	var view struct{ Nodes []Node }
-	err = c.persist(ctx, tryTimeout, func(ctx context.Context, node int) error { return c.get(ctx, node, "/v1/cluster", into(&view)) })
+	err = c.persist(ctx, tryTimeout, func(ctx context.Context, node int) error { return c.getJSON(ctx, node, "/v1/cluster", &view) })
 	for i := range nodes {
 		for _, member := range view.Nodes {
 			if member.URL == c.urls[i].String() {

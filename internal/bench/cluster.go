@@ -79,8 +79,8 @@ func (c *cluster) get(ctx context.Context, node int, path string, use func(*http
 	return c.call(ctx, node, http.MethodGet, path, "", use)
 }
 
-func into(value any) func(*http.Response) error {
-	return func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(value) }
+func (c *cluster) getJSON(ctx context.Context, node int, path string, value any) error {
+	return c.get(ctx, node, path, func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(value) })
 }
 
 func discard(r *http.Response) error {
@@ -105,7 +105,7 @@ func (c *cluster) persist(ctx context.Context, limit time.Duration, attempt func
 
 func (c *cluster) version(ctx context.Context, node int, table string) (uint64, error) {
 	var t struct{ Version uint64 }
-	err := c.get(ctx, node, "/v1/tables/"+table, into(&t))
+	err := c.getJSON(ctx, node, "/v1/tables/"+table, &t)
 	return t.Version, err
 }
 

@@ -24,8 +24,8 @@ func (s *script) write(tries ...Try) {
 	s.Writes = append(s.Writes, Write{Due: tries[0].Sent})
 }
 
-func try(node int16, sent, answered time.Duration, status int16) Try {
-	t := Try{Node: node, Sent: sent * time.Second, Answered: answered * time.Second, Status: status}
+func try(node int16, sent, answered int, status int16) Try {
+	t := Try{Node: node, Sent: time.Duration(sent) * time.Second, Answered: time.Duration(answered) * time.Second, Status: status}
 	switch status {
 	case http.StatusOK:
 		t.Outcome, t.Version = Landed, 1
