@@ -42,6 +42,8 @@ type desk struct {
 	resting bool
 	// badView is a view in which a swap was refused because a newer one exists.
 	badView uint64
+
+	sharing
 }
 
 // submission is one of this node's own tries.
@@ -50,10 +52,11 @@ type submission struct {
 	began time.Duration
 	// exposed: the entry has left this machine, so it may land without our hearing of it.
 	exposed bool
+	handed  time.Duration // when it was last handed in
 }
 
 func newDesk(m *Machine, name string) *desk {
-	return &desk{m: m, table: name, line: turn.NewLine(m.Self), queued: map[table.Try]*waiting{}}
+	return &desk{m: m, table: name, line: turn.NewLine(m.Self), queued: map[table.Try]*waiting{}, sharing: sharing{holder: m.Self}}
 }
 
 func (d *desk) submit(e Entry) {
@@ -62,7 +65,7 @@ func (d *desk) submit(e Entry) {
 		return
 	}
 	d.mine = append(d.mine, &submission{Entry: e, began: d.m.now.Monotonic})
-	d.enqueue(e)
+	d.route(d.mine[len(d.mine)-1:])
 	d.advance()
 }
 
@@ -73,11 +76,19 @@ func (d *desk) receive(from table.Incarnation, msg *Message) {
 			d.tell(d.line.OnClaim(msg.Ticket), nil)
 		}
 	case Ack:
-		d.known = max(d.known, msg.Version)
+		d.known, d.m.burdens[from] = max(d.known, msg.Version), msg.Burden
 		if msg.Record != nil && d.ledger != nil && d.swap == nil {
 			d.ledger.advance(msg.Record)
 		}
 		d.tell(d.line.OnAck(from, msg.Ticket), nil)
+	case HandIn:
+		d.onHandIn(from, msg.Entries)
+	case Results:
+		for _, r := range msg.Results {
+			d.answer(r)
+		}
+	case Invite:
+		d.onInvite()
 	}
 	d.advance()
 }
@@ -94,6 +105,7 @@ func (d *desk) onView(joined, gone []table.Incarnation) {
 // load from now on shows for certain which of them did.
 func (d *desk) onFenced() {
 	d.line, d.swap, d.batch, d.queue = turn.NewLine(d.m.Self), nil, nil, nil
+	d.sharing = sharing{holder: d.m.Self}
 	clear(d.queued)
 	for _, s := range slices.Clone(d.mine) {
 		if s.exposed {
@@ -117,6 +129,7 @@ func (d *desk) tick() {
 		d.resent = m.now.Monotonic
 		d.tell(d.line.Resend(), nil)
 	}
+	d.chase()
 	d.advance()
 }
 
@@ -145,28 +158,19 @@ func (d *desk) findMine(try table.Try) int {
 
 // advance does whatever the desk's state now calls for.
 func (d *desk) advance() {
-	if d.m.fenced {
+	switch {
+	case d.m.fenced:
 		if d.prepare() {
 			d.vet()
 		}
-	} else {
+	case d.m.Mode == Classic:
 		d.advanceClassic()
+	default:
+		d.advanceShared()
 	}
 	if !d.listed && !d.idle() {
 		d.listed = true
 		d.m.busy = append(d.m.busy, d)
-	}
-}
-
-func (d *desk) advanceClassic() {
-	if d.line.Claims() == 0 && len(d.queue) > 0 && d.m.inTouch && !d.waitsForStore() {
-		// Whoever claimed since our last turn has moved the head. Catch up while waiting.
-		d.reload = d.reload || d.line.Last().Incarnation != d.m.Self
-		d.claim()
-	}
-	d.serve()
-	if _, held := d.line.Held(); held && d.swap == nil && (len(d.queue) == 0 || !d.m.inTouch || d.waitsForStore()) {
-		d.tell(d.line.Release(), nil)
 	}
 }
 
@@ -180,14 +184,15 @@ func (d *desk) tell(sends []turn.Send, made *table.Record) {
 	for _, s := range sends {
 		msg := Message{Kind: Claim, Table: d.table, Ticket: s.Ticket}
 		if s.Ack {
-			msg.Kind, msg.Version, msg.Record = Ack, d.known, made
+			msg.Kind, msg.Version, msg.Record, msg.Burden = Ack, d.known, made, d.m.burden
 		}
 		d.m.emit(Send{To: s.To, Message: msg})
 	}
 }
 
 func (d *desk) idle() bool {
-	return len(d.mine) == 0 && len(d.queued) == 0 && d.swap == nil && !d.loading && !d.resting && d.line.Open() == 0
+	return len(d.mine) == 0 && len(d.queued) == 0 && d.swap == nil && !d.loading && !d.resting &&
+		d.line.Open() == 0 && !d.invited && !d.mustPassOn()
 }
 
 func (d *desk) dropUnusedLedger() {

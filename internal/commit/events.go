@@ -38,6 +38,8 @@ type (
 	TouchChanged struct{ InTouch bool }
 	// EpochSeen brings the cluster's epoch.
 	EpochSeen struct{ Epoch table.Epoch }
+	// Drain asks the node to pass its turns on, because it is about to leave.
+	Drain struct{}
 	// Loaded answers Load.
 	Loaded struct {
 		Table    string
@@ -70,6 +72,7 @@ func (Received) event()     {}
 func (ViewChanged) event()  {}
 func (TouchChanged) event() {}
 func (EpochSeen) event()    {}
+func (Drain) event()        {}
 func (Loaded) event()       {}
 func (NamesLoaded) event()  {}
 func (LookedUp) event()     {}

@@ -5,11 +5,15 @@
 // out of date by the time a swap arrives, so each swap carries its beliefs as conditions
 // (see table.Swap), and the worst that a stale machine can do is be refused.
 //
+// Read desk.go for a table's state, classic.go and shared.go for the two ways of taking
+// turns, and swap.go for what happens inside one.
+//
 // One Machine serves one incarnation. Once fenced it only settles the writes that it had
 // taken; the node joins again with a new one.
 package commit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,22 +32,33 @@ const (
 	writeDeadline   = 20 * time.Second
 	outOfTouchGrace = 1500 * time.Millisecond
 	ledgerKept      = 30 * time.Second // after its last use
+	sweepEvery      = 2 * time.Second
 
 	maxSwapWrites = 1024
+	maxQueued     = 1 << 15 // for one table
 	maxEarly      = 1 << 14
 )
 
 // Mode is a way of taking turns.
 type Mode string
 
-// Classic is plain Ricart-Agrawala: one claim for each swap, of the holder's own files.
-const Classic Mode = "classic"
+const (
+	// Classic is plain Ricart-Agrawala: one claim for each swap, of the holder's own files.
+	Classic Mode = "classic"
+	// Shared keeps a turn until another claim comes, and swaps everyone's files in it.
+	Shared Mode = "shared"
+)
+
+// DefaultTurnLength is how long a shared turn lasts on one ticket, on average.
+const DefaultTurnLength = 10 * time.Second
 
 // Config is what a Machine starts from.
 type Config struct {
 	Self table.Incarnation
 	Name string
 	Mode Mode
+	// TurnLength is DefaultTurnLength if zero.
+	TurnLength time.Duration
 }
 
 // Machine is one incarnation's commits, for all tables.
@@ -62,6 +77,10 @@ type Machine struct {
 	busy  []*desk // those that need ticks
 	swept time.Duration
 
+	draining bool
+	burden   uint64                       // the weight of the turns that we hold
+	burdens  map[table.Incarnation]uint64 // our peers', as they last told us
+
 	// early holds messages from incarnations newer than our view, until it has them.
 	early []Received
 
@@ -71,7 +90,8 @@ type Machine struct {
 
 // New returns a machine that is in touch, and needs a ViewChanged first.
 func New(c Config) *Machine {
-	return &Machine{Config: c, inTouch: true, desks: map[string]*desk{}}
+	c.TurnLength = cmp.Or(c.TurnLength, DefaultTurnLength)
+	return &Machine{Config: c, inTouch: true, desks: map[string]*desk{}, burdens: map[table.Incarnation]uint64{}}
 }
 
 // Step applies one event. The effects are valid until the next call.
@@ -99,6 +119,11 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		if e.InTouch != m.inTouch {
 			m.inTouch, m.touched = e.InTouch, now.Monotonic
 			m.tick()
+		}
+	case Drain:
+		m.draining = true
+		for _, d := range m.all {
+			d.advance()
 		}
 	case EpochSeen:
 		m.epoch = max(m.epoch, e.Epoch)
@@ -141,6 +166,9 @@ func (m *Machine) adopt(v ViewChanged) {
 		return
 	}
 	joined, gone := difference(m.peers, old), difference(old, m.peers)
+	for _, p := range gone {
+		delete(m.burdens, p)
+	}
 	for _, d := range m.all {
 		d.onView(joined, gone)
 	}
@@ -167,9 +195,10 @@ func (m *Machine) tick() {
 		d.listed = !d.idle()
 		return !d.listed
 	})
-	if m.since(m.swept) >= ledgerKept/4 {
-		m.swept = m.now.Monotonic
+	if elapsed := m.since(m.swept); elapsed >= sweepEvery {
+		m.swept, m.burden = m.now.Monotonic, 0
 		for _, d := range m.all {
+			m.burden += d.weigh(elapsed)
 			d.dropUnusedLedger()
 		}
 	}

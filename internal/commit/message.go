@@ -18,6 +18,10 @@ type Message struct {
 	// catalog; and with Record, the one that the sender has just made, it usually is.
 	Version uint64
 	Record  *table.Record
+	Burden  uint64 // Ack: the weight of the turns that the sender holds
+
+	Entries []Entry  // HandIn
+	Results []Result // Results
 }
 
 // MessageKind is the type of a Message.
@@ -27,6 +31,12 @@ type MessageKind uint8
 const (
 	Claim MessageKind = iota + 1
 	Ack
+	// HandIn asks the node at the end of the line to commit the sender's entries.
+	HandIn
+	// Results answers hand-ins.
+	Results
+	// Invite asks a node to get ready for the table's turn, and then to claim it.
+	Invite
 )
 
 // Encode appends m.
@@ -39,9 +49,25 @@ func (m *Message) Encode(w *wire.Writer) {
 	case Ack:
 		m.Ticket.Encode(w)
 		w.Uint(m.Version)
+		w.Uint(m.Burden)
 		if m.Record != nil {
 			m.Record.Encode(w)
 		}
+	case HandIn:
+		for i := range m.Entries {
+			e := &m.Entries[i]
+			e.Write.Encode(w)
+			e.Change.Encode(w)
+			w.Uint(uint64(e.Epoch))
+		}
+	case Results:
+		for _, result := range m.Results {
+			w.Uint(uint64(result.Try.Uploader))
+			w.Uint(result.Try.Serial)
+			w.Byte(byte(result.Outcome))
+			w.Uint(result.Version)
+		}
+	case Invite:
 	}
 }
 
@@ -53,11 +79,25 @@ func (m *Message) Decode(r *wire.Reader) {
 		m.Ticket.Decode(r)
 	case Ack:
 		m.Ticket.Decode(r)
-		m.Version = r.Uint()
+		m.Version, m.Burden = r.Uint(), r.Uint()
 		if r.More() {
 			m.Record = new(table.Record)
 			m.Record.Decode(r)
 		}
+	case HandIn:
+		for r.More() {
+			var e Entry
+			e.Write.Decode(r)
+			e.Change.Decode(r)
+			e.Epoch = table.Epoch(r.Uint())
+			m.Entries = append(m.Entries, e)
+		}
+	case Results:
+		for r.More() {
+			try := table.Try{Uploader: table.Incarnation(r.Uint()), Serial: r.Uint()}
+			m.Results = append(m.Results, Result{Try: try, Outcome: Outcome(r.Byte()), Version: r.Uint()})
+		}
+	case Invite:
 	default:
 		r.Fail(wire.ErrMalformed)
 	}

@@ -12,6 +12,7 @@ type Health struct {
 	Stuck      bool                // a request to the catalog has gone unanswered for long
 	OpenClaims int                 // waiting or deferred here
 	Unanswered int                 // submissions without an answer yet
+	Keeping    int                 // turns that a draining node has yet to pass on
 }
 
 // Health reports as of the last Step.
@@ -21,6 +22,12 @@ func (m *Machine) Health() Health {
 		h.OpenClaims += d.line.Open()
 		h.Unanswered += len(d.mine)
 		h.Stuck = h.Stuck || (d.swap != nil || d.loading) && m.since(d.asked) >= stuckAfter
+		if d.mustPassOn() {
+			h.Keeping++
+		}
+		if d.holder != m.Self && len(d.mine) > 0 && m.since(d.mine[0].began) >= awaitedAfter {
+			h.Awaited = append(h.Awaited, d.holder)
+		}
 		if m.since(d.claimed) >= awaitedAfter {
 			h.Awaited = append(h.Awaited, d.line.Missing()...)
 		}

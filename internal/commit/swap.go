@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -35,9 +36,8 @@ func (d *desk) serve() {
 		d.sendSwap()
 		return
 	}
-	ready := d.prepare()
 	ticket, held := d.line.Held()
-	if !ready || !held || !d.m.inTouch || d.badView == d.m.view.ID {
+	if !held || !d.prepare() || !d.m.inTouch || d.badView == d.m.view.ID {
 		return
 	}
 	if ticket.Less(d.ledger.head.Ticket) {
@@ -59,7 +59,7 @@ func (d *desk) serve() {
 
 // prepare brings the ledger up to date if anything waits for it, and reports whether it is.
 func (d *desk) prepare() bool {
-	if len(d.queue) == 0 {
+	if len(d.queue) == 0 && !d.invited {
 		return false
 	}
 	d.used = d.m.now.Monotonic
@@ -264,7 +264,11 @@ func (d *desk) onSwapped(e Swapped) {
 	}
 	d.tell(d.line.EndSwap(), made)
 	if _, held := d.line.Held(); held && made != nil {
-		d.tell(d.line.Release(), made)
+		if d.m.Mode == Classic || len(d.line.Deferred()) > 0 {
+			d.tell(d.line.Release(), made)
+		} else {
+			d.renewIfDue()
+		}
 	}
 	d.advance()
 }
@@ -272,6 +276,7 @@ func (d *desk) onSwapped(e Swapped) {
 func (d *desk) onLanded(r *table.Record) {
 	d.ledger.advance(r)
 	d.known = max(d.known, r.Version)
+	d.landed += uint64(len(r.Writes))
 	results := make([]Result, len(r.Writes))
 	for i := range r.Writes {
 		results[i] = Result{Try: r.Writes[i].Try, Outcome: Landed, Version: r.Version}
@@ -282,7 +287,19 @@ func (d *desk) onLanded(r *table.Record) {
 
 // conclude tells each try's uploader its result.
 func (d *desk) conclude(results []Result) {
-	for _, r := range results {
-		d.answer(r)
+	slices.SortStableFunc(results, func(a, b Result) int { return cmp.Compare(a.Try.Uploader, b.Try.Uploader) })
+	for len(results) > 0 {
+		uploader, n := results[0].Try.Uploader, 1
+		for n < len(results) && results[n].Try.Uploader == uploader {
+			n++
+		}
+		if uploader == d.m.Self {
+			for _, r := range results[:n] {
+				d.answer(r)
+			}
+		} else if d.m.alive(uploader) {
+			d.m.emit(Send{To: uploader, Message: Message{Kind: Results, Table: d.table, Results: results[:n]}})
+		}
+		results = results[n:]
 	}
 }
