@@ -1,12 +1,21 @@
 // Package ingest makes a write's file durable in the store, before and outside any turn.
+//
+// Files travel in packs: objects that hold several Parquet files side by side, of any
+// tables. The store charges by the request, and most of a write's worst-case wait is the
+// store's slow tail; packs answer both. A new pack also carries the small files that are
+// still waiting for an earlier one, and a file is durable as soon as any pack with it is.
+// So a slow PUT is overtaken by PUTs that were going to be sent anyway. A version names
+// just one copy of each file, and the rest go when their epoch's packs are deleted.
 package ingest
 
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,12 +23,21 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-const probeEvery = 200 * time.Millisecond
+const (
+	probeEvery = 200 * time.Millisecond
+	maxFlying  = 128 // packs
+	// A file above this size goes in a pack of its own, so that no small one waits for it.
+	maxSharedBytes = 256 << 10
+)
 
 // Config is what an Uploader stands on.
 type Config struct {
 	Store store.Store
 	Epoch func() table.Epoch
+	// Gather is the time between one node's packs. Zero chooses a small share of the
+	// store's latency; more buys fewer PUTs with a longer wait.
+	Gather time.Duration
+	Hedge  Hedge
 }
 
 // Uploaded says where a file is.
@@ -28,22 +46,43 @@ type Uploaded struct {
 	Epoch table.Epoch
 }
 
+type outcome struct {
+	Uploaded
+	err error
+}
+
 // Uploader is safe for concurrent use.
 type Uploader struct {
 	config  Config
+	ctx     context.Context
+	started time.Time
 	process string // keeps this process's keys apart from all others
 	serial  atomic.Uint64
 	trouble atomic.Pointer[error] // why the store is thought to be down
+
+	mu       sync.Mutex
+	schedule schedule
+	flying   int
+	timer    *time.Timer
 }
 
-// New returns an uploader that counts the store as down until Run has reached it.
-func New(c Config) *Uploader {
-	u := &Uploader{config: c, process: strings.ToLower(rand.Text()[:13])}
-	u.note(fmt.Errorf("not reached yet"))
+// New returns an uploader that works until ctx ends. It counts the store as down until
+// Run has reached it.
+func New(ctx context.Context, c Config) *Uploader {
+	u := &Uploader{
+		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
+		schedule: schedule{gather: c.Gather, hedge: c.Hedge},
+	}
+	u.timer = time.AfterFunc(time.Hour, func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.dispatch()
+	})
+	_ = u.note(errors.New("not reached yet"))
 	return u
 }
 
-// Ready is nil unless the latest upload failed, and no probe has succeeded since.
+// Ready is nil unless a file could not be uploaded, and no probe has succeeded since.
 func (u *Uploader) Ready() error {
 	if err := u.trouble.Load(); err != nil {
 		return *err
@@ -61,33 +100,111 @@ func (u *Uploader) note(err error) error {
 	return err
 }
 
-// Run probes the store whenever it is thought to be down, until ctx ends.
-func (u *Uploader) Run(ctx context.Context) {
+// Run probes the store whenever it is thought to be down.
+func (u *Uploader) Run() {
+	defer u.timer.Stop()
 	for {
-		if epoch := u.config.Epoch(); u.Ready() != nil && epoch != 0 {
-			_ = u.note(u.config.Store.Put(ctx, u.newKey(epoch), nil))
+		if u.Ready() != nil && u.config.Epoch() != 0 {
+			_, _, err := u.put(nil)
+			_ = u.note(err)
 		}
 		select {
-		case <-ctx.Done():
+		case <-u.ctx.Done():
 			return
 		case <-time.After(probeEvery):
 		}
 	}
 }
 
-func (u *Uploader) newKey(e table.Epoch) string {
-	return table.PackPrefixOf(e) + u.process + "-" + strconv.FormatUint(u.serial.Add(1), 36)
+// Upload returns once bytes are durable. Nothing may change them afterwards, since a
+// slower pack may still be reading them.
+func (u *Uploader) Upload(ctx context.Context, bytes []byte) (Uploaded, error) {
+	f := &file{bytes: bytes, done: make(chan outcome, 1)}
+	u.mu.Lock()
+	if len(bytes) > maxSharedBytes {
+		f.flying = 1
+		u.launch([]*file{f})
+	} else {
+		u.schedule.add(f)
+		u.dispatch()
+	}
+	u.mu.Unlock()
+	checksum := table.Checksum(bytes)
+	select {
+	case o := <-f.done:
+		o.File.Checksum = checksum
+		return o.Uploaded, o.err
+	case <-ctx.Done():
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		f.settled = true
+		return Uploaded{}, context.Cause(ctx)
+	}
 }
 
-// Upload returns once file is durable, in an object of its own.
-func (u *Uploader) Upload(ctx context.Context, file []byte) (Uploaded, error) {
-	epoch := u.config.Epoch()
-	key := u.newKey(epoch)
-	if err := u.config.Store.Put(ctx, key, file); err != nil {
-		if ctx.Err() != nil {
-			return Uploaded{}, context.Cause(ctx)
+// dispatch sends the packs that are due, and sets the timer for the next.
+func (u *Uploader) dispatch() {
+	for u.flying < maxFlying {
+		at, pending := u.schedule.next()
+		now := time.Since(u.started)
+		switch {
+		case !pending:
+			u.timer.Stop()
+			return
+		case at > now:
+			u.timer.Reset(at - now)
+			return
 		}
-		return Uploaded{}, u.note(err)
+		u.launch(u.schedule.take(now))
 	}
-	return Uploaded{File: table.File{Object: key, Length: int64(len(file)), Checksum: table.Checksum(file)}, Epoch: epoch}, nil
+}
+
+func (u *Uploader) launch(pack []*file) {
+	u.flying++
+	go u.send(pack)
+}
+
+func (u *Uploader) send(pack []*file) {
+	body := pack[0].bytes
+	if len(pack) > 1 {
+		buffer := buffers.Get().(*[]byte)
+		defer buffers.Put(buffer)
+		*buffer = (*buffer)[:0]
+		for _, f := range pack {
+			*buffer = append(*buffer, f.bytes...)
+		}
+		body = *buffer
+	}
+	began := time.Now()
+	key, epoch, err := u.put(body)
+
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if err == nil && len(body) <= 2*maxRidingBytes {
+		u.schedule.observe(time.Since(began))
+	}
+	var offset int64
+	for _, f := range pack {
+		length := int64(len(f.bytes))
+		switch f.flying--; {
+		case f.settled:
+		case err == nil:
+			f.settled = true
+			f.done <- outcome{Uploaded: Uploaded{File: table.File{Object: key, Offset: offset, Length: length}, Epoch: epoch}}
+		case f.flying == 0:
+			f.settled = true
+			f.done <- outcome{err: u.note(err)}
+		}
+		offset += length
+	}
+	u.flying--
+	u.dispatch()
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (u *Uploader) put(body []byte) (key string, epoch table.Epoch, err error) {
+	epoch = u.config.Epoch()
+	key = table.PackPrefixOf(epoch) + u.process + "-" + strconv.FormatUint(u.serial.Add(1), 36)
+	return key, epoch, u.config.Store.Put(u.ctx, key, body)
 }

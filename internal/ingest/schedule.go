@@ -1,0 +1,146 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+)
+
+// Hedge is a way of getting round the store's slow requests.
+type Hedge string
+
+// The ways to hedge.
+const (
+	// NoHedge uploads each file once.
+	NoHedge Hedge = "off"
+	// Repeat uploads a file again once its first upload is among the slowest fifth.
+	Repeat Hedge = "repeat"
+	// Ride puts every small file that is not yet durable into each new pack.
+	Ride Hedge = "ride"
+)
+
+const (
+	maxPackBytes = 4 << 20
+	// Only small files ride, and only so many of them: their extra copies must cost the
+	// store little beside the request that carries them.
+	maxRiderBytes  = 64 << 10
+	maxRidingBytes = 256 << 10
+	maxCopies      = 6
+
+	// A store that answers sooner than this has no tail worth the extra copies.
+	minRideAfter  = 2 * time.Millisecond
+	minHedgeAfter = 10 * time.Millisecond
+	maxAutoGap    = 10 * time.Millisecond
+	// burst packs may go without a gap between them, so that at a light load no file waits.
+	burst = 3
+
+	// Each file earns this many PUTs, and what new files leave unspent goes on packs that
+	// only hedge. It keeps the total, upkeep's included, under 1.25 PUTs a write.
+	putsPerFile = 1.15
+	maxSaved    = 20
+)
+
+// file is one file on its way to the store.
+type file struct {
+	bytes   []byte
+	copies  int // packs that it has been put in
+	flying  int // those still in flight
+	sent    time.Duration
+	settled bool // durable, failed or abandoned
+	done    chan outcome
+}
+
+// schedule decides when a pack goes, and what is in it. It does no I/O.
+type schedule struct {
+	gather time.Duration // the gap between packs; 0 follows the store's latency
+	hedge  Hedge
+
+	files  []*file       // in order of arrival
+	median time.Duration // of the store's latency for small packs
+	paced  time.Duration // when the next pack would go, were packs evenly spaced
+	saved  float64
+}
+
+func (s *schedule) add(f *file) {
+	s.files = append(s.files, f)
+	s.saved = min(s.saved+putsPerFile, maxSaved)
+}
+
+// observe moves the estimate of the median a step toward a latency.
+func (s *schedule) observe(latency time.Duration) {
+	step := s.median/64 + time.Microsecond
+	switch {
+	case s.median == 0:
+		s.median = latency
+	case latency > s.median:
+		s.median += step
+	default:
+		s.median -= step
+	}
+}
+
+// gap is the least average time between packs. Waiting for a small share of what the
+// upload takes anyway puts a ceiling on a node's PUTs, whatever its load.
+func (s *schedule) gap() time.Duration {
+	if s.gather > 0 {
+		return s.gather
+	}
+	return min(s.median*3/10, maxAutoGap)
+}
+
+func (s *schedule) hedgeAfter() time.Duration {
+	if s.hedge == Repeat {
+		return max(s.median*18/10, minHedgeAfter)
+	}
+	return max(s.median*7/10, minHedgeAfter)
+}
+
+func (s *schedule) mayCopy(f *file) bool {
+	return s.hedge != NoHedge && f.copies < maxCopies && len(f.bytes) <= maxRiderBytes
+}
+
+// next returns when the next pack should go, if there is a reason for one.
+func (s *schedule) next() (at time.Duration, pending bool) {
+	s.files = slices.DeleteFunc(s.files, func(f *file) bool { return f.settled })
+	free, unsent := s.paced, 0
+	if s.gather == 0 {
+		free -= (burst - 1) * s.gap()
+	}
+	for _, f := range s.files {
+		if f.copies == 0 {
+			unsent += len(f.bytes)
+			at, pending = free, true
+		} else if s.saved >= 1 && s.mayCopy(f) {
+			if due := max(free, f.sent+s.hedgeAfter()); !pending || due < at {
+				at, pending = due, true
+			}
+		}
+	}
+	if unsent >= maxPackBytes {
+		return 0, true
+	}
+	return at, pending
+}
+
+// take returns the files of a pack that goes now.
+func (s *schedule) take(now time.Duration) (pack []*file) {
+	rideAfter := minRideAfter
+	if s.hedge == Repeat {
+		rideAfter = s.hedgeAfter()
+	}
+	var size, riding int
+	for _, f := range s.files {
+		switch {
+		case f.copies == 0 && size < maxPackBytes:
+			size += len(f.bytes)
+		case f.copies > 0 && s.mayCopy(f) && now-f.sent >= rideAfter && riding < maxRidingBytes:
+			riding += len(f.bytes)
+		default:
+			continue
+		}
+		f.copies, f.flying, f.sent = f.copies+1, f.flying+1, now
+		pack = append(pack, f)
+	}
+	s.paced = min(max(s.paced, now)+s.gap(), now+burst*s.gap())
+	s.saved = max(s.saved-1, -maxSaved)
+	return pack
+}
