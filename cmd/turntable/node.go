@@ -13,6 +13,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/api"
 	"github.com/turntable-db/turntable/internal/commit"
+	"github.com/turntable-db/turntable/internal/ingest"
 	"github.com/turntable-db/turntable/internal/node"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -32,8 +33,8 @@ func nodeCommand() *cobra.Command {
 			"    --catalog https://127.0.0.1:7910 --store http://127.0.0.1:7900 --secret-file /etc/turntable/secret",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Turns = commit.Mode(turns); config.Turns != commit.Classic {
-				return fmt.Errorf("--turns must be %s", commit.Classic)
+			if config.Turns = commit.Mode(turns); config.Turns != commit.Shared && config.Turns != commit.Classic {
+				return fmt.Errorf("--turns must be %s or %s", commit.Shared, commit.Classic)
 			}
 			if config.EpochLength < 100*time.Millisecond {
 				return errors.New("--epoch-length must be at least 100ms")
@@ -56,7 +57,11 @@ func nodeCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Catalog, "catalog", nil, "the URLs of the catalog's members")
 	flags.StringVar(&config.Store, "store", "", "the store: s3://BUCKET[/PREFIX], or http[s]://HOST:PORT[/BUCKET[/PREFIX]]")
 	flags.StringVar(&config.Token, "token", "", "the admin token (default: derived from the secret); set it as TURNTABLE_TOKEN")
-	flags.StringVar(&turns, "turns", string(commit.Classic), "how nodes take turns")
+	flags.StringVar(&turns, "turns", string(commit.Shared), "how nodes take turns, the same on all: shared, or classic")
+	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")
+	flags.DurationVar(&config.Gather, "gather", 0,
+		"the time between one node's uploads; 250ms needs a tenth of the PUTs (default: a small share of the store's latency)")
+	flags.StringVar((*string)(&config.Hedge), "hedge", string(ingest.Ride), "how to get round slow uploads: ride, repeat or off")
 	flags.Int64Var(&config.MaxBody, "max-body", api.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 32<<20, "memory for data read from the store")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")

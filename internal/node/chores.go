@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/commit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -19,6 +20,12 @@ func (n *Node) Keeps(tbl string) bool {
 	s := n.liveness.standing()
 	if !s.InTouch() || n.gate.closed.Load() {
 		return false
+	}
+	// A holder sees its table grow, so it knows when upkeep is due without asking.
+	if n.config.Turns == commit.Shared {
+		if holder, ok := s.View.Find(s.session.turn(tbl).Last.Incarnation); ok {
+			return holder.Incarnation == s.Self
+		}
 	}
 	h := fnv.New64a()
 	_, _ = h.Write([]byte(tbl))

@@ -46,6 +46,9 @@ type Config struct {
 	Token   string // defaults to the one that Trust derives
 
 	Turns          commit.Mode
+	TurnLength     time.Duration
+	Gather         time.Duration
+	Hedge          ingest.Hedge
 	EpochLength    time.Duration
 	CompactCatalog bool
 	MaxBody        int64
@@ -102,7 +105,7 @@ func Run(ctx context.Context, c Config) error {
 	n.mesh.Serve(peers)
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(life, n.liveness.onView) })
-	n.background.Go(func() { n.uploader.Run(life) })
+	n.background.Go(n.uploader.Run)
 	n.background.Go(n.tendCatalog)
 
 	server := api.NewServer(n.handler())
@@ -148,7 +151,7 @@ func (n *Node) connect() (err error) {
 	reader := store.Hedge(n.bucket)
 	n.archive = archive.New(reader)
 	n.scanner = scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, CacheBytes: c.CacheBytes})
-	n.uploader = ingest.New(ingest.Config{Store: n.bucket, Epoch: n.Epoch})
+	n.uploader = ingest.New(n.ctx, ingest.Config{Store: n.bucket, Epoch: n.Epoch, Gather: c.Gather, Hedge: c.Hedge})
 	n.liveness = newLiveness(n)
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
@@ -182,16 +185,22 @@ func (n *Node) cluster(ctx context.Context) (api.Cluster, error) {
 
 // How long each step of a drain may take.
 const (
+	passTurnsWait    = time.Second // in vain if every node is draining
 	finishWritesWait = 5 * time.Second
 	leaveWait        = 2 * time.Second
 	finishReadsWait  = time.Second
 )
 
-// drain leaves without making anyone wait: it refuses new writes, finishes those that it
-// has, and takes itself out of the view before it stops answering its peers.
+// drain leaves without making anyone wait: it refuses new writes, passes its turns on,
+// finishes the writes that it has, and takes itself out of the view before it stops
+// answering its peers.
 func (n *Node) drain(server *http.Server) {
 	n.log.Info("draining")
 	n.gate.close()
+	if s := n.liveness.standing().session; s != nil {
+		s.step(commit.Drain{})
+		waitUntil(passTurnsWait, func() bool { return s.health().Keeping == 0 })
+	}
 	waitUntil(finishWritesWait, n.gate.empty)
 	n.liveness.step(member.Leave{})
 	waitUntil(leaveWait, func() bool { return n.liveness.standing().Self == 0 })

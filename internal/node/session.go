@@ -34,7 +34,7 @@ type session struct {
 func newSession(n *Node, self table.Incarnation, view member.View) *session {
 	s := &session{
 		node: n, self: self, waiters: map[table.Try]chan commit.Result{},
-		machine: commit.New(commit.Config{Self: self, Name: n.me.Name, Mode: n.config.Turns}),
+		machine: commit.New(commit.Config{Self: self, Name: n.me.Name, Mode: n.config.Turns, TurnLength: n.config.TurnLength}),
 	}
 	s.setView(view)
 	s.step(commit.EpochSeen{Epoch: n.Epoch()})
@@ -78,6 +78,12 @@ func (s *session) health() commit.Health {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.machine.Health()
+}
+
+func (s *session) turn(tbl string) commit.Turn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine.Turn(tbl)
 }
 
 func (s *session) step(event commit.Event) {
