@@ -2,10 +2,14 @@ package load
 
 import (
 	"bytes"
+	"encoding/json"
 	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/rows"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 func plan(t testing.TB, length time.Duration, traffic ...Traffic) *Plan {
@@ -103,5 +107,26 @@ func BenchmarkBody(b *testing.B) {
 	var body []byte
 	for i := int32(0); b.Loop(); i++ {
 		body = p.AppendBody(body[:0], i%1000)
+	}
+}
+
+// Were it not so, checking a long run would parse every row and take ten times as long.
+func TestNodesSpellRowsAsTheyWereSent(t *testing.T) {
+	var request struct{ Columns table.Schema }
+	if err := json.Unmarshal([]byte(Schema), &request); err != nil {
+		t.Fatal(err)
+	}
+	p := plan(t, time.Second, Backlog)
+	sent := p.AppendBody(nil, int32(slices.IndexFunc(p.Writes, func(w Write) bool { return w.Large() })))
+	file, err := rows.FromNDJSON(request.Columns, sent)
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch, err := rows.Decode(request.Columns, file.Bytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := batch.AppendNDJSON(nil); !bytes.Equal(got, sent) {
+		t.Errorf("sent %.400s\ngot  %.400s", sent, got)
 	}
 }

@@ -125,7 +125,7 @@ func (c *Cluster) Restart(name string, extraArgs ...string) error {
 		return fmt.Errorf("%s is still running", name)
 	}
 	p := c.info.Processes[i]
-	p.Argv = slices.Concat(p.Argv, extraArgs)
+	p.Argv = withArgs(p.Argv, extraArgs)
 	ch, err := spawn(p)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", name, err)
@@ -136,6 +136,18 @@ func (c *Cluster) Restart(name string, extraArgs ...string) error {
 		return c.writeInfo()
 	}
 	return nil
+}
+
+// withArgs adds extra to argv. A flag that both have loses its old value, which a flag
+// that takes a list would otherwise keep.
+func withArgs(argv, extra []string) []string {
+	argv = slices.Clone(argv)
+	for i := len(argv) - 2; i > 0; i-- {
+		if strings.HasPrefix(argv[i], "--") && !strings.HasPrefix(argv[i+1], "--") && slices.Contains(extra, argv[i]) {
+			argv = slices.Delete(argv, i, i+2)
+		}
+	}
+	return append(argv, extra...)
 }
 
 func (c *Cluster) reportExit(ch *child) {

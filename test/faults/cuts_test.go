@@ -1,0 +1,24 @@
+package faults
+
+import (
+	"os"
+	"testing"
+)
+
+func underCut(t *testing.T, nodes int, fault string) {
+	if os.Getenv("TEST_CUTS") == "" {
+		t.Skip("needs a firewall: run `make test-cuts`")
+	}
+	underLoad(t, nodes, fault)
+}
+
+func TestCutHolderOffFromItsPeers(t *testing.T)   { underCut(t, 3, "cut-node") }
+func TestCutHolderOffFromEverything(t *testing.T) { underCut(t, 3, "cut-all") }
+func TestCutHolderOffFromTheCatalog(t *testing.T) { underCut(t, 3, "cut-catalog") }
+func TestCutHolderOffFromTheStore(t *testing.T)   { underCut(t, 3, "cut-store") }
+func TestCutOneLink(t *testing.T)                 { underCut(t, 4, "cut-link") }
+func TestCutOneLinkOneWay(t *testing.T)           { underCut(t, 4, "cut-one-way") }
+func TestCutOffAMinority(t *testing.T)            { underCut(t, 6, "cut-minority") }
+func TestCutInHalf(t *testing.T)                  { underCut(t, 4, "cut-half") }
+func TestCutSomePackets(t *testing.T)             { underCut(t, 3, "lose") }
+func TestCutConnectionsByResets(t *testing.T)     { underCut(t, 3, "reset") }

@@ -1,0 +1,114 @@
+// Package faults breaks clusters of real processes, and checks that every promise holds.
+//
+// The tests in this file and cuts_test.go put a fault under the benchmark's load and leave
+// the judging to package history. Those in swap_test.go stop one swap at a chosen point.
+package faults
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/bench"
+	"github.com/turntable-db/turntable/internal/bench/fault"
+	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/test/cluster"
+)
+
+func TestMain(m *testing.M) { cluster.Main(m) }
+
+func inEachMode(t *testing.T, test func(t *testing.T, turns string)) {
+	for _, turns := range []string{"classic"} {
+		t.Run(turns, func(t *testing.T) {
+			t.Parallel()
+			test(t, turns)
+		})
+	}
+}
+
+// lightLoad is little enough for a laptop, and still keeps a claim or a swap in flight on
+// the hottest table for most of the time, given the latencies of slowCluster.
+func lightLoad(c *cluster.Cluster) bench.Config {
+	config := bench.Config{
+		Shape:       load.Shape{Rate: 100, Tables: 3, Names: load.Mixed, Traffic: []load.Traffic{load.Repeats}, Seed: 1, Shard: 1, Shards: 1},
+		TablePrefix: "scans", Warmup: time.Second, Duration: time.Second, GiveUp: time.Minute,
+		Probes: []string{bench.ReadBack}, ProbeRate: 10, Progress: io.Discard,
+	}
+	config.Aim(c.Info())
+	return config
+}
+
+func slowCluster(nodes int, turns string) up.Config {
+	return up.Config{Nodes: nodes, Turns: turns, StoreLatency: 5 * time.Millisecond, CatalogLatency: 20 * time.Millisecond}
+}
+
+// check runs a load, and fails the test for any broken promise or any write that never landed.
+func check(t *testing.T, config bench.Config) *bench.Report {
+	t.Helper()
+	report, _, err := bench.Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range report.Violations {
+		t.Error(v)
+	}
+	if report.Counts.Failed > 0 {
+		t.Errorf("%d writes did not land within %v", report.Counts.Failed, config.GiveUp)
+	}
+	for _, s := range report.Stalls {
+		t.Logf("%s of %v stalled other writers for at most %.0f ms", s.Name, s.Victims, s.LongestMS)
+	}
+	return report
+}
+
+// underLoad injects faults into a cluster of each mode.
+func underLoad(t *testing.T, nodes int, faults ...string) {
+	t.Parallel()
+	specs, err := fault.Parse(faults)
+	if err != nil {
+		t.Fatal(err)
+	}
+	inEachMode(t, func(t *testing.T, turns string) {
+		shape := slowCluster(nodes, turns)
+		shape.OwnAddresses = fault.NeedFirewall(specs)
+		c := cluster.Start(t, shape)
+		config := lightLoad(c)
+		injector, err := fault.New(c.Cluster, specs, fault.DefaultLength, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		config.Faults = injector
+		if report := check(t, config); report.Waits[bench.ReadBack].Count() == 0 {
+			t.Error("nothing was read while the faults lasted")
+		}
+	})
+}
+
+func TestPeerKilledWhileOthersWaitOnIt(t *testing.T)    { underLoad(t, 4, "kill:random") }
+func TestHolderPausedFor20SecondsAndWoken(t *testing.T) { underLoad(t, 4, "pause") }
+func TestThreeSuccessiveHoldersKilled(t *testing.T)     { underLoad(t, 5, "kill-three") }
+func TestHolderDrained(t *testing.T)                    { underLoad(t, 3, "drain") }
+func TestNodeFlappingNearTheTimeout(t *testing.T)       { underLoad(t, 3, "flap") }
+func TestAThirdOfTheNodesDie(t *testing.T)              { underLoad(t, 6, "kill-third") }
+func TestTwoThirdsOfTheNodesDie(t *testing.T)           { underLoad(t, 6, "kill-two-thirds") }
+
+// Each restarted node also joins in the middle of a turn, with its ticket counter at zero.
+func TestRestartsFasterThanDetection(t *testing.T) {
+	underLoad(t, 3, "restart", "restart:random", "restart")
+}
+
+// Not parallel, since it takes all the CPU that it can get from the tests beside it.
+func TestOverloadEvictsNoOne(t *testing.T) {
+	inEachMode(t, func(t *testing.T, turns string) {
+		shape := slowCluster(3, turns)
+		shape.Env = []string{"GOMAXPROCS=1"}
+		config := lightLoad(cluster.Start(t, shape))
+		config.Shape.Rate, config.Duration, config.Overload, config.Probes = 8000, 3*time.Second, true, nil
+		report := check(t, config)
+		t.Logf("%+v", report.Counts)
+		if report.Counters["evictions"] > 0 {
+			t.Errorf("%.0f nodes were evicted", report.Counters["evictions"])
+		}
+	})
+}
