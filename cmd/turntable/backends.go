@@ -21,7 +21,7 @@ type backendFlags struct {
 }
 
 func (b *backendFlags) register(flags *pflag.FlagSet) {
-	flags.StringVar(&b.dir, "dir", up.DefaultDir, "the directory of a running local cluster, used unless --catalog is given")
+	flags.StringVar(&b.dir, "dir", up.DefaultDir, "the directory of a local cluster, used unless --catalog is given")
 	flags.StringSliceVar(&b.catalog, "catalog", nil, "the URLs of the catalog's members")
 	flags.StringVar(&b.store, "store", "", "the store, as the nodes are given it")
 	b.secret.register(flags)
@@ -29,17 +29,25 @@ func (b *backendFlags) register(flags *pflag.FlagSet) {
 
 // open returns clients that the caller must close.
 func (b *backendFlags) open(ctx context.Context) (*catalog.Client, *store.S3, error) {
-	config := store.Config{URL: b.store}
 	if b.catalog == nil {
 		info, err := up.ReadInfo(b.dir)
 		if err != nil {
 			return nil, nil, fmt.Errorf("found no local cluster, so give --dir, or --catalog, --store and the secret: %w", err)
 		}
-		b.catalog, b.secret = info.Catalog.Endpoints, secretFlags{secret: info.Secret}
-		config = store.Config{URL: info.Store.Endpoint, AccessKey: info.Store.AccessKey, SecretKey: info.Store.SecretKey}
-	} else if b.store == "" {
+		return openLocal(ctx, info)
+	}
+	if b.store == "" {
 		return nil, nil, errors.New("--catalog needs --store too")
 	}
+	return b.connect(ctx, store.Config{URL: b.store})
+}
+
+func openLocal(ctx context.Context, info up.Info) (*catalog.Client, *store.S3, error) {
+	local := backendFlags{catalog: info.Catalog.Endpoints, secret: secretFlags{secret: info.Secret}}
+	return local.connect(ctx, store.Config{URL: info.Store.Endpoint, AccessKey: info.Store.AccessKey, SecretKey: info.Store.SecretKey})
+}
+
+func (b *backendFlags) connect(ctx context.Context, config store.Config) (*catalog.Client, *store.S3, error) {
 	trust, err := b.secret.trust()
 	if err != nil {
 		return nil, nil, err

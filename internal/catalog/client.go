@@ -36,13 +36,17 @@ type Config struct {
 	// Latency is added to every request, half on the way there and half on the way back.
 	Latency time.Duration
 	OnCall  func()
+	// Held makes calls fail until Release: a node must not act on a catalog that it has not
+	// yet compared with the store.
+	Held bool
 }
 
 // Client is safe for concurrent use.
 type Client struct {
 	config   Config
 	router   *router
-	revision atomic.Int64
+	revision atomic.Int64 // the highest seen
+	gate     gate
 }
 
 // Open returns a client without waiting for the catalog to answer.
@@ -54,17 +58,28 @@ func Open(c Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{config: c, router: r}, nil
+	client := &Client{config: c, router: r}
+	client.gate.held.Store(c.Held)
+	return client, nil
 }
 
 // Close ends every call in flight.
 func (c *Client) Close() { c.router.close() }
 
-// Revision returns a revision that the catalog has recently reached.
+// Revision returns the highest revision that the catalog has shown.
 func (c *Client) Revision() int64 { return c.revision.Load() }
 
 // txn sends one transaction once. After an error it may still be applied, at any time.
 func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if err := c.Barred(); err != nil {
+		return nil, err
+	}
+	return c.send(ctx, timeout, req)
+}
+
+// send is txn, even while calls are barred.
+func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	seen := c.revision.Load()
 	if c.config.OnCall != nil {
 		c.config.OnCall()
 	}
@@ -78,7 +93,9 @@ func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequ
 		}
 		return nil, fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
 	}
-	c.revision.Store(resp.Header.Revision)
+	if err := c.sawRevision(seen, resp.Header.Revision); err != nil {
+		return nil, err
+	}
 	c.router.sawTerm(resp.Header.RaftTerm)
 	c.travel()
 	return resp, nil
@@ -91,7 +108,7 @@ func (c *Client) retry(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse
 	deadline := time.Now().Add(readPatience)
 	for {
 		resp, err := c.txn(ctx, min(callTimeout, time.Until(deadline)), req)
-		if err == nil || ctx.Err() != nil || time.Until(deadline) < 2*retryPause {
+		if err == nil || ctx.Err() != nil || errors.Is(err, ErrRewound) || time.Until(deadline) < 2*retryPause {
 			return resp, err
 		}
 		time.Sleep(retryPause)

@@ -18,6 +18,7 @@ const (
 	viewKey = Prefix + "view"
 	// viewIDKey repeats the view's ID, so that a swap compares eight bytes and not the view.
 	viewIDKey     = Prefix + "view-id"
+	clusterKey    = Prefix + "cluster"
 	epochKey      = Prefix + "epoch"
 	pulsePrefix   = Prefix + "pulse/"
 	headPrefix    = Prefix + "head/"

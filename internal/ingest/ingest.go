@@ -33,7 +33,8 @@ const (
 // Config is what an Uploader stands on.
 type Config struct {
 	Store store.Store
-	Epoch func() table.Epoch
+	// Position is one that the catalog has reached. Packs are named after it.
+	Position func() table.Position
 	// Gather is the time between one node's packs. Zero chooses a small share of the
 	// store's latency; more buys fewer PUTs with a longer wait.
 	Gather time.Duration
@@ -104,7 +105,7 @@ func (u *Uploader) note(err error) error {
 func (u *Uploader) Run() {
 	defer u.timer.Stop()
 	for {
-		if u.Ready() != nil && u.config.Epoch() != 0 {
+		if u.Ready() != nil && u.config.Position().Epoch != 0 {
 			_, _, err := u.put(nil)
 			_ = u.note(err)
 		}
@@ -204,7 +205,7 @@ func (u *Uploader) send(pack []*file) {
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (u *Uploader) put(body []byte) (key string, epoch table.Epoch, err error) {
-	epoch = u.config.Epoch()
-	key = table.PackPrefixOf(epoch) + u.process + "-" + strconv.FormatUint(u.serial.Add(1), 36)
-	return key, epoch, u.config.Store.Put(u.ctx, key, body)
+	position := u.config.Position()
+	key = table.PackPrefix + position.String() + "-" + u.process + "-" + strconv.FormatUint(u.serial.Add(1), 36)
+	return key, position.Epoch, u.config.Store.Put(u.ctx, key, body)
 }

@@ -14,6 +14,10 @@ const compactEvery = 5 * time.Second
 // Epoch returns the cluster's epoch as of the latest renewal, or 0 before the first.
 func (n *Node) Epoch() table.Epoch { return table.Epoch(n.epoch.Load()) }
 
+func (n *Node) position() table.Position {
+	return table.Position{Epoch: n.Epoch(), Revision: n.catalog.Revision()}
+}
+
 // Keeps reports whether this node should do a table's upkeep, or with "" the cluster's.
 // It only spreads the work: nothing breaks if two nodes think so, or for a while none.
 func (n *Node) Keeps(tbl string) bool {

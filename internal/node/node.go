@@ -30,6 +30,7 @@ import (
 	"github.com/turntable-db/turntable/internal/scan"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/trust"
+	"github.com/turntable-db/turntable/internal/watermark"
 )
 
 // Config is everything that a node is told. It learns of its peers from the catalog.
@@ -103,13 +104,18 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	n.mesh.Serve(peers)
-	n.background.Go(n.liveness.run)
-	n.background.Go(func() { n.catalog.WatchView(life, n.liveness.onView) })
-	n.background.Go(n.uploader.Run)
-	n.background.Go(n.tendCatalog)
+	failed := make(chan error, 2)
+	n.background.Go(func() {
+		guard := &watermark.Guard{Catalog: n.catalog, Store: n.bucket, Keeps: func() bool { return n.Keeps("") }, Position: n.position, Log: n.log}
+		if err := guard.Admit(life); err != nil {
+			failed <- err
+			return
+		}
+		n.start()
+		guard.Run(life)
+	})
 
 	server := api.NewServer(n.handler())
-	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(clients) }()
 	n.log.Info("serving", "url", me.URL, "peers", me.Address, "turns", c.Turns)
 	select {
@@ -123,6 +129,14 @@ func Run(ctx context.Context, c Config) error {
 	n.catalog.Close()
 	n.background.Wait()
 	return err
+}
+
+// start sets going all that acts on the catalog, which has been found to be the right one.
+func (n *Node) start() {
+	n.background.Go(n.liveness.run)
+	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
+	n.background.Go(n.uploader.Run)
+	n.background.Go(n.tendCatalog)
 }
 
 func advertised(host string, l net.Listener) string {
@@ -143,7 +157,7 @@ func (n *Node) connect() (err error) {
 	}
 	n.catalog, err = catalog.Open(catalog.Config{
 		Endpoints: c.Catalog, TLS: c.Trust.ClientTLS(), LocalIP: c.DialFrom,
-		Latency: c.CatalogLatency, OnCall: n.metrics.catalogCalls.Inc,
+		Latency: c.CatalogLatency, OnCall: n.metrics.catalogCalls.Inc, Held: true,
 	})
 	if err != nil {
 		return err
@@ -151,7 +165,7 @@ func (n *Node) connect() (err error) {
 	reader := store.Hedge(n.bucket)
 	n.archive = archive.New(reader)
 	n.scanner = scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, CacheBytes: c.CacheBytes})
-	n.uploader = ingest.New(n.ctx, ingest.Config{Store: n.bucket, Epoch: n.Epoch, Gather: c.Gather, Hedge: c.Hedge})
+	n.uploader = ingest.New(n.ctx, ingest.Config{Store: n.bucket, Position: n.position, Gather: c.Gather, Hedge: c.Hedge})
 	n.liveness = newLiveness(n)
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),

@@ -15,6 +15,9 @@ func (n *Node) Ready() error {
 	if n.gate.closed.Load() {
 		return errDraining
 	}
+	if err := n.catalog.Barred(); err != nil {
+		return err
+	}
 	if err := outOfTouch(n.liveness.standing().Status); err != nil {
 		return err
 	}

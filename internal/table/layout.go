@@ -7,12 +7,33 @@ import (
 	"strings"
 )
 
-// PackPrefix is where uploads go: packs/EPOCH/..., each object holding the Parquet
+// PackPrefix is where uploads go: packs/EPOCH/REVISION-..., each object holding the Parquet
 // files of one or more writes side by side.
 const PackPrefix = "packs/"
 
 // PackPrefixOf returns the prefix of one epoch's packs. Epochs sort as their prefixes do.
 func PackPrefixOf(e Epoch) string { return fmt.Sprintf("%s%08x/", PackPrefix, uint64(e)) }
+
+// Position is a moment in the catalog's life. Positions only rise: a restore starts the
+// revisions anew, but in a higher epoch.
+type Position struct {
+	Epoch    Epoch
+	Revision int64
+}
+
+// Less reports whether p comes before q.
+func (p Position) Less(q Position) bool {
+	return p.Epoch < q.Epoch || p.Epoch == q.Epoch && p.Revision < q.Revision
+}
+
+// String spells positions so that they sort as text does.
+func (p Position) String() string { return fmt.Sprintf("%08x/%012x", uint64(p.Epoch), p.Revision) }
+
+// ParsePosition reads the position with which s starts.
+func ParsePosition(s string) (p Position, ok bool) {
+	_, err := fmt.Sscanf(s, "%8x/%12x", &p.Epoch, &p.Revision)
+	return p, err == nil
+}
 
 // TablesPrefix is where upkeep's objects go.
 const TablesPrefix = "tables/"

@@ -91,8 +91,8 @@ func (i Info) NodeURLs() (urls []string) {
 	return urls
 }
 
-// writePrivate replaces a file atomically and durably, with mode 0600.
-func writePrivate(path string, content []byte) error {
+// WritePrivate replaces a file atomically and durably, with mode 0600.
+func WritePrivate(path string, content []byte) error {
 	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
 	if err != nil {
 		return err

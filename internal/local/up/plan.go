@@ -28,6 +28,8 @@ type Config struct {
 	CatalogLatency time.Duration
 	PeerLatency    time.Duration
 	OwnAddresses   bool
+	// WithoutNodes starts only the catalog and the store, and writes no cluster.json.
+	WithoutNodes bool
 	// Secret is by default the one kept in Dir, which is made on the first run.
 	Secret string
 	// Env is added to this process's environment. Of both, nodes get the TURNTABLE_*

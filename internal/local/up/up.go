@@ -78,6 +78,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	defer cancel()
 	// Nodes would wait for the others by themselves, but with a back-off that is slower than this.
 	for _, parts := range [][]Process{append(c.info.Role(RoleCatalog), c.info.Role(RoleStore)...), c.info.Role(RoleNode)} {
+		if c.cfg.WithoutNodes && parts[0].Role == RoleNode {
+			return nil
+		}
 		var names []string
 		for _, p := range parts {
 			if err := c.Restart(p.Name); err != nil {
@@ -110,7 +113,7 @@ func (c *Cluster) loadSecret() (err error) {
 		b, err := os.ReadFile(path)
 		if errors.Is(err, os.ErrNotExist) {
 			b = []byte(trust.NewSecret() + "\n")
-			err = writePrivate(path, b)
+			err = WritePrivate(path, b)
 		}
 		if err != nil {
 			return err
@@ -165,7 +168,7 @@ func (c *Cluster) writeInfo() error {
 	if err != nil {
 		return err
 	}
-	return writePrivate(filepath.Join(c.cfg.Dir, infoFile), append(b, '\n'))
+	return WritePrivate(filepath.Join(c.cfg.Dir, infoFile), append(b, '\n'))
 }
 
 // Info returns what cluster.json holds.

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/internal/backup"
+	"github.com/turntable-db/turntable/internal/local/up"
+)
+
+func backupCommand() *cobra.Command {
+	var backends backendFlags
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the catalog to a file",
+		Long: "Save the catalog to a file: tables, their recent versions, and tokens. It is safe beside writers.\n\n" +
+			"The rows are in the store, and are not copied.",
+		Example: "  turntable backup catalog.backup\n" +
+			"  turntable backup catalog.backup --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			catalog, bucket, err := backends.open(cmd.Context())
+			if err != nil {
+				return err
+			}
+			defer catalog.Close()
+			defer bucket.Close()
+			b, err := backup.Take(cmd.Context(), catalog)
+			if err != nil {
+				return err
+			}
+			file := b.Marshal()
+			if err := up.WritePrivate(args[0], file); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Saved %d tables to %s (%d bytes).\n", len(b.Tables), args[0], len(file))
+			return nil
+		},
+	}
+	backends.register(cmd.Flags())
+	return cmd
+}

@@ -1,0 +1,86 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// ErrRewound means that the catalog has forgotten something that it had committed. Going on
+// would give out versions twice, and let clean-up delete the files of the forgotten ones.
+var ErrRewound = errors.New("the catalog is older than it has been")
+
+var errHeld = fmt.Errorf("%w: it is starting, and waits for the catalog and the store", table.ErrUnavailable)
+
+// gate bars a client's calls: for a while at the start, and for good after a rewind.
+type gate struct {
+	held    atomic.Bool
+	rewound atomic.Pointer[error]
+}
+
+// Barred returns why calls are not being sent, or nil.
+func (c *Client) Barred() error {
+	if err := c.gate.rewound.Load(); err != nil {
+		return *err
+	}
+	if c.gate.held.Load() {
+		return errHeld
+	}
+	return nil
+}
+
+// Release ends the wait that Config.Held began.
+func (c *Client) Release() { c.gate.held.Store(false) }
+
+// Bar makes every later call fail with why.
+func (c *Client) Bar(why error) {
+	why = fmt.Errorf("%w: %w", table.ErrUnavailable, why)
+	c.gate.rewound.CompareAndSwap(nil, &why)
+}
+
+// sawRevision takes the revision of an answer, and the highest seen before its request left.
+// Calls are linearizable, so the first is never below the second.
+func (c *Client) sawRevision(before, revision int64) error {
+	if revision < before {
+		c.Bar(fmt.Errorf("%w: it is at revision %d, and was at %d", ErrRewound, revision, before))
+		return c.Barred()
+	}
+	for old := before; old < revision && !c.revision.CompareAndSwap(old, revision); {
+		old = c.revision.Load()
+	}
+	return nil
+}
+
+// State is whose catalog this is, and how far it has come.
+type State struct {
+	Cluster string // random, and empty until the first node has started
+	table.Position
+	Joined bool // some node has
+}
+
+// State reads the catalog's state, even while other calls are barred.
+func (c *Client) State(ctx context.Context) (State, error) {
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{get(clusterKey), get(epochKey), get(viewIDKey)}})
+	if err != nil {
+		return State{}, err
+	}
+	return State{
+		Cluster:  string(valueOf(resp, 0)),
+		Position: table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1))), Revision: resp.Header.Revision},
+		Joined:   valueOf(resp, 2) != nil,
+	}, nil
+}
+
+// Christen gives the catalog a cluster's id unless it has one, even while other calls are barred.
+func (c *Client) Christen(ctx context.Context, cluster string) error {
+	_, err := c.send(ctx, callTimeout, &pb.TxnRequest{
+		Compare: []*pb.Compare{is(clusterKey, nil)},
+		Success: []*pb.RequestOp{put(clusterKey, []byte(cluster))},
+	})
+	return err
+}
