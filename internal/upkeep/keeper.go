@@ -16,6 +16,7 @@ import (
 	"errors"
 	"hash/fnv"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ const (
 	maxChunksAtOnce      = 12
 	chunkBudget          = 48 << 20 // bytes of writes' files being merged
 	maxSmallMergesAtOnce = 2
+	// A table's keeper archives a short tail once coldPolls polls in a row have found it.
+	coldPolls, strayPolls = 2, 6
 	// commitTries is how often the results of merges are offered before they are given up.
 	commitTries = 3
 	// ticksPerEpoch is how often the keeper looks at the tails that its node holds.
@@ -97,8 +100,8 @@ type kept struct {
 	// oneAtATime keeps this node's checkpoints of the table from superseding each other.
 	oneAtATime *semaphore.Weighted
 
-	// unsettled is the root's Through+1 if the last poll found something to archive, else 0.
-	unsettled uint64
+	through   uint64    // the root's, at the last poll
+	waited    int       // how many polls in a row have found something to archive after through
 	due       time.Time // when to start a checkpoint; zero if none is planned
 	notBefore time.Time // after a failure
 
@@ -149,17 +152,17 @@ func (k *Keeper) spread(name string) time.Duration {
 	return time.Duration(h.Sum64() % uint64(k.EpochLength))
 }
 
-// poll reads all tables' heads once an epoch. A table whose tail two polls in a row have
-// found unarchived is due, however short that tail is. Every node tracks every table,
-// so this goes on undisturbed when the table's keeper changes.
+// poll reads all tables' heads once an epoch. Every node tracks every table, so the wait
+// for a short tail's checkpoint goes on undisturbed when the table's keeper changes.
 func (k *Keeper) poll(ctx context.Context, polls chan<- []table.Snapshot) {
 	for wait := k.spread(""); sleep(ctx, wait); wait = k.EpochLength {
 		snaps, err := k.Catalog.Tables(ctx)
 		if k.note("poll", "", err) || len(snaps) == 0 {
 			continue
 		}
+		sweeps := k.Node.Keeps("")
 		for i := range snaps {
-			k.observe(&snaps[i])
+			k.observe(&snaps[i], sweeps)
 		}
 		select {
 		case polls <- snaps:
@@ -168,16 +171,26 @@ func (k *Keeper) poll(ctx context.Context, polls chan<- []table.Snapshot) {
 	}
 }
 
-func (k *Keeper) observe(snap *table.Snapshot) {
-	keeps := !settled(snap) && k.Node.Keeps(snap.Table)
+func (k *Keeper) observe(snap *table.Snapshot, sweeps bool) {
+	// The nodes may all leave a table to each other, so the sweeper steps in at last.
+	patience := math.MaxInt
+	switch {
+	case settled(snap):
+	case k.Node.Keeps(snap.Table):
+		patience = coldPolls
+	case sweeps:
+		patience = strayPolls
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	t := k.table(snap.Table)
-	before := t.unsettled
-	if t.unsettled = snap.Root.Through + 1; settled(snap) {
-		t.unsettled = 0
+	if settled(snap) || t.through != snap.Root.Through {
+		t.through, t.waited = snap.Root.Through, 0
 	}
-	if keeps && t.unsettled == before && t.due.IsZero() {
+	if !settled(snap) {
+		t.waited++
+	}
+	if t.waited >= patience && t.due.IsZero() {
 		// Within half an epoch, so that the next poll finds it done.
 		t.due = time.Now().Add(k.spread(t.name) / 2)
 	}

@@ -309,8 +309,8 @@ func (l *link) Epoch() (e table.Epoch) {
 	return e
 }
 
-// Keeps says yes to every node, so the keepers are always rivals.
-func (keeperLink) Keeps(string) bool { return true }
+// Keeps makes the keepers rivals for everything but the cold table, which neither wants.
+func (keeperLink) Keeps(name string) bool { return name != "cold" }
 
 func (l keeperLink) LongTails(writes int) (names []string) {
 	l.locked(func() {
