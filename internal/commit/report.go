@@ -70,3 +70,14 @@ func (m *Machine) Turns() []Turn {
 	}
 	return turns
 }
+
+// LongTails names the tables that, by this node's ledgers, have at least this many writes
+// above their root's Through.
+func (m *Machine) LongTails(writes int) (names []string) {
+	for _, d := range m.all {
+		if l := d.ledger; l != nil && len(l.order) >= writes && l.recent[l.order[len(l.order)-writes]].Version > l.root.Through {
+			names = append(names, d.table)
+		}
+	}
+	return names
+}

@@ -137,6 +137,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.uploader.Run)
 	n.background.Go(n.tendCatalog)
+	n.background.Go(n.runUpkeep)
 }
 
 func advertised(host string, l net.Listener) string {
