@@ -73,7 +73,7 @@ func (s *Server) dataFile(columns table.Schema, f table.MergedFile) (spec.DataFi
 	}
 	values, nulls := map[int]int64{}, map[int]int64{}
 	lower, upper := map[int][]byte{}, map[int][]byte{}
-	for i, c := range columns {
+	for i := range columns {
 		id := i + 1
 		values[id], nulls[id] = f.Rows, f.Rows
 		if i >= len(f.Columns) {
@@ -81,9 +81,7 @@ func (s *Server) dataFile(columns table.Schema, f table.MergedFile) (spec.DataFi
 		}
 		stats := f.Columns[i]
 		nulls[id] = stats.Nulls
-		// Java has ordered UUIDs as signed numbers, the specification as bytes. Bounds in
-		// either order would make some engine skip a file that holds a match.
-		if stats.Lower != nil && stats.Upper != nil && c.Type.Primitive != table.UUID {
+		if stats.Lower != nil && stats.Upper != nil {
 			lower[id], upper[id] = stats.Lower, stats.Upper
 		}
 	}

@@ -171,7 +171,7 @@ func TestStatistics(t *testing.T) {
 	w.addColumn()
 	f := w.entries(t, load(t, w.node()).Metadata.Snapshots[0])[0].DataFile()
 	got := fmt.Sprintf("%v %v %s %s", f.ValueCounts(), f.NullValueCounts()[3], f.LowerBoundValues()[1], f.UpperBoundValues()[1])
-	if want := "map[1:1 2:1 3:1] 1 a z"; got != want || len(f.LowerBoundValues()) != 1 {
-		t.Errorf("statistics are %q, want %q, and bounds for the string only: %v", got, want, f.LowerBoundValues())
+	if want := "map[1:1 2:1 3:1] 1 a z"; got != want || len(f.LowerBoundValues()) != 2 {
+		t.Errorf("statistics are %q, want %q, and no bounds for the added column: %v", got, want, f.LowerBoundValues())
 	}
 }

@@ -85,7 +85,13 @@ func (s *splicer) encodeGroup(b *Batch) (g encodedGroup, err error) {
 	}
 	chunks := make([][]byte, len(b.Columns))
 	for c := range chunks {
-		offset, length := chunkRange(&meta.RowGroups[0].Columns[c].MetaData)
+		m := &meta.RowGroups[0].Columns[c].MetaData
+		if b.Schema[c].Type.Primitive == table.UUID {
+			// Iceberg's Java library compares UUIDs as signed numbers, Parquet as bytes, so
+			// with bounds Spark skips groups that hold a match (apache/iceberg#14216).
+			m.Statistics.MinValue, m.Statistics.MaxValue, m.Statistics.Min, m.Statistics.Max = nil, nil, nil, nil
+		}
+		offset, length := chunkRange(m)
 		chunks[c] = file[offset : offset+length]
 		g.checksums = append(g.checksums, table.Checksum(chunks[c]))
 	}
