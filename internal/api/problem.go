@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/auth"
+	"github.com/turntable-db/turntable/internal/iceberg"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -72,6 +74,7 @@ type problem struct {
 	Code    string `json:"code"`
 	Detail  string `json:"detail"`
 	Outcome string `json:"outcome,omitempty"`
+	Iceberg any    `json:"error,omitempty"` // the same again, for Iceberg's clients
 }
 
 // fail answers with err. It is the only place where an error becomes a status.
@@ -88,6 +91,9 @@ func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) {
 	p := problem{Title: http.StatusText(kind.status), Status: kind.status, Code: kind.code, Detail: err.Error()}
 	if kind.advice != "" {
 		p.Detail += "; " + kind.advice
+	}
+	if strings.HasPrefix(r.URL.Path, "/iceberg/") { // There, only the check of the token can fail here.
+		p.Iceberg = iceberg.Denial(p.Status, p.Detail)
 	}
 	switch {
 	case kind.status == http.StatusGatewayTimeout:

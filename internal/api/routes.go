@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/auth"
+	"github.com/turntable-db/turntable/internal/iceberg"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -59,8 +60,19 @@ func (h *handler) mounts() (routes []route) {
 	mount(h.Status, http.MethodGet, auth.Read, "/v1/status")
 	// The longer paths are there so that a token limited to some tables is held to them.
 	const icebergTable = "/iceberg/v1/namespaces/{namespace}/tables/{table}"
-	mount(h.Iceberg, anyMethod, auth.Read, "/iceberg", "/iceberg/", icebergTable, icebergTable+"/")
+	mount(h.iceberg(), anyMethod, auth.Read, "/iceberg", "/iceberg/", icebergTable, icebergTable+"/")
 	return routes
+}
+
+// iceberg returns the Iceberg catalog, made to list only the tables that the token may read.
+func (h *handler) iceberg() http.Handler {
+	if h.Iceberg == nil {
+		return nil
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mayRead := func(name string) bool { return h.Auth.Authorize(bearer(r), auth.Read, name) == nil }
+		h.Iceberg.ServeHTTP(w, r.WithContext(iceberg.WithListable(r.Context(), mayRead)))
+	})
 }
 
 // mux matches paths only, and leaves methods to dispatch, because its own 404 and 405

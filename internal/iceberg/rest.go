@@ -49,21 +49,19 @@ func noSuch(kind, name string) *restError {
 	}
 }
 
-type accessKey struct{}
+type listableKey struct{}
 
-// WithAccess limits a request to the tables for which mayRead is true.
-func WithAccess(ctx context.Context, mayRead func(table string) bool) context.Context {
-	return context.WithValue(ctx, accessKey{}, mayRead)
+// WithListable limits the tables that a request may list to those for which listable is true.
+func WithListable(ctx context.Context, listable func(table string) bool) context.Context {
+	return context.WithValue(ctx, listableKey{}, listable)
 }
 
-func mayRead(r *http.Request, name string) bool {
-	allowed, limited := r.Context().Value(accessKey{}).(func(string) bool)
-	return !limited || allowed(name)
-}
-
-// Unauthorized answers a request without a valid token in the form that Iceberg clients show to people.
-func Unauthorized(w http.ResponseWriter, detail string) {
-	writeError(w, &restError{Code: http.StatusUnauthorized, Type: "NotAuthorizedException", Message: detail})
+// Denial returns the "error" member by which Iceberg's clients understand a 401 or a 403.
+func Denial(status int, message string) any {
+	if status == http.StatusUnauthorized {
+		return &restError{Code: status, Type: "NotAuthorizedException", Message: message}
+	}
+	return &restError{Code: status, Type: "ForbiddenException", Message: message}
 }
 
 // ServeHTTP answers a request whose path starts with /iceberg/.
@@ -107,7 +105,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, answer func(*http
 		writeError(w, noSuch("Table", namespace+"."+r.PathValue("table")))
 	case err != nil:
 		if r.Context().Err() == nil {
-			s.cfg.Log.Warn("an Iceberg request failed", "path", r.URL.Path, "err", err)
+			s.cfg.Log.Warn("an Iceberg request failed", "path", r.URL.Path, "error", err)
 		}
 		w.Header().Set("Retry-After", "1")
 		writeError(w, &restError{
@@ -176,25 +174,23 @@ type identifiers struct {
 
 func (s *Server) listTables(r *http.Request) (any, error) {
 	tables, err := s.cfg.Catalog.Tables(r.Context())
+	listable, limited := r.Context().Value(listableKey{}).(func(string) bool)
 	found := []identifier{}
 	for _, t := range tables {
-		if mayRead(r, t.Table) {
+		if !limited || listable(t.Table) {
 			found = append(found, identifier{Namespace: []string{namespace}, Name: t.Table})
 		}
 	}
 	return identifiers{found}, err
 }
 
-// tableName returns the table that r asks for, if there can be one and r may read it.
+// tableName returns the table that r asks for, if there can be one.
 func tableName(r *http.Request) (string, error) {
 	ns, name := r.PathValue("namespace"), r.PathValue("table")
 	// Spark finds a metadata table such as default.scans.snapshots by first asking for a
 	// table in the namespace default.scans, and goes on only after this very error.
 	if ns != namespace || table.CheckName(name) != nil {
 		return "", noSuch("Table", ns+"."+name)
-	}
-	if !mayRead(r, name) {
-		return "", &restError{Code: http.StatusForbidden, Type: "ForbiddenException", Message: "this token may not read " + name}
 	}
 	return name, nil
 }

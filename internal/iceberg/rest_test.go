@@ -10,7 +10,7 @@ func TestAnswers(t *testing.T) {
 	const ns = "/iceberg/v1/namespaces"
 	w := newWorld()
 	node := w.node()
-	limited := WithAccess(t.Context(), func(name string) bool { return name == "other" })
+	limited := WithListable(t.Context(), func(name string) bool { return name == "other" })
 	for _, c := range []struct {
 		request       string
 		limited, down bool
@@ -26,7 +26,6 @@ func TestAnswers(t *testing.T) {
 		{request: "GET " + ns + "/default/tables", limited: true, status: 200, holds: `"identifiers":[]`},
 		{request: "HEAD " + tablePath, status: 204},
 		{request: "HEAD " + tablePath + "2", status: 404},
-		{request: "GET " + tablePath, limited: true, status: 403, holds: "ForbiddenException"},
 		{request: "GET " + tablePath, status: 200, holds: `"format-version":2`},
 		{request: "GET " + tablePath, down: true, status: 503, holds: "ServiceUnavailableException"},
 		{request: "GET " + ns + "/default/tables/No-Such", status: 404, holds: "NoSuchTableException"},

@@ -24,6 +24,7 @@ import (
 	"github.com/turntable-db/turntable/internal/auth"
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/commit"
+	"github.com/turntable-db/turntable/internal/iceberg"
 	"github.com/turntable-db/turntable/internal/ingest"
 	"github.com/turntable-db/turntable/internal/member"
 	"github.com/turntable-db/turntable/internal/mesh"
@@ -74,6 +75,7 @@ type Node struct {
 	bucket   *store.S3
 	archive  *archive.Archive
 	scanner  *scan.Scanner
+	iceberg  *iceberg.Server
 	uploader *ingest.Uploader
 	mesh     *mesh.Mesh
 
@@ -137,6 +139,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.uploader.Run)
 	n.background.Go(n.tendCatalog)
+	n.background.Go(n.sweepIceberg)
 	n.background.Go(n.runUpkeep)
 }
 
@@ -167,6 +170,10 @@ func (n *Node) connect() (err error) {
 	n.archive = archive.New(reader)
 	n.scanner = scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, CacheBytes: c.CacheBytes})
 	n.uploader = ingest.New(n.ctx, ingest.Config{Store: n.bucket, Position: n.position, Gather: c.Gather, Hedge: c.Hedge})
+	n.iceberg = iceberg.New(iceberg.Config{
+		Catalog: n.catalog, Store: reader, Archive: n.archive, Merger: n.scanner, Log: n.log,
+		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()},
+	})
 	n.liveness = newLiveness(n)
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
@@ -178,7 +185,7 @@ func (n *Node) connect() (err error) {
 
 func (n *Node) handler() http.Handler {
 	return api.New(api.Config{
-		Node: n, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster,
+		Node: n, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster, Iceberg: n.iceberg,
 		Auth:    auth.AdminToken(cmp.Or(n.config.Token, n.config.Trust.AdminToken())),
 		Metrics: n.metrics.handler(), Registerer: n.metrics.registry, ParseSeconds: n.metrics.parse,
 		MaxBody: n.config.MaxBody, Log: n.log,
