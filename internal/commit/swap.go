@@ -60,6 +60,7 @@ func (d *desk) serve() {
 // prepare brings the ledger up to date if anything waits for it, and reports whether it is.
 func (d *desk) prepare() bool {
 	if len(d.queue) == 0 && !d.invited {
+		d.loadFailed = false
 		return false
 	}
 	d.used = d.m.now.Monotonic
@@ -70,7 +71,10 @@ func (d *desk) prepare() bool {
 		if l != nil {
 			load.After = l.head.Version
 		}
-		d.loading, d.reload, d.asked = true, false, d.m.now.Monotonic
+		if !d.loadFailed {
+			d.asked = d.m.now.Monotonic
+		}
+		d.loading, d.reload = true, false
 		d.m.emit(load)
 	}
 	if l != nil && l.root.Manifest != l.olderRoot.Manifest && !d.loadingNames && !d.resting {
@@ -89,7 +93,7 @@ func (d *desk) waitsForStore() bool {
 }
 
 func (d *desk) onLoaded(e *Loaded) {
-	d.loading = false
+	d.loading, d.loadFailed = false, e.Failed
 	s := &e.Snapshot
 	switch {
 	case e.Failed:
