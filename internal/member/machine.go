@@ -70,6 +70,7 @@ type Machine struct {
 
 	rollCall time.Duration // when the current one began, or never
 	isolated time.Duration // since when most members are unheard, or never
+	shrunk   time.Duration // when the view last lost a member
 
 	renewing    bool
 	renewSent   time.Duration
@@ -184,7 +185,7 @@ func (m *Machine) considerRollCall() {
 }
 
 func (m *Machine) pingDue() {
-	everyone := m.me.Incarnation == 0 && !m.leaving
+	everyone := m.me.Incarnation == 0 && !m.leaving || m.isolated != never
 	period := pingEvery
 	var doubted []table.Incarnation
 	if m.rollCall != never {
@@ -350,6 +351,9 @@ func (m *Machine) adopt(v View) {
 		peers = append(peers, p)
 		byAddr[p.Address] = p
 	}
+	if len(v.Members) < len(m.view.Members)+int(v.Issued-m.view.Issued) {
+		m.shrunk = m.now
+	}
 	m.view, m.peers, m.byAddr = v, peers, byAddr
 	if n := len(peers); at >= 0 && n > 0 {
 		for _, step := range []int{-1, 0, 1} { // the one before us in the ring, and the two after
@@ -360,8 +364,13 @@ func (m *Machine) adopt(v View) {
 		m.rollCall, m.isolated = never, never
 		m.join.onFenced(m.now)
 	}
-	if m.me.Incarnation == 0 {
+	switch {
+	case m.me.Incarnation == 0:
 		m.pingDue()
+	case was == 0:
+		// Our proposal may have landed late, long after a cut that we have been watching.
+		m.considerRollCall()
+		m.mark(&m.isolated, m.rollCall != never && m.outnumbered())
 	}
 }
 

@@ -73,9 +73,22 @@ func (m *Machine) reach() int {
 
 func (m *Machine) judgeIsolation() {
 	// A roll call that has only begun has not heard its answers yet.
-	if m.rollCall == never || m.age(m.rollCall) >= rollCallTakes {
-		m.mark(&m.isolated, m.me.Incarnation != 0 && 2*m.reach() < len(m.view.Members))
+	if m.isolated != never || m.age(m.rollCall) >= rollCallTakes {
+		m.mark(&m.isolated, m.outnumbered())
 	}
+}
+
+// outnumbered reports whether this node hears fewer than half the members. A minority
+// that evictions turn into a majority counts its pongs again: the older ones may be from
+// before the very cut that caused those evictions.
+func (m *Machine) outnumbered() bool {
+	n := 1
+	for _, p := range m.peers {
+		if m.hears(p) && (m.isolated == never || p.heard >= m.shrunk) {
+			n++
+		}
+	}
+	return 2*n < len(m.view.Members)
 }
 
 // provenDead needs no witnesses, so even a node that hears no one may act on it. It is
