@@ -16,9 +16,9 @@ import (
 //
 // Readers that saw it did so before the mark, so the grace period counts from there.
 
-// garbage reports whether key is garbage by a mark in epoch e that reached just these objects.
+// Garbage reports whether key is garbage by a mark in epoch e that reached just these objects.
 // What is not named after an epoch is not ours, and is left alone.
-func garbage(key string, e table.Epoch, reached map[string]bool) bool {
+func Garbage(key string, e table.Epoch, reached map[string]bool) bool {
 	born, ok := table.EpochOf(key)
 	return ok && born.ClosedAt(e) && !reached[key]
 }

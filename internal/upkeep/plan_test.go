@@ -82,7 +82,7 @@ func TestGarbage(t *testing.T) {
 		"tables/t/data/00000012-early.parquet": false,
 		"tables/t/README":                      false,
 	} {
-		if got := garbage(key, 10, reached); got != want {
+		if got := Garbage(key, 10, reached); got != want {
 			t.Errorf("%s: got %v", key, got)
 		}
 	}

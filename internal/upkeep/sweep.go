@@ -91,7 +91,7 @@ func (s *sweeper) markPacks(ctx context.Context, snaps []table.Snapshot) error {
 			tails[i].epoch = snap.Epoch
 			for _, r := range snap.Tail {
 				for _, w := range r.Writes {
-					if garbage(w.File.Object, now, nil) {
+					if Garbage(w.File.Object, now, nil) {
 						tails[i].packs = append(tails[i].packs, w.File.Object)
 					}
 				}
@@ -124,7 +124,7 @@ func (s *sweeper) garbagePacks(ctx context.Context, m mark[map[string]bool]) ite
 			if e, ok := table.EpochOf(o.Key); ok && !e.ClosedAt(m.epoch) {
 				return
 			}
-			if garbage(o.Key, m.epoch, m.saw) && !yield(o.Key, nil) {
+			if Garbage(o.Key, m.epoch, m.saw) && !yield(o.Key, nil) {
 				return
 			}
 		}
@@ -146,7 +146,7 @@ func (s *sweeper) garbageOfTables(ctx context.Context, m mark[map[string]string]
 			if name, _, _ := strings.Cut(strings.TrimPrefix(o.Key, table.TablesPrefix), "/"); name != current {
 				current, reached = name, s.reach(ctx, m, name)
 			}
-			if reached != nil && garbage(o.Key, m.epoch, reached) && !yield(o.Key, nil) {
+			if reached != nil && Garbage(o.Key, m.epoch, reached) && !yield(o.Key, nil) {
 				return
 			}
 		}

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Counter is something that a run counts. Scripts name it in their expectations.
+type Counter int
+
+// The counters.
+const (
+	Tries Counter = iota
+	Acknowledged
+	Duplicates
+	NamesReused
+	NotWritten
+	Unknown
+	Versions
+	Checkpoints
+	Superseded
+	Columns
+	Refusals
+	ViewMoved // these four are in the order of table.Refusal
+	HeadMoved
+	TicketTooLow
+	EpochClosed
+	LateSwaps
+	LostReplies
+	Lookups
+	Deleted
+	Joins
+	Evictions
+	TurnMessages
+	Probes
+	CatalogCalls
+	counters
+)
+
+var counterNames = [counters]string{
+	"tries", "acknowledged", "duplicates", "names-reused", "not-written", "unknown", "versions", "checkpoints",
+	"superseded", "columns", "refusals", "view-moved", "head-moved", "ticket-too-low", "epoch-closed", "late-swaps",
+	"lost-replies", "lookups", "deleted", "joins", "evictions", "turn-messages", "probes", "catalog-calls",
+}
+
+func (c Counter) String() string { return counterNames[c] }
+
+// Counts has a value for every Counter.
+type Counts [counters]int
+
+// Add adds other to c.
+func (c *Counts) Add(other Counts) {
+	for i, n := range other {
+		c[i] += n
+	}
+}
+
+func (c Counts) String() string {
+	parts := make([]string, len(c))
+	for i, n := range c {
+		parts[i] = fmt.Sprintf("%s %d", Counter(i), n)
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/commit"
+)
+
+var outcomes = map[string]commit.Outcome{
+	"waiting": 0, "landed": commit.Landed, "duplicate": commit.Duplicate, "name-reused": commit.NameReused,
+	"not-written": commit.NotWritten, "unknown": commit.Unknown,
+}
+
+// expect checks a condition now or, after "within", at some time before the limit.
+func (a *words) expect() {
+	var holds func() bool
+	var got any
+	subject := a.word()
+	if counter := slices.Index(counterNames[:], subject); counter >= 0 {
+		compare := a.comparison()
+		n := a.number()
+		holds = func() bool { got = a.counts[counter]; return compare(cmp.Compare(a.counts[counter], n)) }
+	} else if t := a.stage.tries[subject]; t != nil {
+		want, known := outcomes[a.word()]
+		if !known {
+			a.reject("no such outcome")
+		}
+		holds = func() bool { got = t.outcome; return t.outcome == want }
+	} else {
+		hosts := a.resolve(subject)
+		test := a.hostTest()
+		holds = func() bool {
+			at := slices.IndexFunc(hosts, func(h *host) bool { return !test(h) })
+			if at >= 0 {
+				got = fmt.Sprintf("%s with %d evictions and a stall of %v", hosts[at].name, hosts[at].evictions, hosts[at].stall)
+			}
+			return at < 0
+		}
+	}
+	var limit time.Duration
+	if a.accept("within") {
+		limit = a.duration()
+	}
+	for end := a.now + limit; !holds(); a.runUntil(10*time.Millisecond, nil) {
+		if a.now >= end {
+			a.violate(Expected, "%q fails on %v", a.stage.line, got)
+		}
+	}
+}
+
+func (a *words) hostTest() func(*host) bool {
+	switch a.word() {
+	case "ready":
+		return func(h *host) bool {
+			return h.process != nil && h.process.ready() && a.catalog.alive(h.process.status.Self)
+		}
+	case "refusing":
+		return func(h *host) bool { return h.process != nil && !h.process.ready() && len(h.process.tries) == 0 }
+	case "evicted":
+		return func(h *host) bool { return h.evictions > 0 }
+	case "kept":
+		return func(h *host) bool { return h.evictions == 0 }
+	case "gone":
+		return func(h *host) bool { return h.process == nil }
+	case "stall":
+		compare := a.comparison()
+		limit := a.duration()
+		return func(h *host) bool {
+			if p := h.process; p != nil && len(p.tries) > 0 {
+				h.stall = max(h.stall, a.now-p.tries[0].began)
+			}
+			return compare(cmp.Compare(h.stall, limit))
+		}
+	}
+	a.reject("no such expectation")
+	return nil
+}

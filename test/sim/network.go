@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/turntable-db/turntable/internal/commit"
+	"github.com/turntable-db/turntable/internal/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/wire"
+)
+
+// network carries messages between hosts, each with a delay of its own.
+type network struct {
+	*world
+	latency time.Duration
+	cuts    map[link]bool
+	weather
+}
+
+type link struct{ from, to *host }
+
+// weather is the chance of each mishap to a message.
+type weather struct {
+	loss, repeats, delays float64
+}
+
+// longDelay is longer than it takes to evict a node, so that messages outlive their senders.
+const longDelay = 4 * time.Second
+
+func (n *network) cut(from, to *host) {
+	if n.cuts == nil {
+		n.cuts = map[link]bool{}
+	}
+	if from != to {
+		n.cuts[link{from, to}] = true
+	}
+}
+
+func (n *network) passes(from, to *host) bool { return n.cuts == nil || !n.cuts[link{from, to}] }
+
+// send hands a message to whichever process runs on the host when it arrives.
+func (n *network) send(from *process, to *host, receive func(*process)) {
+	if !n.passes(from.host, to) || n.chance(n.loss) {
+		return
+	}
+	arrive := func() {
+		switch p := to.process; {
+		case from.dead && n.chance(0.5): // it was still in the sender's buffers
+		case p != nil:
+			p.do(func() { receive(p) })
+		case !to.destroyed && n.passes(to, from.host):
+			n.after(n.delay(), func() { from.do(func() { from.tellMember(member.Refused{Address: to.name}) }) })
+		}
+	}
+	n.after(n.delay(), arrive)
+	if n.chance(n.repeats) {
+		n.after(n.between(0, longDelay), arrive)
+	}
+}
+
+func (n *network) delay() time.Duration {
+	if n.chance(n.delays) {
+		return n.between(0, longDelay)
+	}
+	return n.around(n.latency)
+}
+
+func (n *network) sendProbe(from *process, s member.Send) {
+	n.counts[Probes]++
+	n.send(from, n.host(s.Address), func(p *process) {
+		p.tellMember(member.Received{Address: from.host.name, Probe: s.Probe})
+	})
+}
+
+// sendMessage goes through the real encoding, so a field that it forgets is missed here too.
+func (n *network) sendMessage(from *incarnation, s commit.Send) {
+	peer, known := from.process.status.View.Find(s.To)
+	if !known {
+		return
+	}
+	n.counts[TurnMessages]++
+	frame := wire.Marshal(&s.Message)
+	n.send(from.process, n.host(peer.Address), func(p *process) {
+		received := commit.Received{From: from.Self}
+		if err := wire.Unmarshal(frame, &received.Message); err != nil {
+			n.violate(Protocol, "%s cannot decode %+v: %v", p.host.name, s.Message, err)
+		}
+		p.deliver(envelope{s.To, received})
+	})
+}
+
+// incarnations is a set of them.
+type incarnations []uint64
+
+func (s incarnations) has(inc table.Incarnation) bool {
+	return int(inc/64) < len(s) && s[inc/64]>>(inc%64)&1 == 1
+}
+
+func (s incarnations) with(inc table.Incarnation) incarnations {
+	for int(inc/64) >= len(s) {
+		s = append(s, 0)
+	}
+	s[inc/64] |= 1 << (inc % 64)
+	return s
+}

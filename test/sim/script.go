@@ -1,0 +1,260 @@
+package sim
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// stage is the state of the script. README.md describes the language.
+type stage struct {
+	line   string
+	mixed  bool // the load has repeats, races and changes in it
+	groups map[string][]*host
+	writes map[string]*write
+	tries  map[string]*try // the latest of each labelled write
+
+	awaited moment
+	actor   *process // who brought the awaited moment about
+}
+
+// moment is a point at which a script can strike.
+type moment string
+
+const (
+	momentSwap     moment = "swap"     // sent, and not yet at the catalog
+	momentLanding  moment = "landing"  // taken by the catalog, and the holder doesn't know
+	momentReply    moment = "reply"    // the holder knows, and its messages are on their way
+	momentProposal moment = "proposal" // of a view: sent, and not yet at the catalog
+)
+
+func (s *stage) happen(m moment, p *process) {
+	if s.awaited == m {
+		s.awaited, s.actor = "", p
+	}
+}
+
+type scriptError string
+
+func (e scriptError) Error() string { return string(e) }
+
+func (w *world) reject(why string) { panic(scriptError(fmt.Sprintf("%q: %s", w.stage.line, why))) }
+
+func (w *world) play(script string) {
+	w.stage = stage{groups: map[string][]*host{}, writes: map[string]*write{}, tries: map[string]*try{}}
+	for line := range strings.Lines(script) {
+		line, _, _ = strings.Cut(line, "#")
+		for command := range strings.SplitSeq(line, ";") {
+			a := &words{w, strings.Fields(command)}
+			if len(a.rest) == 0 {
+				continue
+			}
+			w.stage.line = strings.TrimSpace(command)
+			w.tracef("> %s", w.stage.line)
+			if verb := a.word(); !a.direct(verb) {
+				a.disturb(verb)
+				w.watch.onDisturbance()
+			}
+			if len(a.rest) > 0 {
+				w.reject("too many words")
+			}
+		}
+	}
+}
+
+// direct carries out a command that is no fault, and reports whether it was one.
+func (a *words) direct(verb string) bool {
+	switch verb {
+	case "nodes":
+		a.found(a.number(), a.accept("cold"))
+	case "tables":
+		for n := a.number(); len(a.catalog.tables) < n; {
+			a.catalog.addTable()
+		}
+	case "latency":
+		a.network.latency, a.catalog.latency, a.store.latency = a.duration()/2, a.duration()/2, a.duration()
+	case "load":
+		rate := a.number()
+		a.stage.mixed = a.accept("mixed")
+		a.clients.load(rate)
+	case "write":
+		a.write(a.word(), a.hosts())
+	case "checkpoint":
+		a.each(func(p *process) { a.clients.checkpoint(a.catalog.tables[0], p) })
+	case "epochs":
+		a.catalog.epoch += table.Epoch(a.number())
+	case "sweep":
+		a.store.sweep()
+	case "wait":
+		a.runUntil(a.duration(), nil)
+	case "until":
+		a.until(moment(a.word()))
+	case "let":
+		name := a.word()
+		a.stage.groups[name] = a.hosts()
+	case "expect":
+		a.expect()
+	case "reset":
+		a.counts, a.clients.waits = Counts{}, nil
+		for _, h := range a.world.hosts {
+			h.evictions, h.stall = 0, 0
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// found starts the first nodes. Unless cold, they are in a view from the start, which
+// spares large runs the joins.
+func (a *words) found(n int, cold bool) {
+	view := member.View{ID: 1, Issued: table.Incarnation(n)}
+	for i := range n {
+		h := a.addHost()
+		a.start(h, h.name)
+		view.Members = append(view.Members,
+			member.Member{Incarnation: table.Incarnation(i + 1), Process: h.process.id, Name: h.name, Address: h.name})
+	}
+	if !cold {
+		a.catalog.install(view)
+	}
+	a.await(Recovers, recoversWithin, "the cluster has started", a.whole)
+	a.runUntil(member.TickInterval, nil)
+}
+
+// write sends one try of a labelled write to each host, and never retries.
+func (a *words) write(label string, hosts []*host) {
+	if a.stage.writes[label] == nil {
+		a.stage.writes[label] = a.clients.newWrite(a.catalog.tables[0], table.ByKey)
+	}
+	otherBody := a.accept("changed")
+	for _, h := range hosts {
+		a.stage.tries[label] = a.clients.send(a.stage.writes[label], h.process, otherBody)
+	}
+}
+
+// until stops at the next such moment and names its node "holder". With "maybe" it makes
+// do with any node if none comes soon.
+func (a *words) until(m moment) {
+	maybe, limit := a.accept("maybe"), recoversWithin
+	if maybe {
+		limit = time.Second
+	}
+	a.stage.awaited = m
+	switch {
+	case a.runUntil(limit, func() bool { return a.stage.awaited == "" }):
+		a.stage.groups["holder"] = []*host{a.stage.actor.host}
+	case maybe:
+		a.stage.groups["holder"] = []*host{a.world.hosts[a.rand.IntN(len(a.world.hosts))]}
+	default:
+		a.violate(BoundedStall, "no %s came for %v", m, limit)
+	}
+}
+
+func (a *words) disturb(verb string) {
+	switch verb {
+	case "kill":
+		a.each((*process).kill)
+	case "destroy":
+		a.each(func(p *process) { p.kill(); p.host.destroyed = true })
+	case "restart":
+		for _, h := range a.hosts() {
+			if h.process != nil {
+				h.process.kill()
+			}
+			a.start(h, h.name)
+		}
+	case "join":
+		h := a.addHost()
+		name := h.name
+		if a.accept("as") {
+			name = a.word()
+		}
+		a.start(h, name)
+	case "drain":
+		a.each(func(p *process) { p.draining = true; p.do(p.drain) })
+	case "pause":
+		a.each(func(p *process) { p.paused = true })
+	case "resume":
+		a.each((*process).resume)
+	case "hang":
+		a.each(func(p *process) { p.host.hung = true })
+	case "step-clock":
+		hosts, step := a.hosts(), a.duration()
+		for _, h := range hosts {
+			if h.process != nil {
+				h.process.skew += step
+			}
+		}
+	case "cut":
+		a.cut()
+	case "stall":
+		a.need("catalog")
+		a.catalog.stalled = true
+	case "hold":
+		a.need("swap")
+		if r := a.catalog.newest; r != nil && a.stage.awaited == "" {
+			r.held, a.catalog.held = true, append(a.catalog.held, r)
+		}
+	case "release":
+		a.catalog.release()
+	case "heal":
+		a.heal()
+	default:
+		a.setChance(verb)
+	}
+}
+
+func (a *words) setChance(verb string) {
+	percent := a.word()
+	chance := map[string]*float64{
+		"lose messages": &a.network.loss, "repeat messages": &a.network.repeats, "delay messages": &a.network.delays,
+		"lose replies": &a.catalog.lostReplies, "delay requests": &a.catalog.late,
+		"fail objects": &a.store.failures, "delay objects": &a.store.slow,
+	}[verb+" "+a.word()]
+	n, err := strconv.Atoi(strings.TrimSuffix(percent, "%"))
+	if chance == nil || err != nil {
+		a.reject("no such command")
+	}
+	*chance = float64(n) / 100
+}
+
+func (a *words) cut() {
+	from, oneWay := a.hosts(), a.accept("->")
+	noCatalog, noStore := a.accept("catalog"), a.accept("store")
+	var to []*host
+	switch {
+	case noCatalog || noStore:
+	case a.accept("others"):
+		to = without(a.world.hosts, from)
+	default:
+		to = a.hosts()
+	}
+	for _, f := range from {
+		f.noCatalog, f.noStore = f.noCatalog || noCatalog, f.noStore || noStore
+		for _, t := range to {
+			a.network.cut(f, t)
+			if !oneWay {
+				a.network.cut(t, f)
+			}
+		}
+	}
+}
+
+// heal ends every fault. Killed processes stay dead: no one must need them back.
+func (w *world) heal() {
+	w.network.cuts, w.network.weather = nil, weather{}
+	w.catalog.lostReplies, w.catalog.late, w.store.failures, w.store.slow = 0, 0, 0, 0
+	w.catalog.release()
+	for _, h := range w.hosts {
+		h.faults = faults{destroyed: h.destroyed}
+		if p := h.process; p != nil && p.paused {
+			p.resume()
+		}
+	}
+	w.watch.onDisturbance()
+}

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/commit"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 200, "how many seeds TestSeeds runs")
+	firstSeed = flag.Uint64("first-seed", 1, "the first of them")
+	trace     = flag.Bool("trace", false, "print every step")
+)
+
+// Shared turns are the default, and have more to go wrong.
+var modes = []commit.Mode{commit.Shared, commit.Classic, commit.Shared}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // runs are short and small: collecting after each is most of their cost
+	os.Exit(m.Run())
+}
+
+func options(seed uint64) Options {
+	o := Options{Seed: seed, Mode: modes[seed%uint64(len(modes))]}
+	if *trace {
+		o.Trace = os.Stdout
+	}
+	return o
+}
+
+func TestSeeds(t *testing.T) {
+	var (
+		next     atomic.Uint64
+		mu       sync.Mutex
+		total    Counts
+		failures int
+		workers  sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < *seeds; n = next.Add(1) - 1 {
+				o := options(*firstSeed + n)
+				result, err := Run(Draw(o.Seed), o)
+				mu.Lock()
+				total.Add(result.Counts)
+				if err != nil {
+					if failures++; failures <= 200 {
+						t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
+					}
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds from %d, %d failed: %v", *seeds, *firstSeed, failures, total)
+	if failures > 0 {
+		t.Log("to replay one: go test ./test/sim -run TestSeeds -seeds 1 -first-seed SEED -trace")
+	}
+	for counter, n := range total {
+		// A swap with too low a ticket is one that the machines never send.
+		if n == 0 && *seeds >= 200 && Counter(counter) != TicketTooLow {
+			t.Errorf("no run had any %s: the faults no longer reach that", Counter(counter))
+		}
+	}
+}
+
+func TestScripts(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.script")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no scripts: %v", err)
+	}
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".script"), func(t *testing.T) {
+			t.Parallel()
+			script, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for n := range max(*seeds/200, uint64(len(modes))) {
+				o := options(*firstSeed + n)
+				if _, err := Run(string(script), o); err != nil {
+					t.Fatalf("seed %d, %s: %v", o.Seed, o.Mode, err)
+				}
+			}
+		})
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	seen := map[uint64]bool{}
+	for seed := range uint64(20) {
+		var first, second strings.Builder
+		o := options(seed)
+		plain, _ := Run(Draw(seed), o)
+		o.Trace = &first
+		traced, _ := Run(Draw(seed), o)
+		o.Trace = &second
+		_, _ = Run(Draw(seed), o)
+		if plain.Fingerprint != traced.Fingerprint || plain.Counts != traced.Counts || first.String() != second.String() {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+		if seen[plain.Fingerprint] {
+			t.Errorf("seed %d has the fingerprint of another", seed)
+		}
+		seen[plain.Fingerprint] = true
+	}
+}
+
+// The drawn scripts must find each bug, under the rule that it breaks.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for bug, rule := range map[Bug]Rule{
+		NoViewCompare: Fencing, NoHeadCompare: OneChain, NoEpochCompare: Readable, HopefulTimeout: ExactlyOnce,
+		GloomyTimeout: TrueAnswers, NoDuplicates: ExactlyOnce, BlindFilter: ExactlyOnce, AnyAck: OneHolder,
+		DeafToClaims: BoundedStall, NeverIsolated: Refuses,
+	} {
+		t.Run(string(bug), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(3000) {
+				o := options(seed)
+				o.Bug = bug
+				_, err := Run(Draw(seed), o)
+				if v, ok := errors.AsType[*Violation](err); ok && v.Rule == rule {
+					t.Logf("seed %d: %v", seed, err)
+					return
+				}
+			}
+			t.Errorf("no seed broke %q", rule)
+		})
+	}
+}
+
+func TestRunsThatProveNothingFail(t *testing.T) {
+	for script, rule := range map[string]Rule{
+		"nodes 3; kill n1; wait 5s":                       Enough,
+		"nodes 3; load 10; wait 1s; expect evictions = 1": Expected,
+		"nodes 3; load 10; wait 1s; expect n2 refusing":   Expected,
+		"nodes 3; until swap":                             BoundedStall,
+	} {
+		_, err := Run(script, options(1))
+		if v, ok := errors.AsType[*Violation](err); !ok || v.Rule != rule {
+			t.Errorf("%q: got %v, want %q", script, err, rule)
+		}
+	}
+	if _, err := Run("nodes 3; kil n1", options(1)); err == nil {
+		t.Error("a misspelt command passed")
+	}
+}
