@@ -1,0 +1,7 @@
+# Bugs that the tests found
+
+| bug | layer that found it | fix |
+| --- | --- | --- |
+| A holder whose loads from the catalog kept failing was never evicted: each retry restarted the clock that says "stuck". Latent: it needs loads that fail in under 2.5 s, as the simulator's do; the real client retries for 4 s. | simulator, 7 of the first 3,000 seeds | A run of failed loads counts as one wait. `10-heartbeats-flow-while-commits-hang.script` |
+| A node whose request to join landed long after it had been cut off called itself ready for about 2 s more, past the promised 5 s. | simulator, 1 seed in 30,000 | A new member judges at once by the silence it has already seen. `bug-late-join-behind-a-cut.script` |
+| A node in a minority, cut off from its last friends just as they evicted the rest, counted their old pongs as a majority of the new view and called itself ready. | simulator, 1 seed in 30,000 | After the view shrinks, an isolated node needs fresh pongs. `bug-minority-becomes-majority-on-old-pongs.script` |
