@@ -16,20 +16,20 @@ import (
 // themselves, and so work with no node running.
 type backendFlags struct {
 	dir, store string
-	catalog    []string
+	catalog    catalogFlags
 	secret     secretFlags
 }
 
 func (b *backendFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&b.dir, "dir", up.DefaultDir, "the directory of a local cluster, used unless --catalog is given")
-	flags.StringSliceVar(&b.catalog, "catalog", nil, "the URLs of the catalog's members")
+	b.catalog.register(flags)
 	flags.StringVar(&b.store, "store", "", "the store, as the nodes are given it")
-	b.secret.register(flags)
+	b.secret.registerMember(flags)
 }
 
 // open returns clients that the caller must close.
 func (b *backendFlags) open(ctx context.Context) (*catalog.Client, *store.S3, error) {
-	if b.catalog == nil {
+	if b.catalog.urls == nil {
 		info, err := up.ReadInfo(b.dir)
 		if err != nil {
 			return nil, nil, fmt.Errorf("found no local cluster, so give --dir, or --catalog, --store and the secret: %w", err)
@@ -43,7 +43,7 @@ func (b *backendFlags) open(ctx context.Context) (*catalog.Client, *store.S3, er
 }
 
 func openLocal(ctx context.Context, info up.Info) (*catalog.Client, *store.S3, error) {
-	local := backendFlags{catalog: info.Catalog.Endpoints, secret: secretFlags{secret: info.Secret}}
+	local := backendFlags{catalog: catalogFlags{urls: info.Catalog.Endpoints}, secret: secretFlags{secret: info.Secret}}
 	return local.connect(ctx, store.Config{URL: info.Store.Endpoint, AccessKey: info.Store.AccessKey, SecretKey: info.Store.SecretKey})
 }
 
@@ -52,12 +52,16 @@ func (b *backendFlags) connect(ctx context.Context, config store.Config) (*catal
 	if err != nil {
 		return nil, nil, err
 	}
+	catalogConfig, err := b.catalog.config(trust)
+	if err != nil {
+		return nil, nil, err
+	}
 	config.FallbackAccessKey, config.FallbackSecretKey = trust.StoreKeys()
 	bucket, err := store.Open(ctx, config)
 	if err != nil {
 		return nil, nil, err
 	}
-	client, err := catalog.Open(catalog.Config{Endpoints: b.catalog, TLS: trust.ClientTLS()})
+	client, err := catalog.Open(catalogConfig)
 	if err != nil {
 		bucket.Close()
 		return nil, nil, err

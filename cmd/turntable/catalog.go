@@ -48,7 +48,7 @@ func catalogCommand() *cobra.Command {
 	flags.StringVar(&cfg.Advertise, "advertise", "", "this member's entry in --members (default: --listen)")
 	flags.BoolVar(&cfg.Replace, "replace", false, "take the place of the member at this position in --members: discard --dir and copy from the others")
 	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote without hearing from the others first; loses writes if this disk is old")
-	secret.register(flags)
+	secret.registerMember(flags)
 	return cmd
 }
 

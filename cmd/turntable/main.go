@@ -39,7 +39,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(storeCommand())
 	root.AddCommand(upCommand(), nodeCommand(), catalogCommand())
-	root.AddCommand(verifyCommand(), backupCommand(), restoreCommand())
+	root.AddCommand(verifyCommand(), backupCommand(), restoreCommand(), certsCommand())
 	root.AddCommand(benchCommand())
 	return root
 }

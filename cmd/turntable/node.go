@@ -22,6 +22,9 @@ func nodeCommand() *cobra.Command {
 	var (
 		config       node.Config
 		secret       secretFlags
+		etcd         catalogFlags
+		serving      servingFlags
+		plaintext    bool
 		turns, debug string
 	)
 	cmd := &cobra.Command{
@@ -42,6 +45,22 @@ func nodeCommand() *cobra.Command {
 			if config.Trust, err = secret.trust(); err != nil {
 				return err
 			}
+			if config.Catalog, err = etcd.config(config.Trust); err != nil {
+				return err
+			}
+			if config.TLS, err = serving.config(); err != nil {
+				return err
+			}
+			if config.TLS == nil && !plaintext {
+				if err := requireLoopback("--listen", config.Listen, "give --tls-cert and --tls-key (see `turntable certs`), or --allow-plaintext"); err != nil {
+					return err
+				}
+			}
+			if debug != "" && !plaintext {
+				if err := requireLoopback("--debug-listen", debug, "use a loopback address, or --allow-plaintext"); err != nil {
+					return err
+				}
+			}
 			if err := serveProfiles(debug); err != nil {
 				return err
 			}
@@ -54,7 +73,6 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&config.PeerListen, "peer-listen", "127.0.0.1:7800", "the address to serve peers on")
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")
-	flags.StringSliceVar(&config.Catalog, "catalog", nil, "the URLs of the catalog's members")
 	flags.StringVar(&config.Store, "store", "", "the store: s3://BUCKET[/PREFIX], or http[s]://HOST:PORT[/BUCKET[/PREFIX]]")
 	flags.StringVar(&config.Token, "token", "", "the admin token (default: derived from the secret); set it as TURNTABLE_TOKEN")
 	flags.StringVar(&turns, "turns", string(commit.Shared), "how nodes take turns, the same on all: shared, or classic")
@@ -70,7 +88,10 @@ func nodeCommand() *cobra.Command {
 	flags.DurationVar(&config.CatalogLatency, "catalog-latency", 0, "imitate distance: add this to each catalog request")
 	flags.DurationVar(&config.PeerLatency, "peer-latency", 0, "imitate distance: add this to each round trip between nodes")
 	flags.StringVar(&debug, "debug-listen", "", "an address to serve Go profiles on, without authentication")
-	secret.register(flags)
+	flags.BoolVar(&plaintext, "allow-plaintext", false, "serve plain HTTP beyond loopback, where tokens and rows can be overheard")
+	secret.registerMember(flags)
+	etcd.register(flags)
+	serving.register(flags)
 	return cmd
 }
 

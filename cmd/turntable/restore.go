@@ -44,7 +44,7 @@ func restoreCommand() *cobra.Command {
 				}
 			}
 			open := backends.open
-			if backends.catalog == nil {
+			if backends.catalog.urls == nil {
 				local, err := startWithoutNodes(cmd.Context(), &backends)
 				if err != nil {
 					return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"strings"
 
@@ -10,12 +11,23 @@ import (
 )
 
 // secretFlags are the flags of every command that needs the cluster's secret.
-type secretFlags struct{ secret, file string }
+type secretFlags struct {
+	secret, file string
+	member       trust.Files
+}
 
 func (s *secretFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&s.secret, "secret", "",
 		"the cluster's secret; set it as TURNTABLE_SECRET, since other users can see a command line")
 	flags.StringVar(&s.file, "secret-file", "", "a file that holds the cluster's secret")
+}
+
+// registerMember adds the flags of a command that talks to peers or to the bundled catalog.
+func (s *secretFlags) registerMember(flags *pflag.FlagSet) {
+	s.register(flags)
+	flags.StringVar(&s.member.Certificate, "member-cert", "", "a certificate to show to nodes and catalog members, instead of one derived from the secret")
+	flags.StringVar(&s.member.Key, "member-key", "", "that certificate's key")
+	flags.StringVar(&s.member.Authority, "member-ca", "", "the authority that signs members' certificates")
 }
 
 // value returns the secret, which is empty if neither flag was given.
@@ -32,5 +44,12 @@ func (s *secretFlags) trust() (*trust.Trust, error) {
 	if err != nil {
 		return nil, err
 	}
-	return trust.New(secret)
+	t, err := trust.New(secret)
+	if err != nil || s.member == (trust.Files{}) {
+		return t, err
+	}
+	if s.member.Authority == "" || s.member.Certificate == "" || s.member.Key == "" {
+		return nil, errors.New("--member-ca, --member-cert and --member-key go together")
+	}
+	return t, t.UseFiles(s.member)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -12,9 +13,10 @@ import (
 
 func storeCommand() *cobra.Command {
 	var (
-		config objects.Config
-		listen string
-		secret secretFlags
+		config  objects.Config
+		listen  string
+		secret  secretFlags
+		serving servingFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "store",
@@ -35,6 +37,10 @@ func storeCommand() *cobra.Command {
 					config.ReadOnlyKeys.Access, config.ReadOnlyKeys.Secret = cluster.StoreReadKeys()
 				}
 			}
+			secure, err := serving.config()
+			if err != nil {
+				return err
+			}
 			server, err := objects.Open(config)
 			if err != nil {
 				return err
@@ -42,6 +48,9 @@ func storeCommand() *cobra.Command {
 			// Only now, so that whoever can connect will be answered.
 			listener, err := net.Listen("tcp", listen)
 			if err == nil {
+				if secure != nil {
+					listener = tls.NewListener(listener, secure)
+				}
 				slog.Info("the store is serving", "address", listener.Addr().String(), "dir", config.Dir)
 				err = server.Serve(cmd.Context(), listener)
 			}
@@ -57,5 +66,6 @@ func storeCommand() *cobra.Command {
 	flags.StringVar(&config.ReadOnlyKeys.Access, "read-access-key", "", "an access key that may only read")
 	flags.StringVar(&config.ReadOnlyKeys.Secret, "read-secret-key", "", "its secret; set it as TURNTABLE_READ_SECRET_KEY")
 	secret.register(flags)
+	serving.register(flags)
 	return cmd
 }

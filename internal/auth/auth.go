@@ -4,9 +4,12 @@ package auth
 import (
 	"crypto/subtle"
 	"errors"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Right is what a request needs of its token.
+// Right is what a request needs of its token. Each includes those before it.
 type Right uint8
 
 // The rights.
@@ -19,6 +22,26 @@ const (
 	Admin
 )
 
+var rightNames = []string{Read: "read", Write: "write", Admin: "admin"}
+
+func (r Right) String() string { return rightNames[r] }
+
+// MarshalText spells the right as people do.
+func (r Right) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (r *Right) UnmarshalText(b []byte) error {
+	i := slices.Index(rightNames, string(b))
+	if i < 1 {
+		return table.Invalidf("the right must be read, write or admin")
+	}
+	*r = Right(i)
+	return nil
+}
+
+// AllTables is the table of a request that shows or changes something about every table.
+const AllTables = "*"
+
 var (
 	// ErrUnauthenticated means that the token is missing or not known.
 	ErrUnauthenticated = errors.New("the token is missing or wrong")
@@ -26,7 +49,7 @@ var (
 	ErrForbidden = errors.New("the token does not allow this")
 )
 
-// Authorizer is asked on every request, so it must answer from memory.
+// Authorizer is asked on every request, so it must as a rule answer from memory.
 type Authorizer interface {
 	// Authorize returns nil if token has right on table. The table is empty for a request
 	// that is about no one table.

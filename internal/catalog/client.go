@@ -33,6 +33,8 @@ type Config struct {
 	Endpoints []string    // http:// or https:// URLs of etcd members
 	TLS       *tls.Config // for the https ones
 	LocalIP   net.IP      // to dial from, if set
+	// User and Password are for an etcd that has users.
+	User, Password string
 	// Latency is added to every request, half on the way there and half on the way back.
 	Latency time.Duration
 	OnCall  func()

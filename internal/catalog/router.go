@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -64,6 +65,9 @@ func newRouter(c Config) (*router, error) {
 
 func (r *router) dial(raw string) (*endpoint, error) {
 	u, err := url.Parse(raw)
+	if err == nil && u.User != nil {
+		return nil, errors.New("a catalog's URL must not hold a password: use --catalog-user and TURNTABLE_CATALOG_PASSWORD")
+	}
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("catalog address %q must look like https://HOST:PORT", raw)
 	}
@@ -75,7 +79,7 @@ func (r *router) dial(raw string) (*endpoint, error) {
 	if r.config.LocalIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: r.config.LocalIP}
 	}
-	conn, err := grpc.NewClient("passthrough:///"+u.Host,
+	conn, err := grpc.NewClient("passthrough:///"+u.Host, append(loginOptions(r.config),
 		grpc.WithTransportCredentials(security),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			return dialer.DialContext(ctx, "tcp", address)
@@ -87,7 +91,7 @@ func (r *router) dial(raw string) (*endpoint, error) {
 		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-	)
+	)...)
 	if err != nil {
 		return nil, fmt.Errorf("catalog %s: %w", raw, err)
 	}

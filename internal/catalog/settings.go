@@ -15,6 +15,23 @@ func (c *Client) Setting(ctx context.Context, key string) ([]byte, error) {
 	return valueOf(resp, 0), nil
 }
 
+// SettingSince returns a setting and the revision of its last change, which is 0 if it is
+// absent. If that is still known, the value is not sent.
+func (c *Client) SettingSince(ctx context.Context, key string, known int64) (value []byte, revision int64, err error) {
+	key = settingPrefix + key
+	resp, err := c.retry(ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte(key), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: known}}},
+		Failure: []*pb.RequestOp{get(key)},
+	})
+	if err != nil || resp.Succeeded {
+		return nil, known, err
+	}
+	if kvs := found(resp, 0); len(kvs) > 0 {
+		return kvs[0].Value, kvs[0].ModRevision, nil
+	}
+	return nil, 0, nil
+}
+
 // Settings reads those whose keys start with prefix.
 func (c *Client) Settings(ctx context.Context, prefix string) (map[string][]byte, error) {
 	resp, err := c.do(ctx, getAll(settingPrefix+prefix))

@@ -8,6 +8,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -42,7 +43,8 @@ type Config struct {
 	Advertise  string // the host by which peers and clients reach it
 	DialFrom   net.IP
 
-	Catalog []string
+	TLS     *tls.Config    // towards clients; nil for plain HTTP
+	Catalog catalog.Config // where it is, and how to get in
 	Store   string
 	Trust   *trust.Trust
 	Token   string // defaults to the one that Trust derives
@@ -97,7 +99,11 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer func() { _ = peers.Close() }()
 
-	me := member.Member{Process: rand.Uint64(), URL: "http://" + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
+	scheme := "http://"
+	if c.TLS != nil {
+		scheme, clients = "https://", tls.NewListener(clients, c.TLS)
+	}
+	me := member.Member{Process: rand.Uint64(), URL: scheme + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
 	me.Name = cmp.Or(c.Name, me.Address)
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
@@ -159,10 +165,8 @@ func (n *Node) connect() (err error) {
 	if err != nil {
 		return err
 	}
-	n.catalog, err = catalog.Open(catalog.Config{
-		Endpoints: c.Catalog, TLS: c.Trust.ClientTLS(), LocalIP: c.DialFrom,
-		Latency: c.CatalogLatency, OnCall: n.metrics.catalogCalls.Inc, Held: true,
-	})
+	c.Catalog.LocalIP, c.Catalog.Latency, c.Catalog.OnCall, c.Catalog.Held = c.DialFrom, c.CatalogLatency, n.metrics.catalogCalls.Inc, true
+	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
 	}

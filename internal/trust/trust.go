@@ -4,6 +4,7 @@
 // The secret seeds a certificate authority. Each process derives that same authority and
 // signs itself a fresh certificate, so there is nothing to hand out or renew. Whoever
 // holds a certificate of the authority is a member; host names and clocks play no part.
+// files.go is for operators who bring certificates of their own, and issue.go makes such.
 package trust
 
 import (
@@ -18,12 +19,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"math/big"
 	"strings"
 	"time"
 )
 
-// MemberName is the name in every member's certificate.
+// MemberName is the name in the members' certificates that this package makes.
 const MemberName = "member.turntable.invalid"
 
 // MinSecretSize is the least length of a secret. Anyone who can reach a port sees a
@@ -77,13 +77,24 @@ func (t *Trust) derive(purpose string, size int) []byte {
 	return b
 }
 
+func authorityTemplate() *x509.Certificate {
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Turntable cluster"},
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+}
+
+func memberTemplate() *x509.Certificate {
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: MemberName}, DNSNames: []string{MemberName}, KeyUsage: x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+}
+
 // mint makes a member's certificate under the authority with the given key.
 func mint(authorityKey ed25519.PrivateKey) (PEM, error) {
-	authority := &x509.Certificate{
-		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: "Turntable cluster"},
-		NotBefore: notBefore, NotAfter: notAfter,
-		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
-	}
+	authority, member := authorityTemplate(), memberTemplate()
+	authority.NotBefore, authority.NotAfter, member.NotBefore, member.NotAfter = notBefore, notAfter, notBefore, notAfter
 	authorityDER, err := x509.CreateCertificate(rand.Reader, authority, authority, authorityKey.Public(), authorityKey)
 	if err != nil {
 		return PEM{}, err
@@ -92,11 +103,7 @@ func mint(authorityKey ed25519.PrivateKey) (PEM, error) {
 	if err != nil {
 		return PEM{}, err
 	}
-	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject: pkix.Name{CommonName: MemberName}, DNSNames: []string{MemberName},
-		NotBefore: notBefore, NotAfter: notAfter, KeyUsage: x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, authority, public, authorityKey)
+	der, err := x509.CreateCertificate(rand.Reader, member, authority, public, authorityKey)
 	if err != nil {
 		return PEM{}, err
 	}
@@ -116,11 +123,27 @@ func (t *Trust) use(p PEM) (err error) {
 	if t.cert, err = tls.X509KeyPair(p.Certificate, p.Key); err != nil {
 		return err
 	}
+	if len(t.cert.Leaf.DNSNames) == 0 {
+		return errors.New("a member's certificate needs a DNS name that all members share")
+	}
 	t.pem, t.roots = p, x509.NewCertPool()
 	if !t.roots.AppendCertsFromPEM(p.Authority) {
 		return errors.New("the authority's file holds no certificate")
 	}
 	return nil
+}
+
+// Name returns the DNS name that every member's certificate must have.
+func (t *Trust) Name() string { return t.cert.Leaf.DNSNames[0] }
+
+// verify checks that a chain is a member's.
+func (t *Trust) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	options := x509.VerifyOptions{DNSName: t.Name(), Roots: t.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, c := range chain[1:] {
+		options.Intermediates.AddCert(c)
+	}
+	_, err := chain[0].Verify(options)
+	return err
 }
 
 // PEM returns this process's certificate, for libraries that read only files.
@@ -134,6 +157,7 @@ func (t *Trust) ServerTLS() *tls.Config {
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		ClientCAs:              t.roots,
 		SessionTicketsDisabled: true, // connections are long; tickets would only be unread bytes
+		VerifyConnection:       func(s tls.ConnectionState) error { return s.PeerCertificates[0].VerifyHostname(t.Name()) },
 	}
 }
 
@@ -142,14 +166,10 @@ func (t *Trust) ClientTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{t.cert},
-		// The standard check insists on a host name. VerifyConnection does all the rest of it.
+		// The standard check wants the host's name. VerifyConnection does the same with the members'.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(s tls.ConnectionState) error {
-			options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool()}
-			for _, c := range s.PeerCertificates[1:] {
-				options.Intermediates.AddCert(c)
-			}
-			if _, err := s.PeerCertificates[0].Verify(options); err != nil {
+			if err := t.verify(s.PeerCertificates, x509.ExtKeyUsageServerAuth); err != nil {
 				return fmt.Errorf("the other side is not of this cluster (is its secret the same?): %w", err)
 			}
 			return nil

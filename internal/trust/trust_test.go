@@ -84,3 +84,42 @@ func TestShortSecretIsRefused(t *testing.T) {
 		t.Error("accepted")
 	}
 }
+
+func TestOwnCertificatesReplaceThoseOfTheSecret(t *testing.T) {
+	secret, dir := NewSecret(), t.TempDir()
+	renewed := func() *Trust {
+		tr := mustNew(t, secret)
+		if err := errors.Join(Issue(dir, []string{"localhost"}, time.Hour), tr.UseFiles(Issued(dir, MemberFile))); err != nil {
+			t.Fatal(err)
+		}
+		return tr
+	}
+	before, after := renewed(), renewed()
+	if err := errors.Join(handshake(t, before.ServerTLS(), after.ClientTLS())); err != nil {
+		t.Errorf("across a renewal: %v", err)
+	}
+
+	// The same authority signs for someone who is no member.
+	files := Issued(dir, AuthorityFile)
+	authority, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	template, neighbour := memberTemplate(), mustNew(t, secret)
+	template.DNSNames = []string{"printer.example.com"}
+	if err := errors.Join(issue(Issued(dir, "other"), template, time.Hour, &authority), neighbour.UseFiles(Issued(dir, "other"))); err != nil {
+		t.Fatal(err)
+	}
+	for name, outsider := range map[string]*Trust{"only the secret": mustNew(t, secret), "another name": neighbour} {
+		forged := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{outsider.cert}}
+		if err, _ := handshake(t, after.ServerTLS(), forged); err == nil {
+			t.Errorf("a client with %s got in", name)
+		}
+		if _, err := handshake(t, forged, after.ClientTLS()); err == nil {
+			t.Errorf("a member talked to a server with %s", name)
+		}
+	}
+	if err := mustNew(t, secret).UseFiles(Issued(dir, ServerFile)); err == nil {
+		t.Error("a certificate that is only for servers was taken as a member's")
+	}
+}

@@ -23,14 +23,15 @@ import (
 // (etcd reads only files) and the seal.
 type disk struct {
 	dir  string
+	name string // in members' certificates
 	lock *os.File
 }
 
 // learning is the seal of a disk that a learner is filling. It has promised nothing yet.
 const learning = "learning"
 
-func openDisk(dir string, pem trust.PEM) (*disk, error) {
-	d := &disk{dir: dir}
+func openDisk(dir string, tr *trust.Trust) (*disk, error) {
+	d, pem := &disk{dir: dir, name: tr.Name()}, tr.PEM()
 	err := os.MkdirAll(d.runFile(""), 0o700)
 	if err != nil {
 		return nil, err
@@ -57,7 +58,7 @@ func (d *disk) runFile(name string) string { return filepath.Join(d.dir, "run", 
 func (d *disk) peerTLS() transport.TLSInfo {
 	return transport.TLSInfo{
 		TrustedCAFile: d.runFile("ca.pem"), CertFile: d.runFile("cert.pem"), KeyFile: d.runFile("key.pem"),
-		ClientCertAuth: true, ServerName: trust.MemberName, SkipClientSANVerify: true,
+		ClientCertAuth: true, ServerName: d.name, AllowedHostnames: []string{d.name}, SkipClientSANVerify: true,
 	}
 }
 

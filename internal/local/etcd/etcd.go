@@ -68,7 +68,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 	if err := m.resolve(); err != nil {
 		return nil, err
 	}
-	if m.disk, err = openDisk(cfg.Dir, cfg.Trust.PEM()); err != nil {
+	if m.disk, err = openDisk(cfg.Dir, cfg.Trust); err != nil {
 		return nil, err
 	}
 	defer func() {

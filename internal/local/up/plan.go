@@ -191,9 +191,12 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 var (
 	// runtimeVariables reach every part.
 	runtimeVariables = []string{"GOCOVERDIR", "GODEBUG", "GOGC", "GOMAXPROCS", "GOMEMLIMIT", "GORACE", "GOTRACEBACK", "TMPDIR"}
-	// ownVariables are the prefixes of those that no node inherits, because they would
-	// point it at another cluster's credentials.
-	ownVariables = []string{"TURNTABLE_SECRET", leashVariable}
+	// ownVariables are the prefixes of those that no node inherits, because a local
+	// cluster has credentials of its own and serves plain HTTP.
+	ownVariables = []string{
+		leashVariable, "TURNTABLE_SECRET", "TURNTABLE_MEMBER_", "TURNTABLE_TLS_", "TURNTABLE_CATALOG_CA",
+		"TURNTABLE_CATALOG_CERT", "TURNTABLE_CATALOG_KEY", "TURNTABLE_CATALOG_USER", "TURNTABLE_CATALOG_PASSWORD",
+	}
 )
 
 func (c *Config) nodeArgs(i int, info Info) []string {
