@@ -62,6 +62,23 @@ func (v *Vector) reset(t table.Type) {
 	*v = Vector{Type: t, nulls: v.nulls[:0], nums: v.nums[:0], data: v.data[:0], offsets: append(v.offsets[:0], 0)}
 }
 
+// reserve makes room for more rows, with so many bytes in all if the type has bytes.
+func (v *Vector) reserve(rows, bytes int) {
+	if v.nulls = grow(v.nulls, rows); hasBytes(v.Type) {
+		v.offsets, v.data = grow(v.offsets, rows), grow(v.data, bytes)
+	} else {
+		v.nums = grow(v.nums, rows)
+	}
+}
+
+// grow doubles, where append adds a quarter and so allocates five times a row group's size.
+func grow[T any](s []T, n int) []T {
+	if n <= cap(s)-len(s) {
+		return s
+	}
+	return append(make([]T, 0, max(len(s)+n, 2*len(s))), s...)
+}
+
 func (v *Vector) addInt(n int64) {
 	v.nulls, v.nums = append(v.nulls, false), append(v.nums, n)
 }

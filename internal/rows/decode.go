@@ -11,7 +11,6 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/rle"
-	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -31,10 +30,8 @@ const maxGroupRows = 4 << 20
 // keeps their memory from file to file. parquet.OpenFile builds a schema and readers for
 // each file, which costs far more than the twenty rows in it.
 type decoder struct {
-	footer  format.FooterDecoder
-	source  thrift.BytesReader
-	headers *thrift.Decoder
-	header  format.PageHeader
+	thrift *thriftReader
+	header format.PageHeader
 
 	page, levels []byte
 	indexes      []int32
@@ -42,10 +39,7 @@ type decoder struct {
 	pageValues   Vector
 }
 
-var decoders = sync.Pool{New: func() any {
-	source := new(thrift.CompactProtocol).NewReaderFromBytes(nil)
-	return &decoder{source: source, headers: thrift.NewDecoder(source)}
-}}
+var decoders = sync.Pool{New: func() any { return &decoder{thrift: newThriftReader()} }}
 
 // Decode returns all rows of one write's file. Columns added to s since then are null.
 func Decode(s table.Schema, file []byte) (*Batch, error) {
@@ -62,9 +56,9 @@ func (b *Batch) appendFile(file []byte, version uint64, afterGroup func() error)
 	}
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
-	meta, _, err := d.footer.Decode(footer)
+	meta, err := d.thrift.readFooter(footer)
 	if err != nil {
-		return malformed("%v", err)
+		return err
 	}
 	for i := range meta.RowGroups {
 		if err := d.appendGroup(b, file, &meta.RowGroups[i], version); err != nil {
@@ -86,6 +80,7 @@ func (d *decoder) appendGroup(b *Batch, file []byte, g *format.RowGroup, version
 		v := &b.Columns[c]
 		switch {
 		case b.Schema[c].Name == table.VersionColumn:
+			v.reserve(rows, 0)
 			for range rows {
 				v.addInt(int64(version))
 			}
@@ -163,11 +158,11 @@ func (d *decoder) appendChunk(v *Vector, c chunk, wanted []int32) error {
 // nextPage takes a page off c, and leaves its header in d.header.
 func (d *decoder) nextPage(c *chunk) (body []byte, err error) {
 	d.header = format.PageHeader{}
-	d.source.ResetBytes(c.pages)
-	if err := d.headers.Decode(&d.header); err != nil {
-		return nil, malformed("a page header: %v", err)
+	rest, err := d.thrift.read(c.pages, &d.header)
+	if err != nil {
+		return nil, err
 	}
-	rest, size := c.pages[d.source.BytesRead():], int(d.header.CompressedPageSize)
+	size := int(d.header.CompressedPageSize)
 	if size < 0 || size > len(rest) {
 		return nil, malformed("a page beyond its column's end")
 	}
@@ -179,7 +174,8 @@ func (d *decoder) decompress(c chunk, body []byte) (_ []byte, err error) {
 	if c.meta.Codec == format.Uncompressed {
 		return body, nil
 	}
-	if d.page, err = compression.Decode(d.page, body); err != nil {
+	size := max(0, int(d.header.UncompressedPageSize))
+	if d.page, err = compression.Decode(slices.Grow(d.page[:0], size), body); err != nil {
 		return nil, malformed("%v", err)
 	}
 	return d.page, nil
@@ -223,12 +219,15 @@ func (d *decoder) appendPage(v *Vector, c chunk, body []byte, n int) error {
 	if err != nil {
 		return err
 	}
-	if c.required {
+	if v.reserve(n, len(body)); c.required {
 		d.allDefined(n)
 	} else {
 		var runs []byte
 		if runs, body, err = cutValue(body); err != nil {
 			return err
+		}
+		if !runsFit(runs, 1) {
+			return malformed("levels beyond their page")
 		}
 		if d.levels, err = levelEncoding.DecodeLevels(d.levels, runs); err != nil || len(d.levels) < n {
 			return malformed("too few levels")
@@ -244,8 +243,28 @@ func (d *decoder) appendPage(v *Vector, c chunk, body []byte, n int) error {
 	}
 }
 
+// runsFit reports whether RLE runs of values with so many bits are whole, and no more than
+// a page's. The library takes both on trust: it would panic, or allocate gigabytes.
+func runsFit(runs []byte, bits uint64) bool {
+	for values := uint64(0); len(runs) > 0; {
+		header, n := binary.Uvarint(runs)
+		count, size := min(header>>1, pageRows+1), (bits+7)/8
+		if packed := header&1 == 1; packed {
+			count, size = count*8, count*bits
+		}
+		if values += count; n <= 0 || count == 0 || values > pageRows+8 || size > uint64(len(runs)-n) {
+			return false
+		}
+		runs = runs[n+int(size):]
+	}
+	return true
+}
+
 // addIndexed adds a row for each level: null for a 0, else the dictionary's value at the next index.
 func (d *decoder) addIndexed(v *Vector, body, levels []byte) (err error) {
+	if len(body) > 0 && !runsFit(body[1:], uint64(body[0])) {
+		return malformed("dictionary indexes beyond their page")
+	}
 	d.indexes, err = parquet.RLEDictionary.DecodeInt32(d.indexes, body)
 	if err != nil || len(d.indexes) < len(levels)-bytes.Count(levels, []byte{0}) {
 		return malformed("too few dictionary indexes")

@@ -45,9 +45,9 @@ type Group struct {
 
 // ParseFooter reads the bytes at f.Footer.
 func ParseFooter(f *table.MergedFile, data []byte) (*Footer, error) {
-	meta, _, err := new(format.FooterDecoder).Decode(data)
+	meta, err := newThriftReader().readFooter(data)
 	if err != nil {
-		return nil, malformed("%v", err)
+		return nil, err
 	}
 	var notes []groupNotes
 	if kv := meta.KeyValueMetadata; len(kv) != 1 || kv[0].Key != notesKey ||

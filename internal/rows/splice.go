@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
@@ -23,10 +22,7 @@ const (
 	maxBoundSize = 64
 )
 
-var (
-	compression = &zstd.Codec{Level: zstd.SpeedFastest}
-	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
-)
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // groupSize is the Batch.size at which a row group is full. It sets the memory of a merge
 // or a read, and what a lookup fetches. Wide tables get more, or footers would outweigh rows.
@@ -63,7 +59,7 @@ func (s *splicer) encodeGroup(b *Batch) (g encodedGroup, err error) {
 			continue
 		}
 		before := len(g.keys)
-		g.keys = set.appendDistinct(g.keys, b, c)
+		g.keys = set.appendDistinct(grow(g.keys, b.Rows), b, c)
 		if n := len(g.keys) - before; n > 0 && n <= b.Rows/2 {
 			repetitive = append(repetitive, c)
 		}
@@ -79,7 +75,7 @@ func (s *splicer) encodeGroup(b *Batch) (g encodedGroup, err error) {
 	if err != nil {
 		return g, err
 	}
-	meta, _, err := new(format.FooterDecoder).Decode(footer)
+	meta, err := newThriftReader().readFooter(footer)
 	if err != nil {
 		return g, err
 	}
