@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -9,15 +10,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/table"
 )
-
-// backdate is how far before its newest version a metadata file says it was updated.
-//
-// DuckDB reads a table as of its query's start, and falls back to an older snapshot if the
-// metadata was updated after that. On a busy table the head nearly always was, and the
-// older snapshot lacks acknowledged writes. Java, for its part, rejects metadata that was
-// updated more than a minute before its newest snapshot. What is left over here is the
-// clock skew that DuckDB's users are safe from.
-const backdate = 50 * time.Second
 
 // tableMetadata is Iceberg's metadata file, format 2. iceberg-go's own is in a package
 // that would bring its whole query engine into the binary.
@@ -75,7 +67,7 @@ func (s *Server) metadata(p *publication) tableMetadata {
 		UUID:               uuid.NewSHA1(uuid.NameSpaceURL, []byte(location)),
 		Location:           location,
 		LastSequenceNumber: p.Version,
-		LastUpdated:        max(0, time.UnixMicro(p.Time).Add(-backdate).UnixMilli()),
+		LastUpdated:        time.UnixMicro(p.Time).UnixMilli(),
 		LastColumnID:       len(p.Schema),
 		CurrentSchemaID:    len(p.Schema),
 		PartitionSpecs:     []spec.PartitionSpec{*spec.UnpartitionedSpec},
@@ -104,4 +96,23 @@ func (s *Server) metadata(p *publication) tableMetadata {
 	}
 	addSchema(len(p.Schema))
 	return m
+}
+
+// duckDBLead is how long before a load a DuckDB query may have begun, clock skew included.
+const duckDBLead = 10 * time.Second
+
+// backdate makes m say that its newest snapshot was current by the given time.
+//
+// DuckDB reads a table as of its query's start, by these fields. On a busy table the head
+// nearly always landed after that, and DuckDB would fall back to the snapshot before, which
+// lacks every write since the last load. The price is that time travel to a moment after
+// the given one shows the newest rows, which is why no other engine is told this.
+func (m *tableMetadata) backdate(to time.Time) {
+	latest := to.UnixMilli()
+	m.LastUpdated = min(m.LastUpdated, latest)
+	for i := range slices.Backward(m.SnapshotLog) {
+		entry := &m.SnapshotLog[i]
+		entry.Time = min(entry.Time, latest)
+		latest = entry.Time - 1
+	}
 }

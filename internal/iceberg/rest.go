@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -214,9 +215,14 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	asked := time.Now()
 	p, err := s.load(r.Context(), name)
 	if err != nil {
 		return nil, err
 	}
-	return loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p)}, nil
+	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p)}
+	if strings.Contains(strings.ToLower(r.UserAgent()), "duckdb") {
+		result.Metadata.backdate(asked.Add(-duckDBLead))
+	}
+	return result, nil
 }

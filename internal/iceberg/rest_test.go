@@ -1,9 +1,12 @@
 package iceberg
 
 import (
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAnswers(t *testing.T) {
@@ -46,5 +49,30 @@ func TestAnswers(t *testing.T) {
 		if got := request(ctx, node, method, path); got.Code != c.status || !strings.Contains(got.Body.String(), c.holds) {
 			t.Errorf("%s: %d %s, want %d and %s", c.request, got.Code, got.Body, c.status, c.holds)
 		}
+	}
+}
+
+func TestDuckDBIsToldThatTheHeadPrecedesItsQuery(t *testing.T) {
+	w := newWorld()
+	node := w.node()
+	now := time.Now()
+	for _, at := range []time.Time{now.Add(-time.Hour), now, now} {
+		w.snap.Head.Time = at.UnixMicro()
+		w.write()
+		load(t, node)
+	}
+	r, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, tablePath, nil), httptest.NewRecorder()
+	r.Header.Set("User-Agent", "duckdb/v1.5.5(linux_amd64)")
+	node.ServeHTTP(response, r)
+	var told loadResult
+	if err := json.Unmarshal(response.Body.Bytes(), &told); err != nil {
+		t.Fatal(err)
+	}
+	truth, log := load(t, node).Metadata.SnapshotLog, told.Metadata.SnapshotLog
+	if log[0] != truth[0] || log[1].Time >= log[2].Time || max(log[2].Time, told.Metadata.LastUpdated) >= now.UnixMilli() {
+		t.Errorf("DuckDB is told %v; the truth is %v", log, truth)
+	}
+	if truth[2].Time < now.UnixMilli() {
+		t.Errorf("other engines are told %v", truth)
 	}
 }
