@@ -48,7 +48,7 @@ The rates mostly show how busy the machine was; the CPU is steady. We had guesse
 be several times dearer. It is 1.4 times (1.3 in one run with `GOGC=400`), and it would have met the
 target of 30,000. We kept `net/http` for that third of the CPU, which on one machine the nodes need,
 and because every node runs the same binary and would have carried clients for Kafka, LDAP and Vault.
-The price is about 900 lines of S3 that are now ours. What remains in the profile is flat: 28% system
+The price is about 1,000 lines of S3 that are now ours. What remains in the profile is flat: 28% system
 calls, 17% the signature, 8% the log's one goroutine. We left `GOGC` alone, since the heap is the index.
 
 Signing again has one hole: the Go SDK's signer will not sign `Content-Length: 0`, which other

@@ -39,6 +39,8 @@ type request struct {
 	method, key, query string // without a key, it is about the bucket
 	header             http.Header
 	body               []byte
+	// work is how many bytes besides the body the store may have to move before it answers.
+	work int64
 	// check may refuse a successful answer, which is then asked for again.
 	check func(http.Header, []byte) error
 }
@@ -111,7 +113,7 @@ func allowance(size int64) time.Duration {
 
 func (s *S3) try(ctx context.Context, r request, payloadHash string, fallenBack bool) (_ []byte, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(allowance(int64(len(r.body))), func() { cancel(errTimeout) })
+	timer := time.AfterFunc(allowance(int64(len(r.body))+r.work), func() { cancel(errTimeout) })
 	defer func() {
 		if !timer.Stop() && err != nil {
 			err = errTimeout

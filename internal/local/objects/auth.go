@@ -123,7 +123,7 @@ func (a *account) sign(r *http.Request, claimed signature) (string, error) {
 	}
 	var err error
 	switch {
-	case again.ContentLength == 0 && again.Header["content-length"] != nil:
+	case again.ContentLength == 0 && slices.Contains(claimed.headers, "content-length"):
 		err = a.signEmpty(again, claimed)
 	case claimed.region == store.DefaultRegion:
 		err = a.signer.SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, "s3", claimed.region, claimed.time)

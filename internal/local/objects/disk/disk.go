@@ -6,7 +6,6 @@
 // nor visible before it is durable. A small object's bytes follow its record; a large one's
 // are in a file of their own, which is durable before its record is written.
 //
-//	DIR/lock
 //	DIR/log/0000000000000001     segments
 //	DIR/large/9f3c...            large objects
 package disk
@@ -21,8 +20,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/tidwall/btree"
+
+	"github.com/turntable-db/turntable/internal/local/filelock"
 )
 
 // The errors that a caller can do something about.
@@ -63,7 +63,7 @@ type environment struct {
 type Disk struct {
 	environment
 	dir  string
-	lock *flock.Flock
+	lock *os.File
 
 	// Only the committer changes the index, and only to what the log durably says.
 	mu       sync.RWMutex
@@ -84,16 +84,17 @@ func Open(dir string) (*Disk, error) {
 
 func open(dir string, env environment) (*Disk, error) {
 	d := &Disk{
-		environment: env, dir: dir, lock: flock.New(filepath.Join(dir, "lock")),
+		environment: env, dir: dir,
 		queue: make(chan *submission, 4096), closing: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	if err := errors.Join(os.MkdirAll(d.logDir(), 0o700), os.MkdirAll(d.largeDir(), 0o700)); err != nil {
 		return nil, err
 	}
-	if locked, err := d.lock.TryLock(); err != nil {
-		return nil, err
-	} else if !locked {
+	var err error
+	if d.lock, err = filelock.Try(dir); errors.Is(err, filelock.ErrHeld) {
 		return nil, fmt.Errorf("%s is in use by another store", dir)
+	} else if err != nil {
+		return nil, err
 	}
 	if err := d.recover(); err != nil {
 		return nil, errors.Join(err, d.release())
@@ -115,7 +116,7 @@ func (d *Disk) release() (err error) {
 	for _, s := range d.segments {
 		err = errors.Join(err, s.file.Close())
 	}
-	return errors.Join(err, d.lock.Unlock())
+	return errors.Join(err, d.lock.Close())
 }
 
 // Stat describes an object, if there is one.
