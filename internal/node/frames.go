@@ -11,6 +11,7 @@ import (
 const (
 	probeFrame byte = iota + 1
 	commitFrame
+	statusFrame
 )
 
 // envelope addresses a commit message to one incarnation, so that a message meant for an
@@ -51,6 +52,10 @@ func (n *Node) receive(address string, frame []byte) {
 		var e envelope
 		if e.Decode(r); r.Close() == nil {
 			n.liveness.deliver(e)
+		}
+	case statusFrame:
+		if message := r.Text(); r.Close() == nil && n.monitor.Receive(address, []byte(message)) != nil {
+			r.Fail(wire.ErrMalformed)
 		}
 	default:
 		r.Fail(wire.ErrMalformed)

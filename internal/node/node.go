@@ -30,6 +30,7 @@ import (
 	"github.com/turntable-db/turntable/internal/member"
 	"github.com/turntable-db/turntable/internal/mesh"
 	"github.com/turntable-db/turntable/internal/scan"
+	"github.com/turntable-db/turntable/internal/statuspage"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/trust"
 	"github.com/turntable-db/turntable/internal/watermark"
@@ -80,6 +81,7 @@ type Node struct {
 	iceberg  *iceberg.Server
 	uploader *ingest.Uploader
 	mesh     *mesh.Mesh
+	monitor  *statuspage.Monitor
 
 	liveness *liveness
 	epoch    atomic.Uint64
@@ -179,6 +181,7 @@ func (n *Node) connect() (err error) {
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()},
 	})
 	n.liveness = newLiveness(n)
+	n.monitor = n.newMonitor()
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
 		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log,
@@ -190,7 +193,8 @@ func (n *Node) connect() (err error) {
 func (n *Node) handler() http.Handler {
 	return api.New(api.Config{
 		Node: n, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster, Iceberg: n.iceberg,
-		Auth:    auth.AdminToken(cmp.Or(n.config.Token, n.config.Trust.AdminToken())),
+		Auth:   auth.AdminToken(cmp.Or(n.config.Token, n.config.Trust.AdminToken())),
+		Status: n.monitor, Page: statuspage.Page(),
 		Metrics: n.metrics.handler(), Registerer: n.metrics.registry, ParseSeconds: n.metrics.parse,
 		MaxBody: n.config.MaxBody, Log: n.log,
 	})

@@ -86,6 +86,12 @@ func (s *session) turn(tbl string) commit.Turn {
 	return s.machine.Turn(tbl)
 }
 
+func (s *session) turns() []commit.Turn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine.Turns()
+}
+
 func (s *session) step(event commit.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,187 @@
+// Asks /v1/status once a second and shows it. Text from the cluster only ever becomes text nodes.
+import { longestSpan, plot } from "./plot.js";
+
+const shownTables = 25, shownDepartures = 5, shownWaiters = 3;
+
+const $ = (id) => document.getElementById(id);
+let status; // the latest
+let points = [], marks = [];
+
+function element(name, className, ...children) {
+  const e = document.createElement(name);
+  e.className = className;
+  e.append(...children);
+  return e;
+}
+
+const quiet = (text) => element("span", "quiet", text);
+
+function link(member) {
+  const a = element("a", "", member.name);
+  if (/^https?:/.test(member.url)) a.href = member.url;
+  return a;
+}
+
+const number = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
+const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+const duration = (ms) => ms === undefined ? "–" : ms < 1000 ? `${number(ms)} ms` : `${number(ms / 1000)} s`;
+const sum = (items, key) => items.reduce((total, item) => total + item[key], 0);
+
+function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log2(bytes || 1) / 10));
+  return `${number(bytes / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
+// remember adds a status to the plots, with a mark for each change of members since the last.
+function remember(next) {
+  if (next.time === status?.time) return;
+  const time = performance.now();
+  if (next.load) points.push({ time, writes: next.load.writes_per_second, p50: next.load.p50_ms, p99: next.load.p99_ms });
+  if (status) {
+    for (const d of next.departures.filter((d) => d.view > status.view)) {
+      marks.push({ time, text: `${d.name} ${d.evicted ? "evicted" : "left"}`, tone: d.evicted ? "bad" : "warn" });
+    }
+    for (const m of next.members.filter((m) => !status.members.some((old) => old.incarnation === m.incarnation))) {
+      marks.push({ time, text: `${m.name} joined`, tone: "good" });
+    }
+  }
+  status = next;
+}
+
+function showPlots() {
+  const now = performance.now(), recent = (p) => now - p.time <= longestSpan;
+  points = points.filter(recent);
+  marks = marks.filter(recent);
+  plot($("writes-plot"), { points, marks, now, keys: ["writes"], format: number });
+  plot($("wait-plot"), { points, marks, now, keys: ["p99", "p50"], format: duration });
+}
+
+function showFigures() {
+  const { load, tables } = status;
+  $("writes").textContent = load ? number(load.writes_per_second) : "–";
+  $("rows").textContent = load ? number(sum(tables, "rows_per_second")) : "–";
+  $("versions").textContent = load ? number(sum(tables, "versions_per_second")) : "–";
+  $("p99").textContent = duration(load?.p99_ms);
+  $("p50").textContent = duration(load?.p50_ms);
+}
+
+function memberTile(m) {
+  const work = [m.load && `${number(m.load.writes_per_second)} writes/s`, count(m.turns, "turn")].filter(Boolean).join(" · ");
+  const [tone, text] = !m.answered ? ["bad", "not answering"] : m.problem ? ["warn", m.problem] : ["good", work];
+  const incarnation = quiet(`#${m.incarnation}`);
+  incarnation.title = "Its incarnation, which is new each time that it joins";
+  return element("li", tone, link(m), incarnation, element("div", "quiet", text));
+}
+
+function departure(d) {
+  return element("li", "",
+    element("span", `pill ${d.evicted ? "bad" : "warn"}`, d.evicted ? "evicted" : "left"),
+    element("b", "", d.name), quiet(` #${d.incarnation} `),
+    d.evicted ? `because ${d.reason} ` : "after finishing its writes ",
+    quiet(d.evicted ? `· by ${d.by}, in view ${d.view}` : `· in view ${d.view}`));
+}
+
+function showHealth(tone, text) {
+  Object.assign($("health"), { className: `pill ${tone}`, textContent: text, hidden: false });
+}
+
+function showMembers() {
+  const members = status.members.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+  const ready = members.filter((m) => m.answered && !m.problem).length;
+  const tone = ready === 0 ? "bad" : ready < members.length ? "warn" : "good";
+  showHealth(tone, `${ready} of ${count(members.length, "member")} taking writes`);
+  $("view").textContent = `view ${status.view}`;
+  $("members").replaceChildren(...members.map(memberTile));
+  $("departures").replaceChildren(...status.departures.slice(0, shownDepartures).map(departure));
+}
+
+function waiting(t) {
+  const nodes = t.waiting ?? [], parts = nodes.slice(0, shownWaiters);
+  if (nodes.length > shownWaiters) parts.push(`${nodes.length - shownWaiters} more`);
+  if (t.queued) parts.push(count(t.queued, "write"));
+  return parts.join(", ");
+}
+
+function tableRow(t) {
+  const figures = [t.rows_per_second, t.versions_per_second, t.version, t.rows, t.tail].map(number);
+  figures.push(...(t.merged ? [number(t.merged.files), size(t.merged.bytes)] : ["…", "…"]));
+  return element("tr", "",
+    element("td", "text", t.name),
+    element("td", "text", ...(t.holder ? [t.holder, quiet(`ticket ${t.ticket}`)] : ["–"])),
+    element("td", "text", waiting(t)),
+    ...figures.map((f) => element("td", "", f)));
+}
+
+function showTables() {
+  // By rows rather than by their rate, so that the lines stay still enough to read.
+  const found = status.tables.filter((t) => t.name.includes($("filter").value.trim().toLowerCase()))
+    .sort((a, b) => b.rows - a.rows);
+  const shown = found.slice(0, shownTables), all = status.tables.length;
+  $("table-count").textContent = all === 0 ? "none to show" : shown.length === all ? number(all)
+    : `${shown.length} of ${number(all)}, largest first`;
+  $("tables").replaceChildren(...shown.map(tableRow));
+}
+
+function showProblem(...parts) {
+  $("problem").replaceChildren(...parts);
+  $("problem").hidden = parts.length === 0;
+}
+
+function showSignedIn(signedIn) {
+  $("sign-in").hidden = signedIn;
+  $("sign-out").hidden = !signedIn;
+  document.querySelector("main").hidden = !signedIn;
+}
+
+function signOut(...why) {
+  sessionStorage.removeItem("token");
+  [status, points, marks] = [undefined, [], []];
+  $("health").hidden = true;
+  $("source").textContent = "";
+  showSignedIn(false);
+  showProblem(...why);
+}
+
+async function refresh() {
+  const token = sessionStorage.getItem("token");
+  if (!token) return;
+  let next;
+  try {
+    const answer = await fetch("v1/status", { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(4000) });
+    if (answer.status === 401) return signOut("That token is wrong, or has been revoked.");
+    if (answer.status === 403) return signOut("That token may not read every table.");
+    if (answer.ok) next = await answer.json();
+  } catch {
+    // Shown below, like an error status.
+  }
+  if (token !== sessionStorage.getItem("token")) return;
+  showSignedIn(true);
+  document.querySelector("main").classList.toggle("stale", !next);
+  if (next) {
+    remember(next);
+    $("source").textContent = `as seen by ${status.node}`;
+    showProblem(...status.problems.map((p) => element("div", "", `${status.node}: ${p}`)));
+    showFigures();
+    showMembers();
+    showTables();
+  } else {
+    const others = status?.members.filter((m) => m.name !== status.node).slice(0, 8).map(link) ?? [];
+    showHealth("bad", "no answer");
+    showProblem(`${status?.node ?? "This node"} is not answering.`, others.length ? " Every node serves this page:" : "", ...others);
+  }
+  showPlots();
+}
+
+$("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", $("token").value.trim());
+  $("token").value = "";
+  refresh();
+});
+$("sign-out").addEventListener("click", () => signOut());
+$("filter").addEventListener("input", () => status && showTables());
+
+if (!sessionStorage.getItem("token")) signOut();
+for (;;) {
+  await Promise.all([refresh(), new Promise((resolve) => setTimeout(resolve, 1000))]);
+}
