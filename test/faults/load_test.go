@@ -19,7 +19,7 @@ import (
 func TestMain(m *testing.M) { cluster.Main(m) }
 
 func inEachMode(t *testing.T, test func(t *testing.T, turns string)) {
-	for _, turns := range []string{"classic"} {
+	for _, turns := range []string{"classic", "shared"} {
 		t.Run(turns, func(t *testing.T) {
 			t.Parallel()
 			test(t, turns)
@@ -104,8 +104,11 @@ func TestOverloadEvictsNoOne(t *testing.T) {
 		shape := slowCluster(3, turns)
 		shape.Env = []string{"GOMAXPROCS=1"}
 		config := lightLoad(cluster.Start(t, shape))
-		config.Shape.Rate, config.Duration, config.Overload, config.Probes = 8000, 3*time.Second, true, nil
+		config.Shape.Rate, config.Duration, config.Overload, config.Probes = 25000, 3*time.Second, true, nil
 		report := check(t, config)
+		if n := report.Counts; n.Acknowledged > n.Due*4/5 {
+			t.Errorf("the cluster kept up, which proves nothing: %+v", n)
+		}
 		t.Logf("%+v", report.Counts)
 		if report.Counters["evictions"] > 0 {
 			t.Errorf("%.0f nodes were evicted", report.Counters["evictions"])
