@@ -37,7 +37,7 @@ type Config struct {
 	Warmup, Duration time.Duration
 	// GiveUp is how long after it was due a write is still retried.
 	GiveUp time.Duration
-	// Overload drops a write that gets a 429, so that the offered load stays what was asked for.
+	// Overload drops a write that gets a 429 or no connection, so that the offered load stays what was asked for.
 	Overload bool
 
 	// Floor, if set, is sampled FloorRate times a second.
@@ -76,6 +76,7 @@ type run struct {
 	findings      history.Findings
 	busy          sync.WaitGroup // all that makes requests during the load
 	open          atomic.Int64   // writes that are due and not over
+	heldBack      atomic.Int64   // tries that found all connections to their node in use
 
 	mu        sync.Mutex
 	record    *history.Record

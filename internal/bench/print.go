@@ -66,6 +66,7 @@ func (r *Report) Summary() (s Summary) {
 	}
 	add("status_429", float64(r.Counts.Overloaded))
 	add("status_503", float64(r.Counts.Unavailable))
+	add("held_back", float64(r.Counts.HeldBack))
 	add("failed", float64(r.Counts.Failed))
 	add("evictions", r.Counters["evictions"])
 	add("swap_refusals", r.Counters["swap_refusals"])
@@ -209,6 +210,9 @@ func (r *Report) printCosts(w io.Writer) {
 		fmt.Fprintf(w, "; catalog %.0f MiB", peak.CatalogMiB)
 	}
 	fmt.Fprintf(w, "\ntries\t%d: %d got 429, %d got 503, %d had an unknown outcome\n", c.Tries, c.Overloaded, c.Unavailable, c.Unknown)
+	if c.HeldBack > 0 {
+		fmt.Fprintf(w, "held back\t%d tries found all of this generator's connections in use: add shards to send them\n", c.HeldBack)
+	}
 	fmt.Fprintf(w, "not done\t%d writes given up, %d refused and not retried, %d probes failed\n", c.Failed, c.Dropped, c.FailedProbes)
 	fmt.Fprintf(w, "cluster\t%.0f evictions, %.0f swaps refused\n", r.Counters["evictions"], r.Counters["swap_refusals"])
 }

@@ -57,11 +57,13 @@ type Counts struct {
 	// Failed writes were given up on. Their waits count as the whole time allowed.
 	Failed int64 `json:"failed"`
 	// Dropped writes were refused and, by design, not retried. They have no wait.
-	Dropped      int64 `json:"dropped"`
-	Tries        int64 `json:"tries"`
-	Overloaded   int64 `json:"status_429"`
-	Unavailable  int64 `json:"status_503"`
-	Unknown      int64 `json:"unknown"`
+	Dropped     int64 `json:"dropped"`
+	Tries       int64 `json:"tries"`
+	Overloaded  int64 `json:"status_429"`
+	Unavailable int64 `json:"status_503"`
+	Unknown     int64 `json:"unknown"`
+	// HeldBack tries found all of the generator's connections to their node in use, warm-up included.
+	HeldBack     int64 `json:"held_back"`
 	FailedProbes int64 `json:"failed_probes"` // the floor's included
 	RowsChecked  int64 `json:"rows_checked"`
 }
@@ -78,7 +80,8 @@ func (r *run) report(end time.Duration) *Report {
 	report := &Report{
 		Shape: r.Shape, Shards: []int{r.Shape.Shard}, Nodes: len(r.Nodes), Conditions: r.Conditions, Start: r.record.Start,
 		Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(),
-		Waits: Classes{}, ByTable: Classes{}, ByNode: Classes{}, Versions: map[string][2]uint64{},
+		Counts: Counts{HeldBack: r.heldBack.Load()},
+		Waits:  Classes{}, ByTable: Classes{}, ByNode: Classes{}, Versions: map[string][2]uint64{},
 		Seconds: make([]Second, (end+time.Second-1)/time.Second),
 	}
 	for i := range report.Seconds {
@@ -197,6 +200,7 @@ func (r *Report) Merge(o *Report) error {
 	c.Overloaded += o.Counts.Overloaded
 	c.Unavailable += o.Counts.Unavailable
 	c.Unknown += o.Counts.Unknown
+	c.HeldBack += o.Counts.HeldBack
 	c.FailedProbes += o.Counts.FailedProbes
 	c.RowsChecked = max(c.RowsChecked, o.Counts.RowsChecked) // each shard reads every row
 	r.Counters["bench_cpu_seconds"] += o.Counters["bench_cpu_seconds"]

@@ -23,8 +23,9 @@ const (
 	tryTimeout = 10 * time.Second
 	// maxOpen bounds the writes that are due and not over. Beyond it a write fails unsent.
 	maxOpen = 200_000
-	// maxConnections bounds the connections for writes, over all nodes.
-	maxConnections = 12_000
+	// maxConnections bounds the connections for writes, over all nodes. When it is reached
+	// the generator, not the cluster, is holding the load back, and the report says so.
+	maxConnections = 16_000
 	// quickRetries is how many nodes a write turns to before it starts to wait between tries.
 	quickRetries = 3
 	retryGap     = 50 * time.Millisecond
@@ -126,7 +127,7 @@ func (r *run) write(ctx context.Context, i int32) {
 // drops reports whether a write is, by design, not retried after this try. A node that
 // refuses without being a fault's victim still shows as a stall, through the other writes.
 func (r *run) drops(try history.Try) bool {
-	return r.Overload && try.Status == http.StatusTooManyRequests ||
+	return r.Overload && (try.Status == http.StatusTooManyRequests || try.Outcome == history.NotSent) ||
 		r.Faults != nil && try.Outcome == history.Refused && try.Write%abandonEvery == 0
 }
 
@@ -162,7 +163,7 @@ func (r *run) otherNode(node int) int {
 func (r *run) try(i int32, node int) (try history.Try, retryAfter time.Duration) {
 	try = history.Try{Write: i, Node: int16(node), Sent: r.now(), Outcome: history.NotSent}
 	l := r.links[node]
-	if l.acquire() {
+	if r.acquire(l) {
 		retryAfter = r.exchange(l, &try)
 		<-l.slots
 	}
@@ -176,11 +177,14 @@ func (r *run) try(i int32, node int) (try history.Try, retryAfter time.Duration)
 	return try, retryAfter
 }
 
-func (l *link) acquire() bool {
+func (r *run) acquire(l *link) bool {
 	select {
 	case l.slots <- struct{}{}: // the usual case, without the cost of a timer
 		return true
 	default:
+	}
+	if r.heldBack.Add(1); r.Overload {
+		return false
 	}
 	select {
 	case l.slots <- struct{}{}:

@@ -42,21 +42,23 @@ type Stall struct {
 
 // span is a fault on the record's clock.
 type span struct {
-	start, end, until time.Duration
-	victim            []bool // by node
+	start, end time.Duration
+	until      time.Duration // when the cluster must have recovered, or next, if that is sooner
+	next       time.Duration // the start of the next fault, or never
+	victim     []bool        // by node
 }
 
 // Stalls measures each fault, and reports to findings where promise 4 was broken.
 func (r *Record) Stalls(faults []Fault, findings *Findings) []Stall {
 	stalls, spans := make([]Stall, len(faults)), make([]span, len(faults))
 	for i, f := range faults {
-		s := span{start: f.Start.Sub(r.Start), end: f.End.Sub(r.Start)}
-		s.until = s.end + StallLimit
+		s := span{start: f.Start.Sub(r.Start), end: f.End.Sub(r.Start), next: never}
 		for _, next := range faults {
 			if next.Start.After(f.End) {
-				s.until = min(s.until, next.Start.Sub(r.Start))
+				s.next = min(s.next, next.Start.Sub(r.Start))
 			}
 		}
+		s.until = min(s.end+StallLimit, s.next)
 		if len(f.Sides) == 2 {
 			f.Victims = f.Sides[0]
 			if r.answers(s, f.Sides[1]).share() < r.answers(s, f.Sides[0]).share() {
@@ -76,7 +78,8 @@ func (r *Record) Stalls(faults []Fault, findings *Findings) []Stall {
 				if stall.Outage {
 					due = max(due, s.end)
 				}
-				longest = max(longest, end-due)
+				// A write that runs into the next fault counts in full for that one.
+				longest = max(longest, min(end, s.next)-due)
 				stall.Writes++
 			}
 		}

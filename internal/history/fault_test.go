@@ -90,3 +90,17 @@ func TestStalls(t *testing.T) {
 		})
 	}
 }
+
+func TestAStallBelongsToTheFaultThatCausedIt(t *testing.T) {
+	start := time.Now()
+	s := script{Record{Start: start, Nodes: []string{"a", "b", "c"}}}
+	s.write(try(c, 19, 35, 200))
+	var findings Findings
+	stalls := s.Stalls([]Fault{
+		{Name: "first", Start: start, End: start.Add(10 * time.Second), Victims: []string{"a"}},
+		{Name: "second", Start: start.Add(20 * time.Second), End: start.Add(40 * time.Second), Victims: []string{"b"}},
+	}, &findings)
+	if stalls[0].LongestMS != 1000 || stalls[1].LongestMS != 16000 || len(findings.List()) != 1 {
+		t.Errorf("got %+v and %v", stalls, findings.List())
+	}
+}

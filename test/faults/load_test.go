@@ -18,8 +18,10 @@ import (
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 
+var modes = []string{"classic", "shared"}
+
 func inEachMode(t *testing.T, test func(t *testing.T, turns string)) {
-	for _, turns := range []string{"classic", "shared"} {
+	for _, turns := range modes {
 		t.Run(turns, func(t *testing.T) {
 			t.Parallel()
 			test(t, turns)
@@ -98,20 +100,22 @@ func TestRestartsFasterThanDetection(t *testing.T) {
 	underLoad(t, 3, "restart", "restart:random", "restart")
 }
 
-// Not parallel, since it takes all the CPU that it can get from the tests beside it.
+// Not parallel, since it takes all the CPU and file descriptors that it can get.
 func TestOverloadEvictsNoOne(t *testing.T) {
-	inEachMode(t, func(t *testing.T, turns string) {
-		shape := slowCluster(3, turns)
-		shape.Env = []string{"GOMAXPROCS=1"}
-		config := lightLoad(cluster.Start(t, shape))
-		config.Shape.Rate, config.Duration, config.Overload, config.Probes = 25000, 3*time.Second, true, nil
-		report := check(t, config)
-		if n := report.Counts; n.Acknowledged > n.Due*4/5 {
-			t.Errorf("the cluster kept up, which proves nothing: %+v", n)
-		}
-		t.Logf("%+v", report.Counts)
-		if report.Counters["evictions"] > 0 {
-			t.Errorf("%.0f nodes were evicted", report.Counters["evictions"])
-		}
-	})
+	for _, turns := range modes {
+		t.Run(turns, func(t *testing.T) {
+			shape := slowCluster(3, turns)
+			shape.Env = []string{"GOMAXPROCS=1"}
+			config := lightLoad(cluster.Start(t, shape))
+			config.Shape.Rate, config.Duration, config.Overload, config.Probes = 25000, 3*time.Second, true, nil
+			report := check(t, config)
+			t.Logf("%+v", report.Counts)
+			if report.Counts.Acknowledged > report.Counts.Due*4/5 {
+				t.Error("the cluster kept up, which proves nothing")
+			}
+			if evictions, counted := report.Counters["evictions"]; evictions > 0 || !counted {
+				t.Errorf("%.0f nodes were evicted (counted: %v)", evictions, counted)
+			}
+		})
+	}
 }
