@@ -106,8 +106,11 @@ type (
 		In      table.OlderNames
 		Through uint64 // the last version that In covers
 	}
-	// Swap sends a swap to the catalog.
-	Swap struct{ *table.Swap }
+	// Swap sends a swap to the catalog. Copies has the Entry.Copy of each of its writes.
+	Swap struct {
+		*table.Swap
+		Copies [][]byte
+	}
 	// Answer ends a Submit.
 	Answer struct{ Result }
 )
@@ -124,6 +127,9 @@ type Entry struct {
 	Write  table.Write
 	Change table.Change // Kind is Append for a write
 	Epoch  table.Epoch  // the oldest of the objects that it brings in
+	// Copy is the bytes of the write's file, or nil. It saves the holder fetching them for
+	// the next checkpoint, and may be dropped at any point: the store has the file.
+	Copy []byte
 }
 
 // Outcome is how a try ended. All but Landed and Unknown mean that it will never land.

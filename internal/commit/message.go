@@ -39,6 +39,10 @@ const (
 	Invite
 )
 
+// maxCopiesBytes keeps a hand-in that is repeated with many entries from holding up the
+// heartbeats behind it.
+const maxCopiesBytes = 64 << 10
+
 // Encode appends m.
 func (m *Message) Encode(w *wire.Writer) {
 	w.Byte(byte(m.Kind))
@@ -59,6 +63,11 @@ func (m *Message) Encode(w *wire.Writer) {
 			e.Write.Encode(w)
 			e.Change.Encode(w)
 			w.Uint(uint64(e.Epoch))
+			if len(*w)+len(e.Copy) <= maxCopiesBytes {
+				w.Bytes(e.Copy)
+			} else {
+				w.Bytes(nil)
+			}
 		}
 	case Results:
 		for _, result := range m.Results {
@@ -89,7 +98,7 @@ func (m *Message) Decode(r *wire.Reader) {
 			var e Entry
 			e.Write.Decode(r)
 			e.Change.Decode(r)
-			e.Epoch = table.Epoch(r.Uint())
+			e.Epoch, e.Copy = table.Epoch(r.Uint()), r.Bytes()
 			m.Entries = append(m.Entries, e)
 		}
 	case Results:

@@ -237,7 +237,11 @@ func (d *desk) newSwap(ticket table.Ticket) *table.Swap {
 func (d *desk) sendSwap() {
 	if !d.swapSent && !d.resting {
 		d.swapSent = true
-		d.m.emit(Swap{d.swap})
+		copies := make([][]byte, len(d.batch))
+		for i, w := range d.batch {
+			copies[i] = w.Copy
+		}
+		d.m.emit(Swap{d.swap, copies})
 	}
 }
 

@@ -111,7 +111,7 @@ func (s *session) stepLocked(event commit.Event) {
 			s.waiters[e.Try] <- e.Result
 			delete(s.waiters, e.Try)
 		case commit.Swap:
-			go s.swap(e.Swap)
+			go s.swap(e)
 		case commit.Load:
 			go s.load(e)
 		case commit.LoadNames:
@@ -122,9 +122,9 @@ func (s *session) stepLocked(event commit.Event) {
 	}
 }
 
-func (s *session) swap(swap *table.Swap) {
+func (s *session) swap(swap commit.Swap) {
 	n, began := s.node, time.Now()
-	refusal, err := n.catalog.Swap(n.ctx, swap)
+	refusal, err := n.catalog.Swap(n.ctx, swap.Swap)
 	s.step(commit.Swapped{Table: swap.Table, Refusal: refusal, Unknown: err != nil})
 	switch {
 	case err != nil:
@@ -134,6 +134,9 @@ func (s *session) swap(swap *table.Swap) {
 	default:
 		n.metrics.swaps.Inc()
 		n.metrics.swap.Observe(time.Since(began).Seconds())
+		for i, data := range swap.Copies {
+			n.scanner.Remember(swap.Record.Writes[i].File, data)
+		}
 	}
 }
 

@@ -10,6 +10,10 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+// maxCopyBytes is the largest file that rides in its hand-in. For a larger one, a request to
+// the store is a small part of the cost of merging it.
+const maxCopyBytes = 8 << 10
+
 // Ready is nil while the node takes writes, and otherwise says why it does not.
 func (n *Node) Ready() error {
 	if n.gate.closed.Load() {
@@ -42,11 +46,15 @@ func (n *Node) Write(_ context.Context, tbl string, name table.Name, digest uint
 	}
 	uploaded.File.Filter = f.Filter
 	durable := time.Now()
-	receipt, err := n.commit(tbl, commit.Entry{
+	entry := commit.Entry{
 		Write:  table.Write{Name: name, Digest: digest, Rows: f.Rows, File: uploaded.File},
 		Change: table.Change{Kind: table.Append},
 		Epoch:  uploaded.Epoch,
-	})
+	}
+	if len(f.Bytes) <= maxCopyBytes {
+		entry.Copy = f.Bytes
+	}
+	receipt, err := n.commit(tbl, entry)
 	if err == nil {
 		n.metrics.wrote(receipt, f.Rows, began, durable)
 	}

@@ -40,6 +40,15 @@ func (c *cache) get(key cacheKey) []byte {
 	return data
 }
 
+func (c *cache) remove(key cacheKey) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if data, ok := c.entries.Peek(key); ok {
+		c.entries.Remove(key)
+		c.free += int64(cap(data)) + entryOverhead
+	}
+}
+
 // add keeps a copy of data, which may be a small part of a large buffer.
 func (c *cache) add(key cacheKey, data []byte) {
 	if len(data) > maxCachedSize {

@@ -33,10 +33,11 @@ type fetcher struct {
 	flights singleflight.Group
 }
 
-// Remember offers the cache the file of a write that was just uploaded. It does not keep data.
+// Remember keeps a copy of the file of a write that has just landed, until Merge has used it.
+// It ignores data that is not that file.
 func (s *Scanner) Remember(f table.File, data []byte) {
-	if table.Checksum(data) == f.Checksum {
-		s.fetcher.cache.add(cacheKey{f.Object, extentOf(&f)}, data)
+	if len(data) > 0 && table.Checksum(data) == f.Checksum {
+		s.fresh.add(cacheKey{f.Object, extentOf(&f)}, data)
 	}
 }
 

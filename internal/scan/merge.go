@@ -53,6 +53,9 @@ func (s *Scanner) Merge(ctx context.Context, schema table.Schema, key func() str
 	if writeErr := <-written; err != nil || writeErr != nil {
 		return table.MergedFile{}, fmt.Errorf("merging: %w", cmp.Or(err, writeErr))
 	}
+	for _, file := range p.writes {
+		s.fresh.remove(cacheKey{file.Object, extentOf(file)})
+	}
 	f.Object = object
 	return f, nil
 }

@@ -158,11 +158,13 @@ func (p *plan) writes(yield func(uint64, *table.File) bool) {
 
 // fetchFiles asks for all packs at once. Files that share a pack may share a request.
 func (s *Scanner) fetchFiles(ctx context.Context, files []*table.File, cached bool) ([][]byte, error) {
-	byPack := make(map[string][]int, len(files))
-	for i, f := range files {
-		byPack[f.Object] = append(byPack[f.Object], i)
-	}
+	byPack := map[string][]int{}
 	data := make([][]byte, len(files))
+	for i, f := range files {
+		if data[i] = s.fresh.get(cacheKey{f.Object, extentOf(f)}); data[i] == nil {
+			byPack[f.Object] = append(byPack[f.Object], i)
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for pack, positions := range byPack {
 		group.Go(func() error {

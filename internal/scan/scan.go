@@ -49,9 +49,13 @@ type Scanner struct {
 	catalog    Catalog
 	archive    Archive
 	fetcher    *fetcher
+	fresh      *cache              // see Remember; apart from the other cache, so that no large read empties it
 	spare      *semaphore.Weighted // see ahead
 	groupBytes int
 }
+
+// freshBytes holds the tail of a table at 10,000 writes a second.
+const freshBytes = 24 << 20
 
 // New returns a Scanner.
 func New(c Config) *Scanner {
@@ -59,6 +63,7 @@ func New(c Config) *Scanner {
 		catalog:    c.Catalog,
 		archive:    c.Archive,
 		fetcher:    &fetcher{store: c.Store, cache: newCache(c.CacheBytes)},
+		fresh:      newCache(freshBytes),
 		spare:      semaphore.NewWeighted(spareBytes),
 		groupBytes: c.GroupBytes,
 	}

@@ -92,6 +92,26 @@ func TestAReadCarriesOnWhenItsFilesAreReplaced(t *testing.T) {
 	}
 }
 
+func TestAMergeUsesARememberedFileOnceAndOnlyIfItIsRight(t *testing.T) {
+	w := newWorld(scans, scan.Config{})
+	w.fill(t, 3, 2)
+	for i, r := range w.snap.Tail {
+		f := r.Writes[0].File
+		data, err := w.Get(t.Context(), f.Object, f.Offset, f.Length)
+		must(t, err)
+		if i == 0 {
+			data[40] ^= 1
+		}
+		w.Remember(f, data)
+	}
+	for _, want := range []int64{1, 3} {
+		w.gets.Store(0)
+		if f, err := w.Merge(t.Context(), scans, w.newKey, nil, w.snap.Tail); err != nil || f.Rows != 6 || w.gets.Load() != want {
+			t.Errorf("merged %d rows with %d requests, not 6 with %d: %v", f.Rows, w.gets.Load(), want, err)
+		}
+	}
+}
+
 func TestALostFileFailsTheRead(t *testing.T) {
 	w := newWorld(scans, scan.Config{})
 	w.fill(t, 100, 2)
