@@ -3,7 +3,6 @@ package scan_test
 import (
 	"encoding/json"
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"net/http/httptest"
 	"slices"
@@ -96,17 +95,9 @@ func BenchmarkLookup(b *testing.B) {
 	h.send(b, checkpointWrites, 1)
 	h.moveToCloud(b)
 	b.Logf("%d rows in %d files", h.snap.Head.Rows, len(h.manifest.Files))
-	for range 2 {
-		for name, cache := range map[string]int64{"no cache": 0, "cache": 16 << 20} {
-			for _, scan.FilterPerGroup = range []bool{false, true} {
-				s := scan.New(scan.Config{Catalog: h, Store: store.Hedge(h), Archive: h, CacheBytes: cache})
-				b.Run(fmt.Sprint(name, "/per group ", scan.FilterPerGroup), func(b *testing.B) { h.lookUp(b, s) })
-			}
-		}
-		b.Run("no hedge", func(b *testing.B) {
-			scan.FilterPerGroup = false
-			h.lookUp(b, scan.New(scan.Config{Catalog: h, Store: h, Archive: h}))
-		})
+	for name, cache := range map[string]int64{"no cache": 0, "cache": 16 << 20} {
+		s := scan.New(scan.Config{Catalog: h, Store: store.Hedge(h), Archive: h, CacheBytes: cache})
+		b.Run(name, func(b *testing.B) { h.lookUp(b, s) })
 	}
 }
 

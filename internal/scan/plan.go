@@ -73,10 +73,6 @@ func (s *Scanner) open(ctx context.Context, p *plan) iter.Seq2[*opened, error] {
 			if p.wholeIndex {
 				extents = rows.Index(f)
 			}
-			var later []table.Extent
-			if FilterPerGroup && !p.wholeIndex {
-				later, extents = extents, nil
-			}
 			extents = append(extents, f.Footer)
 			err := add(job[*opened]{bytes: length(extents), requests: 2, run: func(ctx context.Context) (*opened, error) {
 				data, err := s.fetcher.fetch(ctx, f.Object, extents, p.cached)
@@ -87,10 +83,6 @@ func (s *Scanner) open(ctx context.Context, p *plan) iter.Seq2[*opened, error] {
 				footer, err := rows.ParseFooter(f, data[last])
 				if err != nil {
 					return nil, fmt.Errorf("%s: %w", f.Object, err)
-				}
-				if later != nil {
-					stripe, err := s.fetchPerGroup(ctx, f, later[0], int64(len(footer.Groups)))
-					return &opened{file: f, footer: footer, stripes: [][]byte{stripe}}, err
 				}
 				return &opened{file: f, footer: footer, stripes: data[:last]}, nil
 			}})
@@ -199,22 +191,4 @@ func length(extents []table.Extent) (n int64) {
 		n += e.Length
 	}
 	return n
-}
-
-// FilterPerGroup is an experiment. It makes a lookup send the requests that Parquet's own
-// Bloom filters would need: the footer first, and then one for each row group.
-var FilterPerGroup bool
-
-func (s *Scanner) fetchPerGroup(ctx context.Context, f *table.MergedFile, e table.Extent, groups int64) ([]byte, error) {
-	stripe := make([]byte, e.Length)
-	var requests errgroup.Group
-	for g := range groups {
-		requests.Go(func() error {
-			lo, hi := e.Length*g/groups, e.Length*(g+1)/groups
-			part, err := s.fetcher.store.Get(ctx, f.Object, e.Offset+lo, hi-lo)
-			copy(stripe[lo:], part)
-			return err
-		})
-	}
-	return stripe, requests.Wait()
 }
