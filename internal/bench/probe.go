@@ -126,6 +126,18 @@ func (r *run) probeParcel(ctx context.Context) error {
 	return nil
 }
 
+// probeIceberg is a read like any other: the table's last sequence number is its version.
 func (r *run) probeIceberg(ctx context.Context) error {
-	return r.cluster.get(ctx, rand.IntN(len(r.links)), "/iceberg/v1/namespaces/default/tables/"+r.record.Tables[0], discard)
+	var loaded struct {
+		Metadata struct {
+			Version uint64 `json:"last-sequence-number"`
+		}
+	}
+	read := history.Read{Node: int16(rand.IntN(len(r.links))), Sent: r.now()}
+	if err := r.cluster.getJSON(ctx, int(read.Node), "/iceberg/v1/namespaces/default/tables/"+r.record.Tables[0], &loaded); err != nil {
+		return err
+	}
+	read.Answered, read.After, read.Version = r.now(), loaded.Metadata.Version, loaded.Metadata.Version
+	r.keep(read)
+	return nil
 }
