@@ -2,14 +2,26 @@ package node
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
-	maxWrites     = 1024
+	// The bounds on memory, which hold at every moment.
+	maxWrites     = 4096
 	maxWriteBytes = 64 << 20
+	// Large bodies must leave this much room, so that a backlog cannot lock small writes out.
+	smallWriteBytes = 256 << 10
+	reservedBytes   = 16 << 20
+
+	// The bound on waiting. A node lets in as many writes as it has lately been finishing in
+	// queueTime, but at least minQueue; and more than that only for the length of a burst.
+	queueTime = 400 * time.Millisecond
+	minQueue  = 192
+	burstTime = 250 * time.Millisecond
 )
 
 var (
@@ -17,25 +29,60 @@ var (
 	errFull     = fmt.Errorf("%w: it has as many writes in progress as it can hold", table.ErrBusy)
 )
 
-// gate bounds the writes in progress, by number and by size.
+// gate bounds the writes in progress. A fixed number would not do: one that lets a node
+// of three reach its peak rate means seconds of queueing on a node of 48, and clients that
+// time out instead of hearing 429.
 type gate struct {
-	closed        atomic.Bool
-	writes, bytes atomic.Int64
+	slack  time.Duration // how much longer than usual writes are meant to take
+	closed atomic.Bool
+
+	mu       sync.Mutex
+	writes   int
+	bytes    int64
+	finished int       // since counted
+	counted  time.Time // when rate was last worked out
+	// rate is writes finished a second. It falls slowly, so that a stall on a dead holder
+	// does not look like a loss of capacity.
+	rate    float64
+	crowded time.Time // since when the queue is too long, or zero
 }
 
-func (g *gate) admit(bytes int64) (release func(), err error) {
-	release = func() {
-		g.writes.Add(-1)
-		g.bytes.Add(-bytes)
+func (g *gate) admit(now time.Time, bytes int64) (release func(), err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	room := int64(maxWriteBytes)
+	if bytes > smallWriteBytes {
+		// A body above the whole budget is let in nearly alone, in case --max-body allows one.
+		room = max(room-reservedBytes, 2*bytes)
 	}
-	// A body above the whole budget is let in alone, in case --max-body allows one.
-	if writes, total := g.writes.Add(1), g.bytes.Add(bytes); writes > maxWrites || total > maxWriteBytes && total > 2*bytes {
-		release()
+	if g.queueTooLong(now) || g.writes >= maxWrites || g.bytes+bytes > room {
 		return nil, errFull
 	}
-	return release, nil
+	g.writes, g.bytes = g.writes+1, g.bytes+bytes
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.writes, g.bytes, g.finished = g.writes-1, g.bytes-bytes, g.finished+1
+	}, nil
 }
 
-func (g *gate) close() { g.closed.Store(true) }
+func (g *gate) queueTooLong(now time.Time) bool {
+	if elapsed := now.Sub(g.counted); elapsed >= time.Second {
+		g.rate = max(float64(g.finished)/elapsed.Seconds(), 0.9*g.rate)
+		g.finished, g.counted = 0, now
+	}
+	limit := max(minQueue, int(g.rate*(queueTime+g.slack).Seconds()))
+	switch {
+	case g.writes < limit/2:
+		g.crowded = time.Time{}
+	case g.writes >= limit && g.crowded.IsZero():
+		g.crowded = now
+	}
+	return g.writes >= limit && now.Sub(g.crowded) >= burstTime+g.slack
+}
 
-func (g *gate) empty() bool { return g.writes.Load() == 0 }
+func (g *gate) inProgress() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.writes
+}

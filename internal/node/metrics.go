@@ -63,7 +63,7 @@ func newMetrics(n *Node) *metrics {
 	})
 	gauge("turntable_members", "Members in this node's view.", func() int { return len(n.liveness.standing().View.Members) })
 	gauge("turntable_epoch", "The cluster's epoch.", func() int { return int(n.Epoch()) })
-	gauge("turntable_writes_in_progress", "Writes admitted and not yet answered.", func() int { return int(n.gate.writes.Load()) })
+	gauge("turntable_writes_in_progress", "Writes admitted and not yet answered.", n.gate.inProgress)
 	gauge("turntable_ready", "1 while this node takes writes.", func() int {
 		if n.Ready() == nil {
 			return 1

@@ -158,7 +158,7 @@ func advertised(host string, l net.Listener) string {
 // connect makes the node's parts. None of them waits for anything outside.
 func (n *Node) connect() (err error) {
 	c := n.config
-	n.metrics = newMetrics(n)
+	n.metrics, n.gate.slack = newMetrics(n), c.Gather
 	access, secret := c.Trust.StoreKeys()
 	n.bucket, err = store.Open(n.ctx, store.Config{
 		URL: c.Store, LocalIP: c.DialFrom, FallbackAccessKey: access, FallbackSecretKey: secret,
@@ -226,12 +226,12 @@ const (
 // answering its peers.
 func (n *Node) drain(server *http.Server) {
 	n.log.Info("draining")
-	n.gate.close()
+	n.gate.closed.Store(true)
 	if s := n.liveness.standing().session; s != nil {
 		s.step(commit.Drain{})
 		waitUntil(passTurnsWait, func() bool { return s.health().Keeping == 0 })
 	}
-	waitUntil(finishWritesWait, n.gate.empty)
+	waitUntil(finishWritesWait, func() bool { return n.gate.inProgress() == 0 })
 	n.liveness.step(member.Leave{})
 	waitUntil(leaveWait, func() bool { return n.liveness.standing().Self == 0 })
 	ctx, cancel := context.WithTimeout(n.ctx, finishReadsWait)
