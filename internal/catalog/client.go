@@ -17,6 +17,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/turntable-db/turntable/internal/delay"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -103,7 +104,7 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	return resp, nil
 }
 
-func (c *Client) travel() { time.Sleep(c.config.Latency / 2) }
+func (c *Client) travel() { delay.Sleep(c.config.Latency / 2) }
 
 // retry sends a transaction that is safe to repeat until it gets an answer.
 func (c *Client) retry(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/delay"
 )
 
 const (
@@ -129,7 +131,7 @@ func (l *link) pump(conn *tls.Conn) {
 		if frames, latest = l.take(frames); len(frames) == 0 {
 			continue
 		}
-		time.Sleep(time.Until(latest.Add(l.mesh.config.Latency / 2)))
+		delay.Sleep(time.Until(latest.Add(l.mesh.config.Latency / 2)))
 		if _, err := conn.Write(frames); err != nil {
 			return
 		}
