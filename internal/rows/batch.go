@@ -110,15 +110,15 @@ func (v *Vector) addFrom(src *Vector, i int) {
 	}
 }
 
-// compare orders v's row i against w's row j. Neither may be null.
-func (v *Vector) compare(i int, w *Vector, j int) int {
+// compare orders v's row i against a constant, which is a vector of one row. Neither may be null.
+func (v *Vector) compare(i int, constant *Vector) int {
 	switch {
 	case isFloat(v.Type):
-		return cmp.Compare(v.Float(i), w.Float(j))
+		return cmp.Compare(v.Float(i), constant.Float(0))
 	case !hasBytes(v.Type):
-		return cmp.Compare(v.nums[i], w.nums[j])
+		return cmp.Compare(v.nums[i], constant.nums[0])
 	}
-	a, b := v.Bytes(i), w.Bytes(j)
+	a, b := v.Bytes(i), constant.Bytes(0)
 	if v.Type.Primitive == table.Decimal && a[0] != b[0] {
 		return cmp.Compare(int8(a[0]), int8(b[0]))
 	}

@@ -67,7 +67,7 @@ func parseCondition(s table.Schema, text string) (condition, error) {
 }
 
 func (c *condition) holds(v *Vector, i int) bool {
-	return !v.nulls[i] && c.op&outcome(v.compare(i, c.value, 0)) != 0
+	return !v.nulls[i] && c.op&outcome(v.compare(i, c.value)) != 0
 }
 
 // mayHold is false only if none of the rows that stats describes satisfies c.
@@ -76,7 +76,7 @@ func (c *condition) mayHold(t table.Type, stats table.ColumnStats, rows int64) b
 	if lower == nil || upper == nil {
 		return stats.Nulls < rows
 	}
-	for o := lower.compare(0, c.value, 0); o <= upper.compare(0, c.value, 0); o++ {
+	for o := lower.compare(0, c.value); o <= upper.compare(0, c.value); o++ {
 		if c.op&outcome(o) != 0 {
 			return true
 		}

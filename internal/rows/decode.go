@@ -44,12 +44,13 @@ var decoders = sync.Pool{New: func() any { return &decoder{thrift: newThriftRead
 // Decode returns all rows of one write's file. Columns added to s since then are null.
 func Decode(s table.Schema, file []byte) (*Batch, error) {
 	b := NewBatch(s)
-	return b, b.appendFile(file, 0, func() error { return nil })
+	return b, b.appendFile(file, 0, func(int) error { return nil })
 }
 
 // appendFile appends the rows of one write's file, and calls afterGroup, which may empty b,
-// after each row group. If b has table.VersionColumn, it is filled with version.
-func (b *Batch) appendFile(file []byte, version uint64, afterGroup func() error) error {
+// after each row group with the number of columns in it. If b has table.VersionColumn, it
+// is filled with version.
+func (b *Batch) appendFile(file []byte, version uint64, afterGroup func(columns int) error) error {
 	footer, err := footerOf(file)
 	if err != nil {
 		return err
@@ -64,7 +65,7 @@ func (b *Batch) appendFile(file []byte, version uint64, afterGroup func() error)
 		if err := d.appendGroup(b, file, &meta.RowGroups[i], version); err != nil {
 			return err
 		}
-		if err := afterGroup(); err != nil {
+		if err := afterGroup(len(meta.RowGroups[i].Columns)); err != nil {
 			return err
 		}
 	}

@@ -98,7 +98,7 @@ func (field) Value(reflect.Value) reflect.Value { return reflect.Value{} }
 
 // encoder writes batches as Parquet files of one row group each.
 type encoder struct {
-	writer *parquet.Writer
+	writer *parquet.GenericWriter[any]
 	output bytes.Buffer
 	values []parquet.Value
 }
@@ -119,7 +119,7 @@ func newEncoder(s table.Schema, repetitive []int, options ...parquet.WriterOptio
 		}
 		root.fields = append(root.fields, field{parquet.FieldID(node, id), c.Name})
 	}
-	return &encoder{writer: parquet.NewWriter(io.Discard, append(options,
+	return &encoder{writer: parquet.NewGenericWriter[any](io.Discard, append(options,
 		parquet.NewSchema("table", root),
 		parquet.DataPageVersion(1),
 		parquet.DataPageStatistics(false),

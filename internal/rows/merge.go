@@ -27,6 +27,9 @@ type Merger struct {
 	filters [][]byte
 }
 
+// errSchemaTooOld stops a merge that would drop a column's values for good.
+var errSchemaTooOld = errors.New("a file to be merged has columns that the schema lacks")
+
 // NewMerger starts a merged file with the columns of s. A row group is full once its rows
 // take groupBytes in memory; zero means the default.
 func NewMerger(s table.Schema, w io.Writer, groupBytes int) *Merger {
@@ -35,14 +38,19 @@ func NewMerger(s table.Schema, w io.Writer, groupBytes int) *Merger {
 
 // AddFile adds the rows of one write.
 func (m *Merger) AddFile(version uint64, file []byte) error {
-	return m.pending.appendFile(file, version, m.flushIfFull)
+	return m.pending.appendFile(file, version, func(columns int) error {
+		if columns >= len(m.pending.Schema) {
+			return errSchemaTooOld
+		}
+		return m.flushIfFull()
+	})
 }
 
 // AddGroup adds a row group, given the bytes of g.Chunks and of its file's [Index].
 func (m *Merger) AddGroup(g *Group, chunks, index [][]byte) error {
 	b, full := m.pending, m.full
 	if len(g.Chunks) > len(b.Schema) {
-		return errors.New("a file to be merged has columns that the schema lacks")
+		return errSchemaTooOld
 	}
 	copyable := g.Size >= full && len(g.Chunks) == len(b.Schema)
 	// A few pending rows join g rather than stay a tiny group for ever, unless g is
@@ -132,10 +140,10 @@ func (m *Merger) statsOf(column int) (all table.ColumnStats) {
 			bounded = bounded && stats.Nulls == g.NumRows
 			continue
 		}
-		if lowest == nil || lower.compare(0, lowest, 0) < 0 {
+		if lowest == nil || lower.compare(0, lowest) < 0 {
 			lowest, all.Lower = lower, bytes.Clone(stats.Lower)
 		}
-		if highest == nil || upper.compare(0, highest, 0) > 0 {
+		if highest == nil || upper.compare(0, highest) > 0 {
 			highest, all.Upper = upper, bytes.Clone(stats.Upper)
 		}
 	}

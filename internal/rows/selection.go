@@ -17,9 +17,15 @@ type Selection struct {
 	output     table.Schema
 }
 
+// maxConditions bounds what one read fetches of each file's index.
+const maxConditions = 64
+
 // NewSelection takes conditions as COLUMN.OP.VALUE, which must all hold. No columns means
 // all of s. Both may name table.VersionColumn. Errors are table.ErrInvalid.
 func NewSelection(s table.Schema, where, columns []string) (*Selection, error) {
+	if len(where) > maxConditions {
+		return nil, table.Invalidf("a read may have %d conditions, not %d", maxConditions, len(where))
+	}
 	sel := &Selection{source: WithVersion(s)}
 	for _, text := range where {
 		c, err := parseCondition(sel.source, text)
@@ -183,7 +189,7 @@ func (c *condition) narrow(values *Vector, wanted []int32) []int32 {
 // FromFiles passes on the matching rows of some writes' files, in batches of a bounded size.
 func (r *Reader) FromFiles(versions []uint64, files [][]byte, each func(*Batch) error) error {
 	r.out.reset(r.output)
-	pick := func() error {
+	pick := func(int) error {
 		r.pickMatching()
 		if r.out.size() < smallFile {
 			return nil

@@ -112,6 +112,18 @@ func TestAMergeUsesARememberedFileOnceAndOnlyIfItIsRight(t *testing.T) {
 	}
 }
 
+func TestAMergeRefusesToDropAColumn(t *testing.T) {
+	w := newWorld(scans, scan.Config{})
+	w.fill(t, 2, 2)
+	w.checkpoint(t, 0, 1)
+	if _, err := w.Merge(t.Context(), scans[:2], w.newKey, nil, w.snap.Tail); err == nil {
+		t.Error("merged a write under an older schema")
+	}
+	if _, err := w.Merge(t.Context(), scans[:2], w.newKey, w.manifest.Files, nil); err == nil {
+		t.Error("merged a file under an older schema")
+	}
+}
+
 func TestALostFileFailsTheRead(t *testing.T) {
 	w := newWorld(scans, scan.Config{})
 	w.fill(t, 100, 2)
