@@ -1,0 +1,175 @@
+package formats
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	flatbuffers "github.com/google/flatbuffers/go"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// The Arrow library trusts the counts in a stream's metadata: one changed byte makes it
+// ask for hundreds of gigabytes, or recurse for ever, and Go can recover from neither. So
+// the metadata is walked here first. A read out of bounds panics, which FromArrow recovers from.
+
+// Slots and tags, from Arrow's Message.fbs and Schema.fbs.
+const (
+	messageKind, messageHeader, messageBodyLength   = 1, 2, 3
+	schemaFields, schemaMetadata                    = 1, 2
+	fieldName, fieldKind, fieldType, fieldChildren  = 0, 2, 3, 5
+	fieldDictionary, fieldMetadata                  = 4, 6
+	timestampZone                                   = 1
+	dictionaryID, dictionaryData, dictionaryIsDelta = 0, 1, 2
+	batchBuffers, batchVariadicCounts               = 2, 4
+
+	schemaMessage, dictionaryMessage, batchMessage = 1, 2, 3
+	timestampKind, binaryViewKind, utf8ViewKind    = 10, 23, 24
+)
+
+// flatKinds are null, int, float, binary, utf8, bool, decimal, date, timestamp, fixed-size
+// binary, and the large and view forms of binary and utf8.
+var flatKinds = []byte{1, 2, 3, 4, 5, 6, 7, 8, timestampKind, 15, 19, 20, binaryViewKind, utf8ViewKind}
+
+// maxSchemaText bounds all the names and metadata that a schema's offsets lead to.
+const maxSchemaText = 4 << 20
+
+// checkArrowStream returns nil if the library can be let loose on the stream.
+func checkArrowStream(stream []byte) error {
+	check := arrowCheck{dictionaryViews: map[int64]int{}}
+	for len(stream) > 0 {
+		rest, ok := bytes.CutPrefix(stream, []byte{0xff, 0xff, 0xff, 0xff})
+		if !ok {
+			return errors.New("a message lacks its marker (the stream format is needed, not the file format)")
+		}
+		size := int(binary.LittleEndian.Uint32(rest))
+		if rest = slices.Clip(rest[4:]); size == 0 {
+			if len(rest) > 0 {
+				return errors.New("more follows the end of the stream")
+			}
+			return nil
+		}
+		message := flatTable{Bytes: rest[:size:size]}.at(0)
+		if err := check.message(message); err != nil {
+			return err
+		}
+		stream = rest[size:][message.int64At(messageBodyLength):]
+	}
+	return nil
+}
+
+// arrowCheck remembers from the schema how many columns are views. The library reads that
+// many buffer counts from each batch, without looking how many there are.
+type arrowCheck struct {
+	views           int
+	dictionaryViews map[int64]int
+}
+
+func (c *arrowCheck) message(message flatTable) error {
+	switch header := message.child(messageHeader); message.byteAt(messageKind) {
+	case schemaMessage:
+		return c.schema(header)
+	case dictionaryMessage:
+		if header.byteAt(dictionaryIsDelta) != 0 {
+			return errors.New("dictionary deltas are not supported")
+		}
+		return checkBatch(header.child(dictionaryData), c.dictionaryViews[header.int64At(dictionaryID)])
+	case batchMessage:
+		return checkBatch(header, c.views)
+	}
+	return errors.New("a message is of an unknown kind")
+}
+
+func (c *arrowCheck) schema(schema flatTable) error {
+	start, count := schema.vector(schemaFields, 4)
+	if count == 0 || count > table.MaxColumns {
+		return fmt.Errorf("it has %d columns", count)
+	}
+	text := schema.metadataSize(schemaMetadata)
+	for i := range count {
+		field := schema.at(start + 4*i)
+		name, size := field.vector(fieldName, 1)
+		if _, children := field.vector(fieldChildren, 4); children > 0 || !slices.Contains(flatKinds, field.byteAt(fieldKind)) {
+			return fmt.Errorf("column %.64q has a type that no table column can have", field.Bytes[name:name+size])
+		}
+		switch field.byteAt(fieldKind) {
+		case timestampKind:
+			_, zone := field.child(fieldType).vector(timestampZone, 1)
+			text += zone
+		case binaryViewKind, utf8ViewKind:
+			if field.table().Offset(slot(fieldDictionary)) == 0 {
+				c.views++
+			} else {
+				c.dictionaryViews[field.child(fieldDictionary).int64At(dictionaryID)] = 1
+			}
+		}
+		if text += size + field.metadataSize(fieldMetadata); text > maxSchemaText {
+			return errors.New("its schema is too large")
+		}
+	}
+	return nil
+}
+
+func checkBatch(batch flatTable, views int) error {
+	_, buffers := batch.vector(batchBuffers, 16)
+	start, count := batch.vector(batchVariadicCounts, 8)
+	if count < views {
+		return errors.New("a batch lacks buffer counts")
+	}
+	for i := range count {
+		if binary.LittleEndian.Uint64(batch.Bytes[start+8*i:]) > uint64(buffers) {
+			return errors.New("a column has more buffers than its batch")
+		}
+	}
+	return nil
+}
+
+type flatTable flatbuffers.Table
+
+func (t flatTable) table() *flatbuffers.Table { return (*flatbuffers.Table)(&t) }
+
+func slot(n int) flatbuffers.VOffsetT { return flatbuffers.VOffsetT(4 + 2*n) }
+
+func (t flatTable) byteAt(n int) byte { return t.table().GetByteSlot(slot(n), 0) }
+
+func (t flatTable) int64At(n int) int64 { return t.table().GetInt64Slot(slot(n), 0) }
+
+// at follows the offset that is stored at position.
+func (t flatTable) at(position int) flatTable {
+	return flatTable{Bytes: t.Bytes, Pos: t.table().Indirect(flatbuffers.UOffsetT(position))}
+}
+
+func (t flatTable) child(n int) flatTable {
+	offset := t.table().Offset(slot(n))
+	if offset == 0 {
+		panic("a part that must be there is missing")
+	}
+	return t.at(int(t.Pos) + int(offset))
+}
+
+// vector returns where a vector or string starts, and its length, which is sure to fit in the message.
+func (t flatTable) vector(n, elementSize int) (start, count int) {
+	offset := flatbuffers.UOffsetT(t.table().Offset(slot(n)))
+	if offset == 0 {
+		return 0, 0
+	}
+	start, count = int(t.table().Vector(offset)), t.table().VectorLen(offset)
+	if start+count*elementSize > len(t.Bytes) {
+		panic("a list is longer than its message")
+	}
+	return start, count
+}
+
+// metadataSize returns the memory that a list of keys and values would take.
+func (t flatTable) metadataSize(n int) (size int) {
+	start, count := t.vector(n, 4)
+	for i := range count {
+		_, key := t.at(start+4*i).vector(0, 1)
+		_, value := t.at(start+4*i).vector(1, 1)
+		size += 64 + key + value
+	}
+	return size
+}
