@@ -44,6 +44,7 @@ type Catalog interface {
 // Scanner reads rows.
 type Scanner interface {
 	Open(ctx context.Context, tbl string, q scan.Query) (*scan.Result, error)
+	Follow(ctx context.Context, tbl string, q scan.Query) iter.Seq2[*scan.Result, error]
 }
 
 // Archive reads a table's history, wherever each part of it is kept.
@@ -91,16 +92,19 @@ const DefaultMaxBody = 16 << 20
 const (
 	// catalogWait leaves time to answer 503 within the 5 s that a cut-off node has.
 	catalogWait = 4 * time.Second
-	// maxReads bounds the memory that streams hold. Further reads wait for up to readWait.
+	// maxReads bounds the memory that streams hold. A follower counts only while it has rows to send.
 	maxReads = 32
-	readWait = 5 * time.Second
+	// maxFollowers bounds the catalog reads with which followers look for new versions.
+	maxFollowers = 256
+	// maxExpanding bounds the memory that decoders hold, which admission cannot foresee.
+	maxExpanding = 2
 )
 
 type handler struct {
 	Config
-	schemas  *schemaCache
-	reads    chan struct{} // holds one element for each read that is streaming
-	problems *prometheus.CounterVec
+	schemas                     *schemaCache
+	reads, followers, expanding gate
+	problems                    *prometheus.CounterVec
 }
 
 // New returns the handler of every route. Serve it with NewServer.
@@ -108,9 +112,11 @@ func New(c Config) http.Handler {
 	c.MaxBody = cmp.Or(c.MaxBody, DefaultMaxBody)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	h := &handler{
-		Config:  c,
-		schemas: &schemaCache{catalog: c.Catalog, known: map[string]table.Schema{}},
-		reads:   make(chan struct{}, maxReads),
+		Config:    c,
+		schemas:   &schemaCache{catalog: c.Catalog, known: map[string]table.Schema{}},
+		reads:     newGate("reads", maxReads),
+		followers: newGate("followers", maxFollowers),
+		expanding: newGate("compressed or Arrow bodies", maxExpanding),
 		problems: promauto.With(c.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "turntable_http_problems_total",
 			Help: "Requests answered with an error, by the error's code.",

@@ -169,7 +169,7 @@ func startUpload(t *testing.T, url string, length int) (*net.TCPConn, func() ans
 	t.Cleanup(func() { conn.Close() })
 	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", postRows, testToken, length, oneRow)
 	return conn.(*net.TCPConn), func() answer {
-		response, err := http.ReadResponse(bufio.NewReader(conn), httptest.NewRequest("POST", "/", nil))
+		response, err := http.ReadResponse(bufio.NewReader(conn), httptest.NewRequest(http.MethodPost, "/", nil))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -208,7 +208,7 @@ func TestAFailedReadIsAnErrorBeforeTheFirstByteAndAnAbortAfter(t *testing.T) {
 	if err := f.store.Put(t.Context(), table.PackPrefixOf(1)+"100", make([]byte, 10_000)); err != nil {
 		t.Fatal(err)
 	}
-	if a := f.send(t, getRows, ""); a.StatusCode != 200 || !errors.Is(a.err, io.ErrUnexpectedEOF) {
+	if a := f.send(t, getRows, ""); a.StatusCode != http.StatusOK || !errors.Is(a.err, io.ErrUnexpectedEOF) {
 		t.Errorf("a stream that failed part-way ended with %d, %v", a.StatusCode, a.err)
 	}
 	if a := f.send(t, getRows+"?after=99", "").expect(t, 503); a.Header.Get(versionHeader) != "" {

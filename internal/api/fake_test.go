@@ -210,6 +210,9 @@ func whole(t *testing.T, response *http.Response) answer {
 	t.Helper()
 	body, err := io.ReadAll(response.Body)
 	a := answer{Response: response, body: string(body), err: err}
+	if err == nil {
+		holdToDescription(t, response, body)
+	}
 	if response.Header.Get("Content-Type") == "application/problem+json" {
 		if err := json.Unmarshal(body, &a.problem); err != nil || a.problem.Status != a.StatusCode || a.problem.Detail == "" {
 			t.Fatalf("malformed problem %s: %v", body, err)

@@ -48,16 +48,18 @@ func lineOf(record table.Record) versionLine {
 	return line
 }
 
+var historyParameters = []string{"after", "limit"}
+
 func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
-	p := parseParameters(r, "after", "limit")
+	p := parseParameters(r, historyParameters...)
 	after, left := p.after(), p.number("limit")
 	if p.err != nil {
 		return p.err
 	}
-	if err := h.admitRead(r.Context()); err != nil {
+	if err := h.reads.enter(r.Context()); err != nil {
 		return err
 	}
-	defer h.leaveRead()
+	defer h.reads.leave()
 	snap, err := readTable(r.Context(), h.Catalog, r.PathValue("table"), after)
 	if err != nil {
 		return err

@@ -2,11 +2,30 @@ package api
 
 import (
 	"context"
+	_ "embed"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"sync"
+
+	"sigs.k8s.io/yaml"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+func describeAPI(w http.ResponseWriter, _ *http.Request) error {
+	description, err := openAPIAsJSON()
+	if err != nil {
+		return err
+	}
+	sendJSON(w, http.StatusOK, jsonType, json.RawMessage(description))
+	return nil
+}
+
+var openAPIAsJSON = sync.OnceValues(func() ([]byte, error) { return yaml.YAMLToJSON(openAPI) })
 
 func healthy(w http.ResponseWriter, _ *http.Request) error {
 	sendJSON(w, http.StatusOK, jsonType, map[string]string{"status": "ok"})

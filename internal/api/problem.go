@@ -9,17 +9,19 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/auth"
+	"github.com/turntable-db/turntable/internal/formats"
 	"github.com/turntable-db/turntable/internal/iceberg"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Errors that arise in HTTP itself.
 var (
-	errNoRoute    = errors.New("no such path")
-	errMethod     = errors.New("this path does not take that method")
-	errIncomplete = errors.New("the body was cut off, or came too slowly")
-	errTooLarge   = errors.New("the body is too large")
-	errMediaType  = errors.New("the body is in a form that is not supported")
+	errNoRoute      = errors.New("no such path")
+	errMethod       = errors.New("this path does not take that method")
+	errIncomplete   = errors.New("the body was cut off, or came too slowly")
+	errTooLarge     = errors.New("the body is too large")
+	errMediaType    = errors.New("the body is in a form that is not supported")
+	errColumnExists = errors.New("the table has this column already, in another shape")
 )
 
 // problemKind is how one error shows on the wire.
@@ -44,6 +46,8 @@ var problemKinds = []problemKind{
 	{errNoRoute, http.StatusNotFound, "not_found", ""},
 	{errMethod, http.StatusMethodNotAllowed, "method_not_allowed", ""},
 	{table.ErrExists, http.StatusConflict, "table_exists", "GET the table to see its columns"},
+	{errColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
+	{formats.ErrTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", "send the rows as several writes"},
 	{errTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", ""},
 	{errMediaType, http.StatusUnsupportedMediaType, "unsupported_media_type", ""},
 	{table.ErrNameReused, http.StatusUnprocessableEntity, "key_reused", "give each new write a new name"},

@@ -58,5 +58,13 @@ func (p *parameters) number(name string) int64 {
 	return int64(n)
 }
 
+func (p *parameters) flag(name string) bool {
+	value, given := p.text(name)
+	if given && value != "true" && value != "false" {
+		p.fail("%s must be true or false, not %q", name, value)
+	}
+	return value == "true"
+}
+
 // after returns the version above which to read.
 func (p *parameters) after() uint64 { return uint64(max(p.number("after"), 0)) }

@@ -3,52 +3,46 @@ package api
 import (
 	"bufio"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/scan"
 )
 
-const versionHeader = "Turntable-Version"
+var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks"}
 
 func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	name, err := tableName(r)
 	if err != nil {
 		return err
 	}
-	p := parseParameters(r, "version", "after", "where", "columns", "limit")
-	q := scanQuery(p)
+	p := parseParameters(r, readParameters...)
+	q, mediaType := scanQuery(p), accepted(r.Header)
+	follow, marks := p.flag("follow"), p.flag("marks")
+	if marks && !follow {
+		p.fail("marks=true needs follow=true")
+	}
+	if follow && mediaType != ndjsonType {
+		p.fail("follow=true needs Accept: %s", ndjsonType)
+	}
 	if p.err != nil {
 		return p.err
 	}
-	if err := h.admitRead(r.Context()); err != nil {
+	if follow {
+		return h.follow(w, r, name, q, marks)
+	}
+
+	if err := h.reads.enter(r.Context()); err != nil {
 		return err
 	}
-	defer h.leaveRead()
+	defer h.reads.leave()
 	result, err := h.Scanner.Open(r.Context(), name, q)
 	if err != nil {
 		return err
 	}
-	return h.send(r, newStream(w, ndjsonType, result.Version), func(out *bufio.Writer) error {
-		var lines []byte
-		for batch, err := range result.Batches(r.Context()) {
-			if err != nil {
-				return err
-			}
-			lines = batch.AppendNDJSON(lines[:0])
-			if _, err := out.Write(lines); err != nil {
-				return err
-			}
-		}
-		return nil
+	w.Header().Set("Vary", "Accept")
+	return h.send(r, newStream(w, mediaType, result.Version), func(out *bufio.Writer) error {
+		return writers[mediaType](out, result.Schema, result.Batches(r.Context()))
 	})
-}
-
-func newStream(w http.ResponseWriter, contentType string, version uint64) *stream {
-	return &stream{w: w, headers: map[string]string{
-		"Content-Type": contentType,
-		versionHeader:  strconv.FormatUint(version, 10),
-	}}
 }
 
 func scanQuery(p *parameters) scan.Query {

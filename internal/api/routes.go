@@ -27,18 +27,20 @@ const (
 	anyMethod            = ""
 )
 
-// routes lists what this package answers itself.
+// routes lists what this package answers itself. A test holds openapi.yaml to it.
 func (h *handler) routes() []route {
 	return []route{
 		{http.MethodPost, "/v1/tables/{table}/rows", auth.Write, h.write},
 		{http.MethodGet, "/v1/tables/{table}/rows", auth.Read, h.read},
 		{http.MethodGet, "/v1/tables/{table}/versions", auth.Read, h.history},
 		{http.MethodPut, "/v1/tables/{table}", auth.Admin, h.createTable},
+		{http.MethodPost, "/v1/tables/{table}/columns", auth.Admin, h.addColumn},
 		{http.MethodGet, "/v1/tables/{table}", auth.Read, h.describeTable},
 		{http.MethodGet, "/v1/tables", auth.Read, h.listTables},
 		{http.MethodGet, "/v1/cluster", auth.Read, h.cluster},
 		{http.MethodGet, "/healthz", open, healthy},
 		{http.MethodGet, "/readyz", open, h.ready},
+		{http.MethodGet, "/openapi.json", open, describeAPI},
 	}
 }
 
@@ -121,7 +123,7 @@ func (h *handler) noRoute(w http.ResponseWriter, r *http.Request, methods map[st
 		}
 	}
 	if len(methods) == 0 {
-		return fmt.Errorf("%w: tables are under /v1/tables", errNoRoute)
+		return fmt.Errorf("%w: /openapi.json lists the paths", errNoRoute)
 	}
 	allowed := strings.Join(slices.Sorted(maps.Keys(methods)), ", ")
 	w.Header().Set("Allow", allowed)

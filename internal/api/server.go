@@ -1,7 +1,9 @@
 package api
 
 import (
+	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 )
@@ -18,9 +20,16 @@ const (
 	maxHeaderSize = 64 << 10
 )
 
-// NewServer returns a server for h with limits on slow clients.
+// closingKey finds, in a request's context, a context that ends when the server shuts down.
+type closingKey struct{}
+
+// NewServer returns a server for h with limits on slow clients. Its Shutdown breaks off
+// the reads that follow a table, which would never end by themselves.
 func NewServer(h http.Handler) *http.Server {
-	return &http.Server{
+	closing, cancel := context.WithCancel(context.Background())
+	base := context.WithValue(context.Background(), closingKey{}, closing)
+	server := &http.Server{
+		BaseContext:       func(net.Listener) context.Context { return base },
 		Handler:           h,
 		ReadHeaderTimeout: headerWait,
 		ReadTimeout:       requestWait,
@@ -29,4 +38,6 @@ func NewServer(h http.Handler) *http.Server {
 		MaxHeaderBytes:    maxHeaderSize,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
+	server.RegisterOnShutdown(cancel)
+	return server
 }

@@ -2,16 +2,14 @@ package api
 
 import (
 	"bufio"
-	"context"
-	"fmt"
 	"net/http"
+	"strconv"
 	"time"
-
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
-	streamBuffer = 32 << 10
+	versionHeader = "Turntable-Version"
+	streamBuffer  = 32 << 10
 	// streamWait is how long a client may leave one buffer's worth unread.
 	streamWait = time.Minute
 )
@@ -22,6 +20,13 @@ type stream struct {
 	w       http.ResponseWriter
 	headers map[string]string
 	started bool
+}
+
+func newStream(w http.ResponseWriter, contentType string, version uint64) *stream {
+	return &stream{w: w, headers: map[string]string{
+		"Content-Type": contentType,
+		versionHeader:  strconv.FormatUint(version, 10),
+	}}
 }
 
 // Write sends p piece by piece, each with a fresh deadline.
@@ -51,6 +56,15 @@ func (s *stream) extend() {
 	_ = http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(streamWait))
 }
 
+// push sends the client all that has been written, even if that is only the headers.
+func (s *stream) push(buffer *bufio.Writer) error {
+	s.start()
+	if err := buffer.Flush(); err != nil {
+		return err
+	}
+	return http.NewResponseController(s.w).Flush()
+}
+
 // send streams what produce writes. If produce fails after bytes have left, the connection
 // is broken off without the closing chunk, so that no client takes a part for the whole.
 func (h *handler) send(r *http.Request, s *stream, produce func(*bufio.Writer) error) error {
@@ -72,17 +86,3 @@ func (h *handler) send(r *http.Request, s *stream, produce func(*bufio.Writer) e
 	}
 	return err
 }
-
-// admitRead waits a while for a place among the reads that are streaming. Call leaveRead after.
-func (h *handler) admitRead(ctx context.Context) error {
-	select {
-	case h.reads <- struct{}{}:
-		return nil
-	case <-time.After(readWait):
-		return fmt.Errorf("%w: it is serving %d reads", table.ErrBusy, maxReads)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (h *handler) leaveRead() { <-h.reads }

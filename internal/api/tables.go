@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/turntable-db/turntable/internal/auth"
@@ -57,6 +58,37 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("Location", r.URL.Path)
 	sendJSON(w, http.StatusCreated, jsonType, description{Name: name, Columns: request.Columns})
+	return nil
+}
+
+// addColumn is safe to repeat: like createTable, it succeeds if its work is done already.
+func (h *handler) addColumn(w http.ResponseWriter, r *http.Request) error {
+	change := table.Change{Kind: table.AddColumn}
+	if err := receiveJSON(w, r, &change.Column, `{"name": "note", "type": "string"}`); err != nil {
+		return err
+	}
+	snap, err := readTable(r.Context(), h.Catalog, r.PathValue("table"), noTail)
+	if err != nil {
+		return err
+	}
+	// The holder checks again; this spares it the requests that are plainly wrong.
+	if _, err = snap.Root.Apply(change); err == nil {
+		_, err = h.Node.Change(r.Context(), snap.Table, change, 0)
+	}
+	status := http.StatusCreated
+	if errors.Is(err, table.ErrExists) {
+		status = http.StatusOK
+	} else if err != nil {
+		return afterSubmitting(err)
+	}
+	if snap, err = readTable(r.Context(), h.Catalog, snap.Table, noTail); err != nil {
+		// Not a 503, which would say that the column was not added.
+		return fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
+	}
+	if !slices.Contains(snap.Root.Schema, change.Column) {
+		return errColumnExists
+	}
+	sendJSON(w, status, jsonType, describe(snap))
 	return nil
 }
 

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 	"strconv"
@@ -14,8 +13,6 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-const ndjsonType = "application/x-ndjson"
-
 // write is the main path: admit, read, parse, and wait for the version.
 func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	tbl := r.PathValue("table")
@@ -23,7 +20,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	parse, err := parserFor(r.Header)
+	form, err := h.formOf(r.Header)
 	if err != nil {
 		return err
 	}
@@ -32,7 +29,12 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if err := h.readBody(w, &b, r.Body, r.ContentLength); err != nil {
 		return err
 	}
-	file, err := h.toFile(r.Context(), tbl, parse, b.bytes)
+	if form.inflate != nil {
+		if err := h.inflate(r.Context(), w, &b, form.inflate); err != nil {
+			return err
+		}
+	}
+	file, err := h.toFile(r.Context(), tbl, form.parse, b.bytes)
 	if err != nil {
 		return err
 	}
@@ -47,26 +49,6 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// parser turns a body into a file, and does not keep the body.
-type parser func(table.Schema, []byte) (rows.File, error)
-
-func parserFor(header http.Header) (parser, error) {
-	if encoding := header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return nil, fmt.Errorf("%w: send it without Content-Encoding", errMediaType)
-	}
-	switch mediaType(header.Get("Content-Type")) {
-	case ndjsonType, "":
-		return rows.FromNDJSON, nil
-	}
-	return nil, fmt.Errorf("%w: send Content-Type: %s, with one JSON object a line", errMediaType, ndjsonType)
-}
-
-// mediaType returns a Content-Type, or one item of an Accept, without its parameters.
-func mediaType(value string) string {
-	value, _, _ = strings.Cut(value, ";")
-	return strings.ToLower(strings.TrimSpace(value))
-}
-
 // toFile parses under the cached schema. That may lack a column added through another
 // node, so only the catalog can say that a column is unknown.
 func (h *handler) toFile(ctx context.Context, tbl string, parse parser, body []byte) (rows.File, error) {
@@ -75,7 +57,7 @@ func (h *handler) toFile(ctx context.Context, tbl string, parse parser, body []b
 		return rows.File{}, err
 	}
 	start := time.Now()
-	file, err := parse(schema, body)
+	file, err := parse(ctx, schema, body)
 	if h.ParseSeconds != nil {
 		h.ParseSeconds.Observe(time.Since(start).Seconds())
 	}
@@ -85,7 +67,7 @@ func (h *handler) toFile(ctx context.Context, tbl string, parse parser, body []b
 			return rows.File{}, refreshErr
 		}
 		if len(newest) > len(schema) {
-			file, err = parse(newest, body)
+			file, err = parse(ctx, newest, body)
 		}
 	}
 	return file, err

@@ -96,6 +96,9 @@ const (
 // row came in. It is in no table's schema, so outside engines ignore it.
 const VersionColumn = "_turntable_version"
 
+// MarkName is the one field of the lines by which a followed stream says how far it has got.
+const MarkName = "_turntable_mark"
+
 // Index returns the position of the named column, or -1.
 func (s Schema) Index(name string) int {
 	return slices.IndexFunc(s, func(c Column) bool { return c.Name == name })
@@ -110,7 +113,7 @@ func (s Schema) Validate() error {
 		switch {
 		case c.Name == "" || len(c.Name) > MaxColumnNameSize || !utf8.ValidString(c.Name):
 			return Invalidf("column %d needs a name of 1 to %d bytes of UTF-8", i+1, MaxColumnNameSize)
-		case c.Name == VersionColumn:
+		case c.Name == VersionColumn || c.Name == MarkName:
 			return Invalidf("the column name %q is reserved", c.Name)
 		case c.Type.Primitive == 0:
 			return Invalidf("column %q needs a type", c.Name)

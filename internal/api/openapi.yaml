@@ -1,0 +1,363 @@
+openapi: 3.0.3
+info:
+  title: Turntable
+  version: "1"
+  description: >-
+    Append rows to tables through any node, and read them back from any other. Every node
+    serves the same API. An Apache Iceberg REST catalog, which has its own description, is at /iceberg.
+  license: {name: Apache-2.0}
+security: [{token: []}]
+
+paths:
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: List the tables that the token may read
+      responses:
+        "200":
+          description: The tables.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+        "401": &refused {$ref: "#/components/responses/Refused"}
+        "403": *refused
+        "503": &later {$ref: "#/components/responses/Later"}
+
+  /v1/tables/{table}:
+    parameters: &table [{$ref: "#/components/parameters/Table"}]
+    put:
+      operationId: createTable
+      summary: Create a table (admin)
+      description: 200 means that it was there already with these columns, and 409 that it is there with others.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [columns]
+              additionalProperties: false
+              properties:
+                columns: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Column"}}
+      responses:
+        "200": &described {$ref: "#/components/responses/Table"}
+        "201": *described
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "409": *refused
+        "413": *refused
+        "503": *later
+    get:
+      operationId: describeTable
+      summary: Describe a table at its newest version
+      responses:
+        "200": *described
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "503": *later
+
+  /v1/tables/{table}/columns:
+    parameters: *table
+    post:
+      operationId: addColumn
+      summary: Add an optional column (admin)
+      description: 200 means that it was there already with this type, and 409 that it is there with another.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Column"}
+      responses:
+        "200": *described
+        "201": *described
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "409": *refused
+        "413": *refused
+        "429": *later
+        "503": *later
+        "504": &unknown {$ref: "#/components/responses/Unknown"}
+
+  /v1/tables/{table}/rows:
+    parameters: *table
+    post:
+      operationId: write
+      summary: Append rows, all or none
+      description: >-
+        Answers once the rows are durable and readable on every node. Name the write with
+        Idempotency-Key, or with Turntable-Producer and Turntable-Sequence, and it can be sent
+        again to any node at any time without landing twice.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: Remembered for at least 15 minutes.
+          schema: &name {type: string, pattern: "^[ -~]{1,128}$"}
+        - name: Turntable-Producer
+          in: header
+          description: With Turntable-Sequence, remembered for ever.
+          schema: *name
+        - name: Turntable-Sequence
+          in: header
+          description: Counts from 1 for each producer and table. Sequences may arrive in any order.
+          schema: {type: integer, format: int64, minimum: 1}
+        - name: Content-Encoding
+          in: header
+          schema: {type: string, enum: [identity, gzip, zstd]}
+      requestBody:
+        required: true
+        description: At most 16 MiB by default, both as sent and once decompressed.
+        content: &rows
+          application/x-ndjson: {}
+          text/csv: {}
+          application/vnd.apache.arrow.stream: {}
+      responses:
+        "200":
+          description: The write is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "413": *refused
+        "415": *refused
+        "422": *refused
+        "429": *later
+        "503": *later
+        "504": *unknown
+    get:
+      operationId: read
+      summary: Stream the rows of one version
+      description: >-
+        Sees every write acknowledged before the request began. Accept chooses the format.
+        A stream that fails part-way is broken off, never ended as if whole.
+      parameters:
+        - name: version
+          in: query
+          description: Read as of this version, not the newest.
+          schema: &count {type: integer, format: int64, minimum: 0}
+        - &after
+          name: after
+          in: query
+          description: Only versions above this one.
+          schema: *count
+        - name: where
+          in: query
+          description: COLUMN.OP.VALUE, with OP one of eq, ne, lt, le, gt and ge. All must hold.
+          schema: {type: array, items: {type: string}}
+        - name: columns
+          in: query
+          description: Only these columns. _turntable_version gives the version in which each row landed.
+          explode: false
+          schema: {type: array, items: {type: string}}
+        - &limit
+          name: limit
+          in: query
+          description: At most so many.
+          schema: *count
+        - name: follow
+          in: query
+          description: Stay open, and send new rows as they land. NDJSON only.
+          schema: {type: boolean}
+        - name: marks
+          in: query
+          description: >-
+            With follow, send the line {"_turntable_mark": V} whenever all rows up to version V
+            have been sent. after=V then carries on exactly, on any node.
+          schema: {type: boolean}
+      responses:
+        "200":
+          description: The rows, in the order in which they landed.
+          headers: &versioned
+            Turntable-Version:
+              description: The version that was read.
+              required: true
+              schema: *count
+          content: *rows
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "429": *later
+        "503": *later
+
+  /v1/tables/{table}/versions:
+    parameters: *table
+    get:
+      operationId: history
+      summary: Stream a table's history, oldest first
+      parameters: [*after, *limit]
+      responses:
+        "200":
+          description: One Version a line.
+          headers: *versioned
+          content:
+            application/x-ndjson:
+              schema: {type: array, items: {$ref: "#/components/schemas/Version"}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "429": *later
+        "503": *later
+
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: List the live nodes
+      responses:
+        "200":
+          description: The current view.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "401": *refused
+        "403": *refused
+        "503": *later
+
+  /healthz:
+    get:
+      operationId: healthy
+      summary: Whether the process lives
+      security: []
+      responses:
+        "200": &ok {description: "Yes.", content: {application/json: {}}}
+  /readyz:
+    get:
+      operationId: ready
+      summary: Whether this node takes writes
+      security: []
+      responses:
+        "200": *ok
+        "503": *later
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Metrics for Prometheus
+      security: []
+      responses:
+        "200": {description: The metrics., content: {text/plain: {}}}
+  /openapi.json:
+    get:
+      operationId: openAPI
+      summary: This description
+      security: []
+      responses:
+        "200": {description: OpenAPI 3., content: {application/json: {}}}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    Table:
+      name: table
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[a-z][a-z0-9_]{0,62}$"}
+
+  responses:
+    Table:
+      description: The table as it is now.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Table"}
+    Refused:
+      description: The request is wrong, and changed nothing.
+      content: &problem
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Later:
+      description: This node is overloaded, draining or out of touch. This try of a write will never land.
+      headers:
+        Retry-After: {required: true, schema: *count}
+      content: *problem
+    Unknown:
+      description: It may or may not land. Send it again, unchanged.
+      content: *problem
+
+  schemas:
+    Column:
+      type: object
+      required: [name, type]
+      additionalProperties: false
+      properties:
+        name: {type: string, minLength: 1, maxLength: 255}
+        type:
+          type: string
+          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary)$'
+        required: {type: boolean, default: false}
+    Table:
+      type: object
+      required: [name, columns, version, rows]
+      properties:
+        name: {type: string}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        version: *count
+        rows: *count
+    Receipt:
+      type: object
+      required: [table, version, rows, duplicate]
+      properties:
+        table: {type: string}
+        version: *count
+        rows: *count
+        duplicate: {type: boolean, description: "An earlier try had landed, in this version."}
+    Version:
+      type: object
+      required: [version, parent, kind, time, ticket, node, writes]
+      properties:
+        version: *count
+        parent: *count
+        kind: {type: string, enum: [append, add_column, checkpoint]}
+        time: {type: string, format: date-time}
+        ticket: {type: string, pattern: '^\d+\.\d+$', description: COUNTER.INCARNATION of the turn that made the version.}
+        node: {type: string, description: The node that held that turn.}
+        writes:
+          type: array
+          items:
+            type: object
+            required: [key, rows]
+            properties:
+              key: {type: string}
+              rows: *count
+        column: {$ref: "#/components/schemas/Column"}
+    Cluster:
+      type: object
+      required: [view, nodes]
+      properties:
+        view: *count
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, incarnation, url]
+            properties:
+              name: {type: string}
+              incarnation: *count
+              url: {type: string}
+    Problem:
+      type: object
+      description: RFC 9457.
+      required: [title, status, code, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code:
+          type: string
+          enum:
+            [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
+             method_not_allowed, table_exists, column_exists, body_too_large, unsupported_media_type,
+             key_reused, overloaded, unavailable, outcome_unknown]
+        detail: {type: string}
+        outcome: {type: string, enum: [not_written, unknown]}
