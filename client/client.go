@@ -1,0 +1,175 @@
+// Package client talks to a Turntable cluster.
+//
+// Every write is given a name before its first try, and every try carries that name. So
+// the client can send a write again, to any node, whenever it is unsure, and the rows
+// still land once. It spreads requests over the nodes, leaves a failed one alone for a
+// while, and honours Retry-After.
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Config says where a cluster is. Only URLs and Token are needed.
+type Config struct {
+	// URLs are nodes, or a load balancer in front of them, such as http://127.0.0.1:7400.
+	URLs  []string
+	Token string
+	// HTTPClient is for TLS settings and proxies. Leave its Timeout zero: it would end long reads.
+	HTTPClient *http.Client
+	// TryTimeout is how long one node gets to answer before the next is tried. A large
+	// body gets longer. The default is 10 s.
+	TryTimeout time.Duration
+	// RetryFor is how long a call keeps trying. The default is 1 minute, and the most is MaxRetryFor.
+	RetryFor time.Duration
+}
+
+// MaxRetryFor keeps every try well inside the 15 minutes for which a cluster remembers a key.
+const MaxRetryFor = 10 * time.Minute
+
+// Client is safe for concurrent use.
+type Client struct {
+	config Config
+
+	mu    sync.Mutex
+	nodes []*node
+	next  int
+}
+
+// New checks the configuration. It sends nothing.
+func New(c Config) (*Client, error) {
+	if len(c.URLs) == 0 {
+		return nil, errors.New("a client needs the URL of at least one node")
+	}
+	if c.RetryFor > MaxRetryFor {
+		return nil, fmt.Errorf("RetryFor may be at most %v, or a late try could double a write", MaxRetryFor)
+	}
+	c.TryTimeout = cmp.Or(c.TryTimeout, 10*time.Second)
+	c.RetryFor = cmp.Or(c.RetryFor, time.Minute)
+	if c.HTTPClient == nil {
+		c.HTTPClient = &http.Client{Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: 90 * time.Second,
+		}}
+	}
+	client := &Client{config: c, next: rand.IntN(len(c.URLs))}
+	for _, raw := range c.URLs {
+		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a URL like http://127.0.0.1:7400", raw)
+		}
+		client.nodes = append(client.nodes, &node{url: strings.TrimRight(raw, "/")})
+	}
+	return client, nil
+}
+
+// Close drops idle connections.
+func (c *Client) Close() { c.config.HTTPClient.CloseIdleConnections() }
+
+// Error is a node's refusal.
+type Error struct {
+	Status int    `json:"status"`
+	Code   string `json:"code"` // such as table_not_found or key_reused; see docs/api.md
+	Detail string `json:"detail"`
+	// Outcome is "not_written" if this try of a write will never land.
+	Outcome string `json:"outcome"`
+}
+
+func (e *Error) Error() string { return e.Detail }
+
+// Code returns the code of the refusal in err, or nothing if there is none.
+func Code(err error) string {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+// Column is one column of a table. Type is spelt as in Iceberg: "long", "decimal(9,2)".
+type Column struct {
+	Name     string `json:"name"`
+	Type     string `json:"type"`
+	Required bool   `json:"required"`
+}
+
+// Table describes a table at its newest version.
+type Table struct {
+	Name    string   `json:"name"`
+	Columns []Column `json:"columns"`
+	Version uint64   `json:"version"`
+	Rows    int64    `json:"rows"`
+}
+
+// Cluster lists the live nodes.
+type Cluster struct {
+	View  uint64 `json:"view"`
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is one member of a cluster.
+type Node struct {
+	Name        string `json:"name"`
+	Incarnation uint64 `json:"incarnation"`
+	URL         string `json:"url"`
+}
+
+// CreateTable succeeds also if the table is there already with these columns.
+func (c *Client) CreateTable(ctx context.Context, name string, columns []Column) (Table, error) {
+	return call[Table](ctx, c, http.MethodPut, tablePath(name), map[string]any{"columns": columns})
+}
+
+// AddColumn adds an optional column. It succeeds also if the column is there already with this type.
+func (c *Client) AddColumn(ctx context.Context, table, name, columnType string) (Table, error) {
+	return call[Table](ctx, c, http.MethodPost, tablePath(table)+"/columns", Column{Name: name, Type: columnType})
+}
+
+// Table describes one table.
+func (c *Client) Table(ctx context.Context, name string) (Table, error) {
+	return call[Table](ctx, c, http.MethodGet, tablePath(name), nil)
+}
+
+// Tables describes the tables that the token may read.
+func (c *Client) Tables(ctx context.Context) ([]Table, error) {
+	list, err := call[struct{ Tables []Table }](ctx, c, http.MethodGet, "/v1/tables", nil)
+	return list.Tables, err
+}
+
+// Cluster lists the live nodes.
+func (c *Client) Cluster(ctx context.Context) (Cluster, error) {
+	return call[Cluster](ctx, c, http.MethodGet, "/v1/cluster", nil)
+}
+
+func tablePath(name string) string { return "/v1/tables/" + url.PathEscape(name) }
+
+// call sends JSON, unless in is nil, and returns the JSON answer.
+func call[Out any](ctx context.Context, c *Client, method, path string, in any) (out Out, err error) {
+	r := &request{method: method, path: path, header: http.Header{}, into: &out}
+	if in != nil {
+		if r.body, err = json.Marshal(in); err != nil {
+			return out, err
+		}
+		r.header.Set("Content-Type", "application/json")
+	}
+	err = c.do(ctx, r)
+	return out, err
+}
+
+// maxAnswer bounds an answer that is not a stream.
+const maxAnswer = 256 << 20
+
+func decodeAnswer(response *http.Response, into any) error {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, into)
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// script plays one step for each request, whichever of its nodes that comes to.
+type script struct {
+	mu       sync.Mutex
+	steps    []http.HandlerFunc
+	requests []*http.Request
+	times    []time.Time
+}
+
+func play(t *testing.T, nodes int, config Config, steps ...http.HandlerFunc) (*Client, *script) {
+	t.Parallel()
+	s := &script{steps: steps}
+	for range nodes {
+		server := httptest.NewServer(s)
+		t.Cleanup(server.Close)
+		config.URLs = append(config.URLs, server.URL)
+	}
+	c, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c, s
+}
+
+func (s *script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	s.mu.Lock()
+	step := s.steps[min(len(s.requests), len(s.steps)-1)]
+	s.requests, s.times = append(s.requests, r), append(s.times, time.Now())
+	s.mu.Unlock()
+	step(w, r)
+}
+
+func (s *script) seen(part func(*http.Request) string) (parts []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.requests {
+		parts = append(parts, part(r))
+	}
+	return parts
+}
+
+func refuse(status int, outcome, retryAfter string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", retryAfter)
+		w.WriteHeader(status)
+		fmt.Fprintf(w, `{"code":"c%d","detail":"no","outcome":%q}`, status, outcome)
+	}
+}
+
+func acknowledge(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"version":7}`) }
+func hangUp(http.ResponseWriter, *http.Request)          { panic(http.ErrAbortHandler) }
+func staySilent(_ http.ResponseWriter, r *http.Request)  { <-r.Context().Done() }
+
+var oneRow = []map[string]int{{"a": 1}}
+
+func key(r *http.Request) string { return r.Header.Get("Idempotency-Key") }
+
+func TestEveryTryGoesToAnotherNodeUnderTheSameName(t *testing.T) {
+	c, s := play(t, 5, Config{TryTimeout: time.Second},
+		refuse(503, "not_written", "30"), refuse(504, "unknown", ""), hangUp, staySilent, acknowledge)
+	if receipt, err := Append(t.Context(), c, "t", oneRow); err != nil || receipt.Version != 7 {
+		t.Fatal(receipt, err)
+	}
+	hosts := slices.Compact(slices.Sorted(slices.Values(s.seen(func(r *http.Request) string { return r.Host }))))
+	if keys := slices.Compact(s.seen(key)); len(keys) != 1 || keys[0] == "" || len(hosts) != 5 {
+		t.Errorf("keys %q on nodes %q", keys, hosts)
+	}
+	if _, err := Append(t.Context(), c, "t", oneRow); err != nil || len(slices.Compact(s.seen(key))) != 2 {
+		t.Errorf("a second write did not get a name of its own: %v", err)
+	}
+}
+
+func TestRetryAfterIsHonoured(t *testing.T) {
+	c, s := play(t, 1, Config{}, refuse(429, "not_written", "1"), acknowledge)
+	if _, err := Append(t.Context(), c, "t", oneRow); err != nil {
+		t.Fatal(err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if waited := s.times[1].Sub(s.times[0]); waited < time.Second {
+		t.Errorf("came back after %v", waited)
+	}
+}
+
+func TestAFailureIsUnknownIfAnyTryMayHaveLanded(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps   []http.HandlerFunc
+		unknown bool
+	}{
+		"refused":             {[]http.HandlerFunc{refuse(400, "not_written", "")}, false},
+		"always unavailable":  {[]http.HandlerFunc{refuse(503, "not_written", "")}, false},
+		"a proxy's 503":       {[]http.HandlerFunc{refuse(503, "", "")}, true},
+		"lost, then refused":  {[]http.HandlerFunc{hangUp, refuse(401, "not_written", "")}, true},
+		"504, then never yes": {[]http.HandlerFunc{refuse(504, "unknown", ""), refuse(503, "not_written", "")}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, s := play(t, 2, Config{RetryFor: time.Second}, c.steps...)
+			_, err := Append(t.Context(), client, "t", oneRow)
+			unknown, ok := errors.AsType[*UnknownOutcomeError](err)
+			if err == nil || ok != c.unknown || ok && unknown.Write.Key != s.seen(key)[0] {
+				t.Errorf("got %#v", err)
+			}
+		})
+	}
+}
+
+// stream sends lines given with spaces for line ends, and is broken off unless it is whole.
+func stream(version, lines string, whole bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Turntable-Version", version)
+		fmt.Fprint(w, strings.ReplaceAll(lines, " ", "\n"))
+		if _ = http.NewResponseController(w).Flush(); !whole {
+			hangUp(w, r)
+		}
+	}
+}
+
+func expectResumed(t *testing.T, s *script, rows iter.Seq2[json.RawMessage, error], want string, queries ...string) {
+	t.Helper()
+	var got []string
+	for row, err := range rows {
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, string(row))
+	}
+	if seen := s.seen(func(r *http.Request) string { return r.URL.RawQuery }); strings.Join(got, " ") != want || !slices.Equal(seen, queries) {
+		t.Errorf("got %q by asking %q", got, seen)
+	}
+}
+
+func TestRowsCarryOnInTheSameVersion(t *testing.T) {
+	c, s := play(t, 2, Config{}, stream("4", "1 2 3", false), stream("4", "1 ", false), stream("4", "1 2 33 4 ", true))
+	expectResumed(t, s, c.Rows(t.Context(), "t", Query{}), "1 2 33 4", "", "version=4", "version=4")
+}
+
+func TestFollowCarriesOnFromInsideAVersion(t *testing.T) {
+	c, s := play(t, 2, Config{}, stream("4", `1 2 {"_turntable_mark":4} 3 `, false), stream("9", "3 4 5 ", true))
+	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Limit: 5}), "1 2 3 4 5",
+		"follow=true&limit=5&marks=true", "after=4&follow=true&limit=3&marks=true")
+}

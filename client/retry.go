@@ -1,0 +1,203 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// How long a node is left alone after a failure, if it didn't say.
+const (
+	firstRest = 100 * time.Millisecond
+	lastRest  = 2 * time.Second
+	// A silent node costs each caller a whole TryTimeout, so it is left alone for longer.
+	silentRest = 10 * time.Second
+	// slowestUpload, in bytes a second, sets how much longer a large body gets.
+	slowestUpload = 128 << 10
+)
+
+var errSilent = errors.New("no answer in time")
+
+type node struct {
+	url       string
+	restUntil time.Time
+	rest      time.Duration // the last one; doubles with each failure in a row
+}
+
+// request is one call, over all its tries.
+type request struct {
+	method, path string
+	header       http.Header
+	body         []byte
+	into         any         // receives a JSON answer; nil if the answer is a stream
+	stream       *streamBody // receives that stream, which the caller closes
+	mayLand      bool        // some try ended without a promise that it will never land
+	silences     int         // tries that timed out; each doubles the next one's time, as the work may just be long
+}
+
+// do tries nodes until one answers, refuses for good, or the time is up.
+func (c *Client) do(ctx context.Context, r *request) error {
+	start := time.Now()
+	var last error
+	for {
+		n, wait := c.pick()
+		if last != nil && elapsed(start)+wait > c.config.RetryFor {
+			return fmt.Errorf("gave up after %v: %w", elapsed(start).Round(time.Millisecond), last)
+		}
+		if wait > 0 {
+			select {
+			// The extra keeps the callers who were refused together from coming back together.
+			case <-time.After(wait + rand.N(wait/4+1)):
+			case <-ctx.Done():
+				return errors.Join(ctx.Err(), last)
+			}
+			if last != nil && elapsed(start) > MaxRetryFor {
+				continue // the process slept; give up above
+			}
+		}
+		retryAfter, err := c.try(ctx, n, r)
+		if err == nil || !passing(err) {
+			c.setRest(n, 0, nil)
+			return err
+		}
+		if ctx.Err() != nil {
+			return errors.Join(ctx.Err(), last)
+		}
+		c.setRest(n, retryAfter, err)
+		last = err
+	}
+}
+
+// elapsed trusts whichever clock says more: the monotonic one stands still while a machine sleeps.
+func elapsed(start time.Time) time.Duration {
+	return max(time.Since(start), time.Since(start.Round(0)))
+}
+
+// passing reports whether another try may fare better.
+func passing(err error) bool {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Status >= http.StatusInternalServerError || refusal.Status == http.StatusTooManyRequests ||
+			refusal.Code == "incomplete_body"
+	}
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return !untrusted
+}
+
+// pick returns the next node that isn't resting, or else the one whose rest ends first.
+func (c *Client) pick() (n *node, wait time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	for range c.nodes {
+		c.next = (c.next + 1) % len(c.nodes)
+		candidate := c.nodes[c.next]
+		if !candidate.restUntil.After(now) {
+			return candidate, 0
+		}
+		if n == nil || candidate.restUntil.Before(n.restUntil) {
+			n = candidate
+		}
+	}
+	return n, n.restUntil.Sub(now)
+}
+
+// setRest records how a try at n went.
+func (c *Client) setRest(n *node, retryAfter time.Duration, failure error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if failure == nil {
+		n.rest = 0
+		return
+	}
+	n.rest = min(max(2*n.rest, firstRest), lastRest)
+	rest := max(n.rest, retryAfter)
+	if errors.Is(failure, errSilent) && len(c.nodes) > 1 {
+		rest = silentRest
+	}
+	if until := time.Now().Add(rest); until.After(n.restUntil) {
+		n.restUntil = until
+	}
+}
+
+// try sends r to one node.
+func (c *Client) try(ctx context.Context, n *node, r *request) (retryAfter time.Duration, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timeout := c.config.TryTimeout<<r.silences + time.Duration(len(r.body)/slowestUpload)*time.Second
+	timer := time.AfterFunc(timeout, func() { cancel(errSilent) })
+	defer func() {
+		if !timer.Stop() {
+			r.silences++
+		}
+		if r.stream == nil {
+			cancel(nil)
+		}
+		r.mayLand = r.mayLand || err != nil && !neverLands(err)
+	}()
+
+	out, err := http.NewRequestWithContext(ctx, r.method, n.url+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return 0, err
+	}
+	out.Header = r.header.Clone()
+	out.Header.Set("Authorization", "Bearer "+c.config.Token)
+	// Without this, net/http may send a keyed write again unseen, and hide the first try's outcome.
+	out.GetBody = nil
+	response, err := c.config.HTTPClient.Do(out)
+	if err != nil {
+		return 0, err
+	}
+	if response.StatusCode < http.StatusMultipleChoices && r.into == nil {
+		r.stream = &streamBody{ReadCloser: response.Body, header: response.Header, cancel: cancel}
+		return 0, nil
+	}
+	defer response.Body.Close()
+	if response.StatusCode < http.StatusMultipleChoices {
+		return 0, decodeAnswer(response, r.into)
+	}
+	refusal := &Error{}
+	if decodeAnswer(response, refusal) != nil || refusal.Code == "" {
+		// A proxy answered, not a node.
+		refusal = &Error{Detail: fmt.Sprintf("%s answered %s", n.url, response.Status)}
+	}
+	refusal.Status = response.StatusCode
+	return parseRetryAfter(response.Header.Get("Retry-After")), refusal
+}
+
+// neverLands reports whether a failed try is sure to have had no effect.
+func neverLands(err error) bool {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Outcome == "not_written"
+	}
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial"
+}
+
+func parseRetryAfter(value string) time.Duration {
+	var wait time.Duration
+	if seconds, err := strconv.ParseUint(value, 10, 31); err == nil {
+		wait = time.Duration(seconds) * time.Second
+	} else if date, err := http.ParseTime(value); err == nil {
+		wait = time.Until(date)
+	}
+	return min(wait, MaxRetryFor)
+}
+
+// streamBody ends its try's context when it is closed.
+type streamBody struct {
+	io.ReadCloser
+	header http.Header
+	cancel context.CancelCauseFunc
+}
+
+func (b *streamBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}

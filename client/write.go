@@ -1,0 +1,97 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+// Format is a way to spell rows.
+type Format string
+
+// The formats in which rows can be written and read.
+const (
+	NDJSON Format = "application/x-ndjson"
+	CSV    Format = "text/csv"
+	Arrow  Format = "application/vnd.apache.arrow.stream"
+)
+
+// Write is rows that land in one version, all or none.
+//
+// Leave the name out unless the write must survive a restart of your own process. Then
+// give it a Key, which is remembered for 15 minutes, or a Producer and a Sequence from 1,
+// which are remembered for ever, and send the same Body each time.
+type Write struct {
+	Body   []byte
+	Format Format // NDJSON if empty
+
+	Key      string
+	Producer string
+	Sequence uint64
+}
+
+// Receipt says that a write is durable, and readable on every node.
+type Receipt struct {
+	Table   string `json:"table"`
+	Version uint64 `json:"version"`
+	Rows    int64  `json:"rows"`
+	// Duplicate means that an earlier try had landed already, in Version.
+	Duplicate bool `json:"duplicate"`
+}
+
+// UnknownOutcomeError means that the client gave up on a write that may have landed. Any
+// other error from a write means that this call added no rows, and never will.
+type UnknownOutcomeError struct {
+	// Write carries the name that it was sent under. Send it again to settle it.
+	Write Write
+	Err   error
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return "the write may or may not have landed: " + e.Err.Error()
+}
+
+func (e *UnknownOutcomeError) Unwrap() error { return e.Err }
+
+// Append writes rows as one write. A row is anything that encoding/json turns into an
+// object, such as a struct or a map.
+func Append[Row any](ctx context.Context, c *Client, table string, rows []Row) (Receipt, error) {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	for i := range rows {
+		if err := encoder.Encode(&rows[i]); err != nil {
+			return Receipt{}, fmt.Errorf("row %d: %w", i+1, err)
+		}
+	}
+	return c.Write(ctx, table, Write{Body: body.Bytes()})
+}
+
+// Write returns once w is durable.
+func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, error) {
+	if strings.ContainsFunc(w.Key+w.Producer, func(c rune) bool { return c < ' ' || c > '~' }) {
+		return Receipt{}, fmt.Errorf("the write's name %q must be printable ASCII", w.Key+w.Producer)
+	}
+	header := http.Header{"Content-Type": {string(cmp.Or(w.Format, NDJSON))}}
+	if w.Producer != "" || w.Sequence != 0 {
+		header.Set("Turntable-Producer", w.Producer)
+		header.Set("Turntable-Sequence", strconv.FormatUint(w.Sequence, 10))
+	} else if w.Key == "" {
+		w.Key = rand.Text()
+	}
+	if w.Key != "" {
+		header.Set("Idempotency-Key", w.Key)
+	}
+	var receipt Receipt
+	r := &request{method: http.MethodPost, path: tablePath(table) + "/rows", header: header, body: w.Body, into: &receipt}
+	err := c.do(ctx, r)
+	if err != nil && r.mayLand {
+		err = &UnknownOutcomeError{Write: w, Err: err}
+	}
+	return receipt, err
+}
