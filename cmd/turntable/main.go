@@ -41,6 +41,15 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(upCommand(), nodeCommand(), catalogCommand())
 	root.AddCommand(verifyCommand(), backupCommand(), restoreCommand(), certsCommand())
 	root.AddCommand(benchCommand())
+	root.AddGroup(&cobra.Group{ID: "use", Title: "Use a cluster:"})
+	for _, cmd := range []*cobra.Command{
+		createCommand(), addColumnCommand(), loadCommand(), readCommand(),
+		tablesCommand(), describeCommand(), historyCommand(), statusCommand(),
+	} {
+		cmd.GroupID = "use"
+		root.AddCommand(cmd)
+	}
+	root.AddCommand(versionCommand())
 	return root
 }
 

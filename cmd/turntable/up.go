@@ -8,13 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/turntable-db/turntable/internal/demo"
 	"github.com/turntable-db/turntable/internal/local/up"
 )
 
 func upCommand() *cobra.Command {
 	var (
-		cfg    up.Config
-		secret secretFlags
+		cfg      up.Config
+		secret   secretFlags
+		withDemo bool
 	)
 	cmd := &cobra.Command{
 		Use:   "up",
@@ -22,7 +24,7 @@ func upCommand() *cobra.Command {
 		Long: "Run a whole cluster on this machine, each part its own process, until Ctrl-C.\n\n" +
 			"Once every node takes writes, DIR/cluster.json holds the token, the addresses and each part's command.\n" +
 			"Nodes inherit TURNTABLE_* variables, so any flag of `turntable node` can be set for all of them.",
-		Example: "  turntable up\n" +
+		Example: "  turntable up --demo\n" +
 			"  turntable up --nodes 48 --catalog-members 3 --store-latency 25ms --catalog-latency 5ms --peer-latency 1ms",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -49,6 +51,9 @@ func upCommand() *cobra.Command {
 			}
 			defer cluster.Stop()
 			announce(cmd, cluster.Info(), cfg.Dir, time.Since(began))
+			if withDemo {
+				return unlessInterrupted(cmd, demo.Run(cmd.Context(), cluster.Info().NodeURLs(), cluster.Info().Token, cmd.OutOrStdout()))
+			}
 			<-cmd.Context().Done()
 			return nil
 		},
@@ -63,6 +68,7 @@ func upCommand() *cobra.Command {
 	flags.DurationVar(&cfg.CatalogLatency, "catalog-latency", 0, "round trip added between a node and the catalog")
 	flags.DurationVar(&cfg.PeerLatency, "peer-latency", 0, "round trip added between nodes")
 	flags.BoolVar(&cfg.OwnAddresses, "own-addresses", false, "give each process its own 127.x.y.z address, so that a firewall can cut any link (Linux)")
+	flags.BoolVar(&withDemo, "demo", false, "keep a few freight tables filling, so that there is something to look at")
 	secret.register(flags)
 	return cmd
 }

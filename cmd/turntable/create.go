@@ -1,0 +1,22 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/internal/cli"
+)
+
+func createCommand() *cobra.Command {
+	return withSession(&cobra.Command{
+		Use:   "create TABLE NAME:TYPE[:required]...",
+		Short: "Create a table",
+		Long: "Create a table, unless it is there already with these columns.\n\n" +
+			"Types: boolean int long float double decimal(P,S) date timestamp timestamptz string uuid binary.",
+		Example: "  turntable create scans parcel:string:required at:timestamptz grams:int 'charge:decimal(9,2)'",
+		Args:    arguments(2, -1),
+	}, func(ctx context.Context, s *cli.Session, args []string) error {
+		return s.Create(ctx, args[0], args[1:])
+	})
+}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/internal/cli"
+)
+
+func readCommand() *cobra.Command {
+	var (
+		options cli.ReadOptions
+		version uint64
+	)
+	cmd := &cobra.Command{
+		Use:   "read TABLE",
+		Short: "Print a table's rows",
+		Long: "Print a table's rows in the order in which they landed: aligned on a terminal, and as NDJSON elsewhere.\n\n" +
+			"If a node fails meanwhile, aligned and NDJSON output carry on from another.",
+		Example: "  turntable read scans --where parcel=P00042\n" +
+			"  turntable read scans --where 'grams>=5000' --columns at,parcel --limit 10\n" +
+			"  turntable read scans --version 812 --format csv > scans.csv\n" +
+			"  turntable read scans --after 812 --follow",
+		Args:        arguments(1, 1),
+		Annotations: namesATable,
+	}
+	flags := cmd.Flags()
+	flags.StringArrayVarP(&options.Query.Where, "where", "w", nil, "COLUMN=VALUE, or with != < <= > >=; may repeat, and all must hold")
+	flags.StringSliceVarP(&options.Query.Columns, "columns", "c", nil, "only these columns")
+	flags.Int64VarP(&options.Query.Limit, "limit", "n", 0, "at most so many rows; 0 for all")
+	flags.Uint64Var(&version, "version", 0, "read as of this version (default: the newest)")
+	flags.Uint64Var(&options.Query.After, "after", 0, "only rows appended in versions above this one")
+	flags.BoolVarP(&options.Follow, "follow", "f", false, "keep printing rows as they land")
+	flags.StringVar(&options.Format, "format", "", "table, ndjson, csv or arrow")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format",
+		cobra.FixedCompletions([]string{"table", "ndjson", "csv", "arrow"}, cobra.ShellCompDirectiveNoFileComp)))
+	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
+		options.Query.Version = ifGiven(cmd, "version", version)
+		return s.Read(ctx, args[0], options)
+	})
+}

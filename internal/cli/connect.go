@@ -1,0 +1,130 @@
+// Package cli is what the commands that talk to a cluster do: find it, call it through
+// package client, and show the answer to a person or a program.
+package cli
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/term"
+
+	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/local/up"
+)
+
+// Options is the flags that all these commands share.
+type Options struct {
+	URLs   []string
+	Token  string
+	CAFile string
+	Dir    string // of a local cluster; used if there are no URLs
+	JSON   bool
+	Wait   time.Duration // for a cluster that doesn't answer
+}
+
+// Session is a cluster to talk to, and where to show the answers.
+type Session struct {
+	Client   *client.Client
+	JSON     bool
+	Out, Err io.Writer
+
+	http *http.Client
+}
+
+// Connect finds the cluster. It sends nothing yet.
+func Connect(o Options, out, errOut io.Writer) (*Session, error) {
+	config := client.Config{URLs: o.URLs, Token: o.Token, RetryFor: o.Wait}
+	if len(o.URLs) == 0 {
+		urls, token, err := findLocal(o.Dir)
+		if err != nil {
+			return nil, err
+		}
+		if config.URLs = urls; config.Token == "" {
+			config.Token = token
+		}
+	}
+	if config.Token == "" {
+		return nil, errors.New("--url needs a token too: set TURNTABLE_TOKEN")
+	}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment}
+	if o.CAFile != "" {
+		pem, err := os.ReadFile(o.CAFile)
+		if err != nil {
+			return nil, err
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS12}
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", o.CAFile)
+		}
+	}
+	config.HTTPClient = &http.Client{Transport: transport}
+	c, err := client.New(config)
+	return &Session{Client: c, JSON: o.JSON, Out: out, Err: errOut, http: config.HTTPClient}, err
+}
+
+// findLocal reads the cluster.json that `turntable up` keeps in dir. A relative dir is
+// looked for here and in each directory above, as git looks for .git.
+func findLocal(dir string) (urls []string, token string, err error) {
+	base, err := os.Getwd()
+	if err != nil {
+		return nil, "", err
+	}
+	if filepath.IsAbs(dir) {
+		base = ""
+	}
+	for {
+		info, err := up.ReadInfo(filepath.Join(base, dir))
+		if err == nil {
+			return info.NodeURLs(), info.Token, nil
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			return nil, "", err
+		}
+		if base == "" || base == filepath.Dir(base) {
+			return nil, "", fmt.Errorf("no cluster is running in %s. Start one with `turntable up`, point to another "+
+				"with --dir, or set TURNTABLE_URL and TURNTABLE_TOKEN", dir)
+		}
+		base = filepath.Dir(base)
+	}
+}
+
+// Advise adds what to do next to an error, in terms of commands.
+func Advise(err error) error {
+	_, unreachable := errors.AsType[*net.OpError](err)
+	switch code := client.Code(err); {
+	case code == "table_not_found":
+		return errors.New("there is no such table. `turntable tables` lists them, and `turntable create` or `turntable load` makes one")
+	case code == "table_exists", code == "column_exists":
+		return errors.New("that exists already, in another shape. `turntable describe TABLE` shows it")
+	case code == "unauthorized":
+		return errors.New("the cluster does not know this token. Check TURNTABLE_TOKEN, or leave it unset for a local cluster")
+	case unreachable:
+		return fmt.Errorf("%w\nNo node can be reached. Is `turntable up` still running, or is --url wrong?", err)
+	}
+	return err
+}
+
+// show prints v as one line of JSON, or calls forPeople.
+func (s *Session) show(v any, forPeople func() error) error {
+	if !s.JSON {
+		return forPeople()
+	}
+	encoder := json.NewEncoder(s.Out)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(v)
+}
+
+func isTerminal(stream any) bool {
+	f, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/load"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+var notInTableName = regexp.MustCompile(`[^a-z0-9]+`)
+
+// tableFor names a table after its one file: data/Depot-Scans.csv.gz gives depot_scans.
+func tableFor(paths []string) (string, error) {
+	if len(paths) == 1 {
+		stem, _, _ := strings.Cut(filepath.Base(paths[0]), ".")
+		if name := notInTableName.ReplaceAllString(strings.ToLower(stem), "_"); table.CheckName(name) == nil {
+			return name, nil
+		}
+	}
+	return "", errors.New("say which table to load into with --table NAME")
+}
+
+// Load sends files, or standard input if there are none, to a table, whose name may be empty.
+func (s *Session) Load(ctx context.Context, name, as string, paths []string, stdin io.Reader) (err error) {
+	if name == "" {
+		if name, err = tableFor(paths); err != nil {
+			return err
+		}
+	}
+	if len(paths) == 0 {
+		if isTerminal(stdin) {
+			return errors.New("name the files to load, or pipe rows in")
+		}
+		paths = []string{load.Stdin}
+	}
+	bar := progressBar{out: s.Err, shown: isTerminal(s.Err), start: time.Now()}
+	defer bar.clear()
+	var printErr error
+	loader := load.Loader{
+		Client: s.Client, Table: name, As: as, Stdin: stdin,
+		Created: func(t client.Table) {
+			var columns []string
+			for _, c := range t.Columns {
+				columns = append(columns, c.Name+":"+c.Type)
+			}
+			fmt.Fprintf(s.Err, "Created table %s with %s\n", t.Name, strings.Join(columns, " "))
+		},
+		Progress: func(p load.Progress) {
+			if !p.Done {
+				bar.draw(p)
+				return
+			}
+			bar.clear()
+			bar.start = time.Now()
+			printErr = errors.Join(printErr, s.show(p, func() error {
+				_, err := fmt.Fprintln(s.Out, summary(name, p))
+				return err
+			}))
+		},
+	}
+	if err := loader.Load(ctx, paths); err != nil {
+		return err
+	}
+	return printErr
+}
+
+func summary(name string, p load.Progress) string {
+	switch {
+	case p.Repeated == 0:
+		return fmt.Sprintf("%s: loaded %s into %s", p.File, count(p.Rows, "row"), name)
+	case p.Rows == 0:
+		return fmt.Sprintf("%s: loaded nothing, as %s has its %s already. To add them again, use --as NAME",
+			p.File, name, count(p.Repeated, "row"))
+	}
+	return fmt.Sprintf("%s: loaded %s into %s, which had %s already", p.File, count(p.Rows, "row"), name, count(p.Repeated, "other"))
+}
+
+type progressBar struct {
+	out   io.Writer
+	shown bool
+	start time.Time
+}
+
+func (b *progressBar) draw(p load.Progress) {
+	const width = 24
+	line := fmt.Sprintf("%.20s ", filepath.Base(p.File))
+	if p.Fraction >= 0 {
+		filled := int(min(p.Fraction, 1) * width)
+		line += fmt.Sprintf("[%s%s] %3.0f%% ", strings.Repeat("#", filled), strings.Repeat("-", width-filled), 100*p.Fraction)
+	}
+	rows := p.Rows + p.Repeated
+	b.print(fmt.Sprintf("%s%s, %s/s", line, count(rows, "row"), thousands(int64(float64(rows)/time.Since(b.start).Seconds()))))
+}
+
+func (b *progressBar) clear() { b.print("") }
+
+func (b *progressBar) print(line string) {
+	if b.shown {
+		fmt.Fprint(b.out, "\r\x1b[K", line)
+	}
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"regexp"
+
+	"github.com/turntable-db/turntable/client"
+)
+
+// ReadOptions is the flags of `turntable read`.
+type ReadOptions struct {
+	Query  client.Query
+	Format string // table, ndjson, csv or arrow; if empty, table on a terminal and ndjson elsewhere
+	Follow bool
+}
+
+// Read prints rows.
+func (s *Session) Read(ctx context.Context, name string, o ReadOptions) error {
+	q := o.Query
+	q.Where = nil
+	for _, filter := range o.Query.Where {
+		q.Where = append(q.Where, apiFilter(filter))
+	}
+	if o.Format == "" {
+		if o.Format = "ndjson"; isTerminal(s.Out) && !s.JSON {
+			o.Format = "table"
+		}
+	}
+	rows := s.Client.Rows
+	if o.Follow {
+		rows = s.Client.Follow
+	}
+	var err error
+	switch raw, isRaw := map[string]client.Format{"csv": client.CSV, "arrow": client.Arrow}[o.Format]; {
+	case o.Format == "table":
+		err = s.printAligned(ctx, name, q, rows, o.Follow)
+	case o.Format == "ndjson":
+		err = printLines(s.Out, rows(ctx, name, q), o.Follow)
+	case !isRaw:
+		err = fmt.Errorf("unknown format %q: use table, ndjson, csv or arrow", o.Format)
+	case o.Follow:
+		err = errors.New("--follow needs --format table or ndjson")
+	default:
+		err = s.copyRaw(ctx, name, q, raw)
+	}
+	if o.Follow && ctx.Err() != nil {
+		return nil // Ctrl-C is how following ends
+	}
+	return err
+}
+
+var (
+	filterPattern = regexp.MustCompile(`(?s)^(.+?)(?:\.(?:eq|ne|lt|le|gt|ge)\.|\s*(!=|<=|>=|==?|<|>)\s*)(.*)$`)
+	operators     = map[string]string{"=": "eq", "==": "eq", "!=": "ne", "<": "lt", "<=": "le", ">": "gt", ">=": "ge"}
+)
+
+// apiFilter turns grams>=5 into grams.ge.5, and leaves anything else as it is.
+func apiFilter(filter string) string {
+	if m := filterPattern.FindStringSubmatch(filter); m != nil && m[2] != "" {
+		return m[1] + "." + operators[m[2]] + "." + m[3]
+	}
+	return filter
+}
+
+type rowLines = iter.Seq2[json.RawMessage, error]
+
+func printLines(out io.Writer, rows rowLines, live bool) error {
+	w := bufio.NewWriter(out)
+	for row, err := range rows {
+		if err == nil {
+			_, err = w.Write(append(row, '\n'))
+		}
+		if err == nil && live {
+			err = w.Flush()
+		}
+		if err != nil {
+			return errors.Join(err, w.Flush())
+		}
+	}
+	return w.Flush()
+}
+
+func (s *Session) printAligned(
+	ctx context.Context, name string, q client.Query, rows func(context.Context, string, client.Query) rowLines, live bool,
+) error {
+	names := q.Columns
+	if len(names) == 0 {
+		t, err := s.Client.Table(ctx, name)
+		if err != nil {
+			return err
+		}
+		for _, c := range t.Columns {
+			names = append(names, c.Name)
+		}
+	}
+	g := newGrid(s.Out, names...)
+	for row, err := range rows(ctx, name, q) {
+		if err == nil {
+			err = addRow(g, names, row)
+		}
+		if err == nil && live {
+			err = g.flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return g.flush()
+}
+
+func addRow(g *grid, names []string, row json.RawMessage) error {
+	var values map[string]json.RawMessage
+	if err := json.Unmarshal(row, &values); err != nil {
+		return err
+	}
+	cells := make([]string, len(names))
+	for i, name := range names {
+		// Decoding a string replaces the default; a null, or a column newer than the version read, keeps it.
+		if cells[i] = "NULL"; values[name] != nil && json.Unmarshal(values[name], &cells[i]) != nil {
+			cells[i] = string(values[name])
+		}
+	}
+	return g.add(cells...)
+}
+
+func (s *Session) copyRaw(ctx context.Context, name string, q client.Query, format client.Format) error {
+	if format == client.Arrow && isTerminal(s.Out) {
+		return errors.New("--format arrow is binary: send it to a file or a pipe")
+	}
+	stream, err := s.Client.Read(ctx, name, q, format)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if _, err := io.Copy(s.Out, stream); err != nil {
+		return fmt.Errorf("the output is incomplete: %w. Read the same rows again with --version %d", err, stream.Version)
+	}
+	return nil
+}

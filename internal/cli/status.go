@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/client"
+)
+
+type nodeStatus struct {
+	client.Node
+	Ready  bool   `json:"ready"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// Status lists the members, and asks each whether it takes writes.
+func (s *Session) Status(ctx context.Context) error {
+	cluster, err := s.Client.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	nodes := make([]nodeStatus, len(cluster.Nodes))
+	var asking errgroup.Group
+	asking.SetLimit(64)
+	for i, node := range cluster.Nodes {
+		asking.Go(func() error {
+			reason := s.whyNotReady(ctx, node.URL)
+			nodes[i] = nodeStatus{Node: node, Ready: reason == "", Reason: reason}
+			return ctx.Err()
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return err
+	}
+	return s.show(map[string]any{"view": cluster.View, "nodes": nodes}, func() error {
+		fmt.Fprintf(s.Out, "%s in view %d\n\n", count(int64(len(nodes)), "node"), cluster.View)
+		return printGrid(s.Out, nodes, func(n nodeStatus) []string {
+			return []string{n.Name, strconv.FormatUint(n.Incarnation, 10), n.URL, cmp.Or(n.Reason, "ready")}
+		}, "NODE", "INCARNATION", "URL", "STATE")
+	})
+}
+
+func (s *Session) whyNotReady(ctx context.Context, url string) string {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
+	if err != nil {
+		return err.Error()
+	}
+	response, err := s.http.Do(request)
+	if err != nil {
+		return "can't be reached from here"
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return ""
+	}
+	var refusal client.Error
+	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&refusal) // else the status will do
+	return cmp.Or(refusal.Detail, response.Status)
+}

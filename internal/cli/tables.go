@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/client"
+)
+
+// parseColumn reads NAME:TYPE or NAME:TYPE:required.
+func parseColumn(spec string) (client.Column, error) {
+	rest, required := strings.CutSuffix(spec, ":required")
+	colon := strings.LastIndexByte(rest, ':')
+	if colon < 0 {
+		return client.Column{}, fmt.Errorf("column %q needs a type, as in %s:string or %[2]s:long:required", spec, rest)
+	}
+	return client.Column{Name: rest[:colon], Type: rest[colon+1:], Required: required}, nil
+}
+
+// Create makes a table from columns spelt NAME:TYPE[:required].
+func (s *Session) Create(ctx context.Context, name string, specs []string) (err error) {
+	columns := make([]client.Column, len(specs))
+	for i, spec := range specs {
+		if columns[i], err = parseColumn(spec); err != nil {
+			return err
+		}
+	}
+	return s.showTable(s.Client.CreateTable(ctx, name, columns))
+}
+
+// AddColumn adds a column spelt NAME:TYPE.
+func (s *Session) AddColumn(ctx context.Context, name, spec string) error {
+	column, err := parseColumn(spec)
+	if err != nil {
+		return err
+	}
+	if column.Required {
+		return fmt.Errorf("a new column can't be required, as older rows have no value for it: use %s:%s", column.Name, column.Type)
+	}
+	return s.showTable(s.Client.AddColumn(ctx, name, column.Name, column.Type))
+}
+
+// Describe shows one table.
+func (s *Session) Describe(ctx context.Context, name string) error {
+	return s.showTable(s.Client.Table(ctx, name))
+}
+
+func (s *Session) showTable(t client.Table, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.show(t, func() error {
+		fmt.Fprintf(s.Out, "%s: %s at version %d\n\n", t.Name, count(t.Rows, "row"), t.Version)
+		return printGrid(s.Out, t.Columns, func(c client.Column) []string {
+			return []string{c.Name, c.Type, yesOrNo(c.Required)}
+		}, "COLUMN", "TYPE", "REQUIRED")
+	})
+}
+
+func yesOrNo(b bool) string {
+	if b {
+		return "yes"
+	}
+	return "no"
+}
+
+// Tables lists the tables.
+func (s *Session) Tables(ctx context.Context) error {
+	tables, err := s.Client.Tables(ctx)
+	if err != nil {
+		return err
+	}
+	return s.show(map[string]any{"tables": tables}, func() error {
+		if len(tables) == 0 {
+			fmt.Fprintln(s.Err, "There are no tables yet. Make one with `turntable create` or `turntable load`.")
+			return nil
+		}
+		return printGrid(s.Out, tables, func(t client.Table) []string {
+			return []string{t.Name, strconv.Itoa(len(t.Columns)), strconv.FormatUint(t.Version, 10), thousands(t.Rows)}
+		}, "TABLE", "COLUMNS", "VERSION", "ROWS")
+	})
+}
+
+// TableNames is for the shell's completion, so it is quick and silent.
+func TableNames(ctx context.Context, o Options) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if s, err := Connect(o, io.Discard, io.Discard); err == nil {
+		tables, _ := s.Client.Tables(ctx)
+		for _, t := range tables {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}
+
+// History shows up to limit versions above after, or without an after the newest ones.
+// A limit of zero means all.
+func (s *Session) History(ctx context.Context, name string, after *uint64, limit uint64) error {
+	if after == nil {
+		t, err := s.Client.Table(ctx, name)
+		if err != nil {
+			return err
+		}
+		if after = new(uint64); limit > 0 && t.Version > limit {
+			*after = t.Version - limit
+		}
+	}
+	g := newGrid(s.Out, "VERSION", "TIME", "KIND", "NODE", "TICKET", "WRITES", "ROWS")
+	for v, err := range s.Client.History(ctx, name, *after) {
+		if err == nil {
+			err = s.show(v, func() error { return g.add(versionCells(v)...) })
+		}
+		if err != nil {
+			return err
+		}
+		if v.Version == *after+limit {
+			break
+		}
+	}
+	if s.JSON {
+		return nil
+	}
+	return g.flush()
+}
+
+func versionCells(v client.Version) []string {
+	var rows int64
+	for _, w := range v.Writes {
+		rows += w.Rows
+	}
+	kind := v.Kind
+	if v.Column != nil {
+		kind += " " + v.Column.Name
+	}
+	return []string{
+		strconv.FormatUint(v.Version, 10), v.Time.Format("2006-01-02 15:04:05.000Z"), kind, v.Node, v.Ticket,
+		strconv.Itoa(len(v.Writes)), thousands(rows),
+	}
+}

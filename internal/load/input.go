@@ -1,0 +1,182 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/turntable-db/turntable/client"
+)
+
+const (
+	// batchSize decides where an input is cut. If it changes, a load begun under the old
+	// size is refused as a changed file.
+	batchSize = 2 << 20
+	// maxRecord stops a quote that is never closed from swallowing the whole input.
+	maxRecord = 64 << 20
+)
+
+// input is a file or a stream, seen as the text of one record after another.
+type input struct {
+	name     string
+	format   client.Format
+	unit     string          // what a position is counted in: "line" or "row"
+	declared []client.Column // if the input names its own types
+	// appendRecord appends one record with its line end, or returns io.EOF.
+	appendRecord func(dst []byte) ([]byte, error)
+	fraction     func() float64
+	close        func() error
+
+	header      []byte // of CSV; it leads every batch
+	headerLines int
+	firstRow    []byte
+	lines       int    // read so far, but for the header's
+	peeked      *batch // to be returned again
+}
+
+// batch is the body of one write.
+type batch struct {
+	body        []byte
+	linesBefore int // added to a line of the body, gives the line of the input
+}
+
+// next returns a batch with at least one row, or io.EOF.
+func (in *input) next() (b batch, err error) {
+	if in.peeked != nil {
+		b, in.peeked = *in.peeked, nil
+		return b, nil
+	}
+	b = batch{body: slices.Clone(in.header), linesBefore: in.lines}
+	// Under a header of one column, a blank line is a null.
+	blankIsRow := in.header != nil && !bytes.Contains(in.header, []byte(","))
+	for hasRow := false; !hasRow || len(b.body) < batchSize; {
+		start := len(b.body)
+		if b.body, err = in.appendRecord(b.body); errors.Is(err, io.EOF) && hasRow {
+			break
+		} else if errors.Is(err, io.EOF) {
+			return b, err
+		} else if err != nil {
+			return b, fmt.Errorf("%s %d: %w", in.unit, in.headerLines+in.lines+1, err)
+		}
+		in.lines += bytes.Count(b.body[start:], []byte("\n"))
+		row := bytes.TrimSpace(b.body[start:])
+		hasRow = hasRow || len(row) > 0 || blankIsRow
+		if !hasRow {
+			b.body, b.linesBefore = b.body[:start], in.lines
+		} else if in.firstRow == nil {
+			in.firstRow = append([]byte{}, row...)
+		}
+	}
+	return b, nil
+}
+
+func openFile(path string) (*input, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	in, err := openOpened(f)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), f.Close())
+	}
+	in.name, in.close = path, f.Close
+	return in, nil
+}
+
+func openOpened(f *os.File) (*input, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() {
+		// It may be opened twice, to infer and to send, and a pipe would lose rows between the two.
+		return nil, errors.New("not a regular file: give a stream on standard input instead")
+	}
+	magic := make([]byte, len(parquetMagic))
+	if _, err := f.ReadAt(magic, 0); err == nil && string(magic) == parquetMagic {
+		return openParquet(f, info.Size())
+	}
+	in, err := openText(bufio.NewReader(f))
+	if err != nil {
+		return nil, err
+	}
+	in.fraction = func() float64 {
+		offset, _ := f.Seek(0, io.SeekCurrent) // at worst the bar stands still
+		return float64(offset) / float64(max(info.Size(), 1))
+	}
+	return in, nil
+}
+
+func openStream(name string, r io.Reader) (in *input, err error) {
+	buffered := bufio.NewReader(r)
+	if startsWith(buffered, parquetMagic) {
+		in, err = spoolParquet(buffered)
+	} else {
+		in, err = openText(buffered)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	in.name = name
+	return in, nil
+}
+
+func startsWith(r *bufio.Reader, prefix string) bool {
+	start, _ := r.Peek(len(prefix)) // an error shows again at the next read
+	return string(start) == prefix
+}
+
+// openText takes NDJSON, which starts with a brace, or else CSV. Either may be gzipped.
+func openText(r *bufio.Reader) (*input, error) {
+	if startsWith(r, "\x1f\x8b") {
+		unzipped, err := gzip.NewReader(r)
+		if err != nil {
+			return nil, err
+		}
+		r = bufio.NewReader(unzipped)
+	}
+	if byteOrderMark := "\ufeff"; startsWith(r, byteOrderMark) {
+		_, _ = r.Discard(len(byteOrderMark)) // it is in the buffer
+	}
+	in := &input{
+		format: client.NDJSON, unit: "line",
+		fraction: func() float64 { return -1 }, close: func() error { return nil },
+	}
+	in.appendRecord = func(dst []byte) ([]byte, error) { return appendLines(dst, r, in.format == client.CSV) }
+	if start, _ := r.Peek(64); bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) {
+		return in, nil
+	}
+	in.format = client.CSV
+	header, err := in.appendRecord(nil)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	in.header, in.headerLines = header, bytes.Count(header, []byte("\n"))
+	return in, err
+}
+
+// appendLines appends one line, or if quoted is set as many as it takes to close all quotes.
+func appendLines(dst []byte, r *bufio.Reader, quoted bool) ([]byte, error) {
+	start, quotes := len(dst), 0
+	for len(dst)-start < maxRecord {
+		part, err := r.ReadSlice('\n')
+		dst = append(dst, part...)
+		if quoted {
+			quotes += bytes.Count(part, []byte(`"`))
+		}
+		switch {
+		case err == nil && quotes%2 == 0:
+			return dst, nil
+		case errors.Is(err, io.EOF) && len(dst) > start:
+			return append(dst, '\n'), nil
+		case err != nil && !errors.Is(err, bufio.ErrBufferFull):
+			return dst, err
+		}
+	}
+	return dst, fmt.Errorf("the row is longer than %d MiB: is a quote left open?", maxRecord>>20)
+}

@@ -1,0 +1,171 @@
+// Package load sends CSV, NDJSON and Parquet files to a table, so that every row lands
+// once however often the loading is killed and started again.
+//
+// It keeps no state. An input is cut into batches at places that depend only on its
+// bytes, and batch N goes out as sequence N of a producer named after the input. A second
+// run sends the same writes under the same names, and the cluster knows which it has.
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"regexp"
+	"strconv"
+
+	"github.com/turntable-db/turntable/client"
+)
+
+// Stdin is the path that stands for standard input.
+const Stdin = "-"
+
+// Loader loads files into one table.
+type Loader struct {
+	Client *client.Client
+	Table  string
+	// As sets a load apart from earlier ones of the same files, so that their rows land again.
+	As    string
+	Stdin io.Reader
+
+	Created  func(client.Table) // called if the table had to be created
+	Progress func(Progress)     // called after each batch
+}
+
+// Progress is how far one input has got.
+type Progress struct {
+	File     string  `json:"file"`
+	Rows     int64   `json:"rows"`     // that this run added
+	Repeated int64   `json:"repeated"` // that an earlier run had added
+	Version  uint64  `json:"version"`  // in which the last of them landed
+	Fraction float64 `json:"-"`        // of the input; negative if its size is unknown
+	Done     bool    `json:"-"`
+}
+
+// Load sends the inputs one after another. If there is no such table, it is created with
+// the columns that they suggest.
+func (l *Loader) Load(ctx context.Context, paths []string) error {
+	// Standard input can be opened only once, for both inferring and sending.
+	var stdin *input
+	open := func(path string) (in *input, err error) {
+		if path != Stdin {
+			return openFile(path)
+		}
+		if stdin == nil {
+			stdin, err = openStream("standard input", l.Stdin)
+		}
+		return stdin, err
+	}
+	_, err := l.Client.Table(ctx, l.Table)
+	if client.Code(err) == "table_not_found" {
+		err = l.create(ctx, paths, open)
+	}
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		in, err := open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(l.send(ctx, in), in.close()); err != nil {
+			return fmt.Errorf("%s: %w", in.name, err)
+		}
+	}
+	return nil
+}
+
+// create infers the columns from the whole of each file, since a type can't be changed
+// later, and from the first batch of standard input.
+func (l *Loader) create(ctx context.Context, paths []string, open func(string) (*input, error)) error {
+	var guess inference
+	for _, path := range paths {
+		in, err := open(path)
+		if err != nil {
+			return err
+		}
+		if path == Stdin {
+			err = guess.addFirst(in)
+		} else {
+			err = errors.Join(guess.addAll(ctx, in), in.close())
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", in.name, err)
+		}
+	}
+	if len(guess.columns) == 0 {
+		return errors.New("there are no rows from which to infer the new table's columns")
+	}
+	created, err := l.Client.CreateTable(ctx, l.Table, guess.result())
+	if err == nil {
+		l.Created(created)
+	}
+	return err
+}
+
+// send writes one batch at a time, so the rows land in the input's order, and all that
+// follows a bad row is unsent when the row is corrected.
+func (l *Loader) send(ctx context.Context, in *input) error {
+	progress := Progress{File: in.name}
+	for sequence := uint64(1); ; sequence++ {
+		b, err := in.next()
+		if errors.Is(err, io.EOF) {
+			progress.Fraction, progress.Done = 1, true
+			l.Progress(progress)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		receipt, err := l.Client.Write(ctx, l.Table, client.Write{
+			Body: b.body, Format: in.format, Producer: l.producer(in), Sequence: sequence,
+		})
+		if err != nil {
+			return explain(err, in, b)
+		}
+		if receipt.Duplicate {
+			progress.Repeated += receipt.Rows
+		} else {
+			progress.Rows += receipt.Rows
+		}
+		progress.Version, progress.Fraction = receipt.Version, in.fraction()
+		l.Progress(progress)
+	}
+}
+
+// producer depends on the first row and no more. So if a file has grown, or was edited
+// where it is loaded already, the cluster sees a known name with another body and refuses,
+// where a hash of the whole file would silently load the old rows again.
+func (l *Loader) producer(in *input) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", l.As, filepath.Base(in.name), in.firstRow))
+	return fmt.Sprintf("load-%x", sum[:16])
+}
+
+func explain(err error, in *input, b batch) error {
+	switch client.Code(err) {
+	case "key_reused":
+		return fmt.Errorf("it starts like an input of this name that was loaded before, but differs somewhere from %s %d on. "+
+			"Nothing from there on was loaded now. If it is new data, load all of it with --as NAME", in.unit, b.linesBefore+1)
+	case "invalid_request":
+		if b.linesBefore > 0 {
+			return fmt.Errorf("%w\nRows before %s %d are loaded. Correct this one and run the same command again",
+				in.locate(err, b), in.unit, b.linesBefore+in.headerLines+1)
+		}
+		return in.locate(err, b)
+	}
+	return fmt.Errorf("%w\nRun the same command again to carry on: no row will land twice", err)
+}
+
+var linePattern = regexp.MustCompile(`^line (\d+)`)
+
+// locate turns the line of a batch, at the start of an error, into the line of the input.
+func (in *input) locate(err error, b batch) error {
+	match := linePattern.FindStringSubmatch(err.Error())
+	if match == nil {
+		return err
+	}
+	line, _ := strconv.Atoi(match[1])
+	return fmt.Errorf("%s %d%s", in.unit, b.linesBefore+line, err.Error()[len(match[0]):])
+}
