@@ -1,0 +1,108 @@
+import concurrent.futures
+import datetime
+import decimal
+import json
+import os
+import signal
+import subprocess
+import uuid
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import BINARY
+
+import turntable
+
+VALUES = {
+    "boolean": True,
+    "int": -(2**31),
+    "long": 2**63 - 1,
+    "float": 0.5,
+    "double": -1e300,
+    "decimal(38,9)": decimal.Decimal("-12345678901234567890.000000001"),
+    "date": datetime.date(1969, 12, 31),
+    "timestamp": datetime.datetime(2026, 3, 31, 8, 15, 0, 1),
+    "timestamptz": datetime.datetime(2026, 3, 31, 8, 15, tzinfo=datetime.timezone(datetime.timedelta(hours=1))),
+    "string": 'ü "\n',
+    "uuid": uuid.uuid4(),
+    "binary": b"\x00\xff",
+}
+COLUMNS = {f"c{i}": kind for i, kind in enumerate(VALUES)}
+ROWS = [dict(zip(COLUMNS, VALUES.values())), dict.fromkeys(COLUMNS)]
+
+
+def test_every_type_as_dicts_and_as_arrow(db):
+    db.create_table("types", COLUMNS)
+    first = db.append("types", ROWS)
+    table = db.read("types")
+    assert table.to_pylist() == ROWS
+    assert int(table.schema.metadata[b"turntable.version"]) >= first.version
+    db.append("types", table)
+    assert db.read("types", after=first.version).to_pylist() == ROWS
+
+
+@pytest.mark.parametrize("spark", [False, True])
+def test_load_reads_the_parquet_that_others_write(db, directory, tmp_path, spark):
+    name = f"parquet_{int(spark)}"
+    db.create_table(name + "_source", COLUMNS)
+    db.append(name + "_source", ROWS)
+    table = db.read(name + "_source")
+    if spark:  # whose times have no way to say that they lack a zone
+        table = table.drop_columns("c7")
+    path = tmp_path / f"{name}.parquet"
+    pq.write_table(table, path, row_group_size=1, use_deprecated_int96_timestamps=spark, store_decimal_as_integer=spark)
+    subprocess.run([BINARY, "load", "--dir", directory, path], check=True)
+    assert db.read(name).equals(table)
+
+
+def test_pandas(db):
+    db.create_table("frames", {"n": "int", "depot": "string", "at": "timestamptz"})
+    frame = pd.DataFrame(
+        {
+            "n": [1, None],
+            "depot": pd.Categorical(["a", "b"]),
+            "at": pd.to_datetime(["2026-01-31T08:00:00.123456789Z", None]),
+        },
+        index=[7, 9],
+    )
+    assert db.append("frames", frame).rows == 2
+    at = datetime.datetime(2026, 1, 31, 8, 0, 0, 123456, datetime.timezone.utc)
+    assert db.read("frames").to_pylist() == [{"n": 1, "depot": "a", "at": at}, {"n": None, "depot": "b", "at": None}]
+    assert db.read("frames", where="depot.eq.b", columns=["n"]).to_pydict() == {"n": [None]}
+    assert db.read("frames", where=["n.gt.1", "depot.eq.a"]).num_rows == 0
+
+
+def test_names_and_refusals(db):
+    db.create_table("named", {"n": "long"}, required=["n"])
+    for name in {"key": "k"}, {"producer": "p", "sequence": 1}:
+        first, again = (db.append("named", pa.table({"n": [1]}), **name) for _ in range(2))
+        assert (first.duplicate, again.duplicate, again.version) == (False, True, first.version)
+        with pytest.raises(turntable.Refused) as refusal:
+            db.append("named", {"n": 2}, **name)
+        assert refusal.value.code == "key_reused"
+    with pytest.raises(turntable.Refused, match='line 2: column "n"'):
+        db.append("named", [{"n": 1}, {}])
+    assert db.add_column("named", "note", "string")["rows"] == db.describe("named")["rows"] == 2
+    assert "named" in db.tables()
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_no_write_fails_or_doubles_when_the_holder_is_lost(own_cluster, fault):
+    nodes = {p["name"]: p for p in own_cluster["processes"] if p["role"] == "node"}
+    db = turntable.Client([node["url"] for node in nodes.values()], own_cluster["token"], try_timeout=2)
+    db.create_table("scans", {"n": "long"})
+    writes = 1000
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        receipts = [pool.submit(db.append, "scans", {"n": n}) for n in range(writes)]
+        receipts[50].result()
+        history = [BINARY, "history", "scans", "--limit", "1", "--json", "--url", nodes["node-1"]["url"]]
+        newest = subprocess.check_output(history, env={"TURNTABLE_TOKEN": own_cluster["token"]})
+        holder = nodes[json.loads(newest)["node"]]["pid"]
+        os.kill(holder, fault)
+        assert not receipts[-1].done(), "the fault came too late to show anything"
+    if fault == signal.SIGSTOP:
+        os.kill(holder, signal.SIGCONT)  # it still has the tries that were sent again elsewhere
+    assert [receipt.result().rows for receipt in receipts] == [1] * writes
+    assert sorted(db.read("scans")["n"].to_pylist()) == list(range(writes))

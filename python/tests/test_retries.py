@@ -1,0 +1,57 @@
+"""Answers that a real cluster gives too rarely to test."""
+
+import http.server
+import json
+import threading
+import time
+
+import pytest
+
+import turntable
+
+
+@pytest.fixture
+def scripted():
+    """Returns a client, the (status, outcome) to answer with, the last for ever, and the (time, key) seen."""
+    answers, seen = [], []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            status, outcome = answers[min(len(seen), len(answers) - 1)]
+            seen.append((time.monotonic(), self.headers["Idempotency-Key"]))
+            self.send_response(status)
+            self.send_header("Content-Type", "application/problem+json")
+            self.send_header("Retry-After", "1" if status == 429 else "0")
+            self.end_headers()
+            body = {"outcome": outcome, "table": "t", "version": 1, "rows": 1, "duplicate": False}
+            self.wfile.write(json.dumps(body).encode())
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield turntable.Client(f"http://127.0.0.1:{server.server_port}", "token", retry_for=2), answers, seen
+        server.shutdown()
+
+
+def test_retry_after_is_honoured_and_the_name_kept(scripted):
+    db, answers, seen = scripted
+    answers += [(429, "not_written"), (200, None)]
+    db.append("t", {"n": 1})
+    (first, key), (second, same_key) = seen
+    assert second - first >= 1 and key and key == same_key
+
+
+@pytest.mark.parametrize(
+    "script, error",
+    [
+        ([(503, "not_written")], turntable.Unavailable),
+        ([(503, "not_written"), (400, "not_written")], turntable.Refused),
+        ([(504, "unknown"), (503, "not_written")], turntable.OutcomeUnknown),
+        ([(502, None), (401, "not_written")], turntable.OutcomeUnknown),
+    ],
+)
+def test_a_failure_is_unknown_if_any_try_may_have_landed(scripted, script, error):
+    db, answers, _ = scripted
+    answers += script
+    with pytest.raises(error):
+        db.append("t", {"n": 1})

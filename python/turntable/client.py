@@ -1,0 +1,101 @@
+"""The calls."""
+
+import dataclasses
+import json
+import pathlib
+import uuid
+from urllib.parse import quote, urlencode
+
+import pyarrow as pa
+
+from .encode import ARROW, encode
+from .nodes import Nodes
+
+
+@dataclasses.dataclass(frozen=True)
+class Receipt:
+    """Says that a write is durable, and readable on every node."""
+
+    table: str
+    version: int
+    rows: int
+    duplicate: bool  # an earlier try had landed already, in this version
+
+
+class Client:
+    """A cluster, reached through any of the given nodes. Threads may share one."""
+
+    def __init__(self, urls, token, *, try_timeout=10.0, retry_for=60.0, ca_file=None):
+        """A node may be silent for try_timeout seconds, and a call keeps trying for retry_for."""
+        self._nodes = Nodes([urls] if isinstance(urls, str) else list(urls), token, try_timeout, retry_for, ca_file)
+
+    @classmethod
+    def local(cls, directory="turntable-data", **options):
+        """Connects to the cluster that `turntable up --dir directory` is running."""
+        cluster = json.loads((pathlib.Path(directory) / "cluster.json").read_text())
+        return cls([p["url"] for p in cluster["processes"] if p["role"] == "node"], cluster["token"], **options)
+
+    def close(self):
+        self._nodes.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def create_table(self, table, columns, required=()):
+        """Creates a table from {name: type}, unless it is there already with these columns."""
+        if unknown := set(required) - set(columns):
+            raise ValueError(f"required names what is not among the columns: {sorted(unknown)}")
+        listed = [{"name": name, "type": kind, "required": name in required} for name, kind in columns.items()]
+        return self._json("PUT", _path(table), {"columns": listed})
+
+    def add_column(self, table, name, kind):
+        """Adds an optional column, unless it is there already with this type."""
+        return self._json("POST", _path(table) + "/columns", {"name": name, "type": kind})
+
+    def describe(self, table):
+        """Returns the table's name, columns, version and number of rows."""
+        return self._json("GET", _path(table))
+
+    def tables(self):
+        """Returns the names of the tables that the token may read."""
+        return [table["name"] for table in self._json("GET", "/v1/tables")["tables"]]
+
+    def append(self, table, rows, *, key=None, producer=None, sequence=None):
+        """Writes rows, all or none, and returns a Receipt once they are durable.
+
+        rows is dicts, a pandas DataFrame, or Arrow data. Leave the name out unless the
+        write must survive a restart of your own process. Then give a key, which is
+        remembered for 15 minutes, or a producer and a sequence from 1, remembered for ever.
+        """
+        given = {"key": key, "producer": producer, "sequence": sequence}
+        name = {part: value for part, value in given.items() if value is not None} or {"key": uuid.uuid4().hex}
+        content_type, body = encode(rows)
+        headers = {_NAME_HEADERS[part]: str(value) for part, value in name.items()}
+        headers["Content-Type"] = content_type
+        answer = self._nodes.request("POST", _path(table) + "/rows", headers, body, name).json()
+        return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"])
+
+    def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None):
+        """Returns a pyarrow.Table, with the version read under b"turntable.version" in its schema's metadata.
+
+        where is filters such as "depot.eq.harrowgate", all of which must hold.
+        """
+        query = {"where": where, "columns": columns and ",".join(columns), "version": version, "after": after, "limit": limit}
+        encoded = urlencode({k: v for k, v in query.items() if v is not None}, doseq=True)
+        response = self._nodes.request("GET", f"{_path(table)}/rows?{encoded}", {"Accept": ARROW})
+        rows = pa.ipc.open_stream(response.data).read_all()
+        return rows.replace_schema_metadata({"turntable.version": response.headers["Turntable-Version"]})
+
+    def _json(self, method, path, value=None):
+        body = None if value is None else json.dumps(value).encode()
+        return self._nodes.request(method, path, {"Content-Type": "application/json"}, body).json()
+
+
+_NAME_HEADERS = {"key": "Idempotency-Key", "producer": "Turntable-Producer", "sequence": "Turntable-Sequence"}
+
+
+def _path(table):
+    return "/v1/tables/" + quote(table, safe="")

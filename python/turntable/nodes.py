@@ -1,0 +1,109 @@
+"""Sends a request to one node after another until one answers."""
+
+import json
+import random
+import threading
+import time
+
+import urllib3
+
+from .errors import OutcomeUnknown, Refused, Unavailable
+
+# Well inside the 15 minutes for which a cluster remembers a key.
+MAX_RETRY_FOR = 600
+
+# How long a node is left alone after a failure, if it didn't say. A silent one costs
+# each caller a whole timeout, so it is left alone for longer.
+_FIRST_REST, _LAST_REST, _SILENT_REST = 0.1, 2.0, 10.0
+
+
+class _Passing(Exception):
+    """A try failed in a way that the next one may not."""
+
+    def __init__(self, detail, may_land, rest=0.0):
+        super().__init__(detail)
+        self.may_land = may_land
+        self.rest = rest
+
+
+class Nodes:
+    def __init__(self, urls, token, try_timeout, retry_for, ca_file):
+        if not urls:
+            raise ValueError("a client needs the URL of at least one node")
+        if retry_for > MAX_RETRY_FOR:
+            raise ValueError(f"retry_for may be at most {MAX_RETRY_FOR} s, or a late try could double a write")
+        self._urls = random.sample([url.rstrip("/") for url in urls], len(urls))
+        self._rest_until = dict.fromkeys(self._urls, 0.0)
+        self._lock = threading.Lock()
+        self._token = token
+        self._try_timeout = try_timeout
+        self._retry_for = retry_for
+        self._pool = urllib3.PoolManager(num_pools=len(urls), maxsize=16, retries=False, ca_certs=ca_file)
+
+    def close(self):
+        self._pool.clear()
+
+    def request(self, method, path, headers=None, body=None, name=None):
+        """Returns a whole response. A request with a name is a write."""
+        headers = {**(headers or {}), "Authorization": f"Bearer {self._token}"}
+        started = time.monotonic(), time.time()
+        may_land, last, rest, timeout = False, None, _FIRST_REST, self._try_timeout
+        while True:
+            url, wait = self._pick()
+            if last and _elapsed(started) + wait > self._retry_for:
+                break
+            time.sleep(wait * random.uniform(1, 1.25))  # callers refused together don't return together
+            if last and _elapsed(started) > MAX_RETRY_FOR:
+                break
+            try:
+                return self._try(method, url + path, headers, body, timeout)
+            except Refused as refusal:
+                if name and may_land:
+                    raise OutcomeUnknown(name, refusal) from refusal
+                raise
+            except _Passing as failure:
+                may_land, last = may_land or failure.may_land, failure
+                self._rest(url, max(rest, failure.rest))
+                rest = min(2 * rest, _LAST_REST)
+                if isinstance(failure.__cause__, urllib3.exceptions.ReadTimeoutError):
+                    timeout *= 2  # the work may just be long
+        if name and may_land:
+            raise OutcomeUnknown(name, last) from last
+        raise Unavailable(f"gave up after {_elapsed(started):.1f} s: {last}") from last
+
+    def _pick(self):
+        """Returns the next node that isn't resting, or else the one whose rest ends first."""
+        with self._lock:
+            self._urls.append(self._urls.pop(0))
+            now = time.monotonic()
+            url = min(self._urls, key=lambda u: max(self._rest_until[u], now))
+            return url, max(self._rest_until[url] - now, 0)
+
+    def _rest(self, url, seconds):
+        with self._lock:
+            self._rest_until[url] = max(self._rest_until[url], time.monotonic() + seconds)
+
+    def _try(self, method, url, headers, body, timeout):
+        try:
+            response = self._pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False)
+        except urllib3.exceptions.NewConnectionError as error:
+            raise _Passing(str(error), may_land=False) from error
+        except urllib3.exceptions.TimeoutError as error:
+            raise _Passing(str(error), may_land=True, rest=_SILENT_REST if len(self._urls) > 1 else 0) from error
+        except urllib3.exceptions.HTTPError as error:
+            raise _Passing(str(error), may_land=True) from error
+        if response.status < 300:
+            return response
+        is_problem = response.headers.get("Content-Type") == "application/problem+json"
+        problem = json.loads(response.data) if is_problem else {}  # else a proxy answered
+        code, detail = problem.get("code"), problem.get("detail", f"{url} answered {response.status}")
+        if response.status >= 500 or response.status == 429 or code == "incomplete_body":
+            retry_after = response.headers.get("Retry-After", "")
+            rest = min(int(retry_after), MAX_RETRY_FOR) if retry_after.isdecimal() else 0
+            raise _Passing(detail, may_land=problem.get("outcome") != "not_written", rest=rest)
+        raise Refused(response.status, code, detail)
+
+
+def _elapsed(started):
+    # The monotonic clock stands still while a machine sleeps, so trust whichever says more.
+    return max(time.monotonic() - started[0], time.time() - started[1])
