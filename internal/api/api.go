@@ -122,5 +122,8 @@ func New(c Config) http.Handler {
 			Help: "Requests answered with an error, by the error's code.",
 		}, []string{"code"}),
 	}
+	for _, kind := range problemKinds {
+		h.problems.WithLabelValues(kind.code) // An alert sees the first of a kind only if it was 0 before.
+	}
 	return h.mux()
 }

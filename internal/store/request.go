@@ -39,8 +39,8 @@ type request struct {
 	method, key, query string // without a key, it is about the bucket
 	header             http.Header
 	body               []byte
-	// work is how many bytes besides the body the store may have to move before it answers.
-	work int64
+	// patience is added to a try's time, for a request that is much work for the store.
+	patience time.Duration
 	// check may refuse a successful answer, which is then asked for again.
 	check func(http.Header, []byte) error
 }
@@ -107,13 +107,13 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 	}
 }
 
-func allowance(size int64) time.Duration {
-	return tryTimeout + time.Duration(size)*(time.Second/slowestRate)
-}
+func allowance(size int64) time.Duration { return tryTimeout + timeToMove(size) }
+
+func timeToMove(size int64) time.Duration { return time.Duration(size) * (time.Second / slowestRate) }
 
 func (s *S3) try(ctx context.Context, r request, payloadHash string, fallenBack bool) (_ []byte, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(allowance(int64(len(r.body))+r.work), func() { cancel(errTimeout) })
+	timer := time.AfterFunc(allowance(int64(len(r.body)))+r.patience, func() { cancel(errTimeout) })
 	defer func() {
 		if !timer.Stop() && err != nil {
 			err = errTimeout

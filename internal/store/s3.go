@@ -14,10 +14,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // deleteBatch is the most keys that S3 takes in one request.
 const deleteBatch = 1000
+
+// Other stores list and delete a key at a time, and take seconds over a thousand.
+const (
+	listPatience   = 3 * time.Second
+	deletePatience = 30 * time.Millisecond // a key
+)
 
 // ChecksumHeader carries the CRC-32C of a whole object, as Checksum spells it.
 const ChecksumHeader = "X-Amz-Checksum-Crc32c"
@@ -79,7 +86,8 @@ func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, e
 		}
 		for {
 			var page listing
-			if _, err := s.do(ctx, request{method: http.MethodGet, query: query.Encode(), check: decodeInto(&page)}); err != nil {
+			r := request{method: http.MethodGet, query: query.Encode(), patience: listPatience, check: decodeInto(&page)}
+			if _, err := s.do(ctx, r); err != nil {
 				yield(Object{}, err)
 				return
 			}
@@ -126,8 +134,11 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 			return err
 		}
 		sum := md5.Sum(body) // S3 demands it of this one request.
-		header := http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}}
-		if _, err := s.do(ctx, request{method: http.MethodPost, query: "delete=", header: header, body: body, check: checkDeleted}); err != nil {
+		if _, err := s.do(ctx, request{
+			method: http.MethodPost, query: "delete=", body: body, check: checkDeleted,
+			header:   http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
+			patience: time.Duration(len(batch)) * deletePatience,
+		}); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -106,6 +107,17 @@ func TestHungStoreGivesAnError(t *testing.T) {
 		}
 	})
 	if err := s.Put(t.Context(), "key", []byte("x")); err == nil || requests.Load() != 2 {
+		t.Errorf("%d requests ended in %v", requests.Load(), err)
+	}
+}
+
+func TestALongDeleteIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	s, requests := behind(t, objectstest.Start(t), 100, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		time.Sleep(3 * time.Second)
+		next.ServeHTTP(w, r)
+	})
+	if err := s.Delete(t.Context(), slices.Repeat([]string{"key"}, 1000)); err != nil || requests.Load() != 1 {
 		t.Errorf("%d requests ended in %v", requests.Load(), err)
 	}
 }

@@ -65,7 +65,7 @@ func (s *S3) sendParts(ctx context.Context, upload request, part *bytes.Buffer, 
 			return err
 		}
 		sent.Part = append(sent.Part, p)
-		upload.work += int64(part.Len()) // Some stores, ours among them, copy the parts to complete them.
+		upload.patience += timeToMove(int64(part.Len())) // Some stores, ours among them, copy the parts to complete them.
 		part.Reset()
 		if _, err := part.ReadFrom(io.LimitReader(rest, partSize)); err != nil {
 			return err

@@ -14,7 +14,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(r).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	return &metrics{
+	m := &metrics{
 		checkpoints: counter("turntable_checkpoints_total", "Checkpoints that this node made."),
 		superseded:  counter("turntable_checkpoints_superseded_total", "Checkpoints that lost to another node's."),
 		mergedBytes: counter("turntable_merged_bytes_total", "Bytes of merged files that this node wrote."),
@@ -23,4 +23,8 @@ func newMetrics(r prometheus.Registerer) *metrics {
 			Name: "turntable_upkeep_failures_total", Help: "Upkeep tasks that failed and will be tried again.",
 		}, []string{"task"}),
 	}
+	for _, task := range []string{"checkpoint", "mark", "merge", "poll", "sweep", "trim"} {
+		m.failures.WithLabelValues(task) // An alert sees the first failure only if there was a 0 before.
+	}
+	return m
 }

@@ -1,0 +1,75 @@
+# These take each cluster's nodes to be one job, whose name starts with "turntable".
+groups:
+  - name: turntable
+    rules:
+      - alert: TurntableTakesNoWrites
+        expr: sum by (job) (turntable_ready or up{job=~"turntable.*"} * 0) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No node takes writes.
+          description: Ask any node's /readyz why. Most often the catalog has lost its majority.
+
+      - alert: TurntableWritesRefused
+        expr: |
+          sum by (job) (rate(turntable_http_problems_total{code=~"unavailable|outcome_unknown"}[2m]))
+            > 0.05 * sum by (job) (rate(turntable_writes_total[2m]))
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Nodes answer 503 or 504 for more than one write in twenty.
+          description: If the nodes are ready, the store is failing or full. Their answers and logs say how.
+
+      - alert: TurntableNodeNotReady
+        expr: turntable_ready == 0 or up{job=~"turntable.*"} == 0
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} takes no writes."
+          description: It is down, or cannot reach the catalog or every member. It rejoins by itself once it can.
+
+      - alert: TurntableWritesSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(turntable_write_stage_seconds_bucket{stage="total"}[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: The p99 of a write is above half a second.
+          description: Compare the stages. A slow upload is the store, a slow swap is the catalog, and a slow commit alone is a busy holder.
+
+      - alert: TurntableOverloaded
+        expr: sum by (job) (rate(turntable_http_problems_total{code="overloaded"}[5m])) > 1
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: Nodes keep answering 429.
+          description: Add nodes if they are short of CPU. Otherwise writes are piling up behind the store or the catalog.
+
+      - alert: TurntableEvictingRepeatedly
+        expr: sum by (job) (increase(turntable_evictions_total[15m])) > 3
+        labels: {severity: warn}
+        annotations:
+          summary: Members keep being evicted.
+          description: The status page says who and why. Look for a flapping link, or a node starved of CPU.
+
+      - alert: TurntableUpkeepFailing
+        expr: sum by (job) (rate(turntable_upkeep_failures_total[5m])) > 0
+        for: 20m
+        labels: {severity: warn}
+        annotations:
+          summary: Checkpoints, merges or clean-up keep failing.
+          description: The nodes' logs name the table. Run `turntable verify` on it.
+
+      - alert: TurntableNoCheckpoints
+        expr: sum by (job) (increase(turntable_checkpoints_total[30m])) == 0 and sum by (job) (increase(turntable_writes_total[30m] offset 30m)) > 0 and sum by (job) (increase(turntable_writes_total[30m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Writes land, but nothing has moved from the catalog to the store for half an hour.
+          description: The catalog grows until it refuses writes. The nodes' logs say why upkeep fails.
+
+      - alert: TurntableEpochStuck
+        expr: max by (job) (changes(turntable_epoch[10m])) == 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: The cluster's epoch is not advancing.
+          description: Clean-up waits for epochs, so nothing is being deleted from the store.

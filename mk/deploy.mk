@@ -1,0 +1,13 @@
+.PHONY: test-alerts
+CI_TARGETS += test-alerts
+
+test-alerts: bin/promtool ## Play made-up troubles to the alert rules
+	bin/promtool test rules deploy/prometheus/alerts_test.yml
+
+# Debian's package is only unpacked, since installing it would start a server.
+bin/promtool:
+	mkdir -p bin/prometheus
+	if command -v promtool >/dev/null; then ln -s "$$(command -v promtool)" $@; else \
+		cd bin/prometheus && (apt-get download -qq prometheus || (apt-get update -qq && apt-get download -qq prometheus)) && \
+		dpkg -x prometheus_*.deb . && mv usr/bin/promtool ..; fi
+	rm -r bin/prometheus
