@@ -36,8 +36,7 @@ func nodeCommand() *cobra.Command {
 			"    --catalog https://127.0.0.1:7910 --store http://127.0.0.1:7900 --secret-file /etc/turntable/secret",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Turns = commit.Mode(turns); config.Turns != commit.Shared && config.Turns != commit.Classic &&
-				config.Turns != commit.Retry && config.Turns != commit.Lock {
+			if config.Turns = commit.Mode(turns); config.Turns != commit.Shared && config.Turns != commit.Classic {
 				return fmt.Errorf("--turns must be %s or %s", commit.Shared, commit.Classic)
 			}
 			if config.EpochLength < 100*time.Millisecond {

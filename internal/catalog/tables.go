@@ -124,9 +124,6 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, error)
 		},
 		Failure: []*pb.RequestOp{get(viewIDKey), get(headKey), get(epochKey)},
 	}
-	if namesAsKeys {
-		c.addNameKeys(req, s)
-	}
 	if s.Root != nil {
 		req.Success = append(req.Success, put(rootPrefix+s.Table, wire.Marshal(s.Root)))
 	}

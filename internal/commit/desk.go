@@ -45,7 +45,6 @@ type desk struct {
 	badView uint64
 
 	sharing
-	locking, locked, served bool
 }
 
 // submission is one of this node's own tries.
@@ -165,8 +164,6 @@ func (d *desk) advance() {
 		if d.prepare() {
 			d.vet()
 		}
-	case d.m.Mode == Retry || d.m.Mode == Lock:
-		d.advanceWithoutTickets()
 	case d.m.Mode == Classic:
 		d.advanceClassic()
 	default:

@@ -47,9 +47,6 @@ const (
 	Classic Mode = "classic"
 	// Shared keeps a turn until another claim comes, and swaps everyone's files in it.
 	Shared Mode = "shared"
-	// Retry and Lock are experiments that break the fixed rules: see experiment.go.
-	Retry Mode = "experiment-retry"
-	Lock  Mode = "experiment-lock"
 )
 
 // DefaultTurnLength is how long a shared turn lasts on one ticket, on average.
@@ -123,8 +120,6 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 			m.inTouch, m.touched = e.InTouch, now.Monotonic
 			m.tick()
 		}
-	case Locked:
-		m.desk(e.Table).onLocked()
 	case Drain:
 		m.draining = true
 		for _, d := range m.all {

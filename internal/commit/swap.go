@@ -145,7 +145,7 @@ func (d *desk) vet() (batch []*waiting) {
 	d.queue = slices.DeleteFunc(d.queue, func(w *waiting) bool {
 		isChange := w.Change.Kind != table.Append
 		if len(batch) > 0 && (isChange || batch[0].Change.Kind != table.Append) ||
-			len(batch) == swapLimit || inBatch[w.Write.Name] {
+			len(batch) == maxSwapWrites || inBatch[w.Write.Name] {
 			return false
 		}
 		result, wait := d.judge(w)
@@ -263,7 +263,6 @@ func (d *desk) onSwapped(e Swapped) {
 	if e.Refusal == table.NotRefused {
 		made = swap.Record
 		d.onLanded(made)
-		d.served = true
 	} else {
 		// An earlier copy may be what moved the head; then the load finds these names.
 		d.queue, d.reload = append(batch, d.queue...), true

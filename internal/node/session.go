@@ -29,7 +29,6 @@ type session struct {
 	serial  uint64
 	waiters map[table.Try]chan commit.Result
 	scratch wire.Writer
-	locks   sync.Map // table → *heldLock
 }
 
 func newSession(n *Node, self table.Incarnation, view member.View) *session {
@@ -113,10 +112,6 @@ func (s *session) stepLocked(event commit.Event) {
 			delete(s.waiters, e.Try)
 		case commit.Swap:
 			go s.swap(e)
-		case commit.Acquire:
-			go s.lock(e.Table)
-		case commit.Unlock:
-			s.unlock(e.Table)
 		case commit.Load:
 			go s.load(e)
 		case commit.LoadNames:
