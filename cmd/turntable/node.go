@@ -81,7 +81,7 @@ func nodeCommand() *cobra.Command {
 		"the time between one node's uploads; 250ms needs a tenth of the PUTs (default: a small share of the store's latency)")
 	flags.StringVar((*string)(&config.Hedge), "hedge", string(ingest.Ride), "how to get round slow uploads: ride, repeat or off")
 	flags.Int64Var(&config.MaxBody, "max-body", api.DefaultMaxBody, "the largest body of a write, in bytes")
-	flags.Int64Var(&config.CacheBytes, "cache-bytes", 32<<20, "memory for data read from the store")
+	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,
 		"the unit of clean-up's waiting; for tests only, since a shorter one also shortens how long keys are remembered")

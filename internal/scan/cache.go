@@ -51,7 +51,7 @@ func (c *cache) remove(key cacheKey) {
 
 // add keeps a copy of data, which may be a small part of a large buffer.
 func (c *cache) add(key cacheKey, data []byte) {
-	if len(data) > maxCachedSize {
+	if len(data) > maxCachedSize || c.get(key) != nil {
 		return
 	}
 	data = bytes.Clone(data)

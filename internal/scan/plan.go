@@ -75,16 +75,7 @@ func (s *Scanner) open(ctx context.Context, p *plan) iter.Seq2[*opened, error] {
 			}
 			extents = append(extents, f.Footer)
 			err := add(job[*opened]{bytes: length(extents), requests: 2, run: func(ctx context.Context) (*opened, error) {
-				data, err := s.fetcher.fetch(ctx, f.Object, extents, p.cached)
-				if err != nil {
-					return nil, err
-				}
-				last := len(data) - 1
-				footer, err := rows.ParseFooter(f, data[last])
-				if err != nil {
-					return nil, fmt.Errorf("%s: %w", f.Object, err)
-				}
-				return &opened{file: f, footer: footer, stripes: data[:last]}, nil
+				return s.openFile(ctx, f, extents, p.cached)
 			}})
 			if err != nil {
 				return err
@@ -92,6 +83,24 @@ func (s *Scanner) open(ctx context.Context, p *plan) iter.Seq2[*opened, error] {
 		}
 		return nil
 	})
+}
+
+// openFile takes the extents of some stripes and, last, of the footer.
+func (s *Scanner) openFile(ctx context.Context, f *table.MergedFile, extents []table.Extent, cached bool) (*opened, error) {
+	// The next lookup will almost surely need another stripe, unless there is only one.
+	data, err := s.fetcher.fetch(ctx, f.Object, extents, cached && f.Stripes == 1)
+	if err != nil {
+		return nil, err
+	}
+	last := len(data) - 1
+	footer, err := rows.ParseFooter(f, data[last])
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.Object, err)
+	}
+	if cached {
+		s.fetcher.cache.add(cacheKey{f.Object, f.Footer}, data[last])
+	}
+	return &opened{file: f, footer: footer, stripes: data[:last]}, nil
 }
 
 func (s *Scanner) planGroups(p *plan, o *opened, add func(job[*part]) error) error {

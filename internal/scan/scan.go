@@ -38,7 +38,7 @@ type Config struct {
 	Catalog Catalog
 	Store   store.Store
 	Archive Archive
-	// CacheBytes bounds the cache of footers, index stripes and small files. Zero turns it off.
+	// CacheBytes bounds the cache of footers and small files. Zero turns it off.
 	CacheBytes int64
 	// GroupBytes is for tests and measurements: see rows.NewMerger.
 	GroupBytes int
