@@ -20,8 +20,10 @@ const (
 
 	// maxTailFiles is how many copies of parts of the tail pile up before one replaces them.
 	maxTailFiles = 16
-	// maxTailFileBytes bounds the input of one merge.
-	maxTailFileBytes = 64 << 20
+	// A run of the tail ends once it has so many writes, which a merge fetches in one wave, or bytes.
+	runWrites, runBytes = 128, 64 << 20
+	// maxMerges is how many runs of one tail are copied at once.
+	maxMerges = 4
 )
 
 func pointerKey(name string) string { return "iceberg/" + name }
@@ -126,25 +128,24 @@ func (s *Server) gather(ctx context.Context, snap *table.Snapshot, parent *publi
 	copies, copied := reusable(snap, parent)
 	var manifest *archive.Manifest
 	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(1 + maxMerges)
 	g.Go(func() (err error) {
 		manifest, err = s.cfg.Archive.Manifest(ctx, snap.Root)
 		return err
 	})
-	g.Go(func() error {
-		key := func() string { return newStem(snap) + ".parquet" }
-		for _, run := range runs(snap.Tail, copied) {
-			f, err := s.cfg.Merger.Merge(ctx, snap.Root.Schema, key, nil, run)
-			if err != nil {
-				return fmt.Errorf("copying the tail of %s: %w", snap.Table, err)
-			}
-			copies.files = append(copies.files, f)
-		}
-		return nil
-	})
+	key := func() string { return newStem(snap) + ".parquet" }
+	missing := runs(snap.Tail, copied)
+	made := make([]table.MergedFile, len(missing))
+	for i, run := range missing {
+		g.Go(func() (err error) {
+			made[i], err = s.cfg.Merger.Merge(ctx, snap.Root.Schema, key, nil, run)
+			return err
+		})
+	}
 	if err := g.Wait(); err != nil {
 		return contents{}, err
 	}
-	return contents{files: slices.Concat(manifest.Files, copies.files), epoch: copies.epoch}, nil
+	return contents{files: slices.Concat(manifest.Files, copies.files, made), epoch: copies.epoch}, nil
 }
 
 // reusable returns parent's copies of the tail and the version that they reach, if they
@@ -170,7 +171,7 @@ func reusable(snap *table.Snapshot, parent *publication) (contents, uint64) {
 
 // runs cuts the versions above after into runs that have rows and are worth one file each.
 func runs(tail []table.Record, after uint64) (all [][]table.Record) {
-	var start int
+	var start, writes int
 	var size int64
 	for i := range tail {
 		if tail[i].Version <= after {
@@ -179,12 +180,12 @@ func runs(tail []table.Record, after uint64) (all [][]table.Record) {
 		}
 		for _, w := range tail[i].Writes {
 			if w.Rows > 0 {
-				size += w.File.Length
+				writes, size = writes+1, size+w.File.Length
 			}
 		}
-		if size >= maxTailFileBytes || size > 0 && i == len(tail)-1 {
+		if writes >= runWrites || size >= runBytes || writes > 0 && i == len(tail)-1 {
 			all = append(all, tail[start:i+1])
-			start, size = i+1, 0
+			start, writes, size = i+1, 0, 0
 		}
 	}
 	return all

@@ -99,7 +99,7 @@ func TestALargeTailIsCopiedInRuns(t *testing.T) {
 	write := func(version uint64, rows, size int64) table.Record {
 		return table.Record{Version: version, Writes: []table.Write{{Rows: rows, File: table.File{Length: size}}}}
 	}
-	tail := []table.Record{write(1, 1, 9), write(2, 1, 9), write(3, 1, maxTailFileBytes), write(4, 0, 0), write(5, 1, 9)}
+	tail := []table.Record{write(1, 1, 9), write(2, 1, 9), write(3, 1, runBytes), write(4, 0, 0), write(5, 1, 9)}
 	if got := runs(tail, 1); len(got) != 2 || got[0][0].Version != 2 || len(got[0]) != 2 || len(got[1]) != 2 {
 		t.Errorf("runs are %v", got)
 	}
