@@ -1,0 +1,12 @@
+# The protocol's model (spec/). It needs spin and a C compiler.
+CI_TARGETS += model
+
+.PHONY: model model-deep spin
+model: spin ## Check the model, and that it fails without each of its guards
+	spec/check
+
+model-deep: spin ## Check the model's larger configurations
+	JOBS=2 MEMORY_MB=8000 spec/check spec/configurations-deep
+
+spin:
+	@command -v spin >/dev/null || { apt-get update -qq && apt-get install -y -qq spin gcc; }
