@@ -32,7 +32,7 @@ type desk struct {
 	// load that began afterwards has come back.
 	reload       bool
 	loading      bool
-	loadFailed   bool // the last one, so the next is no fresh start
+	loadTimedOut bool // the last one, so the next is no fresh start
 	loadingNames bool
 
 	swap     *table.Swap // in flight, or of unknown outcome

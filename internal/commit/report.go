@@ -21,7 +21,7 @@ func (m *Machine) Health() Health {
 	for _, d := range m.busy {
 		h.OpenClaims += d.line.Open()
 		h.Unanswered += len(d.mine)
-		h.Stuck = h.Stuck || (d.swap != nil || d.loading || d.loadFailed) && m.since(d.asked) >= stuckAfter
+		h.Stuck = h.Stuck || (d.swap != nil || d.loading || d.loadTimedOut) && m.since(d.asked) >= stuckAfter
 		if d.mustPassOn() {
 			h.Keeping++
 		}

@@ -60,7 +60,7 @@ func (d *desk) serve() {
 // prepare brings the ledger up to date if anything waits for it, and reports whether it is.
 func (d *desk) prepare() bool {
 	if len(d.queue) == 0 && !d.invited {
-		d.loadFailed = false
+		d.loadTimedOut = false
 		return false
 	}
 	d.used = d.m.now.Monotonic
@@ -71,7 +71,7 @@ func (d *desk) prepare() bool {
 		if l != nil {
 			load.After = l.head.Version
 		}
-		if !d.loadFailed {
+		if !d.loadTimedOut {
 			d.asked = d.m.now.Monotonic
 		}
 		d.loading, d.reload = true, false
@@ -93,7 +93,8 @@ func (d *desk) waitsForStore() bool {
 }
 
 func (d *desk) onLoaded(e *Loaded) {
-	d.loading, d.loadFailed = false, e.Failed
+	// A load that fails at once says something about the table, and no eviction would help.
+	d.loading, d.loadTimedOut = false, e.Failed && d.m.since(d.asked) >= stuckAfter
 	s := &e.Snapshot
 	switch {
 	case e.Failed:
