@@ -2,7 +2,8 @@
 
 | bug | layer that found it | fix |
 | --- | --- | --- |
-| A holder whose loads from the catalog kept failing was never evicted: each retry restarted the clock that says "stuck". Latent: it needs loads that fail in under 2.5 s, as the simulator's do; the real client retries for 4 s. | simulator, 7 of the first 3,000 seeds | A run of failed loads counts as one wait. `10-heartbeats-flow-while-commits-hang.script` |
+| A holder whose loads from the catalog kept timing out was never evicted: each retry restarted the clock that says "stuck". Latent: it needs loads that time out in under 2.5 s, as the simulator's do; the real client retries for 4 s. | simulator, 7 of the first 3,000 seeds | A run of loads that time out counts as one wait. The first fix counted every failed load, and so would have let one unreadable table evict each of its holders in turn. `10-heartbeats-flow-while-commits-hang.script` |
 | A node whose request to join landed long after it had been cut off called itself ready for about 2 s more, past the promised 5 s. | simulator, 1 seed in 30,000 | A new member judges at once by the silence it has already seen. `bug-late-join-behind-a-cut.script` |
 | A node in a minority, cut off from its last friends just as they evicted the rest, counted their old pongs as a majority of the new view and called itself ready. | simulator, 1 seed in 30,000 | After the view shrinks, an isolated node needs fresh pongs. `bug-minority-becomes-majority-on-old-pongs.script` |
 | A batch of 1,000 deletes had the same 2 s as a small PUT. Our store needs milliseconds; SeaweedFS needed longer, so each try timed out, and clean-up would have failed on any store like it. | the store's suite on a server we didn't write | Deletes get 30 ms more for each key, and listings 3 s more. `TestALongDeleteIsWaitedFor` |
+| A peer's message with the highest possible ticket made a node that was alone in its view claim for ever, and overflow its stack. | reading the code, then `commit.FuzzMachine` | Counters above 2⁶³ don't decode. |

@@ -1,6 +1,10 @@
 package table
 
-import "github.com/turntable-db/turntable/internal/wire"
+import (
+	"math"
+
+	"github.com/turntable-db/turntable/internal/wire"
+)
 
 // format leads or ends every stored value. A build refuses any other.
 const format = 1
@@ -14,6 +18,9 @@ func (t Ticket) Encode(w *wire.Writer) {
 // Decode reads what Encode wrote.
 func (t *Ticket) Decode(r *wire.Reader) {
 	t.Counter, t.Incarnation = r.Fixed(), Incarnation(r.Fixed())
+	if t.Counter > math.MaxInt64 {
+		r.Fail(wire.ErrMalformed) // no counter gets there, and the one after it must not wrap
+	}
 }
 
 // Encode appends x.
