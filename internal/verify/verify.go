@@ -3,6 +3,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,20 @@ type checker struct {
 	report Report
 }
 
+// watched ends the check when the store fails, which says nothing about the table.
+type watched struct {
+	store.Store
+	giveUp context.CancelCauseFunc
+}
+
+func (w watched) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	b, err := w.Store.Get(ctx, key, offset, length)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrDamaged) {
+		w.giveUp(err)
+	}
+	return b, err
+}
+
 // Table checks the newest version of a table, and so all before it. An error means that
 // the check could not be made; what it finds is in the report.
 func Table(ctx context.Context, catalog scan.Catalog, s store.Store, name string) (Report, error) {
@@ -56,11 +71,14 @@ func Table(ctx context.Context, catalog scan.Catalog, s store.Store, name string
 	if err != nil {
 		return Report{}, err
 	}
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	s = watched{s, giveUp}
 	c := &checker{catalog: catalog, store: s, archive: archive.New(s), snap: snap}
 	c.report = Report{Table: name, Versions: snap.Head.Version, Rows: snap.Head.Rows, Problems: []string{}}
 	// The tail comes first, since its packs are the first to be deleted.
 	if err := c.checkTail(ctx); err != nil {
-		return Report{}, err
+		return Report{}, cmp.Or(context.Cause(ctx), err)
 	}
 	m, err := c.archive.Manifest(ctx, snap.Root)
 	if err == nil {
@@ -73,7 +91,7 @@ func Table(ctx context.Context, catalog scan.Catalog, s store.Store, name string
 		c.checkChain(ctx, m)
 	}
 	slices.Sort(c.report.Problems)
-	return c.report, ctx.Err()
+	return c.report, context.Cause(ctx)
 }
 
 func (c *checker) problemf(format string, args ...any) {

@@ -2,7 +2,9 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -104,5 +106,18 @@ func TestVerifyNamesWhatIsWrong(t *testing.T) {
 		if c.want == "" && (report.Writes != 4 || report.Rows != 8 || report.MergedFiles != 1 || report.TailFiles != 1) {
 			t.Errorf("%s: got %+v", name, report)
 		}
+	}
+}
+
+type downStore struct{ store.Store }
+
+func (downStore) Get(context.Context, string, int64, int64) ([]byte, error) {
+	return nil, io.ErrClosedPipe
+}
+
+func TestAStoreThatIsDownIsNoDamage(t *testing.T) {
+	s := newSample(t.Context(), nil)
+	if report, err := Table(t.Context(), s, downStore{s}, "t"); !errors.Is(err, io.ErrClosedPipe) {
+		t.Errorf("got %+v, %v", report, err)
 	}
 }
