@@ -32,6 +32,8 @@ type catalog struct {
 	queue             []func() // what reached it during a stall
 	lostReplies, late float64  // chances
 
+	lostViews float64 // the chance that a watch misses one, so that only a renewal brings it
+
 	newest *request   // the swap sent last
 	held   []*request // swaps that a script keeps in the network
 }
@@ -170,7 +172,7 @@ func (c *catalog) install(next member.View) {
 	}
 	c.watch.noteMinorities()
 	for _, h := range c.hosts {
-		if p := h.process; p != nil && !h.noCatalog && !c.chance(c.lostReplies) {
+		if p := h.process; p != nil && !h.noCatalog && !c.chance(c.lostViews) {
 			c.after(c.around(2*c.latency), func() { p.do(func() { p.tellMember(member.ViewSeen{View: next}) }) })
 		}
 	}

@@ -53,6 +53,7 @@ type incarnation struct {
 	*commit.Machine
 	process *process
 	serial  uint64
+	swaps   map[string]bool        // the tables with a swap that has had no definite answer
 	acks    map[claim]incarnations // as delivered by the network, whatever the machine believes
 }
 
@@ -193,7 +194,7 @@ func (p *process) onStatus(s member.Status) {
 	}
 	if p.current == nil {
 		machine := commit.New(commit.Config{Self: s.Self, Name: p.host.name, Mode: p.Mode, TurnLength: p.turnLength})
-		p.current = &incarnation{Machine: machine, process: p, acks: map[claim]incarnations{}}
+		p.current = &incarnation{Machine: machine, process: p, swaps: map[string]bool{}, acks: map[claim]incarnations{}}
 		p.current.step("", commit.EpochSeen{Epoch: p.epoch})
 	}
 	p.current.step("", view)
@@ -221,7 +222,9 @@ func (c *incarnation) step(name string, event commit.Event) {
 		p.tracef("%s.%d gets %s", p.host.name, c.Self, describe(event))
 	}
 	effects := c.Step(commit.Now{Monotonic: p.now, Wall: (time.Hour + p.now + p.skew).Microseconds()}, event)
-	p.watch.onStep(c, name)
+	if e, ok := event.(commit.Swapped); ok && !e.Unknown {
+		delete(c.swaps, name)
+	}
 	for _, effect := range effects {
 		if p.Trace != nil {
 			p.tracef("%s.%d does %s", p.host.name, c.Self, describe(effect))
@@ -232,6 +235,7 @@ func (c *incarnation) step(name string, event commit.Event) {
 		case commit.Load:
 			p.catalog.load(c, e)
 		case commit.Swap:
+			c.swaps[e.Table] = true
 			p.catalog.swap(c, e.Swap)
 		case commit.LoadNames:
 			p.store.loadNames(c, e)
@@ -241,6 +245,7 @@ func (c *incarnation) step(name string, event commit.Event) {
 			p.clients.onResult(e.Result)
 		}
 	}
+	p.watch.onStep(c, name)
 }
 
 func (p *process) deliver(e envelope) {

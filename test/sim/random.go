@@ -111,6 +111,9 @@ func (d *drawing) oneFault() {
 }
 
 func (d *drawing) storm() {
+	if d.IntN(3) == 0 {
+		d.say("lose %d%% views", d.from(20, 100))
+	}
 	for range d.from(3, 14) {
 		d.fault()
 		if d.IntN(4) > 0 {

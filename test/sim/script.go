@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/commit"
 	"github.com/turntable-db/turntable/internal/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -71,6 +72,8 @@ func (a *words) direct(verb string) bool {
 	switch verb {
 	case "nodes":
 		a.found(a.number(), a.accept("cold"))
+	case "turns":
+		a.Mode, a.turnLength = commit.Mode(a.word()), a.duration()
 	case "tables":
 		for n := a.number(); len(a.catalog.tables) < n; {
 			a.catalog.addTable()
@@ -213,7 +216,7 @@ func (a *words) setChance(verb string) {
 	percent := a.word()
 	chance := map[string]*float64{
 		"lose messages": &a.network.loss, "repeat messages": &a.network.repeats, "delay messages": &a.network.delays,
-		"lose replies": &a.catalog.lostReplies, "delay requests": &a.catalog.late,
+		"lose replies": &a.catalog.lostReplies, "delay requests": &a.catalog.late, "lose views": &a.catalog.lostViews,
 		"fail objects": &a.store.failures, "delay objects": &a.store.slow,
 	}[verb+" "+a.word()]
 	n, err := strconv.Atoi(strings.TrimSuffix(percent, "%"))
@@ -248,7 +251,8 @@ func (a *words) cut() {
 // heal ends every fault. Killed processes stay dead: no one must need them back.
 func (w *world) heal() {
 	w.network.cuts, w.network.weather = nil, weather{}
-	w.catalog.lostReplies, w.catalog.late, w.store.failures, w.store.slow = 0, 0, 0, 0
+	w.catalog.lostReplies, w.catalog.late, w.catalog.lostViews = 0, 0, 0
+	w.store.failures, w.store.slow = 0, 0
 	w.catalog.release()
 	for _, h := range w.hosts {
 		h.faults = faults{destroyed: h.destroyed}

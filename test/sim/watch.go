@@ -68,7 +68,7 @@ func (w *watch) onStep(c *incarnation, name string) {
 }
 
 func (w *watch) checkHolders(c *incarnation, t *history) {
-	held := !c.Turn(t.name).Held.IsZero() && w.catalog.alive(c.Self)
+	held := (c.swaps[t.name] || !c.Turn(t.name).Held.IsZero()) && w.catalog.alive(c.Self)
 	t.holders = slices.DeleteFunc(t.holders, func(h *incarnation) bool { return h == c || !w.catalog.alive(h.Self) })
 	if held {
 		if t.holders = append(t.holders, c); len(t.holders) > 1 {
