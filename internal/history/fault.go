@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ type Fault struct {
 type Stall struct {
 	Fault
 	// LongestMS is the longest that a write waited without any of its tries going to a
-	// victim, during the fault or while the cluster recovered from it.
+	// victim, or that another node refused writes, during the fault or the recovery from it.
 	LongestMS float64 `json:"longest_ms"`
 	Writes    int     `json:"writes"` // how many such writes there were
 }
@@ -68,21 +69,13 @@ func (r *Record) Stalls(faults []Fault, findings *Findings) []Stall {
 		s.victim = r.among(f.Victims)
 		stalls[i].Fault, spans[i] = f, s
 	}
-	ends := r.endsOfOthers(spans)
+	waits, refusals := r.waitsOfOthers(spans), r.refusalsOfOthers(spans)
 	for i, s := range spans {
 		stall := &stalls[i]
 		var longest time.Duration
-		for w, end := range ends {
-			due := r.Writes[w].Due
-			if end > s.start && due < s.until {
-				if stall.Outage {
-					due = max(due, s.end)
-				}
-				// A write that runs into the next fault counts in full for that one.
-				longest = max(longest, min(end, s.next)-due)
-				stall.Writes++
-			}
-		}
+		longest, stall.Writes = s.longest(waits, stall.Outage)
+		refusal, _ := s.longest(refusals, stall.Outage)
+		longest = max(longest, refusal)
 		stall.LongestMS = float64(longest.Microseconds()) / 1000
 		if longest > StallLimit {
 			findings.Add(Violationf(Stalled, "%s of %v held a write through other nodes for %v", stall.Name, stall.Victims, longest))
@@ -105,24 +98,71 @@ func (r *Record) among(names []string) []bool {
 	return in
 }
 
-// endsOfOthers returns for each write when it ended or first turned to a victim, whichever
-// came first; or 0 if it began with a victim.
-func (r *Record) endsOfOthers(spans []span) []time.Duration {
-	ends, begins := make([]time.Duration, len(r.Writes)), make([]time.Duration, len(r.Writes))
-	for w, f := range r.Fates() {
-		ends[w], begins[w] = f.Ended, never
+// delay is a time during which a writer was kept waiting.
+type delay struct{ from, to time.Duration }
+
+// longest returns the longest of the delays that overlap the span, and how many do.
+func (s span) longest(delays []delay, fromEnd bool) (longest time.Duration, count int) {
+	for _, d := range delays {
+		if d.to > s.start && d.from < s.until {
+			if fromEnd {
+				d.from = max(d.from, s.end)
+			}
+			// A delay that runs into the next fault counts in full for that one.
+			longest = max(longest, min(d.to, s.next)-d.from)
+			count++
+		}
 	}
+	return longest, count
+}
+
+func toVictim(t Try, spans []span) bool {
+	return slices.ContainsFunc(spans, func(s span) bool { return s.victim[t.Node] && t.Answered > s.start && t.Sent < s.until })
+}
+
+// waitsOfOthers has, for each write that did not begin with a victim, the time until it
+// ended or turned to one.
+func (r *Record) waitsOfOthers(spans []span) (waits []delay) {
+	fates, begins := r.Fates(), slices.Repeat([]time.Duration{never}, len(r.Writes))
 	for _, t := range r.Tries {
 		begins[t.Write] = min(begins[t.Write], t.Sent)
 	}
 	for _, t := range r.Tries {
-		if slices.ContainsFunc(spans, func(s span) bool { return s.victim[t.Node] && t.Answered > s.start && t.Sent < s.until }) {
-			if ends[t.Write] = min(ends[t.Write], t.Sent); t.Sent == begins[t.Write] {
-				ends[t.Write] = 0
-			}
+		if toVictim(t, spans) {
+			fates[t.Write].Ended = min(fates[t.Write].Ended, t.Sent)
 		}
 	}
-	return ends
+	for w, f := range fates {
+		if f.Ended > begins[w] {
+			waits = append(waits, delay{r.Writes[w].Due, f.Ended})
+		}
+	}
+	return waits
+}
+
+// refusalsOfOthers has each time from a healthy node's failing a try to its acknowledging
+// a later one: what a client that knows only that node would wait. Waits alone would miss
+// it, since a refused write soon turns to a victim if there are many.
+func (r *Record) refusalsOfOthers(spans []span) (refusals []delay) {
+	failing := make([]*delay, len(r.Nodes))
+	for _, t := range slices.SortedFunc(slices.Values(r.Tries), func(a, b Try) int { return cmp.Compare(a.Answered, b.Answered) }) {
+		d := failing[t.Node]
+		switch acknowledged := t.Outcome.Acknowledged(); {
+		case toVictim(t, spans) || acknowledged && (d == nil || t.Sent < d.from):
+		case acknowledged:
+			refusals, failing[t.Node] = append(refusals, delay{d.from, t.Answered}), nil
+		case d == nil:
+			failing[t.Node] = &delay{t.Sent, t.Answered}
+		default:
+			d.to = t.Answered
+		}
+	}
+	for _, d := range failing {
+		if d != nil {
+			refusals = append(refusals, *d)
+		}
+	}
+	return refusals
 }
 
 // answers is how some nodes answered the tries sent once they had had time to notice a fault.

@@ -55,6 +55,11 @@ func TestStalls(t *testing.T) {
 			Fault{Victims: []string{"a"}},
 			[][]Try{{try(b, 10, 20, 0), try(c, 20, 26, 200)}}, 16000, []Broken{Stalled},
 		},
+		"healthy nodes refuse, and the retries go to a victim": {
+			Fault{Victims: []string{"a"}},
+			[][]Try{{try(b, 10, 11, 503), try(a, 11, 30, 0), try(c, 30, 31, 200)}, {try(b, 20, 21, 503)}, {try(b, 26, 27, 200)}},
+			17000, []Broken{Stalled},
+		},
 		"an outage counts from its end": {
 			Fault{Outage: true}, [][]Try{{try(b, 10, 20, 0), try(c, 20, 32, 200)}}, 2000, nil,
 		},
