@@ -139,16 +139,16 @@ func (d *decoder) appendChunk(v *Vector, c chunk, wanted []int32) error {
 		if d.header.Type != format.DataPage || n <= 0 || n > pageRows {
 			return malformed("a %s of %d rows", d.header.Type, n)
 		}
-		if wanted == nil {
+		here, _ := slices.BinarySearch(wanted, int32(row+n))
+		if wanted == nil || here == n {
 			err = d.appendPage(v, c, body, n)
-		} else if here, _ := slices.BinarySearch(wanted, int32(row+n)); here > 0 {
+		} else if here > 0 {
 			err = d.appendFromPage(v, c, body, n, wanted[:here], row)
-			wanted = wanted[here:]
 		}
 		if err != nil {
 			return err
 		}
-		row += n
+		wanted, row = wanted[here:], row+n
 	}
 	if row != c.rows {
 		return malformed("%d values for %d rows", row, c.rows)

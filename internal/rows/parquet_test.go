@@ -206,9 +206,10 @@ func FuzzReadMerged(f *testing.F) {
 		for i := range footer.Groups {
 			g := &footer.Groups[i]
 			selection.NeedsGroup(g, cut(file, selection.Stripes(&described)...))
-			if b, err := selection.Reader(0, 1).FromGroup(g, cut(file, selection.Chunks(g)...)); err == nil {
+			_ = selection.Reader(0, 1).FromGroup(g, cut(file, selection.Chunks(g)...), func(b *rows.Batch) error {
 				b.AppendNDJSON(nil)
-			}
+				return nil
+			})
 		}
 	})
 }

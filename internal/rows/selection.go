@@ -130,29 +130,54 @@ type Reader struct {
 	after, through uint64
 	in, out        *Batch
 	tested         Vector
+	wanted         []int32 // rows of a group
 }
 
-// FromGroup returns the matching rows of g, given the bytes of Chunks(g). Each condition
-// is tested only on the rows that are left, and only pages with such a row are decoded.
-func (r *Reader) FromGroup(g *Group, chunks [][]byte) (*Batch, error) {
-	r.out.reset(r.output)
-	var wanted []int32
-	for _, c := range slices.Concat(r.conditions, r.versionConditions(g)) {
-		r.tested.reset(r.source[c.column].Type)
-		if err := g.appendColumn(&r.tested, r.source, c.column, chunks, wanted); err != nil {
-			return nil, err
+// FromGroup passes on the matching rows of g, given the bytes of Chunks(g). It goes a page's
+// rows at a time, so that a slow client holds up little memory.
+func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) error {
+	conditions := slices.Concat(r.conditions, r.versionConditions(g))
+	for lo := 0; lo < g.Rows; lo += pageRows {
+		r.wanted = r.wanted[:0]
+		for row := lo; row < min(lo+pageRows, g.Rows); row++ {
+			r.wanted = append(r.wanted, int32(row))
 		}
-		if wanted = c.narrow(&r.tested, wanted); len(wanted) == 0 {
-			return r.out, nil
+		if err := r.pickWanted(g, chunks, conditions); err != nil {
+			return err
+		}
+		if err := each(r.out); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pickWanted fills r.out with the wanted rows that match. Each condition is tested only on
+// the rows that are left, and once none is, nothing more is decoded.
+func (r *Reader) pickWanted(g *Group, chunks [][]byte, conditions []condition) error {
+	r.out.reset(r.output)
+	for _, c := range conditions {
+		r.tested.reset(r.source[c.column].Type)
+		if err := g.appendColumn(&r.tested, r.source, c.column, chunks, r.wanted); err != nil {
+			return err
+		}
+		kept := r.wanted[:0]
+		for i, row := range r.wanted {
+			if c.holds(&r.tested, i) {
+				kept = append(kept, row)
+			}
+		}
+		if r.wanted = kept; len(kept) == 0 {
+			return nil
 		}
 	}
 	for i, c := range r.columns {
-		if err := g.appendColumn(&r.out.Columns[i], r.source, c, chunks, wanted); err != nil {
-			return nil, err
+		if err := g.appendColumn(&r.out.Columns[i], r.source, c, chunks, r.wanted); err != nil {
+			return err
 		}
 	}
-	r.out.Rows = r.out.Columns[0].Len()
-	return r.out, nil
+	r.out.Rows = len(r.wanted)
+	return nil
 }
 
 // versionConditions returns what it takes to leave out g's rows of other versions.
@@ -169,21 +194,6 @@ func (r *Reader) versionConditions(g *Group) (conditions []condition) {
 		add(less|equal, r.through)
 	}
 	return conditions
-}
-
-// narrow returns those of the wanted rows that satisfy c, given their values. Nil wants all.
-func (c *condition) narrow(values *Vector, wanted []int32) []int32 {
-	kept := wanted[:0]
-	for i := range values.Len() {
-		switch {
-		case !c.holds(values, i):
-		case wanted == nil:
-			kept = append(kept, int32(i))
-		default:
-			kept = append(kept, wanted[i])
-		}
-	}
-	return kept
 }
 
 // FromFiles passes on the matching rows of some writes' files, in batches of a bounded size.

@@ -13,6 +13,7 @@ const (
 	mergeWindow  = 8 << 20
 	glanceWindow = 256 << 10 // a read of the first few rows, which the first part is likely to have
 	spareBytes   = 32 << 20  // for all of a node's reads and merges together
+	ownBytes     = 2 << 20   // for each of them whatever the others do: enough for a lookup
 	// A request fills at least so much of a window, which bounds the number in flight.
 	requestWeight = 64 << 10
 	maxJobsAhead  = 128
@@ -33,9 +34,9 @@ type promise[T any] struct {
 }
 
 // ahead runs the jobs that list adds side by side, and yields their results in order, up to
-// the first error. Jobs that are started but not yet consumed fit in window. Beyond one of
-// them, they also borrow from spare, and do without if it has run out. So a node's memory is
-// bounded by spare and one job for each reader, and a stalled reader can slow others but not stop them.
+// the first error. Jobs that are started but not yet consumed fit in window. They borrow their
+// memory from spare, and if that has run out make do with ownBytes, or one job if it is larger.
+// So a node's memory is bounded, and stalled readers cannot stop the others.
 func ahead[T any](ctx context.Context, spare *semaphore.Weighted, window int64,
 	list func(ctx context.Context, add func(job[T]) error) error,
 ) iter.Seq2[T, error] {
@@ -45,7 +46,7 @@ func ahead[T any](ctx context.Context, spare *semaphore.Weighted, window int64,
 		var listErr error
 		go func() {
 			defer close(started)
-			a := allowance{spare: spare, window: semaphore.NewWeighted(window), own: semaphore.NewWeighted(1)}
+			a := allowance{spare: spare, window: semaphore.NewWeighted(window), own: semaphore.NewWeighted(ownBytes)}
 			listErr = list(ctx, func(j job[T]) error {
 				release, err := a.take(ctx, j.bytes, min(max(j.bytes, j.requests*requestWeight), window))
 				if err != nil {
@@ -93,7 +94,7 @@ func (a allowance) take(ctx context.Context, bytes, weight int64) (release func(
 	}
 	from := a.spare
 	if !from.TryAcquire(bytes) {
-		from, bytes = a.own, 1
+		from, bytes = a.own, min(bytes, ownBytes)
 		if err := from.Acquire(ctx, bytes); err != nil {
 			return nil, err
 		}

@@ -115,7 +115,7 @@ func (s *Scanner) Verify(ctx context.Context, schema table.Schema, f table.Merge
 		for i := range b.Rows {
 			v := uint64(versions.Int(i))
 			if v < version || v > f.Last {
-				return fmt.Errorf("%s: a row of version %d is out of place", f.Object, v)
+				return fmt.Errorf("a row of version %d is out of place", v)
 			}
 			count, version = count+1, v
 		}

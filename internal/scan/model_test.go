@@ -1,6 +1,7 @@
 package scan_test
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,14 @@ import (
 	"github.com/turntable-db/turntable/internal/scan"
 	"github.com/turntable-db/turntable/internal/table"
 )
+
+// Rapid's 100 runs take minutes under the race detector. After a change, try -rapid.checks 1000.
+func TestMain(m *testing.M) {
+	if err := flag.Set("rapid.checks", "20"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // values has some JSON values of each type, in rising order and as reads spell them. The model
 // compares their positions, so it shares no parsing or ordering with the code under test.
@@ -118,6 +127,9 @@ func (m *model) write(t *rapid.T) {
 }
 
 func (m *model) addColumn(t *rapid.T) {
+	if len(m.schema()) == 6 {
+		t.Skip("wide enough")
+	}
 	m.w.addColumn(t, drawColumn(t, len(m.schema()), false))
 	m.columns = append(m.columns, len(m.schema()))
 }

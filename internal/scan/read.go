@@ -84,11 +84,10 @@ func (p *part) decode(reader *rows.Reader, each func(*rows.Batch) error) error {
 	if p.group == nil {
 		return reader.FromFiles(p.versions, p.data, each)
 	}
-	b, err := reader.FromGroup(p.group, p.data)
-	if err != nil {
+	if err := reader.FromGroup(p.group, p.data, each); err != nil {
 		return fmt.Errorf("%s: %w", p.file.Object, err)
 	}
-	return each(b)
+	return nil
 }
 
 // pass yields those rows of a rows.Reader's batch that the caller has not had, up to the limit.

@@ -57,6 +57,8 @@ func TestALookupFetchesLittle(t *testing.T) {
 	f, total := w.manifest.Files[0], w.fill(t, 200, 20)
 	w.expect(t, allRows, lines(0, total))
 
+	w.expect(t, scan.Query{After: 3, Version: new(uint64(15)), Where: []string{"n.ge.7000"}, Limit: -1}, lines(7000, 30_000))
+
 	const lookups = 100
 	w.gets.Store(0)
 	w.bytesGot.Store(0)
