@@ -1,0 +1,19 @@
+# Needs Python 3.10 or later, Java 17 or later, and Maven.
+ICEBERG_VERSION := 1.12.0
+ICEBERG_JARS := iceberg-spark-runtime-4.1_2.13 iceberg-aws-bundle
+READERS := .venv-readers
+CI_TARGETS += test-readers
+
+.PHONY: test-readers
+
+test-readers: build $(READERS)/installed ## Read a real cluster with PyIceberg, DuckDB and Spark
+	ICEBERG_JARS=$(READERS)/jars $(READERS)/bin/pytest -q -p no:cacheprovider test/readers $(READERS_FLAGS)
+
+$(READERS)/installed: test/readers/requirements.txt mk/readers.mk
+	python3 -m venv --clear $(READERS)
+	$(READERS)/bin/pip install -q -r $<
+	for jar in $(ICEBERG_JARS); do \
+		mvn -q -B dependency:copy -Dartifact=org.apache.iceberg:$$jar:$(ICEBERG_VERSION) \
+			-DoutputDirectory=$(READERS)/jars || exit; \
+	done
+	touch $@

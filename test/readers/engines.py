@@ -1,0 +1,67 @@
+"""The outside engines, behind one interface. Each is set up as docs/iceberg.md tells users to."""
+
+import os
+import pathlib
+
+import pyarrow
+import pyiceberg.catalog
+import pyspark.sql
+
+import local
+
+
+class PyIceberg:
+    def __init__(self, cluster, url):
+        self.catalog = pyiceberg.catalog.load_catalog(
+            "turntable", type="rest", uri=f"{url}/iceberg", token=cluster.token, **local.s3_keys(cluster.store),
+            **{"s3.region": local.REGION})
+
+    def read(self, table, where="true", version=None):
+        return self.catalog.load_table(f"default.{table}").scan(where, snapshot_id=version).to_arrow()
+
+    def tables(self):
+        return [name for _, name in self.catalog.list_tables("default")]
+
+    def insert(self, table):
+        self.catalog.load_table(f"default.{table}").append(pyarrow.table({"n": [1]}))
+
+
+class DuckDB:
+    def __init__(self, cluster, url):
+        self.db = local.attach_duckdb(cluster, url)
+
+    def read(self, table, where="true", version=None):
+        at = f"AT (VERSION => {version})" if version else ""
+        return self.db.execute(f"FROM turntable.default.{table} {at} WHERE {where}").to_arrow_table()
+
+    def tables(self):
+        return [name for name, in self.db.execute("SHOW TABLES FROM turntable.default").fetchall()]
+
+    def insert(self, table):
+        self.db.execute(f"INSERT INTO turntable.default.{table} VALUES (1)")
+
+
+class Spark:
+    def __init__(self, cluster, url):
+        os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
+        jars = pathlib.Path(os.environ["ICEBERG_JARS"]).glob("*.jar")
+        catalog = {"type": "rest", "uri": f"{url}/iceberg", "token": cluster.token, "cache-enabled": "false",
+                   "rest.auth.type": "oauth2", **local.s3_keys(cluster.store)}
+        self.spark = pyspark.sql.SparkSession.builder.master("local[2]").config(map={
+            "spark.driver.extraClassPath": os.pathsep.join(str(jar.resolve()) for jar in jars),
+            "spark.ui.enabled": "false",
+            "spark.ui.showConsoleProgress": "false",
+            "spark.sql.session.timeZone": "UTC",
+            "spark.sql.catalog.turntable": "org.apache.iceberg.spark.SparkCatalog",
+            **{f"spark.sql.catalog.turntable.{key}": value for key, value in catalog.items()},
+        }).getOrCreate()
+
+    def read(self, table, where="true", version=None):
+        at = f"VERSION AS OF {version}" if version else ""
+        return self.spark.sql(f"SELECT * FROM turntable.default.{table} {at} WHERE {where}").toArrow()
+
+    def tables(self):
+        return [row.tableName for row in self.spark.sql("SHOW TABLES IN turntable.default").collect()]
+
+    def insert(self, table):
+        self.spark.sql(f"INSERT INTO turntable.default.{table} VALUES (1)")

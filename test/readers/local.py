@@ -1,0 +1,119 @@
+"""A local cluster and its store, as Python's data tools see them. The rivals' comparison uses this too."""
+
+import contextlib
+import http.client
+import importlib.resources
+import json
+import os
+import pathlib
+import subprocess
+import time
+import urllib.parse
+import uuid
+
+import duckdb
+import pyarrow.fs
+
+BINARY = pathlib.Path(__file__).parents[2] / "bin" / "turntable"
+REGION = "us-east-1"
+
+
+class Cluster:
+    """A running cluster, as its cluster.json describes it."""
+
+    def __init__(self, path):
+        described = json.loads(pathlib.Path(path).read_text())
+        self.token, self.store = described["token"], described["store"]
+        self.urls = [p["url"] for p in described["processes"] if p["role"] == "node"]
+
+    def node(self, i):
+        return Node(self.urls[i % len(self.urls)], self.token)
+
+
+@contextlib.contextmanager
+def up(directory, base_port, *flags):
+    """Runs `turntable up` for the length of a with block."""
+    described = pathlib.Path(directory) / "cluster.json"
+    command = [BINARY, "up", "--dir", directory, "--base-port", str(base_port), *flags]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        try:
+            deadline = time.monotonic() + 120
+            while not described.exists():
+                if process.poll() is not None or time.monotonic() > deadline:
+                    raise RuntimeError(f"the cluster did not start: see the logs in {directory}")
+                time.sleep(0.1)
+            yield Cluster(described)
+        finally:
+            process.terminate()
+
+
+class Node:
+    """One connection to one node, for one thread."""
+
+    def __init__(self, url, token):
+        self.url, self.token = url, token
+        self.connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=90)
+        self.retries = 0
+
+    def call(self, method, path, body=None, headers=None):
+        """Returns the body of a 2xx answer. Tries again if the node says to, or has hung up."""
+        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json", **(headers or {})}
+        for _ in range(100):
+            try:
+                self.connection.request(method, path, body, headers)
+                response = self.connection.getresponse()
+                status, answer = response.status, response.read()
+            except ConnectionError as e:
+                self.connection.close()
+                status, answer = 503, repr(e)
+            if status not in (429, 503, 504):
+                break
+            self.retries += 1
+            time.sleep(0.1)
+        if status >= 300:
+            raise RuntimeError(f"{method} {path}: {status} {answer}")
+        return answer
+
+    def create(self, table, columns):
+        self.call("PUT", f"/v1/tables/{table}", json.dumps({"columns": columns}))
+
+    def append(self, table, ndjson):
+        """Returns the version in which the rows landed."""
+        headers = {"Content-Type": "application/x-ndjson", "Idempotency-Key": uuid.uuid4().hex}
+        return json.loads(self.call("POST", f"/v1/tables/{table}/rows", ndjson, headers))["version"]
+
+    def load(self, table):
+        """Returns the table's Iceberg load result."""
+        return json.loads(self.call("GET", f"/iceberg/v1/namespaces/default/tables/{table}"))
+
+
+def s3_keys(store):
+    """Returns the store's keys as Iceberg's properties name them."""
+    return {"s3.access-key-id": store["access_key"], "s3.secret-access-key": store["secret_key"]}
+
+
+def file_system(store):
+    return pyarrow.fs.S3FileSystem(access_key=store["access_key"], secret_key=store["secret_key"],
+                                   endpoint_override=store["endpoint"], region=REGION)
+
+
+def connect_duckdb(store, *extensions):
+    """Returns a DuckDB of its own that can reach the store. Its extensions come from their Python packages."""
+    db = duckdb.connect(config={"autoinstall_known_extensions": False})
+    for name in ("httpfs", *extensions):
+        folder = importlib.resources.files(f"duckdb_extension_{name}") / "extensions" / f"v{duckdb.__version__}"
+        db.load_extension(os.path.join(folder, f"{name}.duckdb_extension"))
+    endpoint = urllib.parse.urlsplit(store["endpoint"])
+    db.execute(f"""
+        SET TimeZone = 'UTC';
+        CREATE SECRET (TYPE s3, KEY_ID '{store["access_key"]}', SECRET '{store["secret_key"]}', REGION '{REGION}',
+                       ENDPOINT '{endpoint.netloc}', URL_STYLE 'path', USE_SSL {endpoint.scheme == "https"})""")
+    return db
+
+
+def attach_duckdb(cluster, url):
+    """Returns a DuckDB in which the cluster's tables are turntable.default.NAME."""
+    db = connect_duckdb(cluster.store, "avro", "iceberg")
+    db.execute(f"""ATTACH '' AS turntable (TYPE iceberg, ENDPOINT '{url}/iceberg', TOKEN '{cluster.token}',
+                                           ACCESS_DELEGATION_MODE 'none')""")
+    return db

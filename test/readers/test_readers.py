@@ -1,0 +1,170 @@
+"""PyIceberg, DuckDB and Spark read a real cluster, and must get every row exactly. Run with `make test-readers`."""
+
+import concurrent.futures
+import itertools
+import json
+import os
+import threading
+import time
+
+import pytest
+
+import engines
+import local
+import values
+
+EPOCH_SECONDS = 1  # so that merging and clean-up happen while the tests run
+GRACE_EPOCHS = 42  # archive.GraceEpochs
+names = (f"t{i}" for i in itertools.count())
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    os.environ["TURNTABLE_EPOCH_LENGTH"] = f"{EPOCH_SECONDS}s"
+    with local.up(tmp_path_factory.mktemp("cluster"), os.environ.get("READERS_BASE_PORT", 27400)) as running:
+        yield running
+
+
+@pytest.fixture(scope="session", params=[engines.PyIceberg, engines.DuckDB, engines.Spark])
+def engine(request, cluster):
+    return request.param(cluster, cluster.urls[0])
+
+
+class Table:
+    """A table that is written through other nodes than the one which the engines ask."""
+
+    def __init__(self, cluster, columns=values.COLUMNS):
+        self.name, self.rows = next(names), []
+        self.node, self.watcher = cluster.node(1), cluster.node(2)
+        self.node.create(self.name, columns)
+
+    def append(self, count, **more):
+        rows = [values.row(len(self.rows) + i) | more for i in range(count)]
+        version = self.node.append(self.name, values.ndjson(rows))
+        self.rows += rows
+        return version
+
+    def kinds(self):
+        history = self.watcher.call("GET", f"/v1/tables/{self.name}/versions")
+        return [json.loads(line)["kind"] for line in history.splitlines()]
+
+    def wait_until_merged(self):
+        wait_until(lambda: self.kinds()[-1] == "checkpoint", "the tail was merged")
+
+
+def wait_until(done, what, seconds=60):
+    deadline = time.monotonic() + seconds
+    while not done():
+        assert time.monotonic() < deadline, f"{seconds} s went by before {what}"
+        time.sleep(0.2)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def idle(cluster):
+    """A table that is loaded once at the start, and then left alone. Also where that load's metadata was."""
+    table = Table(cluster)
+    table.append(10)
+    return table, table.node.load(table.name)["metadata-location"]
+
+
+def test_every_type_right_after_each_acknowledgment(cluster, engine):
+    table = Table(cluster)
+    for count in (6, 1, 300):
+        table.append(count)
+        assert values.rows_of(engine.read(table.name)) == table.rows
+    table.wait_until_merged()
+    assert values.rows_of(engine.read(table.name)) == table.rows
+
+
+def test_while_writes_and_merges_run(cluster, engine):
+    table, stop, batch = Table(cluster), threading.Event(), 3
+
+    def write():
+        while not stop.wait(0.005):
+            table.append(batch)
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        writer = pool.submit(write)
+        reads, deadline = [], time.monotonic() + 120
+        try:
+            while len(reads) < 8 or table.kinds().count("checkpoint") < 3:
+                assert time.monotonic() < deadline, "too few checkpoints to prove anything"
+                reads.append((len(table.rows), engine.read(table.name)))
+        finally:
+            stop.set()
+        writer.result()
+    for acknowledged, arrow in reads:
+        assert arrow.num_rows >= acknowledged and arrow.num_rows % batch == 0
+        assert values.rows_of(arrow) == table.rows[:arrow.num_rows]
+
+
+def test_statistics_hide_no_row(cluster, engine):
+    table = Table(cluster)
+    for _ in range(4):
+        table.append(4)
+        table.node.load(table.name)  # which makes each write a file of its own
+    for name, (kind, *_) in values.KINDS.items():
+        nulls = [r for r in table.rows if r[name] is None]
+        assert values.rows_of(engine.read(table.name, f"{name} IS NULL")) == nulls
+        if kind in ("binary", "boolean", "float", "double"):
+            continue  # The engines agree on no spelling of these.
+        value = next(r[name] for r in table.rows[8:] if r[name] is not None)
+        where = f"{name} = '{value.isoformat() if hasattr(value, 'isoformat') else value}'"
+        if kind.startswith(("decimal", "int", "long")):
+            where = f"{name} = {value}"
+        assert values.rows_of(engine.read(table.name, where)) == [r for r in table.rows if r[name] == value], where
+
+
+def test_time_travel(cluster, engine):
+    table = Table(cluster)
+    table.append(5)
+    version, rows = table.node.load(table.name)["metadata"]["current-snapshot-id"], list(table.rows)
+    table.append(5)
+    table.wait_until_merged()
+    assert values.rows_of(engine.read(table.name, version=version)) == rows
+    assert values.rows_of(engine.read(table.name)) == table.rows
+
+
+def test_an_empty_table_and_added_columns(cluster, engine):
+    table = Table(cluster)
+    empty = engine.read(table.name)
+    assert (values.rows_of(empty), empty.column_names) == ([], [c["name"] for c in values.COLUMNS])
+    assert table.name in engine.tables()
+    table.append(5)
+    table.wait_until_merged()
+    table.node.call("POST", f"/v1/tables/{table.name}/columns", json.dumps({"name": "late note", "type": "string"}))
+    table.rows = [r | {"late note": None} for r in table.rows]
+    assert values.rows_of(engine.read(table.name)) == table.rows
+    table.append(5, **{"late note": "left at the gate"})
+    assert values.rows_of(engine.read(table.name)) == table.rows
+
+
+def test_a_commit_is_refused(cluster, engine):
+    table = Table(cluster, [{"name": "n", "type": "long"}])
+    with pytest.raises(Exception, match="read-only|does not support endpoint"):
+        engine.insert(table.name)
+    assert table.kinds() == [] and engine.read(table.name).num_rows == 0
+
+
+def test_no_key_is_handed_out(cluster):
+    node = cluster.node(0)
+    asking = {"X-Iceberg-Access-Delegation": "vended-credentials"}
+    for path in ("config", f"namespaces/default/tables/{Table(cluster).name}"):
+        assert cluster.store["secret_key"].encode() not in node.call("GET", f"/iceberg/v1/{path}", headers=asking)
+
+
+def test_statistics_prune_files(cluster):
+    table = Table(cluster)
+    for _ in range(3):
+        table.append(10)
+        table.node.load(table.name)
+    loaded = engines.PyIceberg(cluster, cluster.urls[0]).catalog.load_table(f"default.{table.name}")
+    assert not list(loaded.scan("n >= 30").plan_files()) and len(list(loaded.scan("n = 15").plan_files())) == 1
+
+
+def test_a_table_left_idle_until_its_metadata_is_swept(cluster, idle):
+    table, location = idle
+    store = local.file_system(cluster.store)
+    wait_until(lambda: not store.get_file_info(location.removeprefix("s3://")).is_file, "old metadata was deleted",
+               seconds=4 * GRACE_EPOCHS * EPOCH_SECONDS)
+    assert values.rows_of(engines.DuckDB(cluster, cluster.urls[0]).read(table.name)) == table.rows
