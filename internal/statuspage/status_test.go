@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
@@ -70,7 +71,7 @@ func newWorld() *world {
 func (w *world) status(t *testing.T, after time.Duration) (s Status) {
 	time.Sleep(after)
 	answer := httptest.NewRecorder()
-	w.monitors["a"].ServeHTTP(answer, httptest.NewRequest("GET", "/v1/status", nil))
+	w.monitors["a"].ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/v1/status", nil))
 	if err := json.Unmarshal(answer.Body.Bytes(), &s); err != nil {
 		t.Fatal(err)
 	}

@@ -152,6 +152,13 @@ func TestWatchingANodeDie(t *testing.T) {
 	c.Resume(victim)
 	b.see("#health", "^5 of 5 members")
 
+	c.Pause("catalog-1")
+	b.see("#problem", "node-1: .*cannot reach the catalog")
+	b.see("#health", "^0 of 5 members")
+	b.photograph("5-no-catalog")
+	c.Resume("catalog-1")
+	b.see("#health", "^5 of 5 members")
+
 	b.do(chromedp.SendKeys("#filter", "_003"))
 	b.see("#tables", `^scans_003.*$`)
 	b.do(chromedp.EmulateViewport(390, 800))
@@ -161,7 +168,7 @@ func TestWatchingANodeDie(t *testing.T) {
 
 	c.Kill("node-1")
 	b.see("#problem", "node-1 is not answering.*node-2")
-	b.photograph("5-own-node-killed")
+	b.photograph("6-own-node-killed")
 	c.Restart("node-1")
 	b.see("#health", "^5 of 5 members")
 	if outside := evaluate[[]string](b, `performance.getEntriesByType("resource").map(r => r.name).filter(u => !u.startsWith(origin + "/"))`); len(outside) > 0 {
