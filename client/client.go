@@ -52,6 +52,9 @@ func New(c Config) (*Client, error) {
 	if len(c.URLs) == 0 {
 		return nil, errors.New("a client needs the URL of at least one node")
 	}
+	if !printable(c.Token) {
+		return nil, errors.New("the token must be printable ASCII: does it end in a newline?")
+	}
 	if c.RetryFor > MaxRetryFor {
 		return nil, fmt.Errorf("RetryFor may be at most %v, or a late try could double a write", MaxRetryFor)
 	}

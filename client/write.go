@@ -74,7 +74,7 @@ func Append[Row any](ctx context.Context, c *Client, table string, rows []Row) (
 
 // Write returns once w is durable.
 func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, error) {
-	if strings.ContainsFunc(w.Key+w.Producer, func(c rune) bool { return c < ' ' || c > '~' }) {
+	if !printable(w.Key + w.Producer) {
 		return Receipt{}, fmt.Errorf("the write's name %q must be printable ASCII", w.Key+w.Producer)
 	}
 	header := http.Header{"Content-Type": {string(cmp.Or(w.Format, NDJSON))}}
@@ -94,4 +94,9 @@ func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, err
 		err = &UnknownOutcomeError{Write: w, Err: err}
 	}
 	return receipt, err
+}
+
+// printable keeps out of headers what net/http would refuse to send, which would look like a node's failure.
+func printable(s string) bool {
+	return !strings.ContainsFunc(s, func(c rune) bool { return c < ' ' || c > '~' })
 }

@@ -160,15 +160,21 @@ func (f *fake) awaitAdmitted(t *testing.T, ok func(int64) bool) {
 	t.Fatalf("%d bytes are admitted", admitted)
 }
 
-// startUpload announces a body of the given length, and sends one row of it.
-func startUpload(t *testing.T, url string, length int) (*net.TCPConn, func() answer) {
+// dial sends a request line, the token, and the rest as it is.
+func dial(t *testing.T, url, line, rest string) *net.TCPConn {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", postRows, testToken, length, oneRow)
-	return conn.(*net.TCPConn), func() answer {
+	fmt.Fprintf(conn, "%s\r\nHost: a\r\nAuthorization: Bearer %s\r\n%s", line, testToken, rest)
+	return conn.(*net.TCPConn)
+}
+
+// startUpload announces a body of the given length, and sends one row of it.
+func startUpload(t *testing.T, url string, length int) (*net.TCPConn, func() answer) {
+	conn := dial(t, url, postRows+" HTTP/1.1", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", length, oneRow))
+	return conn, func() answer {
 		response, err := http.ReadResponse(bufio.NewReader(conn), httptest.NewRequest(http.MethodPost, "/", nil))
 		if err != nil {
 			t.Fatal(err)
@@ -210,6 +216,9 @@ func TestAFailedReadIsAnErrorBeforeTheFirstByteAndAnAbortAfter(t *testing.T) {
 	}
 	if a := f.send(t, getRows, ""); a.StatusCode != http.StatusOK || !errors.Is(a.err, io.ErrUnexpectedEOF) {
 		t.Errorf("a stream that failed part-way ended with %d, %v", a.StatusCode, a.err)
+	}
+	if _, err := io.ReadAll(dial(t, f.url, getRows+" HTTP/1.0", "\r\n")); err == nil {
+		t.Error("in HTTP/1.0, a stream that failed part-way ended as if whole")
 	}
 	if a := f.send(t, getRows+"?after=99", "").expect(t, 503); a.Header.Get(versionHeader) != "" {
 		t.Error("an error names a version")

@@ -5,10 +5,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -135,12 +133,7 @@ func TestReadsBeyondTheBoundAreRefusedAndWritesAreNot(t *testing.T) {
 	f.url = listen(t, NewServer(New(config)))
 	f.send(t, postRows, oneRow).expect(t, 200)
 	for range maxReads {
-		conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer conn.Close()
-		fmt.Fprintf(conn, "GET /v1/tables/scans/versions HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n\r\n", testToken)
+		dial(t, f.url, "GET /v1/tables/scans/versions HTTP/1.1", "\r\n")
 		<-stuck.entered
 	}
 	f.send(t, getRows, "").expect(t, 429)

@@ -2,6 +2,8 @@ package api
 
 import (
 	"bufio"
+	"crypto/tls"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -82,7 +84,26 @@ func (h *handler) send(r *http.Request, s *stream, produce func(*bufio.Writer) e
 		if r.Context().Err() == nil {
 			h.Log.Warn("stream aborted", "path", r.URL.Path, "error", err)
 		}
+		if !r.ProtoAtLeast(1, 1) {
+			reset(s.w)
+		}
 		panic(http.ErrAbortHandler)
 	}
 	return err
+}
+
+// reset breaks a connection where closing it would do no good: in HTTP/1.0, which proxies
+// still speak, a close is how a whole response ends.
+func reset(w http.ResponseWriter) {
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // fails only if the client has gone
+	}
+	conn.Close()
 }

@@ -3,6 +3,7 @@ package formats
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"runtime"
 	"strings"
@@ -206,4 +207,27 @@ func FuzzParsers(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(parseAnything)
+}
+
+func BenchmarkParse(b *testing.B) {
+	schema := schemaOf("string long timestamptz double")
+	for _, count := range []int{20, 20_000} {
+		var text strings.Builder
+		for i := range count {
+			fmt.Fprintf(&text, `{"string":"P%08d","long":%[1]d,"timestamptz":"2026-03-31T08:15:00.%06[1]dZ","double":%[1]d.25}`+"\n", i)
+		}
+		ndjson, csv, stream := []byte(text.String()), written(WriteCSV, schema, text.String()), written(WriteArrow, schema, text.String())
+		for name, parse := range map[string]func() (rows.File, error){
+			"ndjson": func() (rows.File, error) { return rows.FromNDJSON(schema, ndjson) },
+			"csv":    func() (rows.File, error) { return FromCSV(schema, csv) },
+			"arrow":  func() (rows.File, error) { return FromArrow(schema, stream, 16<<20) },
+		} {
+			b.Run(fmt.Sprint(name, "/", count), func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					must(parse())
+				}
+			})
+		}
+	}
 }
