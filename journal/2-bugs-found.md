@@ -7,3 +7,5 @@
 | A node in a minority, cut off from its last friends just as they evicted the rest, counted their old pongs as a majority of the new view and called itself ready. | simulator, 1 seed in 30,000 | After the view shrinks, an isolated node needs fresh pongs. `bug-minority-becomes-majority-on-old-pongs.script` |
 | A batch of 1,000 deletes had the same 2 s as a small PUT. Our store needs milliseconds; SeaweedFS needed longer, so each try timed out, and clean-up would have failed on any store like it. | the store's suite on a server we didn't write | Deletes get 30 ms more for each key, and listings 3 s more. `TestALongDeleteIsWaitedFor` |
 | A peer's message with the highest possible ticket made a node that was alone in its view claim for ever, and overflow its stack. | reading the code, then `commit.FuzzMachine` | Counters above 2⁶³ don't decode. |
+| One changed byte in an Arrow body could end a node: the library read a buffer count from beyond its list and asked for 8 TiB. Found before Arrow bodies were served. | changing every byte of small streams | The metadata is checked against the schema first. `TestNoChangedByteDoesHarm` |
+| A read that failed part-way looked whole to an HTTP/1.0 client or proxy. | reading the code, then a test that failed | The connection is reset. `TestAFailedReadIsAnErrorBeforeTheFirstByteAndAnAbortAfter` |

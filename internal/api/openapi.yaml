@@ -225,6 +225,17 @@ paths:
         "403": *refused
         "503": *later
 
+  /v1/status:
+    get:
+      operationId: status
+      summary: What the status page shows
+      description: Its shape follows the page, and may change from one release to the next.
+      responses:
+        "200": {description: The cluster as this node sees it., content: {application/json: {}}}
+        "401": *refused
+        "403": *refused
+        "503": *later
+
   /healthz:
     get:
       operationId: healthy

@@ -88,7 +88,7 @@ func TestTheDescriptionHasExactlyTheRoutesParametersAndCodes(t *testing.T) {
 			described = append(described, method+" "+path+map[bool]string{true: " (open)"}[operation.Security != nil])
 		}
 	}
-	h := handler{Config: Config{Metrics: http.NotFoundHandler()}}
+	h := handler{Config: Config{Metrics: http.NotFoundHandler(), Status: http.NotFoundHandler()}}
 	for _, rt := range append(h.routes(), h.mounts()...) {
 		served = append(served, rt.method+" "+rt.path+map[bool]string{true: " (open)"}[rt.right == open])
 	}

@@ -42,11 +42,13 @@ func (s *Session) Load(ctx context.Context, name, as string, paths []string, std
 		paths = []string{load.Stdin}
 	}
 	bar := progressBar{out: s.Err, shown: isTerminal(s.Err), start: time.Now()}
-	defer bar.clear()
+	defer bar.restart()
 	var printErr error
 	loader := load.Loader{
 		Client: s.Client, Table: name, As: as, Stdin: stdin,
+		Inferring: func(file string) { bar.print("Reading " + file + " to infer the columns") },
 		Created: func(t client.Table) {
+			bar.restart()
 			var columns []string
 			for _, c := range t.Columns {
 				columns = append(columns, c.Name+":"+c.Type)
@@ -58,8 +60,7 @@ func (s *Session) Load(ctx context.Context, name, as string, paths []string, std
 				bar.draw(p)
 				return
 			}
-			bar.clear()
-			bar.start = time.Now()
+			bar.restart()
 			printErr = errors.Join(printErr, s.show(p, func() error {
 				_, err := fmt.Fprintln(s.Out, summary(name, p))
 				return err
@@ -100,7 +101,11 @@ func (b *progressBar) draw(p load.Progress) {
 	b.print(fmt.Sprintf("%s%s, %s/s", line, count(rows, "row"), thousands(int64(float64(rows)/time.Since(b.start).Seconds()))))
 }
 
-func (b *progressBar) clear() { b.print("") }
+// restart wipes the bar, and times the next from now.
+func (b *progressBar) restart() {
+	b.print("")
+	b.start = time.Now()
+}
 
 func (b *progressBar) print(line string) {
 	if b.shown {

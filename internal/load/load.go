@@ -30,8 +30,9 @@ type Loader struct {
 	As    string
 	Stdin io.Reader
 
-	Created  func(client.Table) // called if the table had to be created
-	Progress func(Progress)     // called after each batch
+	Inferring func(file string)  // called before an input is read for a new table's columns
+	Created   func(client.Table) // called if the table had to be created
+	Progress  func(Progress)     // called after each batch
 }
 
 // Progress is how far one input has got.
@@ -86,6 +87,7 @@ func (l *Loader) create(ctx context.Context, paths []string, open func(string) (
 		if err != nil {
 			return err
 		}
+		l.Inferring(in.name)
 		if path == Stdin {
 			err = guess.addFirst(in)
 		} else {
