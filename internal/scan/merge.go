@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -61,16 +62,33 @@ func (s *Scanner) Merge(ctx context.Context, schema table.Schema, key func() str
 }
 
 func (s *Scanner) write(ctx context.Context, schema table.Schema, p plan, w io.Writer) (table.MergedFile, error) {
-	merger := rows.NewMerger(schema, w, s.groupBytes)
+	var out bytes.Buffer
+	merger := rows.NewMerger(schema, &out, s.groupBytes)
+	// step computes on one of the cores that merges may use, and frees it before it waits for w.
+	step := func(compute func() error) error {
+		if err := s.mergeCores.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		err := compute()
+		s.mergeCores.Release(1)
+		if err == nil {
+			_, err = out.WriteTo(w)
+		}
+		return err
+	}
 	for part, err := range s.parts(ctx, p) {
 		if err == nil {
-			err = part.addTo(merger)
+			err = step(func() error { return part.addTo(merger) })
 		}
 		if err != nil {
 			return table.MergedFile{}, err
 		}
 	}
-	f, err := merger.Close()
+	var f table.MergedFile
+	err := step(func() (err error) {
+		f, err = merger.Close()
+		return err
+	})
 	// The inputs are deleted on the strength of this file, so count before anyone commits it.
 	if want := p.rows(); err == nil && f.Rows != want {
 		err = fmt.Errorf("the inputs should hold %d rows, but hold %d", want, f.Rows)

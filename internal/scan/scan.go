@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 	"slices"
 	"time"
 
@@ -46,11 +47,13 @@ type Config struct {
 
 // Scanner serves all reads and merges of one node. It is safe for concurrent use.
 type Scanner struct {
-	catalog    Catalog
-	archive    Archive
-	fetcher    *fetcher
-	fresh      *cache              // see Remember; apart from the other cache, so that no large read empties it
-	spare      *semaphore.Weighted // see ahead
+	catalog Catalog
+	archive Archive
+	fetcher *fetcher
+	fresh   *cache              // see Remember; apart from the other cache, so that no large read empties it
+	spare   *semaphore.Weighted // see ahead
+	// mergeCores is half of the cores, so that writes do not queue behind merges.
+	mergeCores *semaphore.Weighted
 	groupBytes int
 }
 
@@ -65,6 +68,7 @@ func New(c Config) *Scanner {
 		fetcher:    &fetcher{store: c.Store, cache: newCache(c.CacheBytes)},
 		fresh:      newCache(freshBytes),
 		spare:      semaphore.NewWeighted(spareBytes),
+		mergeCores: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 		groupBytes: c.GroupBytes,
 	}
 }

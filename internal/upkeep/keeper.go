@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/archive"
@@ -100,13 +99,27 @@ type kept struct {
 	// oneAtATime keeps this node's checkpoints of the table from superseding each other.
 	oneAtATime *semaphore.Weighted
 
-	through   uint64    // the root's, at the last poll
-	waited    int       // how many polls in a row have found something to archive after through
-	due       time.Time // when to start a checkpoint; zero if none is planned
-	notBefore time.Time // after a failure
+	through uint64    // the root's, at the last poll
+	waited  int       // how many polls in a row have found something to archive after through
+	due     time.Time // when to start a checkpoint; zero if none is planned
+
+	checkpointRest, smallRest, largeRest rest
 
 	checkpointing, mergingSmall bool
 	mergingThrough              uint64 // the last version in a large merge; 0 if none is running
+}
+
+// rest spaces out the tries of something that keeps failing, as it does while a file is damaged.
+type rest struct {
+	length time.Duration
+	until  time.Time
+}
+
+func (r *rest) after(err error, epochLength time.Duration) {
+	if r.length = min(max(2*r.length, epochLength/30), 2*epochLength); err == nil {
+		r.length = 0
+	}
+	r.until = time.Now().Add(r.length)
 }
 
 // New returns a Keeper. It does nothing until Run.
@@ -213,7 +226,7 @@ func (k *Keeper) startDue(ctx context.Context, long []string) {
 		k.table(name).due = now
 	}
 	for _, t := range k.tables {
-		if t.due.IsZero() || t.due.After(now) || t.notBefore.After(now) || t.checkpointing {
+		if t.due.IsZero() || t.due.After(now) || t.checkpointRest.until.After(now) || t.checkpointing {
 			continue
 		}
 		t.checkpointing = true
@@ -221,8 +234,9 @@ func (k *Keeper) startDue(ctx context.Context, long []string) {
 			err := k.commit(ctx, t, nil)
 			k.mu.Lock()
 			defer k.mu.Unlock()
+			t.checkpointRest.after(err, k.EpochLength)
 			if t.checkpointing = false; err != nil {
-				t.due, t.notBefore = time.Time{}, time.Now().Add(k.EpochLength/30)
+				t.due = time.Time{}
 			}
 		})
 	}
@@ -280,34 +294,43 @@ func (k *Keeper) startMerges(ctx context.Context, t *kept, done *outcome) {
 		return // Their inputs are still in the manifest. The checkpoint that replaces them plans again.
 	}
 	small, large := k.Limits.merges(done.manifest, t.mergingThrough)
-	if small != nil {
+	now := time.Now()
+	if small != nil && !t.smallRest.until.After(now) {
 		t.mergingSmall = true
-		k.jobs.Go(func() { k.runLane(ctx, t, &done.snap, small, k.smallMerges) })
+		k.jobs.Go(func() { k.runLane(ctx, t, &done.snap, small, k.smallMerges, &t.smallRest) })
 	}
-	if large != nil {
+	if large != nil && !t.largeRest.until.After(now) {
 		t.mergingThrough = done.manifest.Files[large.to-1].Last
-		k.jobs.Go(func() { k.runLane(ctx, t, &done.snap, []*merge{large}, k.largeMerges) })
+		k.jobs.Go(func() { k.runLane(ctx, t, &done.snap, []*merge{large}, k.largeMerges, &t.largeRest) })
 	}
 }
 
-// runLane uploads the results of merges and commits them. If it fails, the table's next
-// checkpoint plans them again.
-func (k *Keeper) runLane(ctx context.Context, t *kept, snap *table.Snapshot, merges []*merge, slots *semaphore.Weighted) {
-	group, uploads := errgroup.WithContext(ctx)
-	for _, m := range merges {
-		group.Go(func() error {
-			if err := slots.Acquire(uploads, 1); err != nil {
-				return err
+// runLane uploads the results of merges, and commits those that it could make. A later
+// checkpoint of the table plans the others again.
+func (k *Keeper) runLane(ctx context.Context, t *kept, snap *table.Snapshot, merges []*merge, slots *semaphore.Weighted, r *rest) {
+	var uploads sync.WaitGroup
+	errs := make([]error, len(merges))
+	for i, m := range merges {
+		uploads.Go(func() {
+			if errs[i] = slots.Acquire(ctx, 1); errs[i] == nil {
+				defer slots.Release(1)
+				errs[i] = k.upload(ctx, snap, m)
 			}
-			defer slots.Release(1)
-			return k.upload(uploads, snap, m)
 		})
 	}
-	if !k.note("merge", t.name, group.Wait()) {
-		for range commitTries {
-			if k.commit(ctx, t, merges) == nil {
-				return
-			}
+	uploads.Wait()
+	var made []*merge
+	for i, m := range merges {
+		if !k.note("merge", t.name, errs[i]) {
+			made = append(made, m)
+		}
+	}
+	k.mu.Lock()
+	r.after(errors.Join(errs...), k.EpochLength)
+	k.mu.Unlock()
+	for try := 0; made != nil && try < commitTries; try++ {
+		if k.commit(ctx, t, made) == nil {
+			return
 		}
 	}
 	k.mu.Lock()

@@ -285,3 +285,38 @@ func (w *world) checkTidy(ctx context.Context) {
 		}
 	}
 }
+
+// A lost file must neither be merged away nor stop the other upkeep.
+func TestALostFileStopsOnlyItsOwnMerge(t *testing.T) {
+	if err := warmUp(); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(1, noBug)
+		w.calm, w.epoch = true, stormyEpochs
+		l := &link{world: w, name: "node"}
+		ctx, stop := context.WithCancel(t.Context())
+		w.flights.Go(func() { l.keep(ctx, nil) })
+		manifest := func() (m *archive.Manifest) {
+			w.locked(func() { m, _ = w.archive.Manifest(ctx, w.tables["hot"].root) })
+			return m
+		}
+		dice := l.dice("")
+		for len(manifest().Files) == 0 {
+			l.write(ctx, dice)
+		}
+		lost := manifest().Files[0]
+		if err := w.objects.Put(ctx, lost.Object, []byte("[]")); err != nil {
+			t.Fatal(err)
+		}
+		for end := time.Now().Add(20 * epochLength); time.Now().Before(end); time.Sleep(epochLength / 20) {
+			l.write(ctx, dice)
+		}
+		m := manifest()
+		stop()
+		w.flights.Wait()
+		if checkpoints := m.Through / 7; m.Files[0].Object != lost.Object || checkpoints < 15 || uint64(len(m.Pieces[archive.History])) > checkpoints/2 {
+			t.Errorf("through version %d: the first file is %s, and there are %d segments", m.Through, m.Files[0].Object, len(m.Pieces[archive.History]))
+		}
+	})
+}
