@@ -9,3 +9,4 @@
 | A peer's message with the highest possible ticket made a node that was alone in its view claim for ever, and overflow its stack. | reading the code, then `commit.FuzzMachine` | Counters above 2⁶³ don't decode. |
 | One changed byte in an Arrow body could end a node: the library read a buffer count from beyond its list and asked for 8 TiB. Found before Arrow bodies were served. | changing every byte of small streams | The metadata is checked against the schema first. `TestNoChangedByteDoesHarm` |
 | A read that failed part-way looked whole to an HTTP/1.0 client or proxy. | reading the code, then a test that failed | The connection is reset. `TestAFailedReadIsAnErrorBeforeTheFirstByteAndAnAbortAfter` |
+| A Parquet footer that claimed a list of millions of entries made the Thrift decoder allocate until the node died. Only bytes with a valid checksum get that far. | fuzzing, `FuzzDecode` | A list may not be longer than the bytes that are left. The input is a seed of that test. |

@@ -28,7 +28,7 @@ const maxGroupRows = 4 << 20
 
 // decoder walks footers and pages with the library's Thrift, RLE and zstd decoders, and
 // keeps their memory from file to file. parquet.OpenFile builds a schema and readers for
-// each file, which costs far more than the twenty rows in it.
+// each file, which more than doubles the time for one of twenty rows.
 type decoder struct {
 	thrift *thriftReader
 	header format.PageHeader

@@ -96,7 +96,7 @@ func newFilter(b *Batch) []byte {
 }
 
 // probe advances a key to its next place in a filter of so many bytes. Each step mixes
-// afresh: double hashing gives several times the false matches in filters this small.
+// afresh: in a filter this small, evenly spaced probes would often coincide.
 func probe(key *uint64, size int) (at uint64, bit byte) {
 	*key = *key*0xd1342543de82ef95 + 1
 	place, _ := bits.Mul64(*key, uint64(size)*8)

@@ -14,9 +14,9 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Rapid's 100 runs take minutes under the race detector. After a change, try -rapid.checks 1000.
+// Rapid's 100 runs take a minute under the race detector. After a change, try -rapid.checks 1000.
 func TestMain(m *testing.M) {
-	if err := flag.Set("rapid.checks", "20"); err != nil {
+	if err := flag.Set("rapid.checks", "30"); err != nil {
 		panic(err)
 	}
 	m.Run()
