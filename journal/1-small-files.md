@@ -19,7 +19,7 @@ machine, three runs each. The losers were timed in a throwaway benchmark; `Bench
 From body to file, with its filter, takes 84 to 86 µs.
 
 **Parsing.** Speed was the second reason for a scanner of our own. The first: `encoding/json` replaces invalid UTF-8 and takes
-a repeated key without a word, and both must be refused. A row is flat, so the grammar is under 200 lines. A fuzz test
+a repeated key without a word, and both must be refused. A row is flat, so the grammar is about 200 lines. A fuzz test
 holds what it accepts against `encoding/json`.
 
 **Encoding.** Writers are pooled by schema, so 400 tables of one shape share them. By default the library allocates 256 KB for each
@@ -30,7 +30,7 @@ In a profile, about half of the encoding is the library writing its footer and p
 ourselves might save 30 µs. We didn't: it is 1.5% of the budget, and we would own a Parquet writer.
 
 **Decoding** is where we did step below the library's surface, using only its Thrift and RLE decoders. A guess was wrong here: we
-expected `OpenFile` to be five times slower, and it is 2.3 times. That alone would not have earned 300 lines. They stay because
+expected `OpenFile` to be five times slower, and it is 2.3 times. That alone would not have earned 350 lines. They stay because
 reads of merged files need the same walk, to decode checked byte ranges and to pass over pages unopened.
 
 **Strictness.** No value changes its JSON type, and no decimal is rounded. Two exceptions are deliberate. Digits finer than a microsecond

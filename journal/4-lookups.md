@@ -35,7 +35,7 @@ strings, UUIDs and integers costs 6 of the benchmark's 36 bytes a row, and two t
 
 A hot table has up to 400 writes that are in no merged file yet, nearly each in a pack of its own. So each write's version record carries a
 Bloom filter of up to 80 of its values at 12 bits each: 99 bytes for a 20-row write of the benchmark. It is the largest part of
-the record, and in exchange a lookup fetches one or two of the 400. When a write has too many values, the filter covers fewer columns,
+the record, and in exchange a lookup should fetch about one in 300 of the others. When a write has too many values, the filter covers fewer columns,
 strings first, rather than all of them badly.
 
 ## On a cluster
