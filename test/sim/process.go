@@ -218,7 +218,8 @@ func (p *process) onEpoch(e table.Epoch) {
 // step gives the machine an event about one table, or about any if the name is empty.
 func (c *incarnation) step(name string, event commit.Event) {
 	p := c.process
-	if _, quiet := event.(commit.Tick); p.Trace != nil && !quiet {
+	_, tick := event.(commit.Tick)
+	if p.Trace != nil && !tick {
 		p.tracef("%s.%d gets %s", p.host.name, c.Self, describe(event))
 	}
 	effects := c.Step(commit.Now{Monotonic: p.now, Wall: (time.Hour + p.now + p.skew).Microseconds()}, event)
@@ -245,7 +246,9 @@ func (c *incarnation) step(name string, event commit.Event) {
 			p.clients.onResult(e.Result)
 		}
 	}
-	p.watch.onStep(c, name)
+	if !tick || len(effects) > 0 {
+		p.watch.onStep(c, name)
+	}
 }
 
 func (p *process) deliver(e envelope) {

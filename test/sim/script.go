@@ -19,6 +19,8 @@ type stage struct {
 	writes map[string]*write
 	tries  map[string]*try // the latest of each labelled write
 
+	phases []Phase
+
 	awaited moment
 	actor   *process // who brought the awaited moment about
 }
@@ -102,6 +104,7 @@ func (a *words) direct(verb string) bool {
 	case "expect":
 		a.expect()
 	case "reset":
+		a.stage.phases = append(a.stage.phases, Phase{a.counts, a.clients.waits, a.now})
 		a.counts, a.clients.waits = Counts{}, nil
 		for _, h := range a.world.hosts {
 			h.evictions, h.stall = 0, 0

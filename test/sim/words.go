@@ -93,6 +93,9 @@ func (a *words) group(name string) []*host {
 	if name == "all" {
 		return all
 	}
+	if holders := a.catalog.tables[0].holders; name == "hot" && len(holders) > 0 {
+		return []*host{holders[0].process.host}
+	}
 	if group, ok := a.stage.groups[name]; ok {
 		return group
 	}

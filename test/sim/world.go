@@ -27,12 +27,17 @@ type Options struct {
 
 // Result is what a run did.
 type Result struct {
-	Counts Counts
-	// Waits has the time from each acknowledged try's start to its answer.
-	Waits   []time.Duration
-	Elapsed time.Duration // virtual
+	Counts Counts  // since the script's last reset
+	Phases []Phase // one for each reset
 	// Fingerprint sums up the time and order of all steps and the tables' final contents.
 	Fingerprint uint64
+}
+
+// Phase is what happened between two resets.
+type Phase struct {
+	Counts Counts
+	Waits  []time.Duration // of each acknowledged try
+	End    time.Duration
 }
 
 // Run plays a script, heals all faults and checks that the cluster recovers.
@@ -40,7 +45,7 @@ type Result struct {
 func Run(script string, o Options) (result Result, err error) {
 	w := newWorld(o)
 	defer func() {
-		result = Result{Counts: w.counts, Waits: w.clients.waits, Elapsed: w.now, Fingerprint: w.fingerprint}
+		result = Result{Counts: w.counts, Phases: w.stage.phases, Fingerprint: w.fingerprint}
 		// A violation is found deep inside some step, and nothing after it is of interest.
 		switch stop := recover().(type) {
 		case nil:
