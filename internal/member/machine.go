@@ -50,6 +50,7 @@ type peer struct {
 	unanswered time.Duration // the oldest ping with no pong since, or never
 	heard      time.Duration // when the newest answered ping was sent
 	refused    time.Duration // since when its port is closed, or never
+	accused    time.Duration // when another's roll call last asked about it and no one else
 	replaced   bool
 	stuck      time.Duration       // since when it says that it is stuck, or never
 	unheard    []table.Incarnation // its testimony, as of heard
@@ -172,7 +173,12 @@ func (m *Machine) considerRollCall() {
 		// Every node sees a killed peer's port close. Its neighbours act first, which
 		// nearly always spares the others their roll calls.
 		closed := p.refused != never && (p.neighbour || m.age(p.refused) >= pingEvery)
-		return closed || m.age(p.unanswered) >= rollAfter || m.rollCall != never && m.cannotHear(p)
+		// Likewise for a silent holder, which every writer waits on: one roll call is enough.
+		patience := rollAfter
+		if !p.neighbour && m.now-p.accused < pingEvery {
+			patience *= 2
+		}
+		return closed || m.age(p.unanswered) >= patience || m.rollCall != never && m.cannotHear(p)
 	})
 	began := needed && m.rollCall == never
 	m.mark(&m.rollCall, needed)
@@ -274,6 +280,9 @@ func (m *Machine) answer(address string, ping Probe) {
 		}
 		if m.cannotHear(p) {
 			pong.Unheard = append(pong.Unheard, inc)
+			if len(ping.Unheard) == 1 {
+				p.accused = m.now
+			}
 		}
 	}
 	m.send(address, pong)
@@ -343,7 +352,7 @@ func (m *Machine) adopt(v View) {
 		if p == nil {
 			p = &peer{
 				Member: member, known: m.now,
-				pinged: never, unanswered: never, heard: never, refused: never, stuck: never,
+				pinged: never, unanswered: never, heard: never, refused: never, accused: never, stuck: never,
 			}
 			p.replaced = member.Address == m.me.Address
 		}
