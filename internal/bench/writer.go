@@ -34,7 +34,7 @@ const (
 	abandonEvery = 8
 )
 
-// link is the way to one node. Writes use fasthttp, at a third of net/http's CPU, because
+// link is the way to one node. Writes use fasthttp, at half of net/http's CPU, because
 // the generator shares its cores with the cluster that it measures.
 type link struct {
 	client *fasthttp.HostClient

@@ -124,7 +124,7 @@ func (s *strike) run(ctx context.Context) error {
 	// The node that is aimed at, and then the others in any order.
 	order := slices.DeleteFunc(slices.Clone(s.nodes), func(n string) bool { return n == first })
 	s.random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	s.target.Logf("%s strikes %s", s.Name, first)
+	s.target.Logf("%s begins", s.Name)
 
 	s.Start = time.Now()
 	if err = s.spec.kind.do(ctx, s, append([]string{first}, order...)); err == nil && len(s.undo) > 0 {

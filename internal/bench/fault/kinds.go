@@ -34,6 +34,8 @@ var kinds = []kind{
 	{name: "kill-third", help: "kill a third of the nodes at once", do: some(third, (*strike).kill)},
 	{name: "kill-two-thirds", help: "kill two thirds of the nodes at once", do: some(twoThirds, (*strike).kill)},
 	{name: "pause-two-thirds", help: "freeze two thirds of the nodes at once", do: some(twoThirds, (*strike).pause)},
+	{name: "pause-catalog", help: "freeze the whole catalog; stalls count from when it wakes", do: outage(up.RoleCatalog)},
+	{name: "pause-store", help: "freeze the store; likewise", do: outage(up.RoleStore)},
 
 	{name: "cut-node", help: "cut a node off from its peers", do: cutOff(one), firewall: true},
 	{name: "cut-minority", help: "cut a third of the nodes off from the rest", do: cutOff(third), firewall: true},
@@ -69,6 +71,14 @@ func (s *strike) pause(nodes []string) error { return s.stop(nodes, s.cluster.Pa
 
 func some(count func(int) int, how func(*strike, []string) error) action {
 	return func(_ context.Context, s *strike, nodes []string) error { return how(s, nodes[:count(len(nodes))]) }
+}
+
+func outage(role string) action {
+	return func(_ context.Context, s *strike, _ []string) error {
+		err := s.pause(s.parts(role))
+		s.Victims, s.Outage = nil, true
+		return err
+	}
 }
 
 // successive strikes each holder as soon as it is seen to have made a version.
