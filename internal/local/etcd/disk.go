@@ -145,24 +145,25 @@ func (d *disk) position() (position, error) {
 }
 
 // readdress makes the stored peer URLs those of the flags. etcd itself can change them only
-// through a quorum, which it cannot have after all members have moved.
-func (d *disk) readdress(urls map[string]string) error {
+// through a quorum, which it cannot have after all members have moved. It returns the
+// names of those that have.
+func (d *disk) readdress(urls map[string]string) (moved []string, err error) {
 	path := datadir.ToBackendFileName(d.dir)
 	if _, err := os.Stat(path); err != nil {
-		return err
+		return nil, err
 	}
 	db := backend.NewDefaultBackend(zap.NewNop(), path)
 	stored := schema.NewMembershipBackend(zap.NewNop(), db)
 	members, _ := stored.MustReadMembersFromBackend()
 	// The count is one short while a member is being replaced, and 0 before the first commit.
 	if n := len(members); n != 0 && n != len(urls) && n != len(urls)-1 {
-		return errors.Join(fmt.Errorf("%s belongs to a catalog of %d, not %d, members", d.dir, n, len(urls)), db.Close())
+		return nil, errors.Join(fmt.Errorf("%s belongs to a catalog of %d, not %d, members", d.dir, n, len(urls)), db.Close())
 	}
 	for _, member := range members {
-		if u, ok := urls[member.Name]; ok {
-			member.PeerURLs = []string{u}
+		if u, ok := urls[member.Name]; ok && member.PeerURLs[0] != u {
+			member.PeerURLs, moved = []string{u}, append(moved, member.Name)
 			stored.MustSaveMemberToBackend(member)
 		}
 	}
-	return db.Close()
+	return moved, db.Close()
 }

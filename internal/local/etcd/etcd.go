@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -50,11 +51,12 @@ type Config struct {
 
 // Member is a running member.
 type Member struct {
-	cfg  Config
-	self int // index in cfg.Members
-	disk *disk
-	door *door
-	grpc *grpc.Server
+	cfg   Config
+	self  int  // index in cfg.Members
+	moved bool // it has another address than at its last start
+	disk  *disk
+	door  *door
+	grpc  *grpc.Server
 
 	mu       sync.Mutex // guards these two against answers given at the door
 	standing standing
@@ -226,22 +228,48 @@ func (m *Member) catchUp(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	complain := complainer(m.cfg.Log)
 	for {
-		try, cancel := context.WithTimeout(ctx, requestTimeout)
-		err := s.LinearizableReadNotify(try)
-		if err == nil && s.IsLearner() {
-			_, err = s.PromoteMember(try, uint64(s.MemberID()))
-		}
-		cancel()
+		err := m.tryCatchUp(ctx)
 		if err == nil && !s.IsLearner() {
 			return nil
 		}
+		complain("this member is catching up", "error", err)
 		select {
 		case <-time.After(pollInterval):
 		case <-s.StopNotify():
 			return m.stopped()
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+func (m *Member) tryCatchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	s := m.etcd.Server
+	err := s.LinearizableReadNotify(ctx)
+	switch {
+	case err != nil:
+	case s.IsLearner():
+		_, err = s.PromoteMember(ctx, uint64(s.MemberID()))
+	case m.moved:
+		// A later learner replays the log, and must end up with the new address too.
+		_, err = s.UpdateMember(ctx, membership.Member{
+			ID: s.MemberID(), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peerURL(m.cfg.Advertise).String()}},
+		})
+	}
+	return err
+}
+
+// complainer returns a function that warns at most every five seconds, and not in the first five.
+func complainer(log *slog.Logger) func(message string, args ...any) {
+	last := time.Now()
+	return func(message string, args ...any) {
+		if time.Since(last) > 5*time.Second {
+			last = time.Now()
+			log.Warn(message, args...)
 		}
 	}
 }

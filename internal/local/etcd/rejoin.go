@@ -120,8 +120,7 @@ func (m *Member) join(ctx context.Context) error {
 	if m.standing.Running {
 		return m.resume()
 	}
-	const complaintInterval = 5 * time.Second
-	complained := time.Now()
+	complain := complainer(m.cfg.Log)
 	for {
 		all := m.askAll(ctx)
 		var obstacle error
@@ -138,11 +137,8 @@ func (m *Member) join(ctx context.Context) error {
 				return m.run(origin{existing: true, peers: peers})
 			}
 		}
-		if time.Since(complained) > complaintInterval {
-			complained = time.Now()
-			m.cfg.Log.Warn("this member's disk is empty or may be old, so it waits for a quorum of the others, or for all "+
-				"to answer; if one is lost for good, see --trust-disk", "silent", m.silent(all), "error", obstacle)
-		}
+		complain("this member's disk is empty or may be old, so it waits for a quorum of the others, or for all "+
+			"to answer; if one is lost for good, see --trust-disk", "silent", m.silent(all), "error", obstacle)
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
@@ -174,9 +170,11 @@ func (m *Member) silent(all []*standing) (addresses []string) {
 }
 
 func (m *Member) resume() error {
-	if err := m.disk.readdress(m.peerURLs()); err != nil {
+	moved, err := m.disk.readdress(m.peerURLs())
+	if err != nil {
 		return err
 	}
+	m.moved = slices.Contains(moved, memberName(m.self))
 	return m.run(origin{existing: true, peers: m.peerURLs()})
 }
 
