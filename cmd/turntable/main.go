@@ -44,7 +44,7 @@ func rootCommand() *cobra.Command {
 	root.AddGroup(&cobra.Group{ID: "use", Title: "Use a cluster:"})
 	for _, cmd := range []*cobra.Command{
 		createCommand(), addColumnCommand(), loadCommand(), readCommand(),
-		tablesCommand(), describeCommand(), historyCommand(), statusCommand(),
+		tablesCommand(), describeCommand(), historyCommand(), statusCommand(), tokenCommand(),
 	} {
 		cmd.GroupID = "use"
 		root.AddCommand(cmd)

@@ -73,11 +73,12 @@ type Config struct {
 	Archive Archive
 	Cluster func(context.Context) (Cluster, error)
 	Auth    auth.Authorizer
+	Tokens  Tokens
 
 	// Other packages' handlers. Each sees the whole path, and a nil one is not served.
 	Metrics http.Handler // /metrics, open to all
 	Iceberg http.Handler // /iceberg/, for tokens that may read
-	Status  http.Handler // /v1/status, for tokens that may read
+	Status  http.Handler // /v1/status, for tokens that may read every table
 	Page    http.Handler // / and /ui/, open to all: it must hold no data itself
 
 	MaxBody      int64                 // of a write; DefaultMaxBody if zero

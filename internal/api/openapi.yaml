@@ -236,6 +236,60 @@ paths:
         "403": *refused
         "503": *later
 
+  /v1/tokens:
+    post:
+      operationId: createToken
+      summary: Make a token (admin of all tables)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: &token {$ref: "#/components/schemas/Token"}
+      responses:
+        "201":
+          description: The token, with its secret, which cannot be had again.
+          content:
+            application/json:
+              schema: *token
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "409": *refused
+        "413": *refused
+        "429": *later
+        "503": *later
+        "504": *unknown
+    get:
+      operationId: listTokens
+      summary: List the tokens, without their secrets (admin of all tables)
+      responses:
+        "200":
+          description: The tokens, oldest first.
+          content:
+            application/json:
+              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}}}
+        "401": *refused
+        "403": *refused
+        "503": *later
+
+  /v1/tokens/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token (admin of all tables)
+      responses:
+        "200":
+          description: Within five seconds no node accepts it.
+          content:
+            application/json:
+              schema: {type: object, required: [revoked], properties: {revoked: {type: string}}}
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "429": *later
+        "503": *later
+        "504": *unknown
+
   /healthz:
     get:
       operationId: healthy
@@ -357,6 +411,15 @@ components:
               name: {type: string}
               incarnation: *count
               url: {type: string}
+    Token:
+      type: object
+      required: [name, right]
+      properties:
+        name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+        right: {type: string, enum: [read, write, admin], description: Each includes those before it.}
+        tables: {type: array, minItems: 1, items: {type: string}, description: Left out for all tables.}
+        created: {type: string, format: date-time, readOnly: true}
+        token: {type: string, readOnly: true, description: What a client sends as its bearer token.}
     Problem:
       type: object
       description: RFC 9457.
@@ -369,6 +432,6 @@ components:
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, body_too_large, unsupported_media_type,
-             key_reused, overloaded, unavailable, outcome_unknown]
+             key_reused, token_not_found, token_exists, overloaded, unavailable, outcome_unknown]
         detail: {type: string}
         outcome: {type: string, enum: [not_written, unknown]}

@@ -38,6 +38,9 @@ func (h *handler) routes() []route {
 		{http.MethodGet, "/v1/tables/{table}", auth.Read, h.describeTable},
 		{http.MethodGet, "/v1/tables", auth.Read, h.listTables},
 		{http.MethodGet, "/v1/cluster", auth.Read, h.cluster},
+		{http.MethodPost, "/v1/tokens", auth.Admin, h.unlimited(h.createToken)},
+		{http.MethodGet, "/v1/tokens", auth.Admin, h.unlimited(h.listTokens)},
+		{http.MethodDelete, "/v1/tokens/{name}", auth.Admin, h.unlimited(h.revokeToken)},
 		{http.MethodGet, "/healthz", open, healthy},
 		{http.MethodGet, "/readyz", open, h.ready},
 		{http.MethodGet, "/openapi.json", open, describeAPI},
@@ -51,19 +54,26 @@ func (h *handler) mounts() (routes []route) {
 			return
 		}
 		for _, path := range paths {
-			routes = append(routes, route{method, path, right, func(w http.ResponseWriter, r *http.Request) error {
-				to.ServeHTTP(w, r)
-				return nil
-			}})
+			routes = append(routes, route{method, path, right, infallible(to)})
 		}
 	}
 	mount(h.Metrics, http.MethodGet, open, "/metrics")
 	mount(h.Page, http.MethodGet, open, "/{$}", "/ui/")
-	mount(h.Status, http.MethodGet, auth.Read, "/v1/status")
+	if h.Status != nil {
+		routes = append(routes, route{http.MethodGet, "/v1/status", auth.Read, h.unlimited(infallible(h.Status))})
+	}
 	// The longer paths are there so that a token limited to some tables is held to them.
 	const icebergTable = "/iceberg/v1/namespaces/{namespace}/tables/{table}"
 	mount(h.iceberg(), anyMethod, auth.Read, "/iceberg", "/iceberg/", icebergTable, icebergTable+"/")
 	return routes
+}
+
+// infallible adapts a handler that answers its own errors.
+func infallible(to http.Handler) serveFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		to.ServeHTTP(w, r)
+		return nil
+	}
 }
 
 // iceberg returns the Iceberg catalog, made to list only the tables that the token may read.

@@ -191,10 +191,10 @@ func (n *Node) connect() (err error) {
 }
 
 func (n *Node) handler() http.Handler {
+	keyring := auth.NewKeyring(auth.AdminToken(cmp.Or(n.config.Token, n.config.Trust.AdminToken())), n.catalog)
 	return api.New(api.Config{
 		Node: n, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster, Iceberg: n.iceberg,
-		Auth:   auth.AdminToken(cmp.Or(n.config.Token, n.config.Trust.AdminToken())),
-		Status: n.monitor, Page: statuspage.Page(),
+		Auth: keyring, Tokens: keyring, Status: n.monitor, Page: statuspage.Page(),
 		Metrics: n.metrics.handler(), Registerer: n.metrics.registry, ParseSeconds: n.metrics.parse,
 		MaxBody: n.config.MaxBody, Log: n.log,
 	})

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
@@ -78,6 +80,10 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		signer:    v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		transport: newTransport(c.LocalIP),
 		onRequest: c.OnRequest,
+	}
+	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
+	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {
+		s.transport.TLSClientConfig = &tls.Config{RootCAs: sdk.GetTransport().TLSClientConfig.RootCAs}
 	}
 	if err := s.locate(u, aws.ToString(chain.BaseEndpoint)); err != nil {
 		return nil, err

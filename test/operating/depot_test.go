@@ -52,6 +52,11 @@ func newCaller(urls []string, token string) *caller {
 	return &caller{urls: urls, token: token, client: &http.Client{Transport: &http.Transport{}, Timeout: patience}}
 }
 
+// at returns a caller of one node.
+func (c *caller) at(url string) *caller {
+	return &caller{urls: []string{url}, token: c.token, client: c.client}
+}
+
 // open sends a request to the next node. Headers are pairs of a name and a value.
 func (c *caller) open(method, path, body string, headers ...string) (*http.Response, error) {
 	request, err := http.NewRequest(method, c.urls[c.turn.Add(1)%int64(len(c.urls))]+path, strings.NewReader(body))
@@ -160,7 +165,7 @@ func (d *depot) resumes() {
 	began := time.Now()
 	for _, url := range d.urls {
 		cluster.Eventually(d.t, resumeWithin-time.Since(began), func() error {
-			if status, answer := newCaller([]string{url}, "").call(http.MethodGet, "/readyz", ""); status != http.StatusOK {
+			if status, answer := d.at(url).call(http.MethodGet, "/readyz", ""); status != http.StatusOK {
 				return fmt.Errorf("%s: %s", url, answer)
 			}
 			return d.try()
@@ -176,7 +181,7 @@ func (d *depot) refused(fault time.Time) {
 	d.t.Helper()
 	time.Sleep(time.Until(fault.Add(refuseWithin)))
 	for _, url := range d.urls {
-		node := newCaller([]string{url}, d.token)
+		node := d.at(url)
 		node.expect(d.t, http.StatusServiceUnavailable, http.MethodGet, "/readyz", "")
 		answer := node.expect(d.t, http.StatusServiceUnavailable, http.MethodPost, "/v1/tables/"+d.table+"/rows", `{"id": -1}`)
 		if !strings.Contains(answer, `"not_written"`) {

@@ -1,6 +1,7 @@
 package operating
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -166,7 +167,9 @@ func TestRestoreBringsBackTheTail(t *testing.T) {
 	if _, answer := d.send(0); !strings.Contains(answer, `"duplicate":true`) {
 		t.Errorf("a repeat of a restored write: %s", answer)
 	}
-	for _, node := range lines[struct{ Nodes []struct{ Incarnation table.Incarnation } }](t, d.members())[0].Nodes {
+	for _, node := range lines[struct {
+		Nodes []struct{ Incarnation table.Incarnation }
+	}](t, d.members())[0].Nodes {
 		if _, now := highest(t, c); node.Incarnation <= issued || now <= epoch {
 			t.Errorf("incarnation %d in epoch %d follows %d in epoch %d", node.Incarnation, now, issued, epoch)
 		}
@@ -190,17 +193,20 @@ func TestRestoreAfterCleanUpHasDeletedWhatTheBackupRefersTo(t *testing.T) {
 	d := depotOf(t, c, "scans")
 	stop := d.keepWriting()
 	d.write(5)
-	succeeds(t, nil, "backup", file, "--dir", c.Config().Dir)
+	cluster.Eventually(t, patience, func() error {
+		succeeds(t, nil, "backup", file, "--dir", c.Config().Dir)
+		content, err := os.ReadFile(file)
+		must(t, err)
+		saved, err := backup.Parse(content)
+		must(t, err)
+		if !slices.ContainsFunc(saved.Tables[0].Tail, func(r table.Record) bool { return r.Kind == table.Append }) {
+			return errors.New("the backup refers to no pack, so this would prove nothing")
+		}
+		return nil
+	})
 	stop()
-	content, err := os.ReadFile(file)
-	must(t, err)
-	saved, err := backup.Parse(content)
-	must(t, err)
-	if !slices.ContainsFunc(saved.Tables[0].Tail, func(r table.Record) bool { return r.Kind == table.Append }) {
-		t.Fatal("the backup refers to no pack, so this would prove nothing")
-	}
 
-	d.expect(t, http.StatusOK, http.MethodPost, "/v1/tables/scans/columns", `{"name": "note", "type": "string"}`)
+	d.expect(t, http.StatusCreated, http.MethodPost, "/v1/tables/scans/columns", `{"name": "note", "type": "string"}`)
 	later := depotOf(t, c, "later")
 	d.write(5)
 	later.write(5)

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/cli"
+)
+
+func tokenCommand() *cobra.Command {
+	var token client.Token
+	create := withSession(&cobra.Command{
+		Use:     "create NAME",
+		Short:   "Make a token, and print it",
+		Example: "  turntable token create depot-9 --right write --tables scans,weights",
+		Args:    arguments(1, 1),
+	}, func(ctx context.Context, s *cli.Session, args []string) error {
+		// A script's unset variable must not turn into a token for every table.
+		if token.Name = args[0]; token.Tables != nil && len(token.Tables) == 0 {
+			return errors.New("--tables is empty: name some, or leave it out to allow all")
+		}
+		return s.CreateToken(ctx, token)
+	})
+	create.Flags().StringVar(&token.Right, "right", "read", "read, write (which includes read) or admin (which includes both)")
+	create.Flags().StringSliceVar(&token.Tables, "tables", nil, "limit it to these tables (default: all)")
+
+	cmd := &cobra.Command{
+		Use: "token", Short: "Make, list and revoke tokens",
+		Example: "  turntable token create analysts\n  turntable token list\n  turntable token revoke analysts",
+	}
+	cmd.AddCommand(create,
+		withSession(&cobra.Command{
+			Use: "list", Short: "List the tokens", Example: "  turntable token list", Args: arguments(0, 0),
+		}, func(ctx context.Context, s *cli.Session, _ []string) error { return s.Tokens(ctx) }),
+		withSession(&cobra.Command{
+			Use: "revoke NAME", Short: "End a token on every node", Example: "  turntable token revoke depot-9", Args: arguments(1, 1),
+		}, func(ctx context.Context, s *cli.Session, args []string) error { return s.RevokeToken(ctx, args[0]) }))
+	return cmd
+}
