@@ -10,3 +10,6 @@
 | One changed byte in an Arrow body could end a node: the library read a buffer count from beyond its list and asked for 8 TiB. Found before Arrow bodies were served. | changing every byte of small streams | The metadata is checked against the schema first. `TestNoChangedByteDoesHarm` |
 | A read that failed part-way looked whole to an HTTP/1.0 client or proxy. | reading the code, then a test that failed | The connection is reset. `TestAFailedReadIsAnErrorBeforeTheFirstByteAndAnAbortAfter` |
 | A Parquet footer that claimed a list of millions of entries made the Thrift decoder allocate until the node died. Only bytes with a valid checksum get that far. | fuzzing, `FuzzDecode` | A list may not be longer than the bytes that are left. The input is a seed of that test. |
+| After a whole catalog had moved to other ports, a replaced member replayed the old addresses from the log and was never promoted. | real processes: `TestWholeCatalogStartsFromACopyOnOtherPorts` | A member that has moved commits its new address. |
+| With two equal clock readings, a node took its old copy of the tokens for a fresh one. | unit test under a fake clock | The copy must be strictly newer. `TestRightsAndTables` |
+| The store's client ignored `AWS_CA_BUNDLE`, so it could not use a store with a private certificate. | real processes: `TestOwnCertificatesEverywhere` | It takes the SDK's authorities. |
