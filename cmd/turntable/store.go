@@ -4,11 +4,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/local/objects"
+	"github.com/turntable-db/turntable/internal/socket"
 )
 
 func storeCommand() *cobra.Command {
@@ -46,7 +46,7 @@ func storeCommand() *cobra.Command {
 				return err
 			}
 			// Only now, so that whoever can connect will be answered.
-			listener, err := net.Listen("tcp", listen)
+			listener, err := socket.Listen(listen)
 			if err == nil {
 				if secure != nil {
 					listener = tls.NewListener(listener, secure)

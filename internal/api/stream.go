@@ -3,7 +3,6 @@ package api
 import (
 	"bufio"
 	"crypto/tls"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -102,7 +101,7 @@ func reset(w http.ResponseWriter) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
+	if tcp, ok := conn.(interface{ SetLinger(int) error }); ok {
 		_ = tcp.SetLinger(0) // fails only if the client has gone
 	}
 	conn.Close()

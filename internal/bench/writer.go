@@ -16,6 +16,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/bench/load"
 	"github.com/turntable-db/turntable/internal/history"
+	"github.com/turntable-db/turntable/internal/socket"
 )
 
 const (
@@ -72,7 +73,7 @@ func dial(address string, timeout time.Duration) (net.Conn, error) {
 	if err != nil {
 		return nil, errNoConnection
 	}
-	return conn, nil
+	return socket.Quiet(conn), nil
 }
 
 // sendWrites starts each planned write when it is due, until loading ends, and returns

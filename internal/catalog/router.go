@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/turntable-db/turntable/internal/socket"
 )
 
 const (
@@ -75,10 +77,7 @@ func (r *router) dial(raw string) (*endpoint, error) {
 	if u.Scheme == "https" {
 		security = credentials.NewTLS(r.config.TLS)
 	}
-	var dialer net.Dialer
-	if r.config.LocalIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: r.config.LocalIP}
-	}
+	dialer := socket.NewDialer(r.config.LocalIP, 0)
 	conn, err := grpc.NewClient("passthrough:///"+u.Host, append(loginOptions(r.config),
 		grpc.WithTransportCredentials(security),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {

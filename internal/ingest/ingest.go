@@ -54,12 +54,13 @@ type outcome struct {
 
 // Uploader is safe for concurrent use.
 type Uploader struct {
-	config  Config
-	ctx     context.Context
-	started time.Time
-	process string // keeps this process's keys apart from all others
-	serial  atomic.Uint64
-	trouble atomic.Pointer[error] // why the store is thought to be down
+	config   Config
+	ctx      context.Context
+	started  time.Time
+	process  string // keeps this process's keys apart from all others
+	serial   atomic.Uint64
+	trouble  atomic.Pointer[error] // why the store is thought to be down
+	troubled chan struct{}         // wakes Run
 
 	mu       sync.Mutex
 	schedule schedule
@@ -72,7 +73,7 @@ type Uploader struct {
 func New(ctx context.Context, c Config) *Uploader {
 	u := &Uploader{
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
-		schedule: schedule{gather: c.Gather, hedge: c.Hedge},
+		troubled: make(chan struct{}, 1), schedule: schedule{gather: c.Gather, hedge: c.Hedge},
 	}
 	u.timer = time.AfterFunc(time.Hour, func() {
 		u.mu.Lock()
@@ -98,6 +99,10 @@ func (u *Uploader) note(err error) error {
 	}
 	err = fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
 	u.trouble.Store(&err)
+	select {
+	case u.troubled <- struct{}{}:
+	default:
+	}
 	return err
 }
 
@@ -105,14 +110,18 @@ func (u *Uploader) note(err error) error {
 func (u *Uploader) Run() {
 	defer u.timer.Stop()
 	for {
-		if u.Ready() != nil && u.config.Position().Epoch != 0 {
-			_, _, err := u.put(nil)
-			_ = u.note(err)
-		}
 		select {
 		case <-u.ctx.Done():
 			return
-		case <-time.After(probeEvery):
+		case <-u.troubled:
+		}
+		for u.Ready() != nil && u.ctx.Err() == nil {
+			if u.config.Position().Epoch != 0 {
+				if _, _, err := u.put(nil); u.note(err) == nil {
+					break
+				}
+			}
+			time.Sleep(probeEvery)
 		}
 	}
 }

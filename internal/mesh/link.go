@@ -4,12 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/delay"
+	"github.com/turntable-db/turntable/internal/socket"
 )
 
 const (
@@ -90,10 +90,8 @@ func (l *link) run() {
 
 func (l *link) dial() (*tls.Conn, error) {
 	c := &l.mesh.config
-	dialer := net.Dialer{Timeout: dialTimeout, Control: limitUnacknowledged}
-	if c.LocalIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: c.LocalIP}
-	}
+	dialer := socket.NewDialer(c.LocalIP, dialTimeout)
+	dialer.Control = limitUnacknowledged
 	raw, err := dialer.DialContext(l.mesh.ctx, "tcp", l.address)
 	if err != nil {
 		return nil, err
@@ -131,9 +129,18 @@ func (l *link) pump(conn *tls.Conn) {
 		if frames, latest = l.take(frames); len(frames) == 0 {
 			continue
 		}
-		delay.Sleep(time.Until(latest.Add(l.mesh.config.Latency / 2)))
+		delay.Sleep(time.Until(latest.Add(l.latency())))
 		if _, err := conn.Write(frames); err != nil {
 			return
 		}
 	}
+}
+
+// latency puts the whole of an imitated round trip on one of its two directions, which
+// takes one timer where two halves would take two.
+func (l *link) latency() time.Duration {
+	if l.address < l.mesh.config.Address {
+		return 0
+	}
+	return l.mesh.config.Latency
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/turntable-db/turntable/internal/member"
 	"github.com/turntable-db/turntable/internal/mesh"
 	"github.com/turntable-db/turntable/internal/scan"
+	"github.com/turntable-db/turntable/internal/socket"
 	"github.com/turntable-db/turntable/internal/statuspage"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/trust"
@@ -90,12 +91,12 @@ type Node struct {
 
 // Run serves until ctx ends, and then drains.
 func Run(ctx context.Context, c Config) error {
-	clients, err := net.Listen("tcp", c.Listen)
+	clients, err := socket.Listen(c.Listen)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = clients.Close() }()
-	peers, err := net.Listen("tcp", c.PeerListen)
+	peers, err := socket.Listen(c.PeerListen)
 	if err != nil {
 		return err
 	}

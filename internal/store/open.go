@@ -18,6 +18,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
+
+	"github.com/turntable-db/turntable/internal/socket"
 )
 
 // The bucket and region of a store whose configuration names none.
@@ -123,13 +125,9 @@ func (s *S3) locate(u *url.URL, customEndpoint string) error {
 }
 
 func newTransport(localIP net.IP) *http.Transport {
-	dialer := &net.Dialer{Timeout: tryTimeout}
-	if localIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: localIP}
-	}
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         dialer.DialContext,
+		DialContext:         socket.NewDialer(localIP, tryTimeout).DialContext,
 		TLSHandshakeTimeout: tryTimeout,
 		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     15 * time.Second, // Amazon hangs up after about 20.

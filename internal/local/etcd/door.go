@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/socket"
 	"github.com/turntable-db/turntable/internal/trust"
 )
 
@@ -35,10 +36,11 @@ type door struct {
 
 func openDoor(address string, config *tls.Config, standing func() (standing, error)) (*door, error) {
 	config.NextProtos = []string{"h2", standingProtocol}
-	l, err := tls.Listen("tcp", address, config)
+	plain, err := socket.Listen(address)
 	if err != nil {
 		return nil, err
 	}
+	l := tls.NewListener(plain, config)
 	d := &door{Listener: l, standing: standing, clients: make(chan net.Conn), closed: make(chan struct{})}
 	go func() {
 		for {

@@ -1,0 +1,103 @@
+package socket
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+// A larger transfer takes long enough that the runtime should know of it.
+const maxQuietBytes = 128 << 10
+
+// Quiet returns a connection that behaves as conn does. Anything but TCP is left as it is.
+func Quiet(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return tcp
+	}
+	c := &quietConn{TCPConn: tcp, raw: raw}
+	c.in.step, c.out.step = c.in.read, c.out.write
+	return c
+}
+
+type quietConn struct {
+	*net.TCPConn
+	raw     syscall.RawConn
+	in, out transfer
+}
+
+// transfer is one direction's call in progress. It lives in the connection so that a call
+// allocates nothing.
+type transfer struct {
+	mu     sync.Mutex
+	buffer []byte
+	moved  int
+	errno  syscall.Errno
+	step   func(fd uintptr) (done bool)
+}
+
+func (t *transfer) call(trap, fd uintptr) {
+	rest := t.buffer[t.moved:]
+	for {
+		n, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&rest[0])), uintptr(len(rest)))
+		if t.errno = errno; errno == 0 {
+			t.moved += int(n)
+		}
+		if errno != syscall.EINTR {
+			return
+		}
+	}
+}
+
+func (t *transfer) read(fd uintptr) bool {
+	t.call(syscall.SYS_READ, fd)
+	return t.errno != syscall.EAGAIN
+}
+
+func (t *transfer) write(fd uintptr) bool {
+	for t.errno = 0; t.errno == 0 && t.moved < len(t.buffer); {
+		t.call(syscall.SYS_WRITE, fd)
+	}
+	return t.errno != syscall.EAGAIN
+}
+
+func (c *quietConn) Read(p []byte) (int, error) {
+	if len(p) == 0 || len(p) > maxQuietBytes {
+		return c.TCPConn.Read(p)
+	}
+	n, err := c.run("read", &c.in, c.raw.Read, p)
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (c *quietConn) Write(p []byte) (int, error) {
+	if len(p) == 0 || len(p) > maxQuietBytes {
+		return c.TCPConn.Write(p)
+	}
+	return c.run("write", &c.out, c.raw.Write, p)
+}
+
+// run gives errors the shape that package net would, which net/http and gRPC look into.
+func (c *quietConn) run(op string, t *transfer, poll func(func(uintptr) bool) error, p []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.buffer, t.moved = p, 0
+	err := poll(t.step)
+	t.buffer = nil
+	if failed, ok := errors.AsType[*net.OpError](err); ok {
+		failed.Op = op
+	} else if err == nil && t.errno != 0 {
+		err = &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(op, t.errno)}
+	}
+	return t.moved, err
+}
