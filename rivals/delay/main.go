@@ -14,7 +14,7 @@ import (
 func main() {
 	listen := flag.String("listen", "", "HOST:PORT to listen on")
 	server := flag.String("server", "", "HOST:PORT to pass connections on to")
-	roundTrip := flag.Duration("round-trip", 0, "the delay, half of it each way")
+	roundTrip := flag.Duration("round-trip", 0, "the delay to add")
 	conflict := flag.String("conflict", "", "the bytes by which the server reports a conflict")
 	flag.Parse()
 
@@ -34,8 +34,9 @@ func main() {
 				_ = client.Close()
 				return
 			}
-			go pass(client, upstream, *roundTrip/2, nil)
-			pass(upstream, client, *roundTrip/2, []byte(*conflict))
+			// Each sleep overshoots by up to a millisecond, so there is only one a round trip.
+			go pass(client, upstream, 0, nil)
+			pass(upstream, client, *roundTrip, []byte(*conflict))
 		}()
 	}
 }
