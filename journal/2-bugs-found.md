@@ -13,3 +13,5 @@
 | After a whole catalog had moved to other ports, a replaced member replayed the old addresses from the log and was never promoted. | real processes: `TestWholeCatalogStartsFromACopyOnOtherPorts` | A member that has moved commits its new address. |
 | With two equal clock readings, a node took its old copy of the tokens for a fresh one. | unit test under a fake clock | The copy must be strictly newer. `TestRightsAndTables` |
 | The store's client ignored `AWS_CA_BUNDLE`, so it could not use a store with a private certificate. | real processes: `TestOwnCertificatesEverywhere` | It takes the SDK's authorities. |
+| DuckDB missed acknowledged writes on a busy table: it fell back to the previous snapshot whenever the head had landed after its query began. | outside readers, while writes ran | DuckDB is sent a backdated snapshot log. `4-iceberg-engines.md` |
+| Spark returned no rows for an equality on a `uuid` column: it compares Parquet's bounds as signed numbers. | outside readers, a filter on each type | Merged files have no bounds for UUIDs. `4-iceberg-engines.md` |

@@ -27,6 +27,7 @@ func TestAPI(t *testing.T) {
 			s.run("racing tries", testRacingTries)
 			s.run("read parameters", testReadParameters)
 			s.run("a column added under load", testAddColumnUnderLoad)
+			s.run("iceberg", testIceberg)
 		})
 	}
 }

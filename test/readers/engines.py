@@ -1,5 +1,6 @@
 """The outside engines, behind one interface. Each is set up as docs/iceberg.md tells users to."""
 
+import itertools
 import os
 import pathlib
 
@@ -42,26 +43,29 @@ class DuckDB:
 
 
 class Spark:
+    catalogs = (f"turntable{i}" for i in itertools.count())  # All instances share one session.
+
     def __init__(self, cluster, url):
         os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
         jars = pathlib.Path(os.environ["ICEBERG_JARS"]).glob("*.jar")
-        catalog = {"type": "rest", "uri": f"{url}/iceberg", "token": cluster.token, "cache-enabled": "false",
-                   "rest.auth.type": "oauth2", **local.s3_keys(cluster.store)}
+        self.catalog = next(self.catalogs)
+        settings = {"type": "rest", "uri": f"{url}/iceberg", "rest.auth.type": "oauth2", "token": cluster.token,
+                    "cache-enabled": "false", **local.s3_keys(cluster.store)}
         self.spark = pyspark.sql.SparkSession.builder.master("local[2]").config(map={
             "spark.driver.extraClassPath": os.pathsep.join(str(jar.resolve()) for jar in jars),
             "spark.ui.enabled": "false",
             "spark.ui.showConsoleProgress": "false",
             "spark.sql.session.timeZone": "UTC",
-            "spark.sql.catalog.turntable": "org.apache.iceberg.spark.SparkCatalog",
-            **{f"spark.sql.catalog.turntable.{key}": value for key, value in catalog.items()},
+            f"spark.sql.catalog.{self.catalog}": "org.apache.iceberg.spark.SparkCatalog",
+            **{f"spark.sql.catalog.{self.catalog}.{key}": value for key, value in settings.items()},
         }).getOrCreate()
 
     def read(self, table, where="true", version=None):
         at = f"VERSION AS OF {version}" if version else ""
-        return self.spark.sql(f"SELECT * FROM turntable.default.{table} {at} WHERE {where}").toArrow()
+        return self.spark.sql(f"SELECT * FROM {self.catalog}.default.{table} {at} WHERE {where}").toArrow()
 
     def tables(self):
-        return [row.tableName for row in self.spark.sql("SHOW TABLES IN turntable.default").collect()]
+        return [row.tableName for row in self.spark.sql(f"SHOW TABLES IN {self.catalog}.default").collect()]
 
     def insert(self, table):
-        self.spark.sql(f"INSERT INTO turntable.default.{table} VALUES (1)")
+        self.spark.sql(f"INSERT INTO {self.catalog}.default.{table} VALUES (1)")

@@ -1,6 +1,7 @@
 """A local cluster and its store, as Python's data tools see them. The rivals' comparison uses this too."""
 
 import contextlib
+import copy
 import http.client
 import importlib.resources
 import json
@@ -25,6 +26,12 @@ class Cluster:
         described = json.loads(pathlib.Path(path).read_text())
         self.token, self.store = described["token"], described["store"]
         self.urls = [p["url"] for p in described["processes"] if p["role"] == "node"]
+
+    def read_only(self):
+        """Returns the cluster as an analyst has it, with store keys that cannot write."""
+        limited = copy.copy(self)
+        limited.store = self.store | {key: self.store[f"read_{key}"] for key in ("access_key", "secret_key")}
+        return limited
 
     def node(self, i):
         return Node(self.urls[i % len(self.urls)], self.token)

@@ -1,6 +1,7 @@
 """PyIceberg, DuckDB and Spark read a real cluster, and must get every row exactly. Run with `make test-readers`."""
 
 import concurrent.futures
+import datetime
 import itertools
 import json
 import os
@@ -27,7 +28,7 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture(scope="session", params=[engines.PyIceberg, engines.DuckDB, engines.Spark])
 def engine(request, cluster):
-    return request.param(cluster, cluster.urls[0])
+    return request.param(cluster.read_only(), cluster.urls[0])
 
 
 class Table:
@@ -142,15 +143,28 @@ def test_an_empty_table_and_added_columns(cluster, engine):
 def test_a_commit_is_refused(cluster, engine):
     table = Table(cluster, [{"name": "n", "type": "long"}])
     with pytest.raises(Exception, match="read-only|does not support endpoint"):
-        engine.insert(table.name)
+        type(engine)(cluster, cluster.urls[0]).insert(table.name)  # with keys that let it get as far as the catalog
     assert table.kinds() == [] and engine.read(table.name).num_rows == 0
+
+
+def test_spark_reads_the_history_and_travels_by_time(cluster):
+    table, spark = Table(cluster), engines.Spark(cluster.read_only(), cluster.urls[0])
+    table.append(5)
+    first = table.node.load(table.name)["metadata"]["current-snapshot-id"]
+    between = datetime.datetime.now(datetime.timezone.utc)
+    time.sleep(0.01)
+    table.append(5)
+    history = spark.read(f"{table.name}.history").to_pylist()
+    assert history[0]["snapshot_id"] == history[1]["parent_id"] == first and all(h["is_current_ancestor"] for h in history)
+    assert values.rows_of(spark.read(f"{table.name} TIMESTAMP AS OF '{between}'")) == table.rows[:5]
 
 
 def test_no_key_is_handed_out(cluster):
     node = cluster.node(0)
     asking = {"X-Iceberg-Access-Delegation": "vended-credentials"}
     for path in ("config", f"namespaces/default/tables/{Table(cluster).name}"):
-        assert cluster.store["secret_key"].encode() not in node.call("GET", f"/iceberg/v1/{path}", headers=asking)
+        answer = node.call("GET", f"/iceberg/v1/{path}", headers=asking).decode()
+        assert cluster.store["secret_key"] not in answer and cluster.store["read_secret_key"] not in answer
 
 
 def test_statistics_prune_files(cluster):

@@ -37,6 +37,9 @@ type StoreInfo struct {
 	Bucket    string `json:"bucket"`
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key"`
+	// The pair for analysts' tools, which cannot write.
+	ReadAccessKey string `json:"read_access_key"`
+	ReadSecretKey string `json:"read_secret_key"`
 }
 
 // CatalogInfo is how to reach the catalog.
