@@ -16,6 +16,7 @@ import (
 	"github.com/turntable-db/turntable/internal/ingest"
 	"github.com/turntable-db/turntable/internal/node"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/tuning"
 )
 
 func nodeCommand() *cobra.Command {
@@ -64,6 +65,7 @@ func nodeCommand() *cobra.Command {
 			if err := serveProfiles(debug); err != nil {
 				return err
 			}
+			go tuning.Run(cmd.Context())
 			return node.Run(cmd.Context(), config)
 		},
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/turntable-db/turntable/internal/rows"
 	"github.com/turntable-db/turntable/internal/scan"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/tuning"
 )
 
 // Node is the write path. Its errors are those of package table.
@@ -103,9 +104,9 @@ const (
 
 type handler struct {
 	Config
-	schemas                     *schemaCache
-	reads, followers, expanding gate
-	problems                    *prometheus.CounterVec
+	schemas                                  *schemaCache
+	reads, followers, expanding, largeBodies gate
+	problems                                 *prometheus.CounterVec
 }
 
 // New returns the handler of every route. Serve it with NewServer.
@@ -117,7 +118,9 @@ func New(c Config) http.Handler {
 		schemas:   &schemaCache{catalog: c.Catalog, known: map[string]table.Schema{}},
 		reads:     newGate("reads", maxReads),
 		followers: newGate("followers", maxFollowers),
-		expanding: newGate("compressed or Arrow bodies", maxExpanding),
+		// One core is left for the small writes beside a backlog of large ones.
+		largeBodies: newGate("large bodies", max(tuning.Cores-1, 1)),
+		expanding:   newGate("compressed or Arrow bodies", maxExpanding),
 		problems: promauto.With(c.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "turntable_http_problems_total",
 			Help: "Requests answered with an error, by the error's code.",

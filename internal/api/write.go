@@ -11,6 +11,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/rows"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/tuning"
 )
 
 // write is the main path: admit, read, parse, and wait for the version.
@@ -55,6 +56,13 @@ func (h *handler) toFile(ctx context.Context, tbl string, parse parser, body []b
 	schema, err := h.schemas.get(ctx, tbl)
 	if err != nil {
 		return rows.File{}, err
+	}
+	if len(body) > firstBodyStep {
+		if err := h.largeBodies.enter(ctx); err != nil {
+			return rows.File{}, err
+		}
+		defer h.largeBodies.leave()
+		defer tuning.Busy()()
 	}
 	start := time.Now()
 	file, err := parse(ctx, schema, body)

@@ -5,6 +5,8 @@ import (
 	"iter"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/turntable-db/turntable/internal/tuning"
 )
 
 // How far reads and merges fetch ahead, in bytes.
@@ -41,6 +43,7 @@ func ahead[T any](ctx context.Context, spare *semaphore.Weighted, window int64,
 	list func(ctx context.Context, add func(job[T]) error) error,
 ) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
+		defer tuning.Busy()()
 		ctx, cancel := context.WithCancel(ctx)
 		started := make(chan *promise[T], maxJobsAhead)
 		var listErr error

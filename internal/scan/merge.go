@@ -11,6 +11,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/rows"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/tuning"
 )
 
 // everything plans to fetch all rows of some files and records, past the cache.
@@ -27,6 +28,7 @@ func everything(schema table.Schema, files []table.MergedFile, tail []table.Reco
 func (s *Scanner) Merge(ctx context.Context, schema table.Schema, key func() string,
 	merged []table.MergedFile, tail []table.Record,
 ) (table.MergedFile, error) {
+	defer tuning.Busy()()
 	p, err := everything(schema, merged, tail)
 	if err != nil {
 		return table.MergedFile{}, err

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"runtime"
 	"slices"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"github.com/turntable-db/turntable/internal/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/tuning"
 )
 
 // Catalog is what a read needs of the catalog.
@@ -68,7 +68,7 @@ func New(c Config) *Scanner {
 		fetcher:    &fetcher{store: c.Store, cache: newCache(c.CacheBytes)},
 		fresh:      newCache(freshBytes),
 		spare:      semaphore.NewWeighted(spareBytes),
-		mergeCores: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		mergeCores: semaphore.NewWeighted(int64(max(tuning.Cores/2, 1))),
 		groupBytes: c.GroupBytes,
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/archive"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/tuning"
 )
 
 // The folders under a table's prefix.
@@ -41,6 +42,7 @@ type outcome struct {
 // It never deletes. Whatever goes wrong, a crash and an unknown outcome included, its
 // objects are either referenced by a manifest or left for the sweeper.
 func (k *Keeper) checkpoint(ctx context.Context, name string, merges []*merge) (*outcome, error) {
+	defer tuning.Busy()()
 	snap, err := k.Catalog.Read(ctx, name, 0)
 	if err != nil {
 		return nil, err
@@ -135,6 +137,7 @@ func (k *Keeper) mergeRows(ctx context.Context, snap *table.Snapshot, files []ta
 // upload does the work of m, and leaves its result in it. The schema in snap is new
 // enough, because snap was read after every version in m's inputs.
 func (k *Keeper) upload(ctx context.Context, snap *table.Snapshot, m *merge) (err error) {
+	defer tuning.Busy()()
 	if !m.ofFiles {
 		m.piece, err = k.Archive.Merge(ctx, m.base, m.series, m.from, m.to, m.final, k.namer(snap, indexFolder, "index"))
 		return err

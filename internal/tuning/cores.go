@@ -1,0 +1,82 @@
+// Package tuning fits Go's runtime to a node's load: its number of cores, and its collector.
+//
+// Whenever one goroutine hands work to another, Go wakes a thread on an idle core in case
+// that is quicker. A write passes through a dozen such hand-offs of a few microseconds each,
+// and the waking cost a node more than it gained (journal/3-wake-ups.md). So a node runs on
+// one core until it is busy, or starts something long that writes must not queue behind.
+package tuning
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	lookEvery = 250 * time.Millisecond
+	// Shares of one core. More threads use more CPU for the same work, hence the gap.
+	widenAbove  = 0.6
+	narrowBelow = 0.45
+)
+
+// Cores is how many cores the process was given.
+var Cores = runtime.GOMAXPROCS(0)
+
+var state struct {
+	sync.Mutex
+	narrow bool
+	busy   int // calls of Busy that are not done
+}
+
+// Busy says that work of more than a millisecond or so begins, and lasts until done is called.
+func Busy() (done func()) {
+	state.Lock()
+	defer state.Unlock()
+	state.busy++
+	setNarrow(false)
+	return func() {
+		state.Lock()
+		defer state.Unlock()
+		state.busy--
+	}
+}
+
+func setNarrow(narrow bool) {
+	if narrow == state.narrow {
+		return
+	}
+	if state.narrow = narrow; narrow {
+		runtime.GOMAXPROCS(1)
+	} else {
+		runtime.GOMAXPROCS(Cores)
+	}
+}
+
+// Run tunes the whole process until ctx ends. Without it Busy does nothing.
+func Run(ctx context.Context) {
+	var heap collector
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for used, looked := cpuTime(), time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		nowUsed, now := cpuTime(), time.Now()
+		share := float64(nowUsed-used) / float64(now.Sub(looked))
+		used, looked = nowUsed, now
+		state.Lock()
+		setNarrow(state.busy == 0 && (share < narrowBelow || state.narrow && share <= widenAbove))
+		state.Unlock()
+		heap.fit()
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,29 @@
+package tuning
+
+import (
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestAnIdleProcessNarrowsAndLongWorkWidensIt(t *testing.T) {
+	awaitNarrow := func() {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); runtime.GOMAXPROCS(0) != 1; time.Sleep(lookEvery) {
+			if time.Now().After(deadline) {
+				t.Fatal("an idle process stayed on several cores")
+			}
+		}
+	}
+	go Run(t.Context())
+	awaitNarrow()
+	done := Busy()
+	for range 3 {
+		if got := runtime.GOMAXPROCS(0); got != Cores {
+			t.Fatalf("busy on %d cores of %d", got, Cores)
+		}
+		time.Sleep(lookEvery)
+	}
+	done()
+	awaitNarrow()
+}
