@@ -159,10 +159,13 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 			forNodes = append(forNodes, name+"="+value)
 		}
 	}
+	var forCatalog, forStore []string
 	if inherited["GOMAXPROCS"] == "" {
 		// Dozens of schedulers that each spin on every core would spend the machine on looking for work.
 		cores := runtime.GOMAXPROCS(0)
-		forNodes = append(forNodes, "GOMAXPROCS="+strconv.Itoa(min(cores, max(2, 4*cores/c.Nodes))))
+		atMost := func(n int) string { return "GOMAXPROCS=" + strconv.Itoa(min(cores, n)) }
+		forNodes = append(forNodes, atMost(max(2, 4*cores/c.Nodes)))
+		forCatalog, forStore = []string{atMost(4)}, []string{atMost(8)}
 	}
 
 	add := func(role, name, scheme string, offset int, env []string, args ...string) {
@@ -182,10 +185,10 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 		add(RoleNode, partName(RoleNode, i), "http", nodeOffset+i, forNodes, c.nodeArgs(i, info)...)
 	}
 	for i := range c.CatalogMembers {
-		add(RoleCatalog, partName(RoleCatalog, i), "https", catalogOffset+2*i, nil,
+		add(RoleCatalog, partName(RoleCatalog, i), "https", catalogOffset+2*i, forCatalog,
 			"--members", strings.Join(c.catalogAddresses(), ","))
 	}
-	add(RoleStore, RoleStore, "http", storeOffset, nil, latencyArgs("--latency", c.StoreLatency)...)
+	add(RoleStore, RoleStore, "http", storeOffset, forStore, latencyArgs("--latency", c.StoreLatency)...)
 	return info
 }
 
