@@ -129,7 +129,11 @@ func (s *Scanner) planTail(p *plan, add func(job[*part]) error) error {
 	var bytes int64
 	flush := func() error {
 		next, its := &part{versions: versions}, files
-		j := job[*part]{bytes: bytes, requests: int64(len(files)), run: func(ctx context.Context) (_ *part, err error) {
+		packs := make(map[string]bool, len(files))
+		for _, f := range files {
+			packs[f.Object] = true
+		}
+		j := job[*part]{bytes: bytes, requests: int64(len(packs)), run: func(ctx context.Context) (_ *part, err error) {
 			next.data, err = s.fetchFiles(ctx, its, p.cached)
 			return next, err
 		}}

@@ -31,7 +31,7 @@ import (
 // Bounds on the work of one node.
 const (
 	maxCheckpointsAtOnce = 4
-	maxChunksAtOnce      = 12
+	maxChunksAtOnce      = 16
 	chunkBudget          = 48 << 20 // bytes of writes' files being merged
 	maxSmallMergesAtOnce = 2
 	// A table's keeper archives a short tail once coldPolls polls in a row have found it.
