@@ -8,8 +8,11 @@ BENCH_FLAGS ?=
 CI_TARGETS := lint
 
 # Real-process tests keep a few cores busy each, so only so many run at once.
-CORES := $(shell getconf _NPROCESSORS_ONLN)
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( $(CORES) / 4 + 1 )))
+
+# Followed by Debian packages. Targets run side by side, and apt fails beside itself.
+APT_INSTALL := flock Makefile sh -c 'apt-get update -qq && apt-get install -qq -y --no-install-recommends "$$@"' install
 
 .PHONY: build test lint bench ci-targets clean
 

@@ -3,6 +3,6 @@ CI_TARGETS += test-browser
 
 test-browser: ## Watch the status page in Chromium while a node dies; screenshots go to bin/screenshots
 	command -v chromium >/dev/null || command -v google-chrome >/dev/null || \
-		(apt-get update -qq && apt-get install -qq -y --no-install-recommends chromium fonts-liberation)
+		$(APT_INSTALL) chromium fonts-liberation
 	mkdir -p bin/screenshots
 	TEST_SCREENSHOTS=$(CURDIR)/bin/screenshots go test -tags browser -count=1 -v ./test/browser

@@ -8,6 +8,6 @@ test-alerts: bin/promtool ## Play made-up troubles to the alert rules
 bin/promtool:
 	mkdir -p bin/prometheus
 	if command -v promtool >/dev/null; then ln -s "$$(command -v promtool)" $@; else \
-		cd bin/prometheus && (apt-get download -qq prometheus || (apt-get update -qq && apt-get download -qq prometheus)) && \
+		cd bin/prometheus && (apt-get download -qq prometheus || (flock $(CURDIR)/Makefile apt-get update -qq && apt-get download -qq prometheus)) && \
 		dpkg -x prometheus_*.deb . && mv usr/bin/promtool ..; fi
 	rm -r bin/prometheus

@@ -9,4 +9,4 @@ model-deep: spin ## Check the model's larger configurations
 	JOBS=2 MEMORY_MB=8000 spec/check spec/configurations-deep
 
 spin:
-	@command -v spin >/dev/null || { apt-get update -qq && apt-get install -y -qq spin gcc; }
+	@command -v spin >/dev/null || $(APT_INSTALL) spin gcc libc6-dev
