@@ -15,3 +15,6 @@
 | The store's client ignored `AWS_CA_BUNDLE`, so it could not use a store with a private certificate. | real processes: `TestOwnCertificatesEverywhere` | It takes the SDK's authorities. |
 | DuckDB missed acknowledged writes on a busy table: it fell back to the previous snapshot whenever the head had landed after its query began. | outside readers, while writes ran | DuckDB is sent a backdated snapshot log. `4-iceberg-engines.md` |
 | Spark returned no rows for an equality on a `uuid` column: it compares Parquet's bounds as signed numbers. | outside readers, a filter on each type | Merged files have no bounds for UUIDs. `4-iceberg-engines.md` |
+| Files of wildly varying sizes were never merged: no 48 neighbours reached either the target or eight times the largest, and 515 piled up. | `TestTiersKeepFilesFewAndRewritesRare`, on the pure planner | 48 neighbours are merged whatever their sizes. |
+| `turntable verify` took a store that was down for damage to every file, and retried each; one run took over nine minutes. | a benchmark whose cluster stopped under it | A failing store ends the check with an error. `TestAStoreThatIsDownIsNoDamage` |
+| A checkpoint that had to fetch its files managed 7,400 writes/s, so a table at 10,000 that fell behind stayed behind. | `BenchmarkPace` | Its window counts one request for each pack, not each file, and 16 files are made at once. |

@@ -5,6 +5,8 @@ package upkeep_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -277,14 +279,16 @@ func TestUpkeepRacesPausedAndKilledNodes(t *testing.T) {
 // Fault group 14. A read that stalls in the tail until its packs are gone goes on from the merged files.
 func TestALongReadOutlivesItsPacks(t *testing.T) {
 	s, ctx := start(t), t.Context()
-	// The rows must not fit in the buffers between the store and the reader.
-	const writes, rows = 48, 16
-	note := strings.Repeat("freight ", 8<<10)
+	// Even compressed, the rows must be more than a read fetches ahead and the sockets hold.
+	const writes = 48
+	noise := make([]byte, 768<<10)
+	rand.Read(noise)
+	note := base64.StdEncoding.EncodeToString(noise)
 	for {
 		before := s.snapshot().Head.Version
 		var group sync.WaitGroup
 		for i := range writes {
-			group.Go(func() { must(s.client.Write(ctx, scans, client.Write{Body: body(fmt.Sprint(i), rows, note)})) })
+			group.Go(func() { must(s.client.Write(ctx, scans, client.Write{Body: body(fmt.Sprint(i), 1, note)})) })
 		}
 		group.Wait()
 		stream := must(s.client.Read(ctx, scans, client.Query{After: before}, client.NDJSON))
@@ -299,7 +303,7 @@ func TestALongReadOutlivesItsPacks(t *testing.T) {
 			return nil
 		})
 		got, err := io.ReadAll(stream)
-		if want := s.read(client.Query{After: before}); err != nil || string(got) != want || strings.Count(want, "\n") != writes*rows {
+		if want := s.read(client.Query{After: before}); err != nil || string(got) != want || strings.Count(want, "\n") != writes {
 			t.Errorf("the slow read got %d bytes and %v; a fresh one gets %d", len(got), err, len(want))
 		}
 		return
