@@ -37,7 +37,7 @@ type Piece struct {
 
 	First, Last uint64      // the versions that it covers
 	Count       int64       // of records in a segment, of names in a run
-	Epoch       table.Epoch // the highest of its versions'
+	Epoch       table.Epoch // the highest of its versions', checkpoints aside
 	// Final pieces are never merged again. They come first in their series.
 	Final bool
 }

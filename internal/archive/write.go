@@ -18,7 +18,11 @@ func (a *Archive) Add(ctx context.Context, records []table.Record, newKey func()
 	)
 	for i := range records {
 		r := &records[i]
-		whole.Epoch = max(whole.Epoch, r.Epoch)
+		// A checkpoint's epoch lies ahead, and would keep all these keys longer. Its own name
+		// may go early: a repeat of it is refused anyway, since its base has been replaced.
+		if r.Kind != table.Checkpoint {
+			whole.Epoch = max(whole.Epoch, r.Epoch)
+		}
 		for j := range r.Writes {
 			w := &r.Writes[j]
 			s := seriesOf(w.Name)

@@ -241,6 +241,9 @@ func (l *link) repeat(ctx context.Context, dice *rand.Rand) {
 		names, err := archive.New(&l.objects).Names(ctx, t.root)
 		for i := 0; err == nil && i < int(t.root.Through); i++ {
 			r, w := t.records[i], t.records[i].Writes[0]
+			if r.Kind != table.Append {
+				continue
+			}
 			var got table.Landing
 			got, _, err = names.Lookup(ctx, w.Name)
 			switch {

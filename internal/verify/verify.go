@@ -171,7 +171,7 @@ func (c *checker) checkChain(ctx context.Context, m *archive.Manifest) {
 		} else if r.Kind == table.Append {
 			c.report.Writes += int64(len(r.Writes))
 		}
-		if r.Version <= m.Through {
+		if r.Version <= m.Through && r.Kind != table.Checkpoint {
 			c.checkRemembered(&r)
 		}
 		added := head.After(&r).Rows - head.Rows
