@@ -12,8 +12,9 @@ import (
 
 func catalogCommand() *cobra.Command {
 	var (
-		cfg    etcd.Config
-		secret secretFlags
+		cfg      etcd.Config
+		secret   secretFlags
+		profiles profileFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "catalog",
@@ -32,6 +33,9 @@ func catalogCommand() *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(400) // etcd's heap is small, and its garbage plentiful
 			}
+			if err := profiles.serve(false); err != nil {
+				return err
+			}
 			cfg.Log = slog.New(slog.NewJSONHandler(os.Stderr, nil))
 			member, err := etcd.Start(cmd.Context(), cfg)
 			if err != nil {
@@ -49,6 +53,7 @@ func catalogCommand() *cobra.Command {
 	flags.BoolVar(&cfg.Replace, "replace", false, "take the place of the member at this position in --members: discard --dir and copy from the others")
 	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote without hearing from the others first; loses writes if this disk is old")
 	secret.registerMember(flags)
+	profiles.register(flags)
 	return cmd
 }
 

@@ -3,10 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"log/slog"
-	"net"
-	"net/http"
-	"net/http/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,12 +17,13 @@ import (
 
 func nodeCommand() *cobra.Command {
 	var (
-		config       node.Config
-		secret       secretFlags
-		etcd         catalogFlags
-		serving      servingFlags
-		plaintext    bool
-		turns, debug string
+		config    node.Config
+		secret    secretFlags
+		etcd      catalogFlags
+		serving   servingFlags
+		plaintext bool
+		turns     string
+		profiles  profileFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -57,12 +54,7 @@ func nodeCommand() *cobra.Command {
 					return err
 				}
 			}
-			if debug != "" && !plaintext {
-				if err := requireLoopback("--debug-listen", debug, "use a loopback address, or --allow-plaintext"); err != nil {
-					return err
-				}
-			}
-			if err := serveProfiles(debug); err != nil {
+			if err := profiles.serve(plaintext); err != nil {
 				return err
 			}
 			go tuning.Run(cmd.Context())
@@ -89,27 +81,10 @@ func nodeCommand() *cobra.Command {
 		"the unit of clean-up's waiting; for tests only, since a shorter one also shortens how long keys are remembered")
 	flags.DurationVar(&config.CatalogLatency, "catalog-latency", 0, "imitate distance: add this to each catalog request")
 	flags.DurationVar(&config.PeerLatency, "peer-latency", 0, "imitate distance: add this to each round trip between nodes")
-	flags.StringVar(&debug, "debug-listen", "", "an address to serve Go profiles on, without authentication")
+	profiles.register(flags)
 	flags.BoolVar(&plaintext, "allow-plaintext", false, "serve plain HTTP beyond loopback, where tokens and rows can be overheard")
 	secret.registerMember(flags)
 	etcd.register(flags)
 	serving.register(flags)
 	return cmd
-}
-
-func serveProfiles(address string) error {
-	if address == "" {
-		return nil
-	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	slog.Info("serving profiles", "address", listener.Addr().String())
-	go func() { _ = (&http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}).Serve(listener) }()
-	return nil
 }

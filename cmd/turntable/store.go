@@ -13,10 +13,11 @@ import (
 
 func storeCommand() *cobra.Command {
 	var (
-		config  objects.Config
-		listen  string
-		secret  secretFlags
-		serving servingFlags
+		config   objects.Config
+		listen   string
+		secret   secretFlags
+		serving  servingFlags
+		profiles profileFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "store",
@@ -39,6 +40,9 @@ func storeCommand() *cobra.Command {
 			}
 			secure, err := serving.config()
 			if err != nil {
+				return err
+			}
+			if err := profiles.serve(false); err != nil {
 				return err
 			}
 			server, err := objects.Open(config)
@@ -67,5 +71,6 @@ func storeCommand() *cobra.Command {
 	flags.StringVar(&config.ReadOnlyKeys.Secret, "read-secret-key", "", "its secret; set it as TURNTABLE_READ_SECRET_KEY")
 	secret.register(flags)
 	serving.register(flags)
+	profiles.register(flags)
 	return cmd
 }
