@@ -14,7 +14,8 @@ const (
 	NoHedge Hedge = "off"
 	// Repeat uploads a file again once its first upload is among the slowest fifth.
 	Repeat Hedge = "repeat"
-	// Ride puts every small file that is not yet durable into each new pack.
+	// Ride puts every small file that is not yet durable into each new pack, as far as
+	// ridingRate allows, and beyond that does as Repeat.
 	Ride Hedge = "ride"
 )
 
@@ -25,6 +26,9 @@ const (
 	maxRiderBytes  = 64 << 10
 	maxRidingBytes = 256 << 10
 	maxCopies      = 6
+	// ridingRate bounds the bytes a second that a node spends on copies of files that are
+	// not late yet. Unbounded, a busy node would send each file four times or more.
+	ridingRate = 512 << 10
 
 	// A store that answers sooner than this has no tail worth the extra copies.
 	minRideAfter  = 2 * time.Millisecond
@@ -58,6 +62,7 @@ type schedule struct {
 	median time.Duration // of the store's latency for small packs
 	paced  time.Duration // when the next pack would go, were packs evenly spaced
 	saved  float64
+	repaid time.Duration // when files may ride again, by ridingRate
 }
 
 func (s *schedule) add(f *file) {
@@ -87,11 +92,15 @@ func (s *schedule) gap() time.Duration {
 	return min(s.median*3/10, maxAutoGap)
 }
 
-func (s *schedule) hedgeAfter() time.Duration {
+// late is when a file's last upload is among the slowest fifth.
+func (s *schedule) late(f *file) time.Duration { return f.sent + max(s.median*18/10, minHedgeAfter) }
+
+// hedgeAt is when another copy of a file is worth a pack of its own.
+func (s *schedule) hedgeAt(f *file) time.Duration {
 	if s.hedge == Repeat {
-		return max(s.median*18/10, minHedgeAfter)
+		return s.late(f)
 	}
-	return max(s.median*7/10, minHedgeAfter)
+	return min(max(f.sent+max(s.median*7/10, minHedgeAfter), s.repaid), s.late(f))
 }
 
 func (s *schedule) mayCopy(f *file) bool {
@@ -110,7 +119,7 @@ func (s *schedule) next() (at time.Duration, pending bool) {
 			unsent += len(f.bytes)
 			at, pending = free, true
 		} else if s.saved >= 1 && s.mayCopy(f) {
-			if due := max(free, f.sent+s.hedgeAfter()); !pending || due < at {
+			if due := max(free, s.hedgeAt(f)); !pending || due < at {
 				at, pending = due, true
 			}
 		}
@@ -123,17 +132,18 @@ func (s *schedule) next() (at time.Duration, pending bool) {
 
 // take returns the files of a pack that goes now.
 func (s *schedule) take(now time.Duration) (pack []*file) {
-	rideAfter := minRideAfter
-	if s.hedge == Repeat {
-		rideAfter = s.hedgeAfter()
-	}
-	var size, riding int
+	mayRide := s.hedge == Ride && now >= s.repaid
+	var size, riding, early int
 	for _, f := range s.files {
 		switch {
 		case f.copies == 0 && size < maxPackBytes:
 			size += len(f.bytes)
-		case f.copies > 0 && s.mayCopy(f) && now-f.sent >= rideAfter && riding < maxRidingBytes:
+		case f.copies == 0 || !s.mayCopy(f) || riding >= maxRidingBytes:
+			continue
+		case now >= s.late(f):
 			riding += len(f.bytes)
+		case mayRide && now-f.sent >= minRideAfter:
+			riding, early = riding+len(f.bytes), early+len(f.bytes)
 		default:
 			continue
 		}
@@ -141,6 +151,7 @@ func (s *schedule) take(now time.Duration) (pack []*file) {
 		pack = append(pack, f)
 	}
 	s.paced = min(max(s.paced, now)+s.gap(), now+burst*s.gap())
+	s.repaid = max(s.repaid, now-time.Second) + time.Duration(early)*time.Second/ridingRate
 	s.saved = max(s.saved-1, -maxSaved)
 	return pack
 }
