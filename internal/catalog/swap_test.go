@@ -1,0 +1,83 @@
+package catalog_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
+	"github.com/turntable-db/turntable/internal/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The simulator's catalog is table.Swap.Check. This holds etcd to the same answers, so that
+// what is proved of the one is true of the other.
+func TestEtcdRefusesExactlyWhatCheckRefuses(t *testing.T) {
+	ctx, etcd := t.Context(), etcdtest.Start(t)
+	c, err := catalog.Open(catalog.Config{Endpoints: etcd.Endpoints, TLS: etcd.TLS})
+	must(t, err)
+	defer c.Close()
+	schema := table.Schema{{Name: "parcel", Type: table.Type{Primitive: table.String}}}
+	_, err = c.Create(ctx, "scans", schema)
+	must(t, err)
+	if _, err := c.Create(ctx, "scans", append(schema, table.Column{Name: "x", Type: schema[0].Type})); !errors.Is(err, table.ErrExists) {
+		t.Fatalf("creating it with other columns: %v", err)
+	}
+
+	var (
+		random     = rand.New(rand.NewPCG(1, 2))
+		view       uint64
+		epoch      = table.Epoch(1)
+		head, last table.Head
+		seen       = map[table.Refusal]int{}
+	)
+	rarely := func() uint64 { return uint64(random.IntN(6) / 5) }
+	for i := range 600 {
+		if i%50 == 0 {
+			view++
+			_, _, err := c.Propose(ctx, member.Propose{Next: member.View{ID: view}})
+			must(t, errors.Join(err, c.AdvanceEpoch(ctx, epoch)))
+			epoch++
+		}
+		s := &table.Swap{Table: "scans", View: view - rarely(), Parent: head, Oldest: epoch - min(epoch, table.Epoch(random.IntN(4)))}
+		if rarely() == 1 {
+			s.Parent = last
+		}
+		// Counters cross a byte's boundary, and incarnations fall on both sides of the head's.
+		ticket := table.Ticket{Counter: head.Ticket.Counter + 9*rarely(), Incarnation: table.Incarnation(255 + random.IntN(3))}
+		s.Record = &table.Record{Version: s.Parent.Version + 1, Kind: table.Append, Ticket: ticket, Writes: []table.Write{{Rows: 1}}}
+
+		got, err := c.Swap(ctx, s)
+		must(t, err)
+		if want := s.Check(view, head, epoch); got != want {
+			t.Fatalf("swap %d: etcd says %v, and Check %v", i, got, want)
+		}
+		if seen[got]++; got == table.NotRefused {
+			last, head = head, head.After(s.Record)
+		}
+		if i%100 == 99 {
+			snapshot, err := c.Read(ctx, "scans", 0)
+			must(t, err)
+			if snapshot.Head != head || uint64(len(snapshot.Tail)) != head.Version {
+				t.Fatalf("read %+v with %d records, want %+v", snapshot.Head, len(snapshot.Tail), head)
+			}
+		}
+	}
+	if len(seen) != 5 {
+		t.Fatalf("not every outcome was tried: %v", seen)
+	}
+
+	// Records lost from the tail are noticed, not read as a shorter table.
+	must(t, c.Trim(ctx, "scans", 3))
+	if _, err := c.Read(ctx, "scans", 0); !errors.Is(err, table.ErrUnavailable) {
+		t.Fatalf("reading across a gap: %v", err)
+	}
+}
