@@ -244,7 +244,7 @@ func (c *catalog) land(by *incarnation, t *history, s *table.Swap) {
 	}
 	for i := range r.Writes {
 		w := &r.Writes[i]
-		t.landings[w.Name] = table.Landing{Version: r.Version, Digest: w.Digest} // the archive keeps no try
+		t.landings[w.Name] = table.Landing{Version: r.Version, Digest: w.Digest, Try: w.Try}
 		c.mix(w.Digest)
 	}
 	c.stage.happen(momentLanding, by.process)

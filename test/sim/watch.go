@@ -162,9 +162,8 @@ func (w *watch) onAnswer(t *try, r commit.Result) {
 		if landed == nil || landed.landedIn != r.Version || landed.digest != t.digest {
 			w.violate(ExactlyOnce, "%s is acknowledged in version %d, which does not hold it", write.name, r.Version)
 		}
-		// Only one try lands, so at most one is told that it is no duplicate. That one
-		// is told so unless its version has been archived, where tries are not kept.
-		if first := r.Outcome == commit.Landed; first != (landed == t) && (first || r.Version > write.table.root.Through) {
+		// Only one try lands, so at most one is told that it is no duplicate.
+		if (r.Outcome == commit.Landed) != (landed == t) {
 			w.violate(ExactlyOnce, "try %v of %s has outcome %d, and try %v landed", t.id, write.name, r.Outcome, landed.id)
 		}
 		if write.change.Kind == 0 && landed.object.deleted && r.Version > write.table.root.Through {
