@@ -1,3 +1,8 @@
+//go:build !race
+
+// A run is one goroutine, so the race detector would only make it ten times slower.
+// CI runs these tests through `make sim`.
+
 package sim
 
 import (
