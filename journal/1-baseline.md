@@ -21,5 +21,5 @@ and without for 15 s. Three runs of each, all shown. Every row was read back, an
 It holds the rate and misses the latency by a factor of six. On the hottest table nearly all 48 nodes are in line at any moment, and each turn is one swap
 and one hop; a write waits for one whole trip round the line. It keeps up at all only because a node swaps all its waiting files at once.
 
-**Wrong guess.** A fault-free model had said 276 ms after the upload. It assumed a 7 ms turn. But claims and acknowledgments alone, 170,000 a second, keep 18 cores
+**Wrong guess.** A fault-free model had said 276 ms after the upload. It assumed a 7 ms turn. But with 170,000 claims and acknowledgments a second the nodes keep 18 cores
 busy, and everything else on the machine slows down: even the floor's median is 7 ms worse than beside shared turns.

@@ -14,8 +14,8 @@ where all still reach the catalog the larger side must be the one to go on.
 
 The first four were rejected on paper, from their published timings or by counting.
 
-At rest a node pings three neighbours every 300 ms, and any peer that a commit has waited on for 300 ms. That is 0.27 messages a write at the
-Harrowgate load, measured. After 1.1 s of silence it pings everyone and asks whom they can hear. `internal/member/verdict.go` then has one rule for each case:
+At rest a node pings three neighbours every 300 ms, and any peer that a commit has waited on for 300 ms. That is 20 messages a second, or a third of one for each write at the
+Harrowgate load. After 1.1 s of silence it pings everyone and asks whom they can hear. `internal/member/verdict.go` then has one rule for each case:
 
 | what it finds | what it does |
 | --- | --- |

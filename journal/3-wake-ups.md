@@ -1,7 +1,7 @@
 # A node's CPU goes on waking up
 
 **Problem.** With shared turns a node cost 2.6 to 2.8 ms of CPU a write at the Harrowgate load, against a target of 2, and at five times the load the 32 cores were full:
-p99 was 250 ms or worse, and in two runs of six the cluster fell to about 8,400 writes/s under its clients' retries.
+p99 was 248 ms or worse, and in two runs of six the cluster fell to about 8,400 writes/s under its clients' retries.
 
 **Wrong guess.** We expected parsing, Parquet and the collector. They were 13%, of which most is Parquet, and 4%. `GOGC=400` changed nothing that three runs could show (2.56 to 3.18 ms against 2.52 to 2.82).
 
