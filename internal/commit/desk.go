@@ -42,7 +42,8 @@ type desk struct {
 	// resting holds back requests until the next tick, after one has failed.
 	resting bool
 	// badView is a view in which a swap was refused because a newer one exists.
-	badView uint64
+	badView      uint64
+	backlogUntil time.Duration
 
 	sharing
 }
@@ -85,6 +86,7 @@ func (d *desk) receive(from table.Incarnation, msg *Message) {
 	case HandIn:
 		d.onHandIn(from, msg.Entries)
 	case Results:
+		d.noteBacklog(msg.Backlog)
 		for _, r := range msg.Results {
 			d.answer(r)
 		}
@@ -150,6 +152,12 @@ func (d *desk) answer(r Result) {
 	if i := d.findMine(r.Try); i >= 0 {
 		d.mine = slices.Delete(d.mine, i, i+1)
 		d.m.emit(Answer{r})
+	}
+}
+
+func (d *desk) noteBacklog(backlog bool) {
+	if backlog {
+		d.backlogUntil = d.m.now.Monotonic + backlogAdvice
 	}
 }
 

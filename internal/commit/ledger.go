@@ -37,6 +37,11 @@ func newLedger(s *table.Snapshot) *ledger {
 // complete reports whether older and recent together leave no gap.
 func (l *ledger) complete() bool { return l.olderRoot.Through >= l.from }
 
+// tailAtLeast reports whether this many writes are above the root's Through.
+func (l *ledger) tailAtLeast(writes int) bool {
+	return l != nil && len(l.order) >= writes && l.recent[l.order[len(l.order)-writes]].Version > l.root.Through
+}
+
 // advance applies a record that is known to have landed, if it is the next one.
 func (l *ledger) advance(r *table.Record) {
 	if r.Version != l.head.Version+1 {

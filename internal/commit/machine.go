@@ -34,6 +34,11 @@ const (
 	ledgerKept      = 30 * time.Second // after its last use
 	sweepEvery      = 2 * time.Second
 
+	// A tail is what a new holder and every reader must fetch from the catalog. It is a few
+	// hundred writes while checkpoints keep up.
+	maxTail       = 1 << 16
+	backlogAdvice = time.Second
+
 	maxSwapWrites = 1024
 	maxQueued     = 1 << 15 // for one table
 	maxEarly      = 1 << 14

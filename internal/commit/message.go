@@ -22,6 +22,7 @@ type Message struct {
 
 	Entries []Entry  // HandIn
 	Results []Result // Results
+	Backlog bool     // Results: the table's tail is too long
 }
 
 // MessageKind is the type of a Message.
@@ -70,6 +71,7 @@ func (m *Message) Encode(w *wire.Writer) {
 			}
 		}
 	case Results:
+		w.Bool(m.Backlog)
 		for _, result := range m.Results {
 			w.Uint(uint64(result.Try.Uploader))
 			w.Uint(result.Try.Serial)
@@ -102,6 +104,7 @@ func (m *Message) Decode(r *wire.Reader) {
 			m.Entries = append(m.Entries, e)
 		}
 	case Results:
+		m.Backlog = r.Bool()
 		for r.More() {
 			try := table.Try{Uploader: table.Incarnation(r.Uint()), Serial: r.Uint()}
 			m.Results = append(m.Results, Result{Try: try, Outcome: Outcome(r.Byte()), Version: r.Uint()})

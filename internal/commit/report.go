@@ -75,9 +75,18 @@ func (m *Machine) Turns() []Turn {
 // above their root's Through.
 func (m *Machine) LongTails(writes int) (names []string) {
 	for _, d := range m.all {
-		if l := d.ledger; l != nil && len(l.order) >= writes && l.recent[l.order[len(l.order)-writes]].Version > l.root.Through {
+		if d.ledger.tailAtLeast(writes) {
 			names = append(names, d.table)
 		}
 	}
 	return names
+}
+
+// Backlogged reports whether a table's checkpoints have lately been so far behind that new
+// writes should be refused. It is advice to whoever uploads, since only a file that has not
+// been handed in can be refused for certain. A few get through each time that it lapses,
+// and their results renew it.
+func (m *Machine) Backlogged(name string) bool {
+	d := m.desks[name]
+	return d != nil && m.now.Monotonic < d.backlogUntil
 }

@@ -296,6 +296,8 @@ func (d *desk) onLanded(r *table.Record) {
 
 // conclude tells each try's uploader its result.
 func (d *desk) conclude(results []Result) {
+	backlog := d.ledger.tailAtLeast(maxTail)
+	d.noteBacklog(backlog)
 	slices.SortStableFunc(results, func(a, b Result) int { return cmp.Compare(a.Try.Uploader, b.Try.Uploader) })
 	for len(results) > 0 {
 		uploader, n := results[0].Try.Uploader, 1
@@ -307,7 +309,7 @@ func (d *desk) conclude(results []Result) {
 				d.answer(r)
 			}
 		} else if d.m.alive(uploader) {
-			d.m.emit(Send{To: uploader, Message: Message{Kind: Results, Table: d.table, Results: results[:n]}})
+			d.m.emit(Send{To: uploader, Message: Message{Kind: Results, Table: d.table, Results: results[:n], Backlog: backlog}})
 		}
 		results = results[n:]
 	}

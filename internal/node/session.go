@@ -80,6 +80,12 @@ func (s *session) health() commit.Health {
 	return s.machine.Health()
 }
 
+func (s *session) backlogged(tbl string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine.Backlogged(tbl)
+}
+
 func (s *session) turn(tbl string) commit.Turn {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -14,6 +14,8 @@ import (
 // the store is a small part of the cost of merging it.
 const maxCopyBytes = 8 << 10
 
+var errBacklog = fmt.Errorf("%w: this table's small files are not being merged as fast as they come", table.ErrBusy)
+
 // Ready is nil while the node takes writes, and otherwise says why it does not.
 func (n *Node) Ready() error {
 	if n.gate.closed.Load() {
@@ -39,8 +41,11 @@ func (n *Node) Admit(bytes int64) (release func(), err error) {
 // Write is the main job: upload the file, outside any turn, and then get it into a version.
 // A client that goes away does not stop it, so a write holds its room until it has ended.
 func (n *Node) Write(_ context.Context, tbl string, name table.Name, digest uint64, f rows.File) (table.Receipt, error) {
-	began := time.Now()
-	uploaded, err := n.uploader.Upload(n.liveness.standing().touch, f.Bytes)
+	began, standing := time.Now(), n.liveness.standing()
+	if standing.session != nil && standing.session.backlogged(tbl) {
+		return table.Receipt{}, errBacklog
+	}
+	uploaded, err := n.uploader.Upload(standing.touch, f.Bytes)
 	if err != nil {
 		return table.Receipt{}, err
 	}
