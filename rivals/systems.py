@@ -14,8 +14,8 @@ import rows
 PATIENCE = 1000  # retries: so many that no rival gives up within a run
 
 
-def select(table, parcel):
-    return f"SELECT * FROM {table}" + (f" WHERE parcel = '{parcel}'" if parcel else "")
+def select(table, order):
+    return f"SELECT * FROM {table}" + (f" WHERE order_id = {order}" if order else "")
 
 
 class Turntable:
@@ -36,8 +36,8 @@ class Turntable:
         for _ in range(self.node.retries - before):  # It answers no conflicts, so count any other try in vain.
             self.site.count_conflict()
 
-    def read(self, parcel=None):
-        body = self.node.call("GET", f"/v1/tables/{self.table}/rows" + (f"?where=parcel.eq.{parcel}" if parcel else ""))
+    def read(self, order=None):
+        body = self.node.call("GET", f"/v1/tables/{self.table}/rows" + (f"?where=order_id.eq.{order}" if order else ""))
         return pyarrow.json.read_json(io.BytesIO(body), parse_options=pyarrow.json.ParseOptions(explicit_schema=rows.SCHEMA))
 
 
@@ -47,8 +47,8 @@ class TurntableByDuckDB(Turntable):
     def open(self):
         self.db = local.attach_duckdb(self.site.cluster, self.node.url)
 
-    def read(self, parcel=None):
-        return self.db.execute(select(f"turntable.default.{self.table}", parcel)).to_arrow_table()
+    def read(self, order=None):
+        return self.db.execute(select(f"turntable.default.{self.table}", order)).to_arrow_table()
 
 
 class Rival:
@@ -82,8 +82,8 @@ class Iceberg(Rival):
     def append(self, made, writes):
         self.table.append(made.arrow(writes))
 
-    def read(self, parcel=None):
-        return self.table.refresh().scan(f"parcel = '{parcel}'" if parcel else "true").to_arrow()
+    def read(self, order=None):
+        return self.table.refresh().scan(f"order_id = {order}" if order else "true").to_arrow()
 
 
 class Delta(Rival):
@@ -107,9 +107,9 @@ class Delta(Rival):
         self.delta.write_deltalake(self.table, made.arrow(writes), mode="append",
                                    commit_properties=self.delta.CommitProperties(max_commit_retries=PATIENCE))
 
-    def read(self, parcel=None):
+    def read(self, order=None):
         self.table.update_incremental()
-        found = self.delta.QueryBuilder().register("scans", self.table).execute(select("scans", parcel))
+        found = self.delta.QueryBuilder().register("scans", self.table).execute(select("scans", order))
         return pyarrow.table(found.read_all())
 
 
@@ -139,8 +139,8 @@ class DuckLake(Rival):
         self.db.register("batch", made.arrow(writes))
         self.db.execute("INSERT INTO lake.scans FROM batch")
 
-    def read(self, parcel=None):
-        return self.db.execute(select("lake.scans", parcel)).to_arrow_table()
+    def read(self, order=None):
+        return self.db.execute(select("lake.scans", order)).to_arrow_table()
 
 
 class DuckLakeInlined(DuckLake):

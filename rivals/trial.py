@@ -128,10 +128,11 @@ def alone(connect, count, rows_path):
     acknowledged, seen = [], []
     for i in range(count):
         writes = range(i, i + 1)
-        parcel, start = made.arrow(writes)["parcel"][0].as_py(), time.monotonic()
+        # Orders only rise, so every system's statistics can skip the earlier files.
+        order, start = made.arrow(writes)["order_id"][-1].as_py(), time.monotonic()
         writer.append(made, writes)
         acknowledged.append(time.monotonic() - start)
-        if reader.read(parcel).num_rows != 1:
+        if reader.read(order).num_rows != 1:
             raise RuntimeError("an acknowledged row was not there")
         seen.append(time.monotonic() - start)
     return {"p50 ms": 1000 * sorted(acknowledged)[count // 2], "seen p50 ms": 1000 * sorted(seen)[count // 2],
