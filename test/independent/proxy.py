@@ -1,0 +1,65 @@
+"""A proxy in front of the store that can misbehave. It keeps the Host header, so signatures stay valid."""
+
+import http.client
+import http.server
+import random
+import threading
+import time
+
+SHARE_HARMED = 0.2
+HARMS = ("500", "503", "slow", "late", "lost answer", "cut answer", "damaged answer", "damaged upload")
+
+
+def damaged(content):
+    if not content:
+        return content
+    place = random.randrange(len(content))
+    return content[:place] + bytes([content[place] ^ 4]) + content[place + 1:]
+
+
+class StoreProxy(http.server.ThreadingHTTPServer):
+    request_queue_size = 512
+
+    def __init__(self, store_url):
+        super().__init__(("127.0.0.1", 0), Relay)
+        self.store = store_url.removeprefix("http://")
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.harm = None
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def handle_error(self, request, client_address):
+        """Nodes hang up on requests that they no longer need."""
+
+
+class Relay(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def relay(self):
+        harm = self.server.harm if random.random() < SHARE_HARMED else None
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if harm in ("500", "503"):
+            self.send_error(int(harm))
+            return
+        time.sleep({"slow": 1, "late": 8}.get(harm, 0))
+        store = http.client.HTTPConnection(self.server.store, timeout=30)
+        store.request(self.command, self.path, damaged(body) if harm == "damaged upload" else body, dict(self.headers))
+        response = store.getresponse()
+        content = response.read()
+        store.close()
+        self.close_connection = harm in ("lost answer", "cut answer")
+        if harm == "lost answer":
+            return
+        self.send_response_only(response.status)
+        for name, value in response.getheaders():
+            if name != "Transfer-Encoding":
+                self.send_header(name, value)
+        if response.getheader("Content-Length") is None:
+            self.send_header("Content-Length", len(content))
+        self.end_headers()
+        self.wfile.write({"cut answer": content[:len(content) // 2], "damaged answer": damaged(content)}.get(harm, content))
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
+
+    def log_message(self, *arguments):
+        pass

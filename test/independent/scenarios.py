@@ -1,0 +1,535 @@
+"""The faults. Each one says in the record what the promises lead a client to expect meanwhile."""
+
+import contextlib
+import json
+import random
+import shutil
+import signal
+import time
+from dataclasses import dataclass
+
+from cluster import wait_until
+from contract import Contract
+from proxy import HARMS, StoreProxy
+from workload import PROBED_TABLES
+
+DROP, RESET, REJECT = "drop", "reject with tcp reset", "reject"
+LOSSY = "numgen random mod 100 < 15 drop"
+SMALL_PACKETS_ONLY = "meta length > 400 drop"  # Lets heartbeats through, and little else.
+CLOUD = ("--store-latency", "25ms", "--catalog-latency", "5ms", "--peer-latency", "1ms")
+
+
+class Stage:
+    """What a fault is given to work with."""
+
+    def __init__(self, workload):
+        self.workload, self.client, self.cluster, self.record = workload, workload.client, workload.cluster, workload.record
+
+    def others(self, *names):
+        return [node for node in self.cluster.names() if node not in names]
+
+    def holder(self):
+        """The node that made the hot table's latest version."""
+        after = max(0, self.workload.newest["hot"] - 1)
+        for node in self.cluster.names():
+            if versions := self.client.history(node, "hot", after=after).get("versions"):
+                return versions[-1]["node"]
+        raise RuntimeError("no node would show the history")
+
+    def non_holder(self):
+        return random.choice(self.others(self.holder()))
+
+    def hold(self, seconds, writing=(), refusing=(), halves=(), link=()):
+        """Leaves things as they are for that long, and then until those that should write do, or are clearly late."""
+        start = self.record.now()
+        time.sleep(seconds)
+        since = self.record.now() - 1
+        wait_until(lambda: all(self.workload.probed_at[n, t] > since for n in writing for t in PROBED_TABLES), 30)
+        self.expect(start, writing, refusing, halves, link)
+
+    def expect(self, start, writing, refusing=(), halves=(), link=()):
+        """Since start, these write and those refuse; at most one of the halves writes, and at least one end of the link."""
+        self.record.add("expectation", start=start, writing=writing, refusing=refusing, halves=halves, link=link)
+
+    def evictions(self):
+        return sum(self.client.metric(node, "turntable_evictions_total") for node in self.cluster.names())
+
+    def recover(self, seconds=2):
+        self.hold(seconds, writing=self.cluster.names())
+        for node in self.cluster.names():
+            self.client.members(node)
+
+    def crash(self, *names, seconds=3, how=signal.SIGKILL, writing=None):
+        self.cluster.kill(*names, how=how)
+        self.hold(seconds, writing=self.others(*names) if writing is None else writing)
+        self.cluster.start(*names)
+        self.recover()
+
+    def pause(self, *names, seconds=20, writing=None):
+        self.cluster.send(signal.SIGSTOP, *names)
+        self.hold(seconds, writing=self.others(*names) if writing is None else writing)
+        self.cluster.send(signal.SIGCONT, *names)
+        self.recover()
+
+    def cut(self, these, those, verdict, one_way=False, seconds=17, **expected):
+        self.cluster.cut(these, those, verdict, one_way)
+        self.hold(seconds, **expected)
+        self.cluster.heal()
+        self.recover()
+
+    def isolate(self, minority, verdict, **options):
+        majority = self.others(*minority)
+        self.cut(minority, majority, verdict, writing=majority, refusing=minority, **options)
+
+
+@contextlib.contextmanager
+def evicting_no_one(s):
+    before = s.evictions()
+    yield
+    evicted = s.evictions() - before
+    s.record.require(evicted == 0, "no-evictions", f"no node is evicted unless a node or a link fails: {evicted:.0f} were")
+
+
+def calm(s):
+    contract = Contract(s.client)
+    contract.check_new()
+    s.recover(100 if s.workload.keys_last else 10)  # A quiet table has a checkpoint about every two epochs.
+    contract.check_archived(s.workload.keys_last)
+    for node in s.cluster.names():
+        evictions = s.client.metric(node, "turntable_evictions_total")
+        refusals = s.client.metric(node, "turntable_swap_refusals_total", "head_moved")
+        s.record.require(evictions == refusals == 0, "no-evictions", f"{node}: {evictions} evictions, {refusals} moved heads")
+
+
+def overload(s):
+    s.record.fault("flood")
+    with evicting_no_one(s):
+        s.workload.flood(6)
+        s.recover()
+
+
+def kills(s):
+    s.crash(s.holder())
+    s.crash(s.non_holder())
+    s.crash(s.holder(), how=signal.SIGTERM)
+    s.crash(s.non_holder(), how=signal.SIGTERM)
+    for _ in range(4):  # Restarts that are faster than detection.
+        s.crash(s.holder(), seconds=0, writing=[])
+
+
+def holder_after_holder(s):
+    dead = []
+    for _ in range(2):
+        dead.append(s.holder())
+        s.cluster.kill(dead[-1])
+        s.hold(1.5, writing=s.others(*dead))
+    s.cluster.start(*dead)
+    s.recover()
+
+
+def many_die(s):
+    nodes = s.cluster.names()
+    for thirds in (1, 2):
+        s.crash(*random.sample(nodes, (len(nodes) * thirds + 1) // 3))
+    s.crash(*nodes, seconds=0)
+    s.crash(*nodes, seconds=0, how=signal.SIGTERM)
+
+
+def pauses(s):
+    s.pause(s.holder())
+    s.pause(s.non_holder())
+    s.pause(*s.cluster.names(), seconds=12)
+
+
+def flapping(s):
+    for seconds in (1, 2, 2.5, 3, 3.5, 4, 5, 6):
+        s.pause(s.holder(), seconds=seconds, writing=[])
+
+
+def newcomers(s):
+    s.cluster.add_node("newcomer", shown_as="newcomer")
+    s.recover()
+    twinned = s.holder()
+    s.cluster.add_node("twin", shown_as=twinned)
+    s.hold(17, writing=s.others("twin", twinned))
+    s.cluster.kill("twin")
+    s.cluster.parts["twin"]["role"] = "retired"
+    s.recover()
+
+
+def each_of_two(s):
+    for node in s.cluster.names():
+        s.crash(node)
+    for node in s.cluster.names():
+        s.pause(node)
+
+
+def isolations(s):
+    s.isolate([s.holder()], DROP)
+    s.isolate([s.holder()], RESET)
+    s.isolate([s.non_holder()], DROP)
+    s.isolate([s.holder()], DROP, one_way=True)
+
+
+def single_links(s):
+    for verdict, one_way in ((DROP, False), (RESET, False), (DROP, True), (REJECT, True)):
+        holder = s.holder()
+        peer = random.choice(s.others(holder))
+        s.cut([peer], [holder], verdict, one_way, writing=s.others(holder, peer), link=[holder, peer])
+
+
+def creeping_isolation(s):
+    """One node loses its links one after another, rather than all at once. The others still reach each other."""
+    for victim in s.cluster.names():
+        for peer in s.others(victim):
+            time.sleep(4)
+            s.cluster.cut([victim], [peer])
+        s.hold(17, writing=s.others(victim), refusing=[victim])
+        s.cluster.heal()
+        s.recover()
+
+
+def moving_split(s):
+    """The minority of one split is in the majority of the next, with no pause between them."""
+    for first, second in (s.cluster.names()[:2], s.cluster.names()[-2:]):
+        s.cluster.cut([first], s.others(first))
+        s.hold(6, writing=s.others(first))
+        s.cluster.heal()
+        s.isolate([second], DROP)
+
+
+def deaf_holder(s):
+    holder = s.holder()
+    s.cut(s.others(holder), [holder], DROP, one_way=True, writing=s.others(holder), refusing=[holder])
+
+
+def minorities(s):
+    for verdict in (DROP, RESET):
+        holder = s.holder()
+        s.isolate([holder, *random.sample(s.others(holder), (len(s.cluster.names()) - 1) // 2 - 1)], verdict)
+
+
+def even_splits(s):
+    for verdict in (DROP, RESET):
+        half = random.sample(s.cluster.names(), len(s.cluster.names()) // 2)
+        s.cut(half, s.others(*half), verdict, halves=[half, s.others(*half)])
+
+
+def shattered(s):
+    """Every node is cut off from every other, so all are in a minority."""
+    nodes = s.cluster.names()
+    s.cut(nodes, nodes, DROP, refusing=nodes)
+
+
+def bad_network(s):
+    nodes, everything = s.cluster.names(), list(s.cluster.parts)
+    s.cut(nodes, everything, LOSSY, seconds=12)
+    for _ in range(15):
+        s.cluster.cut([random.choice(nodes)], everything, RESET)
+        time.sleep(0.2)
+        s.cluster.heal()
+        time.sleep(0.5)
+    s.recover()
+
+
+def holder_loses_catalog(s):
+    catalog = s.cluster.names("catalog")
+    for verdict in (DROP, RESET):
+        holder = s.holder()
+        s.cut([holder], catalog, verdict, writing=s.others(holder))
+    holder = s.holder()  # Its swaps arrive, and their answers do not.
+    s.cut(catalog, [holder], DROP, one_way=True, writing=s.others(holder))
+    holder = s.holder()
+    s.cut([holder], catalog[:1], DROP, writing=s.others(holder) if len(catalog) == 1 else s.cluster.names())
+
+
+def holder_loses_store(s):
+    for verdict in (DROP, RESET):
+        holder = s.holder()
+        s.cut([holder], ["store"], verdict, writing=s.others(holder))
+    holder = s.holder()
+    s.cut([holder], [name for name in s.cluster.parts if name != holder], DROP, writing=s.others(holder), refusing=[holder])
+
+
+def black_holes(s):
+    for role in ("catalog", "store"):
+        holder = s.holder()
+        s.cut([holder], s.cluster.names(role), SMALL_PACKETS_ONLY, writing=s.others(holder))
+    for node in (s.holder, s.non_holder):
+        harmed = node()
+        s.cut([harmed], s.others(harmed), SMALL_PACKETS_ONLY, writing=s.others(harmed))
+
+
+def stutter(s):
+    """The holder runs just often enough to be heard from."""
+    holder, start = s.holder(), s.record.now()
+    for _ in range(20):
+        s.cluster.send(signal.SIGSTOP, holder)
+        time.sleep(1)
+        s.cluster.send(signal.SIGCONT, holder)
+        time.sleep(0.01)
+    s.expect(start, writing=s.others(holder))
+    s.recover()
+
+
+def last_words(s):
+    """A node dies with swaps or hand-ins in its sockets, which the kernel delivers after the others moved on."""
+    for seconds in (0.2, 1, 3):
+        for choose, role in ((s.holder, "catalog"), (s.non_holder, "node")):
+            node = choose()
+            s.cluster.cut([node], [name for name in s.cluster.names(role) if name != node], one_way=True)
+            time.sleep(0.3)
+            s.cluster.kill(node)
+            s.hold(seconds)
+            s.cluster.heal()
+            s.hold(2, writing=s.others(node))
+            s.cluster.start(node)
+            s.recover()
+
+
+def restarts_behind_a_cut(s):
+    """New incarnations that reach the catalog but not the majority must neither write nor unseat it."""
+    minority = random.sample(s.cluster.names(), (len(s.cluster.names()) - 1) // 2)
+    majority = s.others(*minority)
+    s.cluster.cut(minority, majority)
+    s.hold(6, writing=majority, refusing=minority)
+    s.cluster.kill(*minority)
+    s.cluster.start(*minority)
+    s.hold(20, writing=majority, refusing=minority)
+    s.cluster.heal()
+    s.recover()
+    s.cluster.cut(minority, majority)
+    s.hold(6, writing=majority, refusing=minority)
+    s.cluster.kill(*s.cluster.names())  # Now nobody remembers which side was the larger.
+    s.cluster.start(*minority)
+    time.sleep(1)
+    s.cluster.start(*majority)
+    s.hold(20, halves=[minority, majority])
+    s.cluster.heal()
+    s.recover()
+
+
+def cut_and_crash(s):
+    """The majority is cut off from a minority just as one of its own dies, which leaves an even split."""
+    holder = s.holder()
+    half = random.sample(s.others(holder), (len(s.cluster.names()) - 1) // 2)
+    s.cluster.kill(holder)
+    s.cluster.cut(half, s.others(*half))
+    s.hold(17, halves=[half, s.others(holder, *half)])
+    s.cluster.heal()
+    s.hold(2, writing=s.others(holder))
+    s.cluster.start(holder)
+    s.recover()
+
+
+def long_outages(s):
+    """Long enough for any back-off, in the nodes or in TCP, to grow past 15 s."""
+    s.crash("store", *s.cluster.names("catalog"), seconds=70, writing=[])
+    holder = s.holder()
+    s.cut([holder], [name for name in s.cluster.parts if name != holder], DROP, seconds=70, writing=s.others(holder), refusing=[holder])
+    s.cut(s.cluster.names(), ["store", *s.cluster.names("catalog")], DROP, seconds=60)
+
+
+def any_order(s):
+    nodes, catalog = s.cluster.names(), s.cluster.names("catalog")
+    for order in ((nodes, ["store"], catalog), (nodes, catalog, ["store"])):
+        s.cluster.kill(*s.cluster.parts)
+        for names in order:
+            time.sleep(12 if names is not nodes else 0)
+            s.cluster.start(*names)
+        s.recover()
+
+
+def unreliable_store(s):
+    proxy = StoreProxy(s.cluster.parts["store"]["url"])
+    for node in s.cluster.names():
+        argv = s.cluster.parts[node]["argv"]
+        argv[argv.index("--store") + 1] = proxy.url
+        s.crash(node, seconds=0, how=signal.SIGTERM)
+    for harm in HARMS:
+        s.record.fault(f"the store's proxy: {harm}")
+        proxy.harm = harm
+        s.hold(12)
+    proxy.harm = None
+    s.recover(10)
+
+
+def chaos(s):
+    """Overlapping faults, always the same ones. Only safety is expected of the cluster until they end."""
+    dice, nodes, parts = random.Random(1), s.cluster.names(), list(s.cluster.parts)
+    for _ in range(30):
+        killed, paused, cut = (dice.choice(dice.choice([nodes, nodes, parts])) for _ in range(3))
+        steps = [
+            (lambda: s.cluster.kill(killed), lambda: s.cluster.start(killed)),
+            (lambda: s.cluster.send(signal.SIGSTOP, paused), lambda: s.cluster.send(signal.SIGCONT, paused)),
+            (lambda: s.cluster.cut([cut], dice.sample(parts, 3), dice.choice([DROP, RESET]), dice.random() < 0.5), s.cluster.heal),
+        ]
+        steps = dice.sample(steps, dice.randint(2, 3))
+        for action in [harm for harm, _ in steps] + [mend for _, mend in dice.sample(steps, len(steps))]:
+            action()
+            time.sleep(dice.choice([0, 0.05, 0.3, 1, 2]))
+        time.sleep(1)
+    s.recover()
+
+
+def catalog_members(s):
+    """Takes each member in turn, and so the leader at least once."""
+    for member in s.cluster.names("catalog"):
+        s.crash(member)
+    for member in s.cluster.names("catalog"):
+        s.pause(member, seconds=17)
+
+
+def catalog_disks(s):
+    emptied, aged = s.cluster.names("catalog")[:2]
+    disk, copy = s.cluster.parts[aged]["dir"], s.cluster.directory / "old-disk"
+    s.cluster.kill(aged)
+    shutil.copytree(disk, copy)
+    s.cluster.start(aged)
+    s.recover(8)
+    s.cluster.kill(emptied)
+    shutil.rmtree(s.cluster.parts[emptied]["dir"])
+    s.cluster.start(emptied)
+    s.recover(15)
+    s.cluster.kill(aged)
+    shutil.rmtree(disk)
+    copy.rename(disk)
+    s.cluster.start(aged)
+    s.recover(15)
+    s.crash(s.cluster.names("catalog")[2])  # Now the two that came back must carry the catalog.
+
+
+def old_catalog(s):
+    """The only member comes back with an old disk. Whatever is acknowledged then is lost with the right one back."""
+    disk, nodes = s.cluster.parts["catalog-1"]["dir"], s.cluster.names()
+    old, right = s.cluster.directory / "old-disk", s.cluster.directory / "right-disk"
+    for nodes_too in (False, True):
+        s.cluster.kill("catalog-1")
+        shutil.copytree(disk, old)
+        s.cluster.start("catalog-1")
+        s.recover(8)
+        stopped = ["catalog-1", *(nodes if nodes_too else ())]
+        s.cluster.kill(*stopped)
+        shutil.move(disk, right)
+        old.rename(disk)
+        s.cluster.start(*stopped)
+        s.hold(12)
+        s.cluster.kill("catalog-1", *nodes)
+        shutil.rmtree(disk)
+        right.rename(disk)
+        s.cluster.start("catalog-1", *nodes)
+        s.recover()
+
+
+def lost_store(s):
+    """The store comes back with an empty disk, and later with the right one, as after a forgotten mount."""
+    disk, right = s.cluster.parts["store"]["dir"], s.cluster.directory / "right-disk"
+    s.cluster.kill("store")
+    shutil.move(disk, right)
+    s.cluster.start("store")
+    s.hold(8)
+    s.cluster.kill("store")
+    shutil.rmtree(disk)
+    right.rename(disk)
+    s.cluster.start("store")
+    s.recover(8)
+
+
+def moved_catalog(s):
+    """A backup that is taken with the nodes stopped loses nothing."""
+    backup = s.cluster.directory / "catalog.backup"
+    s.cluster.kill(*s.cluster.names(), how=signal.SIGTERM)
+    s.cluster.command("backup", backup)
+    s.cluster.down()
+    shutil.rmtree(s.cluster.parts["catalog-1"]["dir"])
+    s.cluster.command("restore", backup)
+    s.cluster.up()
+    s.recover(25)
+
+
+def revoked_token(s):
+    created = json.loads(s.cluster.command("token", "create", "revoked", "--json"))
+    headers = {"Authorization": f"Bearer {created['token']}"}
+
+    def statuses():
+        return [s.client.send(node, "GET", "/v1/cluster", headers=headers).status for node in s.cluster.names()]
+
+    s.record.require(set(statuses()) == {200}, "api", "a new token works on every node at once")
+    s.cluster.cut(["node-2"], s.cluster.names("catalog"))
+    s.client.send("node-1", "DELETE", "/v1/tokens/revoked")
+    s.hold(5)
+    after = statuses()
+    s.record.require(set(after) <= {401, 503}, "api", f"a revoked token stops within 5 s, even on a cut-off node: {after}")
+    s.cluster.heal()
+    s.recover()
+
+
+def catalog_outages(s):
+    catalog = s.cluster.names("catalog")
+    with evicting_no_one(s):
+        s.crash(*catalog, seconds=8, writing=[])
+        s.pause(*catalog, seconds=30, writing=[])
+    s.crash(*catalog, s.holder(), seconds=1, writing=[])
+
+
+def store_outages(s):
+    with evicting_no_one(s):
+        s.crash("store", seconds=0, writing=[])
+        s.crash("store", seconds=8, writing=[])
+        s.pause("store", writing=[])
+        s.crash("store", *s.cluster.names("catalog"), seconds=2, writing=[])
+
+
+def blackouts(s):
+    for stop in (s.cluster.kill_everything, s.cluster.down, s.cluster.kill_everything):
+        stop()
+        s.cluster.up()
+        s.recover(6)
+
+
+@dataclass(frozen=True)
+class Scenario:
+    nodes: int
+    faults: tuple
+    turns: str = "shared"
+    catalog_members: int = 1
+    cloud: bool = False
+    short_epochs: bool = False
+
+    def flags(self):
+        sizes = ["--nodes", str(self.nodes), "--catalog-members", str(self.catalog_members)]
+        return [*sizes, "--turns", self.turns, *(CLOUD if self.cloud else ())]
+
+    def environment(self):
+        return {"TURNTABLE_EPOCH_LENGTH": "500ms"} if self.short_epochs else {}
+
+
+SCENARIOS = {
+    "calm-then-rough": Scenario(3, (calm, overload, bad_network, blackouts), catalog_members=3, cloud=True),
+    "long-outages": Scenario(3, (long_outages,), catalog_members=3),
+    "chaos": Scenario(4, (chaos,), catalog_members=3, cloud=True, short_epochs=True),
+    "classic-chaos": Scenario(4, (chaos,), "classic", short_epochs=True),
+    "half-dead": Scenario(3, (black_holes, stutter, last_words), cloud=True),
+    "classic-half-dead": Scenario(3, (black_holes, stutter, last_words), "classic", cloud=True),
+    "cut-and-restart": Scenario(5, (restarts_behind_a_cut, cut_and_crash, any_order)),
+    "unreliable-store": Scenario(3, (unreliable_store,), short_epochs=True),
+    "seven": Scenario(7, (holder_after_holder, minorities, many_die), cloud=True, catalog_members=3),
+    "two": Scenario(2, (each_of_two, even_splits)),
+    "catalog-members": Scenario(3, (catalog_members, catalog_disks), catalog_members=3, short_epochs=True),
+    "outages": Scenario(3, (catalog_outages, store_outages), catalog_members=3, cloud=True),
+    "holder-cut": Scenario(3, (holder_loses_catalog, holder_loses_store), catalog_members=3, short_epochs=True),
+    "isolations": Scenario(3, (isolations, shattered), cloud=True),
+    "links": Scenario(4, (single_links, even_splits), short_epochs=True),
+    "pauses": Scenario(3, (pauses, flapping), cloud=True, short_epochs=True),
+    "kills": Scenario(3, (kills, many_die, newcomers, blackouts), short_epochs=True),
+    "old-catalog": Scenario(3, (revoked_token, old_catalog, moved_catalog), short_epochs=True),
+    "lost-store": Scenario(3, (lost_store,)),
+    "creeping": Scenario(3, (creeping_isolation,)),
+    "moving": Scenario(3, (moving_split, deaf_holder)),
+    "one": Scenario(1, (calm, store_outages, blackouts), short_epochs=True),
+    "classic-cuts": Scenario(4, (isolations, even_splits), "classic", cloud=True),
+    "classic-holder-cut": Scenario(3, (holder_loses_catalog, holder_loses_store), "classic"),
+    "classic-kills": Scenario(3, (kills, pauses, blackouts), "classic", cloud=True, short_epochs=True),
+    "classic-links": Scenario(3, (single_links, bad_network), "classic", short_epochs=True),
+    "classic-outages": Scenario(3, (calm, catalog_outages, store_outages), "classic", short_epochs=True),
+}
