@@ -25,7 +25,10 @@ import (
 
 const (
 	probeEvery = 200 * time.Millisecond
-	maxFlying  = 128 // packs
+	// maxFlying bounds a node's shared packs in flight, at twice what a store of 25 ms needs.
+	// A store that cannot keep up then gets fewer and fuller packs. With many more, they
+	// would queue in it until every one timed out, and nothing would be written at all.
+	maxFlying = 8
 	// A file above this size goes in a pack of its own, so that no small one waits for it.
 	maxSharedBytes = 256 << 10
 )
@@ -133,7 +136,7 @@ func (u *Uploader) Upload(ctx context.Context, bytes []byte) (Uploaded, error) {
 	u.mu.Lock()
 	if len(bytes) > maxSharedBytes {
 		f.flying = 1
-		u.launch([]*file{f})
+		go u.send([]*file{f}, 0)
 	} else {
 		u.schedule.add(f)
 		u.dispatch()
@@ -165,16 +168,13 @@ func (u *Uploader) dispatch() {
 			u.timer.Reset(at - now)
 			return
 		}
-		u.launch(u.schedule.take(now))
+		u.flying++
+		go u.send(u.schedule.take(now), 1)
 	}
 }
 
-func (u *Uploader) launch(pack []*file) {
-	u.flying++
-	go u.send(pack)
-}
-
-func (u *Uploader) send(pack []*file) {
+// send uploads a pack that takes this many of maxFlying's places.
+func (u *Uploader) send(pack []*file, places int) {
 	body := pack[0].bytes
 	if len(pack) > 1 {
 		buffer := buffers.Get().(*[]byte)
@@ -207,7 +207,7 @@ func (u *Uploader) send(pack []*file) {
 		}
 		offset += length
 	}
-	u.flying--
+	u.flying -= places
 	u.dispatch()
 }
 
