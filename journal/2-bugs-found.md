@@ -18,3 +18,4 @@
 | Files of wildly varying sizes were never merged: no 48 neighbours reached either the target or eight times the largest, and 515 piled up. | `TestTiersKeepFilesFewAndRewritesRare`, on the pure planner | 48 neighbours are merged whatever their sizes. |
 | `turntable verify` took a store that was down for damage to every file, and retried each; one run took over nine minutes. | a benchmark whose cluster stopped under it | A failing store ends the check with an error. `TestAStoreThatIsDownIsNoDamage` |
 | A checkpoint that had to fetch its files managed 7,400 writes/s, so a table at 10,000 that fell behind stayed behind. | `BenchmarkPace` | Its window counts one request for each pack, not each file, and 16 files are made at once. |
+| Running nodes acknowledged writes into a store that had come back on an empty directory. | an independent check | Each node looks for a fixed object every second, which leaves a window that long. `TestStoreBackWithAnEmptyDisk` |

@@ -19,6 +19,10 @@ Running nodes need no store for this. Every call is linearizable, so an answer w
 a rewind, and the client then fails every call until the node is restarted. It does not recover when the revision catches up: on a
 shared etcd others' writes would make it do so. A swap that is itself the first call can land in the old catalog, but is not acknowledged.
 
+We first compared the two only when a node started. An independent check restarted the store on an empty directory under running nodes,
+which acknowledged 641 writes into it in 8 s. Now each node fetches one fixed object every second, and refuses while the store says that it
+is gone. That narrows the window to about a second and does not close it.
+
 **Limits.** A node cannot start while the store is down. An etcd restored with a bumped revision is noticed only if it is an epoch behind.
 
 ## Restoring

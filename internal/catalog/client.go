@@ -62,7 +62,9 @@ func Open(c Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{config: c, router: r}
-	client.gate.held.Store(c.Held)
+	if c.Held {
+		client.Hold(errStarting)
+	}
 	return client, nil
 }
 

@@ -15,27 +15,30 @@ import (
 // would give out versions twice, and let clean-up delete the files of the forgotten ones.
 var ErrRewound = errors.New("the catalog is older than it has been")
 
-var errHeld = fmt.Errorf("%w: it is starting, and waits for the catalog and the store", table.ErrUnavailable)
+var errStarting = errors.New("it is starting, and waits for the catalog and the store")
 
-// gate bars a client's calls: for a while at the start, and for good after a rewind.
-type gate struct {
-	held    atomic.Bool
-	rewound atomic.Pointer[error]
-}
+// gate bars a client's calls: for as long as the store is in doubt, and for good after a rewind.
+type gate struct{ held, rewound atomic.Pointer[error] }
 
 // Barred returns why calls are not being sent, or nil.
 func (c *Client) Barred() error {
 	if err := c.gate.rewound.Load(); err != nil {
 		return *err
 	}
-	if c.gate.held.Load() {
-		return errHeld
+	if err := c.gate.held.Load(); err != nil {
+		return *err
 	}
 	return nil
 }
 
-// Release ends the wait that Config.Held began.
-func (c *Client) Release() { c.gate.held.Store(false) }
+// Hold makes calls fail with why, until Release.
+func (c *Client) Hold(why error) {
+	why = fmt.Errorf("%w: %w", table.ErrUnavailable, why)
+	c.gate.held.Store(&why)
+}
+
+// Release ends the wait that Hold or Config.Held began.
+func (c *Client) Release() { c.gate.held.Store(nil) }
 
 // Bar makes every later call fail with why.
 func (c *Client) Bar(why error) {

@@ -5,6 +5,9 @@
 // the cluster's id. The name of every pack starts with a position too, so each write leaves
 // evidence at no cost. Watermarks cover what packs don't: packs are deleted within minutes, and
 // a table's creation or the very last swap is followed by none.
+//
+// The watermark of position zero, the anchor, is never deleted. Every node keeps looking for it,
+// and so notices a store that has come back empty.
 package watermark
 
 import (
@@ -13,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,15 +29,18 @@ const prefix = "watermarks/"
 
 const (
 	// interval bounds how much a rewind can lose unnoticed, if every node is killed with it.
-	interval   = 2 * time.Second
-	retryPause = 100 * time.Millisecond
-	timeout    = 10 * time.Second
+	interval       = 2 * time.Second
+	anchorInterval = time.Second
+	retryPause     = 100 * time.Millisecond
+	timeout        = 10 * time.Second
 	// keep is how many watermarks pile up before the older ones are deleted.
 	keep = 100
 )
 
 // ErrMismatch means that the catalog and the store are not of the same cluster.
 var ErrMismatch = errors.New("the catalog and the store do not belong together")
+
+var errNoAnchor = errors.New("the store no longer holds this cluster's data; put the right one back")
 
 const remedy = "put the right catalog back, or run `turntable restore`"
 
@@ -140,7 +147,30 @@ func (g *Guard) admit(ctx context.Context) error {
 		}
 	}
 	g.cluster = state.Cluster
+	if !slices.Contains(marks, g.anchor()) {
+		if err := Leave(ctx, g.Store, g.anchor()); err != nil {
+			return err
+		}
+	}
 	return Leave(ctx, g.Store, Mark{state.Position, g.cluster})
+}
+
+func (g *Guard) anchor() Mark { return Mark{Cluster: g.cluster} }
+
+// checkAnchor holds the catalog's client while the store says that the anchor is gone. It
+// reports whether the anchor is known to be there.
+func (g *Guard) checkAnchor(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := g.Store.Get(ctx, g.anchor().key(), 0, -1)
+	switch {
+	case err == nil:
+		g.Catalog.Release()
+	case errors.Is(err, store.ErrNotFound) && g.Catalog.Barred() == nil:
+		g.Log.Error("refusing all reads and writes", "error", errNoAnchor)
+		g.Catalog.Hold(errNoAnchor)
+	}
+	return err == nil
 }
 
 // compare reads the store first and the catalog second, so a healthy catalog is never behind.
@@ -174,22 +204,25 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Mark, catal
 // Run follows Admit. It leaves watermarks until ctx ends or the catalog is found rewound,
 // and then a last one.
 func (g *Guard) Run(ctx context.Context) {
-	ticker := time.NewTicker(interval)
+	ticker := time.NewTicker(anchorInterval)
 	defer ticker.Stop()
-	for g.Catalog.Barred() == nil && ctx.Err() == nil {
+	for ticks := 1; !isVerdict(g.Catalog.Barred()) && ctx.Err() == nil; ticks++ {
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
-			if g.Keeps() {
+			if g.checkAnchor(ctx) && ticks%int(interval/anchorInterval) == 0 && g.Keeps() {
 				g.tend(ctx)
 			}
 		}
 	}
-	if err := g.Catalog.Barred(); err != nil {
+	if err := g.Catalog.Barred(); isVerdict(err) {
 		g.Log.Error("refusing all reads and writes until this node is restarted; "+remedy, "error", err)
 	}
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
+	if !g.checkAnchor(last) {
+		return // a watermark would make the wrong store look like the right one
+	}
 	if err := Leave(last, g.Store, Mark{g.Position(), g.cluster}); err != nil {
 		g.Log.Warn("could not leave a last watermark", "error", err)
 	}
@@ -210,7 +243,9 @@ func (g *Guard) tend(ctx context.Context) {
 	// The newer half stays, so that a listing in progress still finds some.
 	var old []string
 	for _, m := range marks[:len(marks)-keep/2] {
-		old = append(old, m.key())
+		if m != g.anchor() {
+			old = append(old, m.key())
+		}
 	}
 	_ = g.Store.Delete(ctx, old)
 }

@@ -120,6 +120,25 @@ func TestStoreKilled(t *testing.T) {
 	d.unharmed(before, stop)
 }
 
+// A forgotten mount, say. No write is sent in the second that nodes may take to notice.
+func TestStoreBackWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, up.Config{})
+	d := depotOf(t, c, "scans")
+	d.write(10)
+	before, dir := d.members(), c.Part("store").Dir
+	c.Kill("store")
+	must(t, os.Rename(dir, dir+".right"))
+	c.Restart("store")
+	c.AwaitReady(patience, "store")
+	d.refused(time.Now())
+
+	c.Kill("store")
+	must(t, errors.Join(os.RemoveAll(dir), os.Rename(dir+".right", dir)))
+	c.Restart("store")
+	d.unharmed(before, func() {})
+}
+
 // forget leaves all members dead, with the latest writes on only the leader's disk: behind
 // never had them, and forgetful had them but now has an old disk, or an empty one.
 func forget(t *testing.T, c *cluster.Cluster, d *depot, empty bool) (leader, forgetful, behind string) {
