@@ -180,7 +180,7 @@ func (r *Report) addVersions(table string, span [2]uint64) {
 
 // Merge adds the report of other shards of the same run.
 func (r *Report) Merge(o *Report) error {
-	if o.Shape.Shards != r.Shape.Shards || o.Shape.Rate != r.Shape.Rate || len(o.Seconds) != len(r.Seconds) {
+	if o.Shape.Shards != r.Shape.Shards || o.Shape.Rate != r.Shape.Rate {
 		return fmt.Errorf("shards %v and %v are not of one run", r.Shards, o.Shards)
 	}
 	for _, shard := range o.Shards {
@@ -209,6 +209,9 @@ func (r *Report) Merge(o *Report) error {
 	r.ByNode.merge(o.ByNode)
 	for table, span := range o.Versions {
 		r.addVersions(table, span)
+	}
+	for len(r.Seconds) < len(o.Seconds) { // a busy machine can end one shard a second later
+		r.Seconds = append(r.Seconds, Second{Waits: newWaits(coarse)})
 	}
 	for i, s := range o.Seconds {
 		r.Seconds[i].Acknowledged += s.Acknowledged
