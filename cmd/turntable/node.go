@@ -30,9 +30,8 @@ func nodeCommand() *cobra.Command {
 		Short: "Run one database node",
 		Long: "Run one database node. It keeps nothing on disk, and finds its peers through the catalog.\n\n" +
 			"SIGTERM drains it: it finishes its writes and leaves without making the others wait.",
-		Example: "  turntable node --listen 127.0.0.1:7400 --peer-listen 127.0.0.1:7800 --advertise 127.0.0.1 \\\n" +
-			"    --catalog https://127.0.0.1:7910 --store http://127.0.0.1:7900 --secret-file /etc/turntable/secret",
-		Args: cobra.NoArgs,
+		Example: "  turntable node --catalog https://127.0.0.1:7800 --store http://127.0.0.1:7900 --secret-file /etc/turntable/secret",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if config.Turns = commit.Mode(turns); config.Turns != commit.Shared && config.Turns != commit.Classic {
 				return fmt.Errorf("--turns must be %s or %s", commit.Shared, commit.Classic)
@@ -64,7 +63,7 @@ func nodeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&config.Name, "name", "", "the name that the API shows (default: its peer address)")
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:7400", "the address to serve clients on")
-	flags.StringVar(&config.PeerListen, "peer-listen", "127.0.0.1:7800", "the address to serve peers on")
+	flags.StringVar(&config.PeerListen, "peer-listen", "127.0.0.1:7600", "the address to serve peers on")
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")
 	flags.StringVar(&config.Store, "store", "", "the store: s3://BUCKET[/PREFIX], or http[s]://HOST:PORT[/BUCKET[/PREFIX]]")
@@ -78,7 +77,7 @@ func nodeCommand() *cobra.Command {
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,
-		"the unit of clean-up's waiting; for tests only, since a shorter one also shortens how long keys are remembered")
+		"the unit of clean-up's waiting, the same on all nodes; below the default, keys are remembered for less than the promised 15 minutes")
 	flags.DurationVar(&config.CatalogLatency, "catalog-latency", 0, "imitate distance: add this to each catalog request")
 	flags.DurationVar(&config.PeerLatency, "peer-latency", 0, "imitate distance: add this to each round trip between nodes")
 	profiles.register(flags)

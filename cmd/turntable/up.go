@@ -63,7 +63,7 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&cfg.CatalogMembers, "catalog-members", 1, "1, 3 or 5; fixed on a directory's first run")
 	flags.StringVar(&cfg.Dir, "dir", up.DefaultDir, "where all data goes, and one log file for each process")
 	flags.IntVar(&cfg.BasePort, "base-port", 7400, "the first node's HTTP port, and the first of the 1000 that may be used; 0 picks a free one")
-	flags.StringVar(&cfg.Turns, "turns", "", "how nodes take turns: classic or shared (default: the best one)")
+	flags.StringVar(&cfg.Turns, "turns", "", "how nodes take turns: classic or shared (default shared)")
 	flags.DurationVar(&cfg.StoreLatency, "store-latency", 0, "imitate cloud storage: the median added to a store request, with five times that at p99")
 	flags.DurationVar(&cfg.CatalogLatency, "catalog-latency", 0, "round trip added between a node and the catalog")
 	flags.DurationVar(&cfg.PeerLatency, "peer-latency", 0, "round trip added between nodes")

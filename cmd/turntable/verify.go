@@ -21,7 +21,7 @@ func verifyCommand() *cobra.Command {
 		Long: "Read all of some tables, or of all tables, and name each version or object that is wrong.\n\n" +
 			"It goes straight to the catalog and the store, changes nothing, and is safe beside writers.",
 		Example: "  turntable verify scans\n" +
-			"  turntable verify --catalog https://10.0.0.5:7910 --store s3://freight --secret-file /etc/turntable/secret",
+			"  turntable verify --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
 		RunE: func(cmd *cobra.Command, names []string) error {
 			catalog, bucket, err := backends.open(cmd.Context())
 			if err != nil {
