@@ -1,4 +1,4 @@
-# Needs Python 3.10 or later, Java 17 or later, and Maven.
+# Needs Python 3.10 or later, Java 17 or later, Maven, and curl.
 ICEBERG_VERSION := 1.12.0
 ICEBERG_JARS := iceberg-spark-runtime-4.1_2.13 iceberg-aws-bundle
 READERS := .venv-readers
@@ -6,7 +6,8 @@ CI_TARGETS += test-readers
 
 .PHONY: test-readers
 
-test-readers: build $(READERS)/installed ## Read a real cluster with PyIceberg, DuckDB and Spark
+test-readers: build $(READERS)/installed ## Read a real cluster with PyIceberg, DuckDB and Spark, and run the README's commands
+	command -v jq >/dev/null || $(APT_INSTALL) jq
 	ICEBERG_JARS=$(READERS)/jars $(READERS)/bin/pytest -q -p no:cacheprovider test/readers $(READERS_FLAGS)
 
 $(READERS)/installed: test/readers/requirements.txt mk/readers.mk

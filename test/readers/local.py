@@ -37,19 +37,23 @@ class Cluster:
         return Node(self.urls[i % len(self.urls)], self.token)
 
 
+def await_cluster(process, directory, seconds=120):
+    """Returns the cluster that process is starting in directory."""
+    described, deadline = pathlib.Path(directory) / "cluster.json", time.monotonic() + seconds
+    while not described.exists():
+        if process.poll() is not None or time.monotonic() > deadline:
+            raise RuntimeError(f"the cluster did not start: see the logs in {directory}")
+        time.sleep(0.1)
+    return Cluster(described)
+
+
 @contextlib.contextmanager
 def up(directory, base_port, *flags):
     """Runs `turntable up` for the length of a with block."""
-    described = pathlib.Path(directory) / "cluster.json"
     command = [BINARY, "up", "--dir", directory, "--base-port", str(base_port), *flags]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         try:
-            deadline = time.monotonic() + 120
-            while not described.exists():
-                if process.poll() is not None or time.monotonic() > deadline:
-                    raise RuntimeError(f"the cluster did not start: see the logs in {directory}")
-                time.sleep(0.1)
-            yield Cluster(described)
+            yield await_cluster(process, directory)
         finally:
             process.terminate()
 
@@ -104,12 +108,17 @@ def file_system(store):
                                    endpoint_override=store["endpoint"], region=REGION)
 
 
+def duckdb_extension(name):
+    """Returns the path of an extension in its Python package, so that DuckDB need not download it."""
+    folder = importlib.resources.files(f"duckdb_extension_{name}") / "extensions" / f"v{duckdb.__version__}"
+    return os.path.join(folder, f"{name}.duckdb_extension")
+
+
 def connect_duckdb(store, *extensions):
-    """Returns a DuckDB of its own that can reach the store. Its extensions come from their Python packages."""
+    """Returns a DuckDB of its own that can reach the store."""
     db = duckdb.connect(config={"autoinstall_known_extensions": False})
     for name in ("httpfs", *extensions):
-        folder = importlib.resources.files(f"duckdb_extension_{name}") / "extensions" / f"v{duckdb.__version__}"
-        db.load_extension(os.path.join(folder, f"{name}.duckdb_extension"))
+        db.load_extension(duckdb_extension(name))
     endpoint = urllib.parse.urlsplit(store["endpoint"])
     db.execute(f"""
         SET TimeZone = 'UTC';
