@@ -1,0 +1,54 @@
+# The journal
+
+One entry for each decision: the problem, the options with their figures, the choice, and the guesses that were wrong.
+An entry tells how things stood when it was written; [docs/](../README.md#read-on) says how they are now.
+For the heart of it, read the baseline, shared turns, fencing and liveness.
+
+## 1. A running cluster, with classic turns
+
+- [Tickets](1-tickets.md): Ricart-Agrawala when members change and messages are lost.
+- [Liveness](1-liveness.md): who may declare a node dead.
+- [Fencing](1-fencing.md): one comparison covers the holder and every uploader.
+- [The version record](1-version-record.md): what one swap puts into the catalog.
+- [The file of one write](1-small-files.md): the cost of parsing rows and making Parquet.
+- [Bodies and errors](1-api-bodies-and-errors.md): admitting a body in steps, and what `not_written` promises.
+- [One secret](1-one-secret.md): mutual TLS without certificate files.
+- [The bundled store](1-bundled-store.md): a log, so that many PUTs share an fsync.
+- [The S3 client](1-store-client.md): the SDK's signer without its client, and hedged GETs.
+- [The bundled catalog, and `up`](1-bundled-catalog-and-up.md): embedding etcd, and leaving no process behind.
+- [The benchmark](1-benchmark.md): a load that is cheap, can't flatter, and checks every row.
+- [The baseline](1-baseline.md): classic turns hold the rate, and miss the latency six times over.
+
+## 2. Proving the promises
+
+- [A model and a simulator](2-model-and-simulator.md): and how we know that they can fail.
+- [The history checker](2-history-checker.md): judging a run only by what clients saw.
+- [A catalog member that has forgotten](2-forgetful-catalog-members.md): an old or empty disk must not vote.
+- [An older catalog](2-older-catalog-and-restore.md): noticing one, and restoring from a backup.
+- [Bugs found](2-bugs-found.md): each one, and the layer of tests that found it.
+
+## 3. Making writes fast
+
+- [Shared turns](3-shared-turns.md): hand files in to the end of the line, instead of claiming.
+- [Wake-ups](3-wake-ups.md): where a nearly idle node's CPU went.
+
+## 4. Tables that run for ever
+
+- [Checkpoints and merges](4-checkpoints.md): when, how large, and what they cost.
+- [Archived names](4-archived-names.md): knowing a repeat after its record has left the catalog.
+- [Clean-up](4-clean-up.md): deleting by epochs, never by a clock.
+- [Merged files](4-merged-files.md): splicing row groups, and checksums for ranges.
+- [Lookups](4-lookups.md): finding one parcel in 11 million rows.
+- [Following](4-following.md): telling a follower how far it has got.
+- [Iceberg engines](4-iceberg-engines.md): two gave wrong answers over valid metadata.
+
+## 5. A product
+
+- [CSV and Arrow](5-csv-and-arrow.md): parsing what clients that we can't trust send.
+- [Loading without state](5-load-without-state.md): a killed load lands every row once.
+- [Tokens](5-tokens.md): revocation within seconds, at no cost to a write.
+- [The status page](5-status-page.md): showing a cluster that no one node knows.
+
+## 6. At scale
+
+- [A thousand nodes](6-thousand-nodes.md): what breaks first, in the simulator.
