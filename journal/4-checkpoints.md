@@ -58,7 +58,11 @@ The last row needs a backlog and so many nodes that no two of the table's writes
 
 On real processes, 2,000 writes/s on one table for 190 s made four checkpoints a second, and the holder peaked at 224 MiB. Two runs at 10,000 showed only what happens when the
 store is saturated (the floor's p99 was over 3 s): the tail grew to tens of thousands of writes and the holder to 600 MiB, and every answer was still right. Nothing
-slows writers down for upkeep's sake, and a checkpoint reads the whole tail, so **a backlog costs memory without a bound**. That is what we would mend next.
+then slowed writers down for upkeep's sake, and a checkpoint reads the whole tail, so a backlog cost memory without a bound.
+
+**So a table now refuses writes with 429 while its tail has 65,536 or more** (`035bbe3`). Only a file that has not been handed in can be refused for certain, so the holder
+refuses nothing: it marks its results, and each node that gets one turns that table's writes away for a second, before uploading them. The few that get through when the mark
+lapses renew it. The two runs above were not repeated with it.
 
 ## What it costs a write
 
