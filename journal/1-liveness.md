@@ -22,7 +22,7 @@ Harrowgate load. After 1.1 s of silence it pings everyone and asks whom they can
 | half the members cannot hear the peer | evicts it; in an even split both sides try, and the catalog takes the first |
 | the peer's port is closed, and half agree | evicts it at once: this is how a kill is handled in milliseconds |
 | it alone misses one peer | evicts it after 2.2 s; the peer tries the same, and one of them wins |
-| it misses several that others hear | resigns, so that one bad node costs one node |
+| it misses several that others hear, or a second after winning against the first | resigns, so that one bad node costs one node |
 | it hears fewer than half | refuses writes, and accuses no one by its own hearing |
 | an unheard peer has stopped renewing in the catalog | evicts it without witnesses: this is how the rest go on when most have died |
 | a peer says that it cannot commit, while our own renewals are prompt | evicts it |
@@ -36,5 +36,5 @@ The accuser must have had 4 s of prompt renewals itself; otherwise the first nod
 **A woken node** sees the gap in its own clock and forgets the silence that it measured. **An evicted node** rejoins only once it hears every member, and must
 show that for twice as long after each eviction in a row, up to 8 s.
 
-**What we got wrong** was all at the edges of "refuses within 5 s", and the simulator found it: see [the bugs](2-bugs-found.md). Also, every node that waited on a silent holder
+**What we got wrong** was at the edges of "refuses within 5 s", which the simulator found, and in judging each dispute without the last, which an independent check found: see [the bugs](2-bugs-found.md). Also, every node that waited on a silent holder
 started its own roll call, which is N² probes; [a thousand nodes](6-thousand-nodes.md) has the fix. Stalls as measured are in [the benchmarks](../docs/benchmarks.md).

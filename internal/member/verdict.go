@@ -134,7 +134,18 @@ func (m *Machine) halfCannotHear(accused *peer) bool {
 			witnesses++
 		}
 	}
-	return 2*witnesses >= len(m.view.Members)
+	return 2*witnesses > len(m.view.Members) || 2*witnesses == len(m.view.Members) && !m.wonADispute()
+}
+
+// wonADispute reports whether a node is out of the view because its link to us broke.
+// Which end was at fault, no one could tell. But if we lose another link too, it is likely
+// ours; and were we to win again, two nodes that reach each other would be locked out by
+// one that reaches neither.
+func (m *Machine) wonADispute() bool {
+	return slices.ContainsFunc(m.view.Departures, func(d Departure) bool {
+		return d.Reason == BrokenLink && d.By == m.me.Name &&
+			!slices.ContainsFunc(m.view.Members, func(back Member) bool { return back.Name == d.Name })
+	})
 }
 
 // resolveCut deals with members that are alive and that too few others miss. Every pair of
@@ -152,9 +163,9 @@ func (m *Machine) resolveCut() verdicts {
 	if m.isolated == never {
 		switch {
 		case m.age(m.rollCall) < rollAfter:
-		case len(unheard) == 1 && longest >= linkAfter:
+		case len(unheard) == 1 && longest >= linkAfter && !m.wonADispute():
 			return verdicts{unheard[0].Incarnation: BrokenLink}
-		case len(unheard) > 1 && longest >= resignAfter && !slices.ContainsFunc(unheard, m.undecided):
+		case longest >= resignAfter && !slices.ContainsFunc(unheard, m.undecided):
 			return resign
 		}
 		return nil
