@@ -131,7 +131,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(3000) {
+			for seed := range uint64(20000) {
 				o := options(seed)
 				o.Bug = bug
 				_, err := Run(Draw(seed), o)
