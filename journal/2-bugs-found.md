@@ -20,3 +20,4 @@
 | A checkpoint that had to fetch its files managed 7,400 writes/s, so a table at 10,000 that fell behind stayed behind. | `BenchmarkPace` | Its window counts one request for each pack, not each file, and 16 files are made at once. |
 | Running nodes acknowledged writes into a store that had come back on an empty directory. | an independent check | Each node looks for a fixed object every second, which leaves a window that long. `TestStoreBackWithAnEmptyDisk` |
 | A node whose links broke one after another evicted its peers one by one, and wrote alone while two healthy nodes were locked out until the heal. Each step was right by itself: one broken link, then an even split of two. | the independent check, dropping only large packets to one node of three | A node that has won such a dispute resigns in the next, until the loser is back. `bug-one-node-evicts-its-peers-one-by-one.script` |
+| Nodes whose commits hung while their heartbeats flowed were back within 2 s of each eviction, and two of them kept a turn from a healthy writer for over 15 s. | simulator, 1 seed in a million | Such a node stays out for 8 s at once. That holds for four of them (500 runs), but not for six, whose stalls add up past 15 s in 77 runs of 500. `bug-hung-nodes-pass-the-turn-around.script` |

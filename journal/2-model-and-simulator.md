@@ -32,8 +32,12 @@ count from the last change and safety is checked throughout.
 A seed costs about 5 ms of CPU. We didn't run package `node` itself under virtual time: its goroutines and
 locks would cost exact replay. The price is that `test/sim/process.go` imitates it and has to be kept in step.
 
-**What it found** is in [2-bugs-found.md](2-bugs-found.md): three bugs, all in the time bounds, none in safety.
+**What it found** is in [2-bugs-found.md](2-bugs-found.md): four bugs, all in the time bounds, none in safety.
 We had expected safety bugs in shared turns.
+
+**A million seeds** (1 to 1,000,000; two thirds shared turns, one third classic) took 25 minutes and 103 of CPU on a
+busy machine. They held 202 million tries, 99 million versions, 1.9 million evictions, 1.4 million refused swaps and 528,000
+late ones. One failed: seed 804020, in which two nodes whose commits hung kept the turn between them for over 15 s.
 
 ## Can it fail?
 

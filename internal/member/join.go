@@ -17,11 +17,16 @@ type joining struct {
 	fenced    time.Duration // when we last were, or never
 }
 
-func (j *joining) onFenced(now time.Duration) {
+// A node whose commits hung while its renewals did not gets the longest probation at once,
+// since no ping can show that it is cured. Two such could otherwise take turns at the turn.
+func (j *joining) onFenced(now time.Duration, hung bool) {
 	if now-j.fenced > forgiveAfter {
 		j.probation = 0
 	}
 	j.probation = min(max(2*j.probation, firstProbation), maxProbation)
+	if hung {
+		j.probation = maxProbation
+	}
 	j.fenced, j.reachable = now, never
 }
 

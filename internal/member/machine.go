@@ -371,7 +371,7 @@ func (m *Machine) adopt(v View) {
 	}
 	if was != 0 && was != m.me.Incarnation {
 		m.rollCall, m.isolated = never, never
-		m.join.onFenced(m.now)
+		m.join.onFenced(m.now, m.commitStuck && m.age(m.catalogWell) >= stuckAfter)
 	}
 	switch {
 	case m.me.Incarnation == 0:
