@@ -30,7 +30,7 @@ func (b *backendFlags) register(flags *pflag.FlagSet) {
 // open returns clients that the caller must close.
 func (b *backendFlags) open(ctx context.Context) (*catalog.Client, *store.S3, error) {
 	if b.catalog.urls == nil {
-		info, err := up.ReadInfo(b.dir)
+		info, err := up.FindInfo(b.dir)
 		if err != nil {
 			return nil, nil, fmt.Errorf("found no local cluster, so give --dir, or --catalog, --store and the secret: %w", err)
 		}

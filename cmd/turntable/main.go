@@ -37,18 +37,17 @@ func rootCommand() *cobra.Command {
 		SilenceErrors:     true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 	}
-	root.AddCommand(storeCommand())
-	root.AddCommand(upCommand(), nodeCommand(), catalogCommand())
-	root.AddCommand(verifyCommand(), backupCommand(), restoreCommand(), certsCommand())
-	root.AddCommand(benchCommand())
-	root.AddGroup(&cobra.Group{ID: "use", Title: "Use a cluster:"})
-	for _, cmd := range []*cobra.Command{
-		createCommand(), addColumnCommand(), loadCommand(), readCommand(),
-		tablesCommand(), describeCommand(), historyCommand(), statusCommand(), tokenCommand(),
-	} {
-		cmd.GroupID = "use"
-		root.AddCommand(cmd)
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
 	}
+	group("Run a cluster:", upCommand(), nodeCommand(), catalogCommand(), storeCommand())
+	group("Use it:", createCommand(), addColumnCommand(), loadCommand(), readCommand(),
+		tablesCommand(), describeCommand(), historyCommand(), statusCommand())
+	group("Look after it:", tokenCommand(), certsCommand(), verifyCommand(), backupCommand(), restoreCommand(), benchCommand())
 	root.AddCommand(versionCommand())
 	return root
 }

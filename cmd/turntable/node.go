@@ -39,6 +39,9 @@ func nodeCommand() *cobra.Command {
 			if config.EpochLength < 100*time.Millisecond {
 				return errors.New("--epoch-length must be at least 100ms")
 			}
+			if config.Store == "" || etcd.urls == nil {
+				return errors.New("a node needs --catalog and --store. To run a whole cluster on this machine, use `turntable up`")
+			}
 			if config.Trust, err = secret.trust(); err != nil {
 				return err
 			}

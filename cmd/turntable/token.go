@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -31,12 +32,34 @@ func tokenCommand() *cobra.Command {
 		Use: "token", Short: "Make, list and revoke tokens",
 		Example: "  turntable token create analysts\n  turntable token list\n  turntable token revoke analysts",
 	}
-	cmd.AddCommand(create,
+	cmd.AddCommand(create, firstTokenCommand(),
 		withSession(&cobra.Command{
 			Use: "list", Short: "List the tokens", Example: "  turntable token list", Args: arguments(0, 0),
 		}, func(ctx context.Context, s *cli.Session, _ []string) error { return s.Tokens(ctx) }),
 		withSession(&cobra.Command{
 			Use: "revoke NAME", Short: "End a token on every node", Example: "  turntable token revoke depot-9", Args: arguments(1, 1),
 		}, func(ctx context.Context, s *cli.Session, args []string) error { return s.RevokeToken(ctx, args[0]) }))
+	return cmd
+}
+
+func firstTokenCommand() *cobra.Command {
+	var secret secretFlags
+	cmd := &cobra.Command{
+		Use:   "first",
+		Short: "Print the first admin token, which comes from the cluster's secret",
+		Long: "Print the first admin token, which comes from the cluster's secret. No node is asked.\n" +
+			"Nodes that were started with TURNTABLE_TOKEN take that token instead.",
+		Example: "  export TURNTABLE_TOKEN=$(turntable token first --secret-file /etc/turntable/secret)",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			trust, err := secret.trust()
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), trust.AdminToken())
+			return err
+		},
+	}
+	secret.register(cmd.Flags())
 	return cmd
 }

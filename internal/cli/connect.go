@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/term"
@@ -45,16 +44,19 @@ type Session struct {
 func Connect(o Options, out, errOut io.Writer) (*Session, error) {
 	config := client.Config{URLs: o.URLs, Token: o.Token, RetryFor: o.Wait}
 	if len(o.URLs) == 0 {
-		urls, token, err := findLocal(o.Dir)
-		if err != nil {
+		info, err := up.FindInfo(o.Dir)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("no cluster is running in %s. Start one with `turntable up`, point to another "+
+				"with --dir, or set TURNTABLE_URL and TURNTABLE_TOKEN", o.Dir)
+		} else if err != nil {
 			return nil, err
 		}
-		if config.URLs = urls; config.Token == "" {
-			config.Token = token
+		if config.URLs = info.NodeURLs(); config.Token == "" {
+			config.Token = info.Token
 		}
 	}
 	if config.Token == "" {
-		return nil, errors.New("--url needs a token too: set TURNTABLE_TOKEN")
+		return nil, errors.New("--url needs a token too: set TURNTABLE_TOKEN. For a new cluster, `turntable token first` prints one")
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment}
 	if o.CAFile != "" {
@@ -72,35 +74,10 @@ func Connect(o Options, out, errOut io.Writer) (*Session, error) {
 	return &Session{Client: c, JSON: o.JSON, Out: out, Err: errOut, http: config.HTTPClient}, err
 }
 
-// findLocal reads the cluster.json that `turntable up` keeps in dir. A relative dir is
-// looked for here and in each directory above, as git looks for .git.
-func findLocal(dir string) (urls []string, token string, err error) {
-	base, err := os.Getwd()
-	if err != nil {
-		return nil, "", err
-	}
-	if filepath.IsAbs(dir) {
-		base = ""
-	}
-	for {
-		info, err := up.ReadInfo(filepath.Join(base, dir))
-		if err == nil {
-			return info.NodeURLs(), info.Token, nil
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			return nil, "", err
-		}
-		if base == "" || base == filepath.Dir(base) {
-			return nil, "", fmt.Errorf("no cluster is running in %s. Start one with `turntable up`, point to another "+
-				"with --dir, or set TURNTABLE_URL and TURNTABLE_TOKEN", dir)
-		}
-		base = filepath.Dir(base)
-	}
-}
-
 // Advise adds what to do next to an error, in terms of commands.
 func Advise(err error) error {
 	_, unreachable := errors.AsType[*net.OpError](err)
+	_, untrusted := errors.AsType[x509.UnknownAuthorityError](err)
 	switch code := client.Code(err); {
 	case code == "table_not_found":
 		return errors.New("there is no such table. `turntable tables` lists them, and `turntable create` or `turntable load` makes one")
@@ -108,6 +85,8 @@ func Advise(err error) error {
 		return errors.New("that exists already, in another shape. `turntable describe TABLE` shows it")
 	case code == "unauthorized":
 		return errors.New("the cluster does not know this token. Check TURNTABLE_TOKEN, or leave it unset for a local cluster")
+	case untrusted:
+		return fmt.Errorf("%w\nGive --ca-file, such as the ca.pem that `turntable certs` made", err)
 	case unreachable:
 		return fmt.Errorf("%w\nNo node can be reached. Is `turntable up` still running, or is --url wrong?", err)
 	}

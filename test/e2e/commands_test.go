@@ -81,6 +81,10 @@ func testFirstSession(t *testing.T, s site) {
 	sh.prints("describe scans", "scans: 3 rows at version ")
 	sh.prints("tables --json", `{"tables":[{"name":"scans","columns":[{"name":"parcel"`)
 	sh.prints("status", s.Part("node-2").URL+"  ready")
+	sh.prints("verify scans", "scans: ok")
+	sh.write("secret", s.Info().Secret)
+	sh.prints("token first --secret-file secret", s.Info().Token+"\n")
+	sh.fails("node", "needs --catalog and --store")
 	sh.prints("version --json", `"version":`)
 	sh.prints("__complete read s", "scans\n")
 

@@ -2,7 +2,9 @@ package up
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -74,6 +76,26 @@ func ReadInfo(dir string) (Info, error) {
 		return info, fmt.Errorf("%s: %w", path, err)
 	}
 	return info, nil
+}
+
+// FindInfo is ReadInfo, but looks for a relative dir here and in each directory above, as
+// git looks for .git.
+func FindInfo(dir string) (Info, error) {
+	if filepath.IsAbs(dir) {
+		return ReadInfo(dir)
+	}
+	base, err := os.Getwd()
+	if err != nil {
+		return Info{}, err
+	}
+	for ; ; base = filepath.Dir(base) {
+		if info, err := ReadInfo(filepath.Join(base, dir)); !errors.Is(err, fs.ErrNotExist) {
+			return info, err
+		}
+		if base == filepath.Dir(base) {
+			return Info{}, fmt.Errorf("%s: %w", filepath.Join(dir, infoFile), fs.ErrNotExist)
+		}
+	}
 }
 
 // Role returns the parts with one role, in the order of their numbers.
