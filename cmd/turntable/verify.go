@@ -39,10 +39,9 @@ func verifyCommand() *cobra.Command {
 				}
 			}
 			damaged := 0
-			for _, name := range names {
-				report, err := verify.Table(cmd.Context(), catalog, bucket, name)
+			for report, err := range verify.Tables(cmd.Context(), catalog, bucket, names) {
 				if err != nil {
-					return fmt.Errorf("%s: %w", name, err)
+					return err
 				}
 				if len(report.Problems) > 0 {
 					damaged++

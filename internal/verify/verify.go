@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -21,6 +22,7 @@ import (
 
 const (
 	maxProblems     = 100
+	maxTablesAtOnce = 16 // a small table takes a second of waiting for a cloud store
 	maxWritesAtOnce = 32
 	maxLargeAtOnce  = 4 // merged files and name runs
 )
@@ -62,6 +64,33 @@ func (w watched) Get(ctx context.Context, key string, offset, length int64) ([]b
 		w.giveUp(err)
 	}
 	return b, err
+}
+
+// Tables checks several tables at once, and yields their reports in order.
+func Tables(ctx context.Context, catalog scan.Catalog, s store.Store, names []string) iter.Seq2[Report, error] {
+	return func(yield func(Report, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		checks, started := make([]sync.WaitGroup, len(names)), 0
+		defer func() {
+			cancel()
+			for i := range started {
+				checks[i].Wait()
+			}
+		}()
+		reports, errs := make([]Report, len(names)), make([]error, len(names))
+		for i, name := range names {
+			for ; started < min(i+maxTablesAtOnce, len(names)); started++ {
+				next := started
+				checks[next].Go(func() { reports[next], errs[next] = Table(ctx, catalog, s, names[next]) })
+			}
+			if checks[i].Wait(); errs[i] != nil {
+				errs[i] = fmt.Errorf("%s: %w", name, errs[i])
+			}
+			if !yield(reports[i], errs[i]) {
+				return
+			}
+		}
+	}
 }
 
 // Table checks the newest version of a table, and so all before it. An error means that
