@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -28,6 +29,8 @@ type cluster struct {
 func newCluster(nodes []Node, token string) (*cluster, error) {
 	c := &cluster{bearer: "Bearer " + token, http: &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second, DisableCompression: true, ReadBufferSize: 64 << 10,
+		// A machine that is gone sends no refusal, and would hold each try for all of its limit.
+		DialContext: (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 	}}}
 	for _, n := range nodes {
 		u, err := url.Parse(strings.TrimSuffix(n.URL, "/"))
