@@ -21,3 +21,5 @@
 | Running nodes acknowledged writes into a store that had come back on an empty directory. | an independent check | Each node looks for a fixed object every second, which leaves a window that long. `TestStoreBackWithAnEmptyDisk` |
 | A node whose links broke one after another evicted its peers one by one, and wrote alone while two healthy nodes were locked out until the heal. Each step was right by itself: one broken link, then an even split of two. | the independent check, dropping only large packets to one node of three | A node that has won such a dispute resigns in the next, until the loser is back. `bug-one-node-evicts-its-peers-one-by-one.script` |
 | Nodes whose commits hung while their heartbeats flowed were back within 2 s of each eviction, and two of them kept a turn from a healthy writer for over 15 s. | simulator, 1 seed in a million | Such a node stays out for 8 s at once. That holds for four of them (500 runs), but not for six, whose stalls add up past 15 s in 77 runs of 500. `bug-hung-nodes-pass-the-turn-around.script` |
+| A store that fell behind was sent so many PUTs at once that all timed out, and the cluster wrote nothing: stalls of up to 72 s. | fault runs at 48 nodes, on a machine short of CPU | At most 8 shared packs in flight a node. `TestAStoreThatCannotKeepUpGetsFullerPacks`, `3-stalls.md` |
+| In the checker: healthy nodes that refused writes were not counted as a stall, if the retries went to victims. | reading the checker against the runs with two thirds down | A node's refusals are measured too. `2-history-checker.md` |
