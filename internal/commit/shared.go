@@ -115,7 +115,10 @@ func (d *desk) chase() {
 	}
 	var overdue []*submission
 	for _, s := range d.mine {
-		if m.since(s.handed) >= resendAfter {
+		// The holder is more likely overloaded than the message lost, so repeats thin out,
+		// and go without their copies.
+		if m.since(s.handed) >= max(resendAfter, s.handed-max(s.began, d.moved)) {
+			s.Copy = nil
 			overdue = append(overdue, s)
 		}
 	}

@@ -162,9 +162,10 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 	var forCatalog, forStore []string
 	if inherited["GOMAXPROCS"] == "" {
 		// Dozens of schedulers that each spin on every core would spend the machine on looking for work.
+		// A node uses its share only while it is busy, as the holder of a very hot table is.
 		cores := runtime.GOMAXPROCS(0)
 		atMost := func(n int) string { return "GOMAXPROCS=" + strconv.Itoa(min(cores, n)) }
-		forNodes = append(forNodes, atMost(max(2, 4*cores/c.Nodes)))
+		forNodes = append(forNodes, atMost(max(6, 4*cores/c.Nodes)))
 		forCatalog, forStore = []string{atMost(4)}, []string{atMost(8)}
 	}
 
