@@ -30,6 +30,12 @@ event. In run E the seconds of the two drains have a p99 of 86 and 84 ms, like t
 the drain for run A's 815 ms; it did not come back, and I do not know its cause. Run A measured waits only, not
 refusals ([2-history-checker.md](2-history-checker.md)), and one run before it had the flaw told of there.
 
+One more run, a few commits later: two thirds killed 2,450 ms; the holder cut from the store 141; restarted at once 218.
+With the whole catalog frozen for 8 s the last waiting write landed 2,450 ms after it woke, and with the store 4,292.
+
+**Classic turns miss step 2's targets** of 1 s and 4 s: 3,316 ms for a kill and 5,005 for a pause, in one run whose
+median wait was 466 ms and whose floor's p99 was 171.
+
 ## Two runs broke promise 4
 
 Run B did, and so did a run C, which collapsed during its warm-up and stalled for 72 s. Neither lost, doubled or
@@ -40,7 +46,8 @@ The logs said "the store did not answer in time". Each node allowed itself 128 p
 fell behind, 48 nodes queued up to 6,144 PUTs in it, each waited past the client's 2 s, and the store spent all its time
 on requests that had been given up. Packs were meant to get fuller under pressure, but only did so at that bound.
 
-To isolate it I let the store alone run for three tenths of the time on one core, for 12 s, at the full load:
+To isolate it I let the store alone run for three tenths of the time on one core, for 12 s, at the full load
+(with `--overload`, so writes that got 429 were dropped: 10,687, 15,837 and 1,690):
 
 | packs in flight a node | writes/s while throttled | p99 of the run | 503s |
 | --- | --- | --- | --- |
