@@ -34,7 +34,8 @@ One more run, a few commits later: two thirds killed 2,450 ms; the holder cut fr
 With the whole catalog frozen for 8 s the last waiting write landed 2,450 ms after it woke, and with the store 4,292.
 
 **Classic turns miss step 2's targets** of 1 s and 4 s: 3,316 ms for a kill and 5,005 for a pause, in one run whose
-median wait was 466 ms and whose floor's p99 was 171.
+median wait was 466 ms and whose floor's p99 was 171. The kill's figure is mostly the line itself: the slowest
+write before any fault had waited 3,162 ms.
 
 ## Two runs broke promise 4
 
