@@ -116,7 +116,7 @@ def main():
     parser.add_argument("scenarios", nargs="*", help=f"default: all of {', '.join(SCENARIOS)}")
     parser.add_argument("--binary", type=Path, default=Path(__file__).parents[2] / "bin" / "turntable")
     parser.add_argument("--out", type=Path, help="where records and failed runs' data go (default: a temporary directory)")
-    parser.add_argument("--jobs", type=int, default=6, help="scenarios side by side")
+    parser.add_argument("--jobs", type=int, default=7, help="scenarios side by side")
     parser.add_argument("--judge", type=Path, metavar="DIR", help="only check the record that a scenario left in DIR")
     parser.add_argument("--play", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
