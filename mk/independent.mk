@@ -1,4 +1,4 @@
-# Not in CI: it keeps about six cores busy for nearly ten minutes.
+# Not in CI: it keeps about five cores busy for some ten minutes.
 INDEPENDENT_FLAGS ?=
 
 .PHONY: test-independent
