@@ -30,6 +30,7 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 ## 3. Making writes fast
 
 - [Shared turns](3-shared-turns.md): hand files in to the end of the line, instead of claiming.
+- [Stalls](3-stalls.md): how long other writers wait when a node fails, and overload.
 - [Wake-ups](3-wake-ups.md): where a nearly idle node's CPU went.
 
 ## 4. Tables that run for ever
