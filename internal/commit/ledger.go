@@ -67,7 +67,18 @@ func (l *ledger) adoptOlder(root table.Root, names table.OlderNames) {
 	if root.Through < l.olderRoot.Through {
 		return
 	}
-	l.older, l.olderRoot, l.from = names, root, max(l.from, root.Through)
+	l.older, l.olderRoot = names, root
+	l.forget(root.Through)
+}
+
+// archivedAtLeast reports whether this many of the recent names are in the root's archive.
+func (l *ledger) archivedAtLeast(names int) bool {
+	return l != nil && len(l.order) >= names && l.recent[l.order[names-1]].Version <= l.root.Through
+}
+
+// forget drops the recent names up to an archived version.
+func (l *ledger) forget(through uint64) {
+	l.from = max(l.from, through)
 	covered := 0
 	for _, name := range l.order {
 		if l.recent[name].Version > l.from {

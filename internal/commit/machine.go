@@ -38,6 +38,8 @@ const (
 	// hundred writes while checkpoints keep up.
 	maxTail       = 1 << 16
 	backlogAdvice = time.Second
+	// A holder that fails to load the archived names goes on with its own copies, up to so many.
+	maxUnloadedNames = 1 << 13
 
 	maxSwapWrites = 1024
 	maxQueued     = 1 << 15 // for one table

@@ -115,6 +115,10 @@ func (d *desk) onNamesLoaded(e NamesLoaded) {
 	d.loadingNames = false
 	if e.Names == nil {
 		d.reload, d.resting = true, true // the manifest may have been replaced and deleted
+		if d.ledger.archivedAtLeast(maxUnloadedNames) {
+			// We have lost the store. This stops our swaps, so a node that has it takes the turn.
+			d.ledger.forget(d.ledger.root.Through)
+		}
 	} else if d.ledger != nil {
 		d.ledger.adoptOlder(e.Root, e.Names)
 	}

@@ -11,6 +11,10 @@ import (
 // compactEvery is also how much history etcd keeps, and so bounds its size under load.
 const compactEvery = 5 * time.Second
 
+// shiftEpochs is how long the cluster's chores stay with one node. It may have lost the
+// store and be a member still, and then nothing is deleted until its shift ends.
+const shiftEpochs = 20
+
 // Epoch returns the cluster's epoch as of the latest renewal, or 0 before the first.
 func (n *Node) Epoch() table.Epoch { return table.Epoch(n.epoch.Load()) }
 
@@ -33,9 +37,13 @@ func (n *Node) Keeps(tbl string) bool {
 	}
 	h := fnv.New64a()
 	_, _ = h.Write([]byte(tbl))
-	mine := score(h.Sum64(), s.Self)
+	chore := h.Sum64()
+	if tbl == "" {
+		chore += uint64(n.Epoch() / shiftEpochs)
+	}
+	mine := score(chore, s.Self)
 	for _, m := range s.View.Members {
-		if score(h.Sum64(), m.Incarnation) > mine {
+		if score(chore, m.Incarnation) > mine {
 			return false
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/fnv"
 	"log/slog"
 	"math"
@@ -56,6 +57,7 @@ type Node interface {
 	Change(ctx context.Context, name string, c table.Change, oldest table.Epoch) (uint64, error)
 	Epoch() table.Epoch
 	// Keeps is a hint that this node should look after a table, or for "" sweep the store.
+	// Any other name is a chore that falls to one node.
 	Keeps(name string) bool
 	// LongTails names the tables whose turn this node holds, and whose tails have at least
 	// this many writes. It does no I/O.
@@ -173,9 +175,8 @@ func (k *Keeper) poll(ctx context.Context, polls chan<- []table.Snapshot) {
 		if k.note("poll", "", err) || len(snaps) == 0 {
 			continue
 		}
-		sweeps := k.Node.Keeps("")
 		for i := range snaps {
-			k.observe(&snaps[i], sweeps)
+			k.observe(&snaps[i])
 		}
 		select {
 		case polls <- snaps:
@@ -184,15 +185,19 @@ func (k *Keeper) poll(ctx context.Context, polls chan<- []table.Snapshot) {
 	}
 }
 
-func (k *Keeper) observe(snap *table.Snapshot, sweeps bool) {
-	// The nodes may all leave a table to each other, so the sweeper steps in at last.
+func (k *Keeper) observe(snap *table.Snapshot) {
+	// The nodes may all leave a table to each other, or its keeper may have lost the store.
+	// So a deputy steps in, and in each epoch another.
 	patience := math.MaxInt
 	switch {
 	case settled(snap):
 	case k.Node.Keeps(snap.Table):
 		patience = coldPolls
-	case sweeps:
+	case k.Node.Keeps(fmt.Sprint(snap.Table, "/", snap.Epoch)):
 		patience = strayPolls
+		if snap.Head.Version-snap.Root.Through >= uint64(k.Limits.TailWrites) {
+			patience = coldPolls
+		}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

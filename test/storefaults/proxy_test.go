@@ -91,6 +91,12 @@ func (p *proxy) set(b behaviour) { p.behaviour.Store(&b) }
 
 // interpose restarts the nodes with a proxy as their store.
 func interpose(t *testing.T, c *cluster.Cluster) *proxy {
+	p, address := newProxy(t, c)
+	restartNodes(t, c, "--store", address)
+	return p
+}
+
+func newProxy(t *testing.T, c *cluster.Cluster) (_ *proxy, address string) {
 	target, _ := url.Parse(c.Info().Store.Endpoint)
 	next := httputil.NewSingleHostReverseProxy(target)
 	next.ErrorLog = log.New(io.Discard, "", 0)
@@ -102,8 +108,7 @@ func interpose(t *testing.T, c *cluster.Cluster) *proxy {
 		(*p.behaviour.Load())(w, r, next)
 	}))
 	t.Cleanup(server.Close)
-	restartNodes(t, c, "--store", server.URL)
-	return p
+	return p, server.URL
 }
 
 func restartNodes(t *testing.T, c *cluster.Cluster, args ...string) {
