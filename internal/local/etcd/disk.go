@@ -79,8 +79,15 @@ func (d *disk) seal() string {
 	return string(b)
 }
 
-// setSeal does not sync. A seal lost with the power would have been void after the restart.
-func (d *disk) setSeal(s string) error { return os.WriteFile(d.runFile("seal"), []byte(s), 0o600) }
+// setSeal syncs, because a learner that lost its seal with the power would be counted as a voter.
+func (d *disk) setSeal(s string) error {
+	f, err := os.OpenFile(d.runFile("seal"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString(s)
+	return errors.Join(err, f.Sync(), f.Close())
+}
 
 // vouch records that the disk holds all that this member has ever promised.
 func (d *disk) vouch() error    { return d.setSeal(d.fingerprint()) }
@@ -154,9 +161,9 @@ func (d *disk) readdress(urls map[string]string) (moved []string, err error) {
 	}
 	db := backend.NewDefaultBackend(zap.NewNop(), path)
 	stored := schema.NewMembershipBackend(zap.NewNop(), db)
-	members, _ := stored.MustReadMembersFromBackend()
-	// The count is one short while a member is being replaced, and 0 before the first commit.
-	if n := len(members); n != 0 && n != len(urls) && n != len(urls)-1 {
+	members, removed := stored.MustReadMembersFromBackend()
+	// The count is short while a minority is being replaced, and 0 before the first commit.
+	if n := len(members); n != 0 && (n > len(urls) || n+min(len(removed), len(urls)/2) < len(urls)) {
 		return nil, errors.Join(fmt.Errorf("%s belongs to a catalog of %d, not %d, members", d.dir, n, len(urls)), db.Close())
 	}
 	for _, member := range members {
