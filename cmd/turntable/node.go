@@ -36,6 +36,9 @@ func nodeCommand() *cobra.Command {
 			if config.Turns = commit.Mode(turns); config.Turns != commit.Shared && config.Turns != commit.Classic {
 				return fmt.Errorf("--turns must be %s or %s", commit.Shared, commit.Classic)
 			}
+			if h := config.Hedge; h != ingest.Ride && h != ingest.Repeat && h != ingest.NoHedge {
+				return fmt.Errorf("--hedge must be %s, %s or %s", ingest.Ride, ingest.Repeat, ingest.NoHedge)
+			}
 			if config.EpochLength < 100*time.Millisecond {
 				return errors.New("--epoch-length must be at least 100ms")
 			}

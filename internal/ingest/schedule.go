@@ -97,7 +97,7 @@ func (s *schedule) late(f *file) time.Duration { return f.sent + max(s.median*18
 
 // hedgeAt is when another copy of a file is worth a pack of its own.
 func (s *schedule) hedgeAt(f *file) time.Duration {
-	if s.hedge == Repeat {
+	if s.hedge != Ride {
 		return s.late(f)
 	}
 	return min(max(f.sent+max(s.median*7/10, minHedgeAfter), s.repaid), s.late(f))
