@@ -53,7 +53,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for b, want := range map[bug]string{
 		closedEpochsCommit: "lost", onlyManifestEpoch: "lost", tailsUnseen: "lost",
 		deleteOnUnknown: "lost", shortGrace: "a read failed", shortPackGrace: "a read failed",
-		epochAhead: "lost", neverTrimmed: "still in the catalog",
+		epochAhead: "lost", neverTrimmed: "still in the catalog", wrongBase: "may be garbage",
 	} {
 		t.Run(string(b), func(t *testing.T) {
 			t.Parallel()
@@ -241,7 +241,7 @@ func (l *link) repeat(ctx context.Context, dice *rand.Rand) {
 		names, err := archive.New(&l.objects).Names(ctx, t.root)
 		for i := 0; err == nil && i < int(t.root.Through); i++ {
 			r, w := t.records[i], t.records[i].Writes[0]
-			if r.Kind != table.Append {
+			if r.Kind == table.Checkpoint { // its name may go early
 				continue
 			}
 			var got table.Landing

@@ -44,6 +44,7 @@ const (
 	deleteOnUnknown    bug = "a manifest is deleted after an unknown outcome"
 	epochAhead         bug = "the keepers' epoch runs ahead of the catalog's"
 	neverTrimmed       bug = "the catalog is never trimmed"
+	wrongBase          bug = "a checkpoint lands on another base than its own"
 )
 
 // row stands for a write's rows. A file is a list of them in JSON.
@@ -132,6 +133,10 @@ func (w *world) swap(name string, r table.Record, oldest table.Epoch) (uint64, e
 		return 0, table.ErrUnavailable
 	}
 	t := w.tables[name]
+	if w.bug == wrongBase {
+		r.Change.Base = t.root.Manifest
+	}
+	had := w.reachable()
 	root, err := t.root.Apply(r.Change)
 	if err != nil {
 		w.counted["superseded"]++
@@ -151,6 +156,10 @@ func (w *world) swap(name string, r table.Record, oldest table.Epoch) (uint64, e
 	for object := range w.reachable() {
 		if _, err := w.objects.Get(context.Background(), object, 0, 0); err != nil {
 			w.breakf("lost: version %d of %s refers to %v", r.Version, name, err)
+		}
+		// The bugs that commit closed epochs must show by a loss, not by this warning of one.
+		if Garbage(object, w.epoch, had) && w.bug != closedEpochsCommit && w.bug != onlyManifestEpoch {
+			w.breakf("version %d of %s brings in %s, which may be garbage by now", r.Version, name, object)
 		}
 	}
 	return r.Version, nil
