@@ -72,11 +72,21 @@ func List(ctx context.Context, s store.Store) (marks []Mark, err error) {
 // PackAbove returns the position of a pack that was named after p, or else p.
 func PackAbove(ctx context.Context, s store.Store, p table.Position) (table.Position, error) {
 	for o, err := range s.List(ctx, table.PackPrefix, table.PackPrefix+p.String()+"~") {
-		if above, ok := table.ParsePosition(strings.TrimPrefix(o.Key, table.PackPrefix)); ok || err != nil {
-			return above, err
+		if err != nil {
+			return p, err
+		}
+		if above, ok := table.ParsePosition(strings.TrimPrefix(o.Key, table.PackPrefix)); ok {
+			return above, confirm(ctx, s, o.Key)
 		}
 	}
 	return p, nil
+}
+
+// confirm asks for a listed object by name. A listing has no checksum, and one damaged
+// byte in it must not condemn a healthy catalog.
+func confirm(ctx context.Context, s store.Store, key string) error {
+	_, err := s.Get(ctx, key, 0, 0)
+	return err
 }
 
 // Guard keeps one node from acting on the wrong catalog.
@@ -184,6 +194,11 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Mark, catal
 		return nil, state, err
 	}
 	for _, m := range marks {
+		if m.Cluster != state.Cluster || state.Less(m.Position) {
+			if err := confirm(ctx, g.Store, m.key()); err != nil {
+				return nil, state, err
+			}
+		}
 		switch {
 		case state.Cluster == "":
 			return nil, state, fmt.Errorf("%w: it is empty, but the store holds a cluster's data; %s", catalog.ErrRewound, remedy)

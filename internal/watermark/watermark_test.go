@@ -1,8 +1,11 @@
 package watermark_test
 
 import (
+	"context"
 	"errors"
+	"iter"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -76,5 +79,38 @@ func TestAdmit(t *testing.T) {
 	}
 	if _, err := admit(t, etcdtest.Start(t), bucket); !errors.Is(err, catalog.ErrRewound) {
 		t.Errorf("an empty catalog with a used store: %v", err)
+	}
+}
+
+// garbling changes one name in its first listing that has any. Listings have no checksum.
+type garbling struct {
+	store.Store
+	garble func(key string) string
+}
+
+func (g *garbling) List(ctx context.Context, prefix, after string) iter.Seq2[store.Object, error] {
+	return func(yield func(store.Object, error) bool) {
+		for o, err := range g.Store.List(ctx, prefix, after) {
+			if g.garble != nil {
+				o.Key, g.garble = g.garble(o.Key), nil
+			}
+			if !yield(o, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestADamagedListingIsNoVerdict(t *testing.T) {
+	etcd, bucket := etcdtest.Start(t), &store.Memory{}
+	_, err := admit(t, etcd, bucket)
+	must(t, err)
+	for name, garble := range map[string]func(string) string{
+		"another cluster": func(key string) string { return key + "x" },
+		"a later epoch":   func(key string) string { return strings.Replace(key, "/0", "/1", 1) },
+	} {
+		if _, err := admit(t, etcd, &garbling{bucket, garble}); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
