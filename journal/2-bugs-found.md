@@ -23,3 +23,8 @@
 | Nodes whose commits hung while their heartbeats flowed were back within 2 s of each eviction, and two of them kept a turn from a healthy writer for over 15 s. | simulator, 1 seed in a million | Such a node stays out for 8 s at once. That holds for four of them (500 runs), but not for six, whose stalls add up past 15 s in 77 runs of 500. `bug-hung-nodes-pass-the-turn-around.script` |
 | A store that fell behind was sent so many PUTs at once that all timed out, and the cluster wrote nothing: stalls of up to 72 s. | fault runs at 48 nodes, on a machine short of CPU | At most 8 shared packs in flight a node. `TestAStoreThatCannotKeepUpGetsFullerPacks`, `3-stalls.md` |
 | In the checker: healthy nodes that refused writes were not counted as a stall, if the retries went to victims. | reading the checker against the runs with two thirds down | A node's refusals are measured too. `2-history-checker.md` |
+| One damaged byte in a listing of the watermarks barred a healthy node until it was restarted. | the independent check, on a store that damages answers | A name that would condemn the catalog is first asked for by itself. `TestADamagedListingIsNoVerdict` |
+| A holder that alone had lost the store kept its turns. If it also had the cluster's chores, no one checkpointed its tables, so at 65,536 writes every node would refuse them until it was mended. | review | In each epoch another node steps in for a table that gets no checkpoints. A table above about 1,000 writes/s can still be refused for some of the first minute or two. `TestCheckpointsGoOnWhenOnlyTheHolderHasLostTheStore` |
+| The same node kept every name in memory without a bound, and nothing was deleted from the store while it had the sweeping. | review | It stops swapping at 8,192 names that it cannot load, so a writer takes the turn; and the sweeping is dealt afresh every 20 epochs. `TestAHolderThatCannotLoadNamesStopsInTheEnd`, `TestTheClustersChoresGoRound` |
+| After a power cut, a catalog of five replaces two members at once. A member that restarted just then took its disk for that of a catalog of three, and never started again. | review | The count may be short by a minority that has been removed. `TestADiskFitsItsCatalogWhileMembersAreReplaced`. A learner's seal is now synced too, on reasoning alone: without it, a second cut could count the learner as a voter. |
+| A misspelt `--hedge` was accepted, and crashed the node at its first slow upload. | review | The flag is checked. `TestAPackThatIsDueIsNeverEmpty` |

@@ -25,6 +25,7 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 - [The history checker](2-history-checker.md): judging a run only by what clients saw.
 - [A catalog member that has forgotten](2-forgetful-catalog-members.md): an old or empty disk must not vote.
 - [An older catalog](2-older-catalog-and-restore.md): noticing one, and restoring from a backup.
+- [Changed tests](2-changed-tests.md): each change to a fault test, judged by someone who did not make it.
 - [Bugs found](2-bugs-found.md): each one, and the layer of tests that found it.
 
 ## 3. Making writes fast
