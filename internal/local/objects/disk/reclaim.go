@@ -54,7 +54,8 @@ func (d *Disk) reclaim() error {
 }
 
 // oldestSegment finds reclaiming worth it if that segment, or the log, is mostly garbage, so that
-// copying never costs more than it frees. On a full disk, a segment's worth of garbage is enough.
+// copying never costs more than it frees. Once there is more garbage than free space, copying is
+// worth any cost: to wait until puts are refused would be too late, since a round takes minutes.
 func (d *Disk) oldestSegment() (oldest *segment, live int64, worthIt bool) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
@@ -63,7 +64,7 @@ func (d *Disk) oldestSegment() (oldest *segment, live int64, worthIt bool) {
 		garbage, allLive = garbage+s.size-s.live, allLive+s.live
 	}
 	oldest = d.segments[0]
-	tight := d.free.Load() < reserve+maxSmall && garbage > d.segmentSize
+	tight := garbage > max(d.free.Load()-reserve-maxSmall, d.segmentSize)
 	return oldest, oldest.live, oldest.live*2 < oldest.size || garbage > allLive || tight
 }
 
