@@ -25,6 +25,7 @@ Harrowgate load. After 1.1 s of silence it pings everyone and asks whom they can
 | it misses several that others hear, or a second after winning against the first | resigns, so that one bad node costs one node |
 | it hears fewer than half | refuses writes, and accuses no one by its own hearing |
 | an unheard peer has stopped renewing in the catalog | evicts it without witnesses: this is how the rest go on when most have died |
+| out of the view, it hears no member, but more nodes outside than there are members | takes the view over for them |
 | a peer says that it cannot commit, while our own renewals are prompt | evicts it |
 
 **A closed port is evidence, not proof.** A firewall that rejects looks the same, and would let a cut-off node evict everybody. Hence the witnesses.

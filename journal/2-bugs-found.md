@@ -28,3 +28,4 @@
 | The same node kept every name in memory without a bound, and nothing was deleted from the store while it had the sweeping. | review | It stops swapping at 8,192 names that it cannot load, so a writer takes the turn; and the sweeping is dealt afresh every 20 epochs. `TestAHolderThatCannotLoadNamesStopsInTheEnd`, `TestTheClustersChoresGoRound` |
 | After a power cut, a catalog of five replaces two members at once. A member that restarted just then took its disk for that of a catalog of three, and never started again. | review | The count may be short by a minority that has been removed. `TestADiskFitsItsCatalogWhileMembersAreReplaced`. A learner's seal is now synced too, on reasoning alone: without it, a second cut could count the learner as a voter. |
 | A misspelt `--hedge` was accepted, and crashed the node at its first slow upload. | review | The flag is checked. `TestAPackThatIsDueIsNeverEmpty` |
+| One node of three was cut off and evicted; the cut then moved to a second before the first was back. The second won the even split of two, and wrote alone while the other two were locked out until the heal. The fix for one node evicting its peers one by one had treated a symptom of this. | the independent check, 2 runs of 3 | Nodes outside the view count each other, and take over if they outnumber its members. `bug-lone-member-locks-the-majority-out.script` |

@@ -35,16 +35,21 @@ func (j *joining) onFenced(now time.Duration, hung bool) {
 func (m *Machine) tryJoin() {
 	dead := verdicts{}
 	reachable, allHeard := m.now-m.renewed <= stuckAfter, true
+	takeOver := reachable && m.outnumbersView()
 	for _, p := range m.peers {
 		if reason, ok := m.provenDead(p); ok {
 			dead[p.Incarnation] = reason
+			continue
+		}
+		if takeOver {
+			dead[p.Incarnation] = Outnumbered
 			continue
 		}
 		reachable = reachable && !m.cannotHear(p)
 		allHeard = allHeard && m.hears(p)
 	}
 	m.mark(&m.join.reachable, reachable)
-	if !reachable || !allHeard || m.age(m.join.reachable) < m.join.probation {
+	if !reachable || !allHeard || !takeOver && m.age(m.join.reachable) < m.join.probation {
 		return
 	}
 	next := m.view.without(dead, m.me.Name)

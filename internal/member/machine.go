@@ -6,7 +6,7 @@
 //
 // At rest a node pings three neighbours, and whoever its commits are waiting on. Silence,
 // or a closed port, starts a roll call: the node pings everyone and asks whom they can
-// hear. verdict.go draws the conclusions, and join.go gets a node in.
+// hear. verdict.go draws the conclusions, and join.go and outside.go get a node in.
 package member
 
 import (
@@ -64,6 +64,7 @@ type Machine struct {
 	view   View
 	peers  []*peer // the view's other members, in its order
 	byAddr map[string]*peer
+	former []former
 	status Status
 
 	now     time.Duration
@@ -246,8 +247,12 @@ func (m *Machine) onProbe(address string, probe Probe) {
 		return
 	}
 	p := m.byAddr[address]
+	if p == nil {
+		m.onFormerPong(address, probe.Sent)
+		return
+	}
 	// A pong to a ping from before we knew the member may come from its predecessor.
-	if p == nil || probe.Sent < p.known || probe.Sent <= p.heard || probe.Sent > p.pinged {
+	if probe.Sent < p.known || probe.Sent <= p.heard || probe.Sent > p.pinged {
 		return
 	}
 	if probe.Process != p.Process {
@@ -363,7 +368,9 @@ func (m *Machine) adopt(v View) {
 	if len(v.Members) < len(m.view.Members)+int(v.Issued-m.view.Issued) {
 		m.shrunk = m.now
 	}
+	old := m.peers
 	m.view, m.peers, m.byAddr = v, peers, byAddr
+	m.noteFormer(old)
 	if n := len(peers); at >= 0 && n > 0 {
 		for _, step := range []int{-1, 0, 1} { // the one before us in the ring, and the two after
 			peers[(at+step+n)%n].neighbour = true
@@ -375,6 +382,9 @@ func (m *Machine) adopt(v View) {
 	}
 	switch {
 	case m.me.Incarnation == 0:
+		if n := len(v.Departures); was == 0 && n > 0 && v.Departures[n-1].View == v.ID && v.Departures[n-1].Reason == Outnumbered {
+			m.join.probation = 0 // our side has taken over, and must fill the view before the other counts itself
+		}
 		m.pingDue()
 	case was == 0:
 		// Our proposal may have landed late, long after a cut that we have been watching.

@@ -31,6 +31,7 @@ const (
 	Stuck       Reason = "it answered its peers but could not commit"
 	NoPulse     Reason = "it stopped renewing itself in the catalog"
 	BrokenLink  Reason = "its link to one member is broken"
+	Outnumbered Reason = "more nodes were cut off from the members than were members"
 	SmallerSide Reason = "it was on the smaller side of a cut"
 )
 
