@@ -91,6 +91,7 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	c.travel()
 	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	resp, err := c.router.current().kv.Txn(call, req)
 	if err != nil {
 		if ctx.Err() == nil {

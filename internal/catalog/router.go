@@ -38,11 +38,27 @@ type endpoint struct {
 	silent time.Time // since when, or zero
 }
 
+// reign is the time of one leader, as far as surveys have seen.
+//
+// A follower passes a call on to the leader that it knows, and if that one has died never
+// answers it. So calls end with their reign, and their callers try again at once.
+type reign struct {
+	term uint64 // 0 until a leader is found
+	over context.Context
+	end  context.CancelFunc
+}
+
+func newReign(term uint64) *reign {
+	over, end := context.WithCancel(context.Background())
+	return &reign{term, over, end}
+}
+
 // router keeps calls pointed at the catalog's leader, or failing that at a member that has one.
 type router struct {
 	config Config
 	all    []*endpoint // owned by run
 	chosen atomic.Pointer[endpoint]
+	reign  atomic.Pointer[reign]
 	term   atomic.Uint64
 	nudge  chan struct{}
 	stop   context.CancelFunc
@@ -59,6 +75,7 @@ func newRouter(c Config) (*router, error) {
 		r.all = append(r.all, e)
 	}
 	r.chosen.Store(r.all[0])
+	r.reign.Store(newReign(0))
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.done.Go(func() { r.run(ctx) })
@@ -192,7 +209,13 @@ func (r *router) survey(ctx context.Context) bool {
 			}
 		}
 	}
-	return bestRank%2 == 1
+	found := bestRank%2 == 1
+	if old := r.reign.Load(); found && bestRank/2 != old.term {
+		if r.reign.Store(newReign(bestRank / 2)); old.term != 0 {
+			old.end()
+		}
+	}
+	return found
 }
 
 // Size returns how many bytes one member's database takes on disk.
