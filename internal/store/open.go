@@ -18,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/socket"
 )
@@ -61,6 +62,7 @@ type S3 struct {
 	signer         *v4.Signer
 	transport      *http.Transport
 	onRequest      func(method string)
+	reads          *semaphore.Weighted // of maxReads
 }
 
 var _ Store = (*S3)(nil)
@@ -82,6 +84,7 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		signer:    v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		transport: newTransport(c.LocalIP),
 		onRequest: c.OnRequest,
+		reads:     semaphore.NewWeighted(maxReads),
 	}
 	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {

@@ -27,6 +27,10 @@ const (
 	maxTries     = 5
 	firstBackoff = 20 * time.Millisecond
 
+	// maxReads bounds the GETs in flight. Each takes a connection, and all nodes' readers
+	// together must not use up the store's, or the writes that need one fail too.
+	maxReads = 256
+
 	// maxAnswer bounds what one answer can make us allocate.
 	maxAnswer = 2 << 30
 	// Bodies up to copyLimit are copied for net/http; see lend.
@@ -72,6 +76,12 @@ func (r *refusal) passing() bool {
 // do sends a request until it succeeds or its tries are spent. Every request that S3 makes
 // can be repeated safely, since no key is written with two contents.
 func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
+	if r.method == http.MethodGet {
+		if err := s.reads.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.reads.Release(1)
+	}
 	sum := sha256.Sum256(r.body)
 	payloadHash := hex.EncodeToString(sum[:])
 	timedOut := false
