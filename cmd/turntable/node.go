@@ -9,7 +9,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/api"
 	"github.com/turntable-db/turntable/internal/commit"
-	"github.com/turntable-db/turntable/internal/ingest"
 	"github.com/turntable-db/turntable/internal/node"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/tuning"
@@ -35,9 +34,6 @@ func nodeCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if config.Turns = commit.Mode(turns); config.Turns != commit.Shared && config.Turns != commit.Classic {
 				return fmt.Errorf("--turns must be %s or %s", commit.Shared, commit.Classic)
-			}
-			if h := config.Hedge; h != ingest.Ride && h != ingest.Repeat && h != ingest.NoHedge {
-				return fmt.Errorf("--hedge must be %s, %s or %s", ingest.Ride, ingest.Repeat, ingest.NoHedge)
 			}
 			if config.EpochLength < 100*time.Millisecond {
 				return errors.New("--epoch-length must be at least 100ms")
@@ -78,7 +74,7 @@ func nodeCommand() *cobra.Command {
 	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")
 	flags.DurationVar(&config.Gather, "gather", 0,
 		"the time between one node's uploads; 250ms needs a tenth of the PUTs (default: a small share of the store's latency)")
-	flags.StringVar((*string)(&config.Hedge), "hedge", string(ingest.Ride), "how to get round slow uploads: ride, repeat or off")
+	flags.BoolVar(&config.Hedge, "hedge", true, "get round slow uploads by sending small files again in later packs")
 	flags.Int64Var(&config.MaxBody, "max-body", api.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")

@@ -34,7 +34,7 @@ func (s *narrowStore) Put(context.Context, string, []byte) error {
 
 func TestAStoreThatCannotKeepUpGetsFullerPacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		u := New(t.Context(), Config{Store: &narrowStore{}, Position: func() table.Position { return table.Position{Epoch: 1} }, Hedge: Ride})
+		u := New(t.Context(), Config{Store: &narrowStore{}, Position: func() table.Position { return table.Position{Epoch: 1} }, Hedge: true})
 		var failed atomic.Int64
 		var wg sync.WaitGroup
 		for range 600 {

@@ -41,7 +41,8 @@ type Config struct {
 	// Gather is the time between one node's packs. Zero chooses a small share of the
 	// store's latency; more buys fewer PUTs with a longer wait.
 	Gather time.Duration
-	Hedge  Hedge
+	// Hedge lets small files ride in later packs. Without it each is uploaded once.
+	Hedge bool
 }
 
 // Uploaded says where a file is.

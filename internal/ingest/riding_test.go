@@ -13,7 +13,7 @@ import (
 func copiesAt(t *testing.T, filesPerSecond float64) (copies float64, p99 time.Duration) {
 	const step, length = 100 * time.Microsecond, 10 * time.Second
 	random := rand.New(rand.NewPCG(1, 2))
-	s := schedule{hedge: Ride, median: 25 * time.Millisecond}
+	s := schedule{hedge: true, median: 25 * time.Millisecond}
 	born, landing := map[*file]time.Duration{}, map[time.Duration][]*file{}
 	var waits []time.Duration
 	for now := time.Duration(0); now < length; now += step {

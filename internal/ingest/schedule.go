@@ -5,20 +5,6 @@ import (
 	"time"
 )
 
-// Hedge is a way of getting round the store's slow requests.
-type Hedge string
-
-// The ways to hedge.
-const (
-	// NoHedge uploads each file once.
-	NoHedge Hedge = "off"
-	// Repeat uploads a file again once its first upload is among the slowest fifth.
-	Repeat Hedge = "repeat"
-	// Ride puts every small file that is not yet durable into each new pack, as far as
-	// ridingRate allows, and beyond that does as Repeat.
-	Ride Hedge = "ride"
-)
-
 const (
 	maxPackBytes = 4 << 20
 	// Only small files ride, and only so many of them: their extra copies must cost the
@@ -56,7 +42,7 @@ type file struct {
 // schedule decides when a pack goes, and what is in it. It does no I/O.
 type schedule struct {
 	gather time.Duration // the gap between packs; 0 follows the store's latency
-	hedge  Hedge
+	hedge  bool
 
 	files  []*file       // in order of arrival
 	median time.Duration // of the store's latency for small packs
@@ -97,14 +83,11 @@ func (s *schedule) late(f *file) time.Duration { return f.sent + max(s.median*18
 
 // hedgeAt is when another copy of a file is worth a pack of its own.
 func (s *schedule) hedgeAt(f *file) time.Duration {
-	if s.hedge != Ride {
-		return s.late(f)
-	}
 	return min(max(f.sent+max(s.median*7/10, minHedgeAfter), s.repaid), s.late(f))
 }
 
 func (s *schedule) mayCopy(f *file) bool {
-	return s.hedge != NoHedge && f.copies < maxCopies && len(f.bytes) <= maxRiderBytes
+	return s.hedge && f.copies < maxCopies && len(f.bytes) <= maxRiderBytes
 }
 
 // next returns when the next pack should go, if there is a reason for one.
@@ -132,7 +115,7 @@ func (s *schedule) next() (at time.Duration, pending bool) {
 
 // take returns the files of a pack that goes now.
 func (s *schedule) take(now time.Duration) (pack []*file) {
-	mayRide := s.hedge == Ride && now >= s.repaid
+	mayRide := now >= s.repaid
 	var size, riding, early int
 	for _, f := range s.files {
 		switch {

@@ -54,7 +54,7 @@ type Config struct {
 	Turns          commit.Mode
 	TurnLength     time.Duration
 	Gather         time.Duration
-	Hedge          ingest.Hedge
+	Hedge          bool
 	EpochLength    time.Duration
 	CompactCatalog bool
 	MaxBody        int64
