@@ -31,6 +31,11 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 ## 3. Making writes fast
 
 - [Shared turns](3-shared-turns.md): hand files in to the end of the line, instead of claiming.
+- [Ways of taking turns](3-ways-of-taking-turns.md): shared and classic turns against etcd's lock and plain retries.
+- [Turn length](3-turn-length.md): it costs messages, and does not show in the wait.
+- [Where names live](3-where-names-live.md): packed in the version record, or a catalog key each.
+- [Packs and hedging](3-packs-and-hedging.md): overtaking a slow PUT with one that was going anyway.
+- [Uneven traffic](3-uneven-traffic.md): bursts, backlogs, a slow store, and one very hot table.
 - [Stalls](3-stalls.md): how long other writers wait when a node fails, and overload.
 - [Wake-ups](3-wake-ups.md): where a nearly idle node's CPU went.
 
