@@ -38,15 +38,6 @@ func nodeCommand() *cobra.Command {
 			if config.EpochLength < 100*time.Millisecond {
 				return errors.New("--epoch-length must be at least 100ms")
 			}
-			if config.Store == "" || etcd.urls == nil {
-				return errors.New("a node needs --catalog and --store. To run a whole cluster on this machine, use `turntable up`")
-			}
-			if config.Trust, err = secret.trust(); err != nil {
-				return err
-			}
-			if config.Catalog, err = etcd.config(config.Trust); err != nil {
-				return err
-			}
 			if config.TLS, err = serving.config(); err != nil {
 				return err
 			}
@@ -56,6 +47,15 @@ func nodeCommand() *cobra.Command {
 				}
 			}
 			if err := profiles.serve(plaintext); err != nil {
+				return err
+			}
+			if config.Store == "" || etcd.urls == nil {
+				return errors.New("a node needs --catalog and --store. To run a whole cluster on this machine, use `turntable up`")
+			}
+			if config.Trust, err = secret.trust(); err != nil {
+				return err
+			}
+			if config.Catalog, err = etcd.config(config.Trust); err != nil {
 				return err
 			}
 			go tuning.Run(cmd.Context())

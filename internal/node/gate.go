@@ -22,6 +22,9 @@ const (
 	queueTime = 400 * time.Millisecond
 	minQueue  = 192
 	burstTime = 250 * time.Millisecond
+	// While requests wait longer than a burst just to be read, the node refuses them, which
+	// is quicker than serving them; but it always keeps this many writes going.
+	floodQueue = 48
 )
 
 var (
@@ -47,7 +50,8 @@ type gate struct {
 	crowded time.Time // since when the queue is too long, or zero
 }
 
-func (g *gate) admit(now time.Time, bytes int64) (release func(), err error) {
+// admit takes the time that requests are waiting to be read, and the size of a body.
+func (g *gate) admit(now time.Time, unread time.Duration, bytes int64) (release func(), err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	room := int64(maxWriteBytes)
@@ -55,7 +59,7 @@ func (g *gate) admit(now time.Time, bytes int64) (release func(), err error) {
 		// A body above the whole budget is let in nearly alone, in case --max-body allows one.
 		room = max(room-reservedBytes, 2*bytes)
 	}
-	if g.queueTooLong(now) || g.writes >= maxWrites || g.bytes+bytes > room {
+	if g.queueTooLong(now) || unread > burstTime && g.writes >= floodQueue || g.writes >= maxWrites || g.bytes+bytes > room {
 		return nil, errFull
 	}
 	g.writes, g.bytes = g.writes+1, g.bytes+bytes

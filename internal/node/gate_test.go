@@ -12,7 +12,7 @@ import (
 func fill(t *testing.T, g *gate, now time.Time, bytes int64) (releases []func()) {
 	t.Helper()
 	for {
-		release, err := g.admit(now, bytes)
+		release, err := g.admit(now, 0, bytes)
 		if errors.Is(err, table.ErrBusy) {
 			return releases
 		}
@@ -42,7 +42,7 @@ func TestGateLetsInMoreOnAFasterNode(t *testing.T) {
 	var g gate
 	now := time.Now()
 	for range rate + 1 {
-		release, err := g.admit(now, 100)
+		release, err := g.admit(now, 0, 100)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -64,5 +64,15 @@ func TestLargeBodiesLeaveRoomForSmallOnes(t *testing.T) {
 	fill(t, &g, now, 1<<20)
 	if small := fill(t, &g, now, 16<<10); len(small) < 1000 {
 		t.Fatalf("only %d small writes fit beside a backlog", len(small))
+	}
+}
+
+func TestAFloodIsRefusedButNeverWholly(t *testing.T) {
+	var g gate
+	for range 2 * floodQueue {
+		_, _ = g.admit(time.Now(), 2*burstTime, 100)
+	}
+	if got := g.inProgress(); got != floodQueue {
+		t.Fatalf("%d writes in progress, want %d", got, floodQueue)
 	}
 }

@@ -86,6 +86,7 @@ type Node struct {
 
 	liveness *liveness
 	epoch    atomic.Uint64
+	door     *turnstile
 	gate     gate
 }
 
@@ -102,7 +103,8 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer func() { _ = peers.Close() }()
 
-	scheme := "http://"
+	door := newTurnstile(clients)
+	scheme, clients := "http://", net.Listener(door)
 	if c.TLS != nil {
 		scheme, clients = "https://", tls.NewListener(clients, c.TLS)
 	}
@@ -110,7 +112,7 @@ func Run(ctx context.Context, c Config) error {
 	me.Name = cmp.Or(c.Name, me.Address)
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	n := &Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
+	n := &Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life, door: door}
 	if err := n.connect(); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (n *Node) Admit(bytes int64) (release func(), err error) {
 	if err := n.Ready(); err != nil {
 		return nil, err
 	}
-	return n.gate.admit(time.Now(), bytes)
+	return n.gate.admit(time.Now(), n.door.wait(), bytes)
 }
 
 // Write is the main job: upload the file, outside any turn, and then get it into a version.

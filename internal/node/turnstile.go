@@ -1,0 +1,77 @@
+package node
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/delay"
+	"github.com/turntable-db/turntable/internal/tuning"
+)
+
+// turnstile keeps a flood of clients from starving the node's own traffic.
+//
+// Go serves ready sockets in order and has no priorities. With thousands of clients ready,
+// every step of a heartbeat, a renewal or a swap would wait for all of them to be parsed or
+// refused, and the node would lose touch just because it is popular. So clients' bytes are let in
+// a few at a time, and between batches the turnstile goes to the back of the runtime's
+// poller: all that is already under way runs first. Waiting here costs a client almost no CPU.
+type turnstile struct {
+	net.Listener
+	inside chan struct{} // held by whoever is passing
+	passed int
+	waited atomic.Int64 // by the latest to pass
+}
+
+const batchPerCore = 16
+
+func newTurnstile(l net.Listener) *turnstile {
+	return &turnstile{Listener: l, inside: make(chan struct{}, 1)}
+}
+
+func (t *turnstile) pass() {
+	var waited time.Duration
+	select {
+	case t.inside <- struct{}{}:
+	default:
+		began := time.Now()
+		t.inside <- struct{}{}
+		waited = time.Since(began)
+	}
+	t.waited.Store(int64(waited))
+	if t.passed++; t.passed%(batchPerCore*tuning.Cores) == 0 {
+		delay.Sleep(time.Nanosecond)
+	}
+	<-t.inside
+}
+
+// wait returns how long clients are queueing before the node even reads their requests.
+func (t *turnstile) wait() time.Duration { return time.Duration(t.waited.Load()) }
+
+func (t *turnstile) Accept() (net.Conn, error) {
+	conn, err := t.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &clientConn{tcpConn: conn.(tcpConn), turnstile: t}, nil
+}
+
+// tcpConn is what net/http and package api look for in a connection.
+type tcpConn interface {
+	net.Conn
+	CloseWrite() error
+	SetLinger(seconds int) error
+}
+
+type clientConn struct {
+	tcpConn
+	turnstile *turnstile
+}
+
+func (c *clientConn) Read(p []byte) (int, error) {
+	n, err := c.tcpConn.Read(p)
+	if n > 0 {
+		c.turnstile.pass()
+	}
+	return n, err
+}
