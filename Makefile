@@ -7,9 +7,16 @@ TEST_FLAGS ?=
 BENCH_FLAGS ?=
 CI_TARGETS := lint
 
-# Real-process tests keep a few cores busy each, so only so many run at once.
+# A test's cluster keeps half a core busy, and two under the race detector. The tests assert
+# deadlines, so only as many run at once as the machine can carry.
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( $(CORES) / 4 + 1 )))
+ifeq ($(RACE),true)
+TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( $(CORES) / 16 + 1 )))
+TESTS_AT_ONCE ?= $(shell echo $$(( $(CORES) / 8 + 1 )))
+else
+TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( $(CORES) / 8 + 1 )))
+TESTS_AT_ONCE ?= $(shell echo $$(( $(CORES) / 4 + 2 )))
+endif
 
 # Followed by Debian packages. Targets run side by side, and apt fails beside itself.
 APT_INSTALL := flock Makefile sh -c 'apt-get update -qq && apt-get install -qq -y --no-install-recommends "$$@"' install
@@ -22,7 +29,7 @@ build: ## Build bin/turntable
 test: ## Run the tests; RACE=true adds the race detector, to the started processes too
 	go build -race=$(RACE) -o bin/turntable-under-test ./cmd/turntable
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable-under-test \
-		go test -race=$(RACE) -count=1 -p $(TEST_PACKAGES_AT_ONCE) -timeout 15m $(TEST_FLAGS) ./...
+		go test -race=$(RACE) -count=1 -p $(TEST_PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -timeout 40m $(TEST_FLAGS) ./...
 
 lint: bin/golangci-lint ## Check the code's format and style
 	bin/golangci-lint run
