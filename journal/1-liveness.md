@@ -38,4 +38,4 @@ The accuser must have had 4 s of prompt renewals itself; otherwise the first nod
 show that for twice as long after each eviction in a row, up to 8 s.
 
 **What we got wrong** was at the edges of "refuses within 5 s", which the simulator found, and in judging each dispute without the last, which an independent check found: see [the bugs](2-bugs-found.md). Also, every node that waited on a silent holder
-started its own roll call, which is N² probes; [a thousand nodes](6-thousand-nodes.md) has the fix. Stalls as measured are in [the benchmarks](../docs/benchmarks.md).
+started its own roll call, which is N² probes; [a thousand nodes](6-thousand-nodes.md) has the fix. Stalls as measured are in [their own entry](3-stalls.md).

@@ -47,6 +47,7 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 - [Merged files](4-merged-files.md): splicing row groups, and checksums for ranges.
 - [Lookups](4-lookups.md): finding one parcel in 11 million rows.
 - [Following](4-following.md): telling a follower how far it has got.
+- [Publishing for Iceberg](4-iceberg-publishing.md): making metadata for a table whose head never stands still.
 - [Iceberg engines](4-iceberg-engines.md): two gave wrong answers over valid metadata.
 
 ## 5. A product
@@ -58,4 +59,5 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 
 ## 6. At scale
 
+- [The rivals](6-rivals.md): a fair comparison with Iceberg, Delta Lake and DuckLake.
 - [A thousand nodes](6-thousand-nodes.md): what breaks first, in the simulator.
