@@ -21,7 +21,8 @@ shared etcd others' writes would make it do so. A swap that is itself the first 
 
 We first compared the two only when a node started. An independent check restarted the store on an empty directory under running nodes,
 which acknowledged 641 writes into it in 8 s. Now each node fetches one fixed object every second, and refuses while the store says that it
-is gone. That narrows the window to about a second and does not close it.
+is gone. That narrowed the window to about a second, in which the same check lost 13 writes. So each PUT now also names that object in a header, and
+the bundled store refuses the PUT if the object is gone. With any other store the second remains.
 
 **Limits.** A node cannot start while the store is down. An etcd restored with a bumped revision is noticed only if it is an epoch behind.
 

@@ -124,6 +124,7 @@ func Run(ctx context.Context, c Config) error {
 			failed <- err
 			return
 		}
+		n.bucket.Require(guard.Anchor())
 		n.start()
 		guard.Run(life)
 	})

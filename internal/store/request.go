@@ -178,6 +178,9 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack
 	for name, values := range r.header {
 		header[name] = values
 	}
+	if required := s.required.Load(); required != nil && r.method == http.MethodPut {
+		header[RequiresHeader] = *required
+	}
 	header["X-Amz-Content-Sha256"] = []string{payloadHash}
 	req := (&http.Request{
 		Method: r.method, Header: header, ContentLength: int64(len(r.body)),

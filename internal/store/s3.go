@@ -36,6 +36,14 @@ func Checksum(crc uint32) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc))
 }
 
+// RequiresHeader names, URL-escaped, an object without which a PUT must be refused.
+// Only the bundled store knows it. Others ignore it.
+const RequiresHeader = "Turntable-Requires"
+
+// Require makes every later upload depend on an object still being there, so that a
+// bundled store that has come back with the wrong disk acknowledges nothing.
+func (s *S3) Require(key string) { s.required.Store(&[]string{url.QueryEscape(s.prefix + key)}) }
+
 // Put implements Store. The signature covers the body, so the store refuses one damaged on the way.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {
 	_, err := s.do(ctx, request{

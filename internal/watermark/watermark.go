@@ -165,6 +165,9 @@ func (g *Guard) admit(ctx context.Context) error {
 	return Leave(ctx, g.Store, Mark{state.Position, g.cluster})
 }
 
+// Anchor returns the key of the anchor, once Admit has succeeded.
+func (g *Guard) Anchor() string { return g.anchor().key() }
+
 func (g *Guard) anchor() Mark { return Mark{Cluster: g.cluster} }
 
 // checkAnchor holds the catalog's client while the store says that the anchor is gone. It

@@ -120,7 +120,7 @@ func TestStoreKilled(t *testing.T) {
 	d.unharmed(before, stop)
 }
 
-// A forgotten mount, say. No write is sent in the second that nodes may take to notice.
+// A forgotten mount, say.
 func TestStoreBackWithAnEmptyDisk(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, up.Config{})

@@ -153,6 +153,8 @@ func (s *Server) route(c *call) error {
 		return s.routeBucket(c)
 	case !validKey(key):
 		return errInvalidKey
+	case !s.hasRequired(c.r):
+		return errWrongDisk
 	case c.query.Has("uploads") || c.query.Has("uploadId") || c.query.Has("partNumber"):
 		return s.routeUpload(c)
 	}
@@ -168,6 +170,15 @@ func (s *Server) route(c *call) error {
 		return c.answerEmpty(s.disk.Delete(key))
 	}
 	return errNotImplemented
+}
+
+func (s *Server) hasRequired(r *http.Request) bool {
+	key, _ := url.QueryUnescape(r.Header.Get(store.RequiresHeader))
+	if key == "" {
+		return true
+	}
+	_, ok := s.disk.Stat(key)
+	return ok
 }
 
 func (s *Server) routeBucket(c *call) error {
