@@ -18,7 +18,6 @@
 | Files of wildly varying sizes were never merged: no 48 neighbours reached either the target or eight times the largest, and 515 piled up. | `TestTiersKeepFilesFewAndRewritesRare`, on the pure planner | 48 neighbours are merged whatever their sizes. |
 | `turntable verify` took a store that was down for damage to every file, and retried each; one run took over nine minutes. | a benchmark whose cluster stopped under it | A failing store ends the check with an error. `TestAStoreThatIsDownIsNoDamage` |
 | A checkpoint that had to fetch its files managed 7,400 writes/s, so a table at 10,000 that fell behind stayed behind. | `BenchmarkPace` | Its window counts one request for each pack, not each file, and 16 files are made at once. |
-| Running nodes acknowledged writes into a store that had come back on an empty directory. | an independent check | Each node looks for a fixed object every second, which leaves a window that long. `TestStoreBackWithAnEmptyDisk` |
 | A node whose links broke one after another evicted its peers one by one, and wrote alone while two healthy nodes were locked out until the heal. Each step was right by itself: one broken link, then an even split of two. | the independent check, dropping only large packets to one node of three | A node that has won such a dispute resigns in the next, until the loser is back. `bug-one-node-evicts-its-peers-one-by-one.script` |
 | Nodes whose commits hung while their heartbeats flowed were back within 2 s of each eviction, and two of them kept a turn from a healthy writer for over 15 s. | simulator, 1 seed in a million | Such a node stays out for 8 s at once. That holds for four of them (500 runs), but not for six, whose stalls add up past 15 s in 77 runs of 500. `bug-hung-nodes-pass-the-turn-around.script` |
 | A store that fell behind was sent so many PUTs at once that all timed out, and the cluster wrote nothing: stalls of up to 72 s. | fault runs at 48 nodes, on a machine short of CPU | At most 8 shared packs in flight a node. `TestAStoreThatCannotKeepUpGetsFullerPacks`, `3-stalls.md` |
@@ -30,4 +29,4 @@
 | A misspelt `--hedge` was accepted, and crashed the node at its first slow upload. | review | The flag is checked. `TestAPackThatIsDueIsNeverEmpty` |
 | One node of three was cut off and evicted; the cut then moved to a second before the first was back. The second won the even split of two, and wrote alone while the other two were locked out until the heal. The fix for one node evicting its peers one by one had treated a symptom of this. | the independent check, 2 runs of 3 | Nodes outside the view count each other, and take over if they outnumber its members. `bug-lone-member-locks-the-majority-out.script` |
 | Under a flood from 16,000 connections a slow node wrote nothing at all: each step of its heartbeats and renewals waited behind every client, so it lost touch with its peers and the catalog. | real processes: `TestOverloadEvictsNoOne` under the race detector, in all three runs | Clients' bytes are let in a batch at a time, behind all work under way (`internal/node/turnstile.go`). The test is unchanged. |
-| A store restarted on an empty directory under running nodes took 641 acknowledged writes, which were lost when the right disk came back. After a first fix it took 13. | the independent check | Nodes watch for a fixed object, and the bundled store refuses their PUTs without it. [More](2-older-catalog-and-restore.md). |
+| A store restarted on an empty directory under running nodes took 641 acknowledged writes, which were lost when the right disk came back. After a first fix it took 13. | the independent check | Nodes watch for a fixed object, and the bundled store refuses their PUTs without it. `TestStoreBackWithAnEmptyDisk`; [more](2-older-catalog-and-restore.md). |
