@@ -184,9 +184,6 @@ func (m *Member) run(from origin) error {
 	c.QuotaBackendBytes = 8 << 30
 	// Nodes compact at every epoch. This is for when they don't.
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"
-	// Compaction holds up swaps for each batch. etcd's batches of 1,000 doubled a busy
-	// cluster's p99 while it ran; these are shorter, and delete as many keys a second.
-	c.CompactionBatchLimit, c.CompactionSleepInterval = 250, 3*time.Millisecond
 	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Second, 2*time.Second
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.etcdLog())
 
