@@ -31,7 +31,8 @@ func (j *joining) onFenced(now time.Duration, hung bool) {
 }
 
 // tryJoin proposes a view with this node in it, and without the members proven dead:
-// after a whole cluster has crashed there is no one else to remove them.
+// after a whole cluster has crashed there is no one else to remove them. A node that
+// outnumbers the view (see outside.go) leaves out all the members, and serves no probation.
 func (m *Machine) tryJoin() {
 	dead := verdicts{}
 	reachable, allHeard := m.now-m.renewed <= stuckAfter, true

@@ -248,7 +248,7 @@ func (m *Machine) onProbe(address string, probe Probe) {
 	}
 	p := m.byAddr[address]
 	if p == nil {
-		m.onFormerPong(address, probe.Sent)
+		m.onFormerPong(address, probe)
 		return
 	}
 	// A pong to a ping from before we knew the member may come from its predecessor.

@@ -9,6 +9,9 @@ import (
 // three, then split the other two, then heal the first toward the loser. Now two nodes that
 // reach each other are locked out by one that reaches neither. So nodes that are out of the
 // view, and hear none of its members, count each other; if they are more, they take over.
+//
+// They count whom they hear, which is not always who can join them. Two sides that both
+// overcount take the view from each other, every few seconds, until the cut heals.
 
 const maxFormer = 1024
 
@@ -29,10 +32,12 @@ func (m *Machine) noteFormer(old []*peer) {
 	m.former = m.former[max(0, len(m.former)-maxFormer):]
 }
 
-func (m *Machine) onFormerPong(address string, sent time.Duration) {
+// onFormerPong does not count a node that is stuck. It could not follow us into the view,
+// so the side that we displaced would count it in turn, and take the view back.
+func (m *Machine) onFormerPong(address string, pong Probe) {
 	for i := range m.former {
-		if f := &m.former[i]; f.address == address && sent <= f.pinged {
-			f.heard = max(f.heard, sent)
+		if f := &m.former[i]; f.address == address && pong.Sent <= f.pinged && !pong.Stuck {
+			f.heard = max(f.heard, pong.Sent)
 		}
 	}
 }
