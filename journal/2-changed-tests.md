@@ -21,5 +21,34 @@ This covers every change, after a file's first commit and up to 6c82f29, to `tes
 | e3d9840 | The simulator is left out of the race build. | As strict: `make sim` runs all its tests. |
 | 2a4c098, 6deb0a7, a02147f | Archived tries are checked; Iceberg loads count as reads; one table has no keeper. | Stricter. |
 | 14805dd, 19b45b7 | Shards that end a second apart can be merged; the final read gives up a dial after 3 s and asks another node. | No check is touched. |
-| b16c3cf, 17c1755, f860d93, 6dccf21 | New tests and faults. | Additions. The one for a store that comes back empty sends no write in the second that nodes need to notice; that window is a known limit. |
+| b16c3cf, 17c1755, f860d93, 6dccf21 | New tests and faults. | Additions. The one for a store that comes back empty sends no write in the second that nodes need to notice; see 9f35a0b below. |
 | 5b0c1b2, 6d5d67f, bb6ab52 | Renames, and cheaper sockets in the generator. | No effect. |
+
+## Since 6c82f29
+
+A second check, by someone who wrote none of these, covers the tests, the scripts, the Makefile and `.ci` up to 237962a.
+
+**Two runs of the whole suite under the race detector failed**, on stalls, on a machine with far more work than cores. Two changes followed. `TestOverloadEvictsNoOne`
+failed even alone, so the system was changed for it (c3b2a03) and the test was not. For the other failures only the number of clusters that run at once was changed (4afca28).
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 4afca28 | Fewer test clusters run at once, and CI's other targets wait for them. `go test` may take 40 minutes, not 15. | Kept, but it does make passing easier. No test's own load, deadlines or seed changed, and promise 4 assumes that a node gets some CPU. The neighbours' load was an accident, and is gone: the suite does not show that the deadlines hold on a starved machine, and the failed runs suggest that they don't. The timeout only ends a hung package. |
+| c3b2a03 | The gate's tests pass a new argument, and there is one more. | As strict. |
+| fc15d2f | Under the race detector upkeep's tests have one thread, since the detector crashed. | The same seeds and checks, but CI then never ran them on several threads. **Restored**: it runs them again without the detector. |
+| 9f35a0b | The test of a store that comes back empty lost the comment that admitted a blind second. | It still sent no write in that second, and nothing else here tested the fix. **Made stricter**: it writes at once, and `TestAPutIsRefusedWithoutTheRequiredObject` is new. |
+| 35c3ced | The first check's ninth planted bug, and its narrower skip. | Stricter. The new check is off for two planted bugs only, which must still show as a loss; it is always on for the real code. |
+| f27f002 | The store's proxy can be made for one node. | The same proxy; only the new test uses it so. |
+| 377c535 | The simulator carries out a holder's pause. | No check is touched. |
+| 8687279, 9bc4410 | `--hedge` is a boolean; a new test of watermarks. | As strict: the cases that went are of values that no longer exist. |
+
+Expectations in the scripts of groups 01, 03, 05, 09 and 14 were corrected before their first commit, so they were judged as they stand, against the promises.
+Every script also runs under all of the simulator's standing checks.
+
+| group | verdict |
+| --- | --- |
+| 01, 05, 14 | Strict enough. They demand exact counts of evictions, versions and deletions, or which refusal stopped the swap, and stalls of at most the promised 15 s. |
+| 03 | Neither said that the healthy nodes stay in the view. **Added.** |
+| 09 | Most did not show that writes go on: a node that refuses at once has no stall. The even split asked for 10 writes of 50. **Added**: at least 60% of the load is acknowledged in the last 5 s, in all but `three-sides`, and the two that had no bound on stalls have one. A link cut one way may cost no node, which "at most one" allows. |
+
+The stricter scripts passed at their first run, under 20 seeds each. This check's own edits only add expectations; no one else has read them.

@@ -41,7 +41,7 @@ func TestACallThatALostLeaderTookWithItEndsWhenTheNextIsFound(t *testing.T) {
 	member.term.Store(2)
 	pb.RegisterKVServer(server, member)
 	pb.RegisterMaintenanceServer(server, member)
-	go server.Serve(listener) //nolint:errcheck // it ends with Stop
+	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 	c, err := Open(Config{Endpoints: []string{"http://" + listener.Addr().String()}})
 	if err != nil {

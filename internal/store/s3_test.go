@@ -97,6 +97,19 @@ func TestRefusalsAreNotRetriedNorTakenForAMissingObject(t *testing.T) {
 	}
 }
 
+func TestAPutIsRefusedWithoutTheRequiredObject(t *testing.T) {
+	s := objectstest.Client(t, objectstest.Start(t)+"/turntable/some/prefix", objectstest.Keys)
+	put(t, s, "an anchor", nil)
+	s.Require("an anchor")
+	put(t, s, "first", nil)
+	if err := s.Delete(t.Context(), []string{"an anchor"}); err != nil {
+		t.Fatal(err)
+	}
+	if s.Put(t.Context(), "second", nil) == nil {
+		t.Error("the store took a PUT without the object that it requires")
+	}
+}
+
 func TestHungStoreGivesAnError(t *testing.T) {
 	t.Parallel()
 	s, requests := behind(t, "http://unused", 100, func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {

@@ -131,7 +131,11 @@ func TestStoreBackWithAnEmptyDisk(t *testing.T) {
 	must(t, os.Rename(dir, dir+".right"))
 	c.Restart("store")
 	c.AwaitReady(patience, "store")
-	d.refused(time.Now())
+	back := time.Now()
+	if d.try() == nil { // at once, before the nodes' own look at the store
+		t.Error("a write was acknowledged into the wrong store")
+	}
+	d.refused(back)
 
 	c.Kill("store")
 	must(t, errors.Join(os.RemoveAll(dir), os.Rename(dir+".right", dir)))
