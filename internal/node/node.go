@@ -1,8 +1,8 @@
 // Package node wires one database node together, and gives the pure state machines of
 // packages member and commit their clock, their sockets and their catalog.
 //
-// A write enters in write.go. liveness.go drives membership, and starts a session.go for
-// each incarnation to drive its commits.
+// A write passes turnstile.go and gate.go, and enters in write.go. liveness.go drives
+// membership, and starts a session.go for each incarnation to drive its commits.
 package node
 
 import (

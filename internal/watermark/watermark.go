@@ -7,7 +7,8 @@
 // a table's creation or the very last swap is followed by none.
 //
 // The watermark of position zero, the anchor, is never deleted. Every node keeps looking for it,
-// and so notices a store that has come back empty.
+// and so notices a store that has come back empty. The bundled store also refuses a node's
+// uploads without it (see store.S3.Require).
 package watermark
 
 import (
