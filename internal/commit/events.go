@@ -64,8 +64,6 @@ type (
 		Unknown bool
 		Refusal table.Refusal
 	}
-	// Slept answers Sleep.
-	Slept struct{ Table string }
 )
 
 func (Tick) event()         {}
@@ -79,7 +77,6 @@ func (Loaded) event()       {}
 func (NamesLoaded) event()  {}
 func (LookedUp) event()     {}
 func (Swapped) event()      {}
-func (Slept) event()        {}
 
 // Effect is something that the node must do. Those that ask the catalog or the store get
 // exactly one answer, in bounded time.
@@ -114,11 +111,6 @@ type (
 		*table.Swap
 		Copies [][]byte
 	}
-	// Sleep asks for a Slept after a time that is too short for ticks to measure.
-	Sleep struct {
-		Table string
-		For   time.Duration
-	}
 	// Answer ends a Submit.
 	Answer struct{ Result }
 )
@@ -128,7 +120,6 @@ func (Load) effect()      {}
 func (LoadNames) effect() {}
 func (Lookup) effect()    {}
 func (Swap) effect()      {}
-func (Sleep) effect()     {}
 func (Answer) effect()    {}
 
 // Entry is one thing to commit: a write, or a change with a nameless stand-in for one.

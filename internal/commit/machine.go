@@ -84,7 +84,6 @@ type Machine struct {
 	busy  []*desk // those that need ticks
 	swept time.Duration
 
-	pace     pace
 	draining bool
 	burden   uint64                       // the weight of the turns that we hold
 	burdens  map[table.Incarnation]uint64 // our peers', as they last told us
@@ -113,8 +112,6 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		m.receive(e)
 	case Swapped:
 		m.desk(e.Table).onSwapped(e)
-	case Slept:
-		m.desk(e.Table).onSlept()
 	case Loaded:
 		m.desk(e.Table).onLoaded(&e)
 	case NamesLoaded:

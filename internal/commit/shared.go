@@ -35,9 +35,6 @@ type sharing struct {
 	invitations uint64 // how many we have sent
 	nextInvite  time.Duration
 
-	pausedUntil time.Duration // no swap begins before then; see pace.go
-	sleeping    bool
-
 	landed uint64 // writes since the last sweep
 	weight uint64
 }

@@ -37,7 +37,7 @@ func (d *desk) serve() {
 		return
 	}
 	ticket, held := d.line.Held()
-	if !held || !d.prepare() || !d.m.inTouch || d.badView == d.m.view.ID || d.pausing() {
+	if !held || !d.prepare() || !d.m.inTouch || d.badView == d.m.view.ID {
 		return
 	}
 	if ticket.Less(d.ledger.head.Ticket) {
@@ -290,9 +290,6 @@ func (d *desk) onLanded(r *table.Record) {
 	d.ledger.advance(r)
 	d.known = max(d.known, r.Version)
 	d.landed += uint64(len(r.Writes))
-	if m := d.m; m.Mode == Shared {
-		d.pausedUntil = m.now.Monotonic + m.pace.after(m.since(d.asked), len(r.Writes))
-	}
 	results := make([]Result, len(r.Writes))
 	for i := range r.Writes {
 		results[i] = Result{Try: r.Writes[i].Try, Outcome: Landed, Version: r.Version}

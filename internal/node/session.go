@@ -118,8 +118,6 @@ func (s *session) stepLocked(event commit.Event) {
 			delete(s.waiters, e.Try)
 		case commit.Swap:
 			go s.swap(e)
-		case commit.Sleep:
-			time.AfterFunc(e.For, func() { s.step(commit.Slept{Table: e.Table}) })
 		case commit.Load:
 			go s.load(e)
 		case commit.LoadNames:

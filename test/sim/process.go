@@ -238,8 +238,6 @@ func (c *incarnation) step(name string, event commit.Event) {
 		case commit.Swap:
 			c.swaps[e.Table] = true
 			p.catalog.swap(c, e.Swap)
-		case commit.Sleep:
-			p.after(e.For, func() { p.do(func() { c.step(e.Table, commit.Slept{Table: e.Table}) }) })
 		case commit.LoadNames:
 			p.store.loadNames(c, e)
 		case commit.Lookup:
