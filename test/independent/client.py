@@ -75,7 +75,10 @@ class Client:
 
     def send(self, node, method, path, body=None, headers=None, patience=PATIENCE, receive=http.client.HTTPResponse.read):
         """Makes one request on a connection of its own, without recording it. A header of None is left out."""
-        connection = http.client.HTTPConnection(self.cluster.parts[node]["url"].removeprefix("http://"), timeout=patience)
+        part = self.cluster.parts.get(node)
+        if not part:  # An added node is gone once `up` has started afresh.
+            return Answer("unsent")
+        connection = http.client.HTTPConnection(part["url"].removeprefix("http://"), timeout=patience)
         headers = {"Authorization": f"Bearer {self.cluster.token}", **(headers or {})}
         try:
             connection.connect()

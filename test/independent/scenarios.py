@@ -8,8 +8,11 @@ import signal
 import time
 from dataclasses import dataclass
 
+from client import Write
 from cluster import wait_until
 from contract import Contract
+from features import followers_resume, interrupted_load, token_rights
+from flood import flood, flood_history
 from proxy import HARMS, StoreProxy
 from workload import PROBED_TABLES
 
@@ -108,6 +111,26 @@ def overload(s):
         s.recover()
 
 
+def valid_flood(s):
+    """The store stalls for a second in the middle, so that the nodes are full however fast the machine is."""
+    def stall():
+        s.hold(5, writing=s.cluster.names())
+        s.pause("store", seconds=1, writing=[])
+
+    with evicting_no_one(s):
+        statuses = flood(s.client, 1500, 12, stall)
+        s.record.require(statuses[429], "answers", f"a full node answers 429: {dict(statuses)}")
+        s.recover()
+
+
+def flood_and_kill(s):
+    def kill():
+        time.sleep(3)
+        s.crash(flood_history(s.client, "node-1")[-1]["node"])
+
+    flood(s.client, 500, 12, kill)
+
+
 def kills(s):
     s.crash(s.holder())
     s.crash(s.non_holder())
@@ -198,6 +221,20 @@ def moving_split(s):
         s.isolate([second], DROP)
 
 
+def roaming_cut(s):
+    """A minority of two moves round the nodes with no pause, slowly and then faster than nodes can rejoin."""
+    nodes = random.sample(s.cluster.names(), len(s.cluster.names()))
+    for step, seconds in enumerate((17, 17, 17, 17, 17, 6, 3, 2, 4, 17, 1, 3, 5, 17)):
+        minority = [nodes[(step + i) % len(nodes)] for i in range(2)]
+        majority = s.others(*minority)
+        if step:
+            s.cluster.heal()
+        s.cluster.cut(minority, majority)
+        s.hold(seconds, **({"writing": majority, "refusing": minority} if seconds > 15 else {}))
+    s.cluster.heal()
+    s.recover()
+
+
 def deaf_holder(s):
     holder = s.holder()
     s.cut(s.others(holder), [holder], DROP, one_way=True, writing=s.others(holder), refusing=[holder])
@@ -249,6 +286,35 @@ def holder_loses_store(s):
         s.cut([holder], ["store"], verdict, writing=s.others(holder))
     holder = s.holder()
     s.cut([holder], [name for name in s.cluster.parts if name != holder], DROP, writing=s.others(holder), refusing=[holder])
+
+
+def one_loses_store(s):
+    """A node that has lost only the store acknowledges nothing new, and the others write and make checkpoints."""
+    def checkpoints(node):
+        return sum(v["kind"] == "checkpoint" for v in flood_history(s.client, node))
+
+    def cut_off(victim, verdict, seconds):
+        s.cluster.cut([victim], ["store"], verdict)
+        body = f"storeless-{victim}-{seconds}"
+        status = s.client.write(victim, Write("hot", body, 2, body))["status"]
+        s.record.require(status == 503, "answers", f"{victim} refuses writes without the store: {status}")
+        s.hold(seconds, writing=s.others(victim))
+
+    def under_flood():
+        time.sleep(3)
+        holder = flood_history(s.client, "node-1")[-1]["node"]
+        witness = s.others(holder)[0]
+        cut_off(holder, DROP, 5)
+        before = checkpoints(witness)
+        s.hold(85, writing=s.others(holder))
+        s.record.require(checkpoints(witness) > before, "recovery", "checkpoints go on within 90 s of the holder losing the store")
+        s.cluster.heal()
+        s.recover()
+
+    cut_off(s.non_holder(), RESET, 17)
+    s.cluster.heal()
+    s.recover()
+    flood(s.client, 10, 100, under_flood)
 
 
 def black_holes(s):
@@ -435,6 +501,20 @@ def lost_store(s):
     s.recover(8)
 
 
+def lost_store_and_restart(s):
+    """As above, but the nodes restart too, so that none remembers the right store."""
+    disk, right, nodes = s.cluster.parts["store"]["dir"], s.cluster.directory / "right-disk", s.cluster.names()
+    s.cluster.kill("store", *nodes)
+    shutil.move(disk, right)
+    s.cluster.start("store", *nodes)
+    s.hold(12)
+    s.cluster.kill("store", *nodes)
+    shutil.rmtree(disk)
+    right.rename(disk)
+    s.cluster.start("store", *nodes)
+    s.recover(8)
+
+
 def moved_catalog(s):
     """A backup that is taken with the nodes stopped loses nothing."""
     backup = s.cluster.directory / "catalog.backup"
@@ -526,6 +606,14 @@ SCENARIOS = {
     "lost-store": Scenario(3, (lost_store,)),
     "creeping": Scenario(3, (creeping_isolation,)),
     "moving": Scenario(3, (moving_split, deaf_holder)),
+    "creeping-five": Scenario(5, (creeping_isolation,)),
+    "roaming": Scenario(5, (roaming_cut,)),
+    "classic-roaming": Scenario(5, (roaming_cut,), "classic"),
+    "storeless": Scenario(3, (one_loses_store, lost_store_and_restart), cloud=True),
+    "flood": Scenario(3, (valid_flood,), cloud=True),
+    "flood-and-kill": Scenario(3, (flood_and_kill,), cloud=True),
+    "followers": Scenario(3, (followers_resume,), short_epochs=True),
+    "tokens-and-load": Scenario(3, (token_rights, interrupted_load)),
     "one": Scenario(1, (calm, store_outages, blackouts), short_epochs=True),
     "classic-cuts": Scenario(4, (isolations, even_splits), "classic", cloud=True),
     "classic-holder-cut": Scenario(3, (holder_loses_catalog, holder_loses_store), "classic"),
