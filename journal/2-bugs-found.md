@@ -30,4 +30,5 @@
 | One node of three was cut off and evicted; the cut then moved to a second before the first was back. The second won the even split of two, and wrote alone while the other two were locked out until the heal. The fix for one node evicting its peers one by one had treated a symptom of this. | the independent check, 2 runs of 3 | Nodes outside the view count each other, and take over if they outnumber its members. `bug-lone-member-locks-the-majority-out.script` |
 | Under a flood from 16,000 connections a slow node wrote nothing at all: each step of its heartbeats and renewals waited behind every client, so it lost touch with its peers and the catalog. | real processes: `TestOverloadEvictsNoOne` under the race detector, in all three runs | Clients' bytes are let in a batch at a time, behind all work under way (`internal/node/turnstile.go`). The test is unchanged. |
 | A store restarted on an empty directory under running nodes took 641 acknowledged writes, which were lost when the right disk came back. After a first fix it took 13. | the independent check | Nodes watch for a fixed object, and the bundled store refuses their PUTs without it. `TestStoreBackWithAnEmptyDisk`; [more](2-older-catalog-and-restore.md). |
-| With one node cut off from the catalog and the link between the other two broken, each of those counted the first as on its side, and they took the view from each other for ever: 13 evictions in 30 s. | review, then a script | A node that says it is stuck counts for no side. `bug-two-nodes-take-the-view-from-each-other.script`. **Not fixed** where the counted node looks well: its commits hang (38 evictions in 60 s, three nodes), or both sides have a broken link inside (52, six nodes). In one simulated run of each, at least three quarters of the writes still landed and no healthy node stalled for 15 s. |
+| With one node cut off from the catalog and the link between the other two broken, each of those counted the first as on its side, and they took the view from each other for ever: 13 evictions in 30 s. | review, then a script | A node that says it is stuck counts for no side. `bug-two-nodes-take-the-view-from-each-other.script`. It went on where the counted node looks well (52 evictions in 60 s when both sides have a broken link inside), so a node that took the view in vain now waits two minutes. `bug-two-broken-sides-take-the-view-from-each-other.script` |
+| When a holder alone had lost the store, no one made its table's checkpoints for 95 s: the deputy for each epoch could be that same holder. Nothing was lost. | the second independent check, 1 run of 2 | The keeper is never its own deputy. `TestADeputyIsAnyoneButTheKeeper` |

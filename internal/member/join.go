@@ -15,6 +15,9 @@ type joining struct {
 	reachable time.Duration // since when no member is unheard, or never
 	probation time.Duration
 	fenced    time.Duration // when we last were, or never
+	// tookFrom is the size of the view that we last took over, until ours has outgrown it.
+	tookFrom int
+	took     time.Duration
 }
 
 // A node whose commits hung while its renewals did not gets the longest probation at once,

@@ -380,13 +380,19 @@ func (m *Machine) adopt(v View) {
 		m.rollCall, m.isolated = never, never
 		m.join.onFenced(m.now, m.commitStuck && m.age(m.catalogWell) >= stuckAfter)
 	}
-	switch {
+	if m.me.Incarnation != 0 && len(v.Members) > m.join.tookFrom {
+		m.join.tookFrom = 0
+	}
+	switch tookOver := v.tookOver(); {
 	case m.me.Incarnation == 0:
-		if n := len(v.Departures); was == 0 && n > 0 && v.Departures[n-1].View == v.ID && v.Departures[n-1].Reason == Outnumbered {
+		if was == 0 && tookOver {
 			m.join.probation = 0 // our side has taken over, and must fill the view before the other counts itself
 		}
 		m.pingDue()
 	case was == 0:
+		if tookOver {
+			m.join.tookFrom, m.join.took = len(old), m.now
+		}
 		// Our proposal may have landed late, long after a cut that we have been watching.
 		m.considerRollCall()
 		m.mark(&m.isolated, m.rollCall != never && m.outnumbered())

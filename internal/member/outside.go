@@ -11,9 +11,13 @@ import (
 // view, and hear none of its members, count each other; if they are more, they take over.
 //
 // They count whom they hear, which is not always who can join them. Two sides that both
-// overcount take the view from each other, every few seconds, until the cut heals.
+// overcount would take the view from each other until the cut heals, so a node that took it
+// for a side that never came leaves it alone for a long while.
 
-const maxFormer = 1024
+const (
+	maxFormer = 1024
+	inVainFor = 2 * time.Minute
+)
 
 // former is the address of a node that has left the view.
 type former struct {
@@ -44,6 +48,9 @@ func (m *Machine) onFormerPong(address string, pong Probe) {
 
 // outnumbersView pings the others outside if need be, and reports whether to take over.
 func (m *Machine) outnumbersView() bool {
+	if m.join.tookFrom > 0 && m.now-m.join.took < inVainFor {
+		return false
+	}
 	if len(m.peers) == 0 || len(m.former) < len(m.peers) || slices.ContainsFunc(m.peers, func(p *peer) bool { return !m.cannotHear(p) }) {
 		return false
 	}

@@ -77,6 +77,11 @@ func (v View) Incarnations() []table.Incarnation {
 	return all
 }
 
+// tookOver reports whether v was made by a node from outside the view before it.
+func (v View) tookOver() bool {
+	return slices.ContainsFunc(v.Departures, func(d Departure) bool { return d.View == v.ID && d.Reason == Outnumbered })
+}
+
 // without returns the next view, less the members that verdicts names.
 func (v View) without(verdicts map[table.Incarnation]Reason, by string) View {
 	next := View{ID: v.ID + 1, Issued: v.Issued, Departures: slices.Clone(v.Departures)}

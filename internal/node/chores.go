@@ -1,10 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"hash/fnv"
+	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/commit"
+	"github.com/turntable-db/turntable/internal/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -22,32 +25,44 @@ func (n *Node) position() table.Position {
 	return table.Position{Epoch: n.Epoch(), Revision: n.catalog.Revision()}
 }
 
-// Keeps reports whether this node should do a table's upkeep, or with "" the cluster's.
+// Keeps reports whether this node should do a table's upkeep; with "" the cluster's; and with
+// "TABLE/ANYTHING", whether it should stand in for the table's keeper, who never does.
 // It only spreads the work: nothing breaks if two nodes think so, or for a while none.
-func (n *Node) Keeps(tbl string) bool {
+func (n *Node) Keeps(chore string) bool {
 	s := n.liveness.standing()
 	if !s.InTouch() || n.gate.closed.Load() {
 		return false
 	}
-	// A holder sees its table grow, so it knows when upkeep is due without asking.
+	switch tbl, _, deputy := strings.Cut(chore, "/"); {
+	case chore == "":
+		return pick(s.View, fmt.Sprint(n.Epoch()/shiftEpochs), 0) == s.Self
+	case deputy:
+		return pick(s.View, chore, n.keeper(s, tbl)) == s.Self
+	default:
+		return n.keeper(s, tbl) == s.Self
+	}
+}
+
+// keeper prefers a table's holder, which sees the table grow, and so knows when upkeep is due.
+func (n *Node) keeper(s *standing, tbl string) table.Incarnation {
 	if n.config.Turns == commit.Shared {
 		if holder, ok := s.View.Find(s.session.turn(tbl).Last.Incarnation); ok {
-			return holder.Incarnation == s.Self
+			return holder.Incarnation
 		}
 	}
+	return pick(s.View, tbl, 0)
+}
+
+// pick gives a chore to the member that scores highest for it, leaving one out.
+func pick(v member.View, chore string, except table.Incarnation) (best table.Incarnation) {
 	h := fnv.New64a()
-	_, _ = h.Write([]byte(tbl))
-	chore := h.Sum64()
-	if tbl == "" {
-		chore += uint64(n.Epoch() / shiftEpochs)
-	}
-	mine := score(chore, s.Self)
-	for _, m := range s.View.Members {
-		if score(chore, m.Incarnation) > mine {
-			return false
+	_, _ = h.Write([]byte(chore))
+	for _, m := range v.Members {
+		if m.Incarnation != except && (best == 0 || score(h.Sum64(), m.Incarnation) > score(h.Sum64(), best)) {
+			best = m.Incarnation
 		}
 	}
-	return true
+	return best
 }
 
 // score ranks members for a chore, so that a change of view moves few chores.

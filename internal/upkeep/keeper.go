@@ -57,7 +57,7 @@ type Node interface {
 	Change(ctx context.Context, name string, c table.Change, oldest table.Epoch) (uint64, error)
 	Epoch() table.Epoch
 	// Keeps is a hint that this node should look after a table, or for "" sweep the store.
-	// Any other name is a chore that falls to one node.
+	// TABLE/ANYTHING falls to one node other than the table's keeper.
 	Keeps(name string) bool
 	// LongTails names the tables whose turn this node holds, and whose tails have at least
 	// this many writes. It does no I/O.
