@@ -32,3 +32,4 @@
 | A store restarted on an empty directory under running nodes took 641 acknowledged writes, which were lost when the right disk came back. After a first fix it took 13. | the independent check | Nodes watch for a fixed object, and the bundled store refuses their PUTs without it. `TestStoreBackWithAnEmptyDisk`; [more](2-older-catalog-and-restore.md). |
 | With one node cut off from the catalog and the link between the other two broken, each of those counted the first as on its side, and they took the view from each other for ever: 13 evictions in 30 s. | review, then a script | A node that says it is stuck counts for no side. `bug-two-nodes-take-the-view-from-each-other.script`. It went on where the counted node looks well (52 evictions in 60 s when both sides have a broken link inside), so a node that took the view in vain now waits two minutes. `bug-two-broken-sides-take-the-view-from-each-other.script` |
 | When a holder alone had lost the store, no one made its table's checkpoints for 95 s: the deputy for each epoch could be that same holder. Nothing was lost. | the second independent check, 1 run of 2 | The keeper is never its own deputy. `TestADeputyIsAnyoneButTheKeeper` |
+| The only survivor of a cluster was out of the view on an 8 s probation, which a dead member's delayed renewal then restarted. It was back later than the promised 15 s. | simulator, 2 seeds in a second million (694616, 812172) | There is no probation when no member is left. `bug-probation-with-no-one-left.script` |

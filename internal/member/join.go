@@ -53,7 +53,8 @@ func (m *Machine) tryJoin() {
 		allHeard = allHeard && m.hears(p)
 	}
 	m.mark(&m.join.reachable, reachable)
-	if !reachable || !allHeard || !takeOver && m.age(m.join.reachable) < m.join.probation {
+	// Probation protects the members, so with none left there is nothing to wait for.
+	if !reachable || !allHeard || len(dead) < len(m.peers) && m.age(m.join.reachable) < m.join.probation {
 		return
 	}
 	next := m.view.without(dead, m.me.Name)
