@@ -52,3 +52,8 @@ Every script also runs under all of the simulator's standing checks.
 | 09 | Most did not show that writes go on: a node that refuses at once has no stall. The even split asked for 10 writes of 50. **Added**: at least 60% of the load is acknowledged in the last 5 s, in all but `three-sides`, and the two that had no bound on stalls have one. A link cut one way may cost no node, which "at most one" allows. |
 
 The stricter scripts passed at their first run, under 20 seeds each. This check's own edits only add expectations; no one else has read them.
+
+## The independent checker's own corrections
+
+Two in `a7eaebf`, read by someone who did not write them. A probe of a node that no longer exists is recorded as unsent instead of crashing the checker, and the
+flooded table's history, which is judged by a check of its own, is left out of the general record. Neither changes a limit, a timing or a workload.

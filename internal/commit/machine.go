@@ -6,7 +6,7 @@
 // (see table.Swap), and the worst that a stale machine can do is be refused.
 //
 // Read desk.go for a table's state, classic.go and shared.go for the two ways of taking
-// turns, swap.go for what happens inside one, and pace.go for the pause between swaps.
+// turns, and swap.go for what happens inside one.
 //
 // One Machine serves one incarnation. Once fenced it only settles the writes that it had
 // taken; the node joins again with a new one.
