@@ -26,6 +26,7 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 - [A catalog member that has forgotten](2-forgetful-catalog-members.md): an old or empty disk must not vote.
 - [An older catalog](2-older-catalog-and-restore.md): noticing one, and restoring from a backup.
 - [Changed tests](2-changed-tests.md): each change to a fault test, judged by someone who did not make it.
+- [Faults on separate machines](2-separate-machines.md): what a lost catalog leader set off.
 - [Bugs found](2-bugs-found.md): each one, and the layer of tests that found it.
 
 ## 3. Making writes fast
@@ -60,4 +61,5 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 ## 6. At scale
 
 - [The rivals](6-rivals.md): a fair comparison with Iceberg, Delta Lake and DuckLake.
+- [Ten times the load](6-ten-times.md): three limits, and two remedies that failed.
 - [A thousand nodes](6-thousand-nodes.md): what breaks first, in the simulator.
