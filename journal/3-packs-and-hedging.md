@@ -43,7 +43,7 @@ In the second run of the last column the whole machine stalled: the load generat
 **Decision.** Riding is the default: for the same PUTs as `repeat` it takes 30 ms more off p99. Without hedging, p99 only ties with the floor's. `repeat` is gone (it came with `8af1b60`, and `02bbaab` still has it); `--hedge=false` remains.
 At the Harrowgate load packs alone save nothing, since a node's writes are 16 ms apart. They do at 10,000 writes/s (0.6 PUTs a write), or with `--gather`.
 
-**Wrong guess.** We took bytes to be free. On separate machines at four times the load each file went 4.3 times, and the store's bytes were the first limit. Since `02bbaab` a node spends at most 512 KiB a second on copies that are not late yet, so a
+**Wrong guess.** We took bytes to be free. On separate machines at four times the load each file went about four times, and the store's bytes were the first limit. Since `02bbaab` a node spends at most 512 KiB a second on copies that are not late yet, so a
 busy node gains less than the model's last line: in virtual time the upload's p99 is 61 ms at the Harrowgate load, and 76 ms with 0.42 PUTs at five times it (`TestPutsStayWithinTheirBudgetAndNoFileStarves`). A nearly idle node has few packs to ride in, and gets 99 ms.
 
 **What this does not show.** The imitated store draws each request's latency independently, which is the best case for hedging. Where a real store's slow requests come together, it gains less. None of this was run on Amazon S3.
