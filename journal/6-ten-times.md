@@ -50,6 +50,7 @@ What we would try next is fewer revisions for each version. There are three: the
 A table with 3,000 writes a second brings its holder every file, all the answers and all the merging, on top
 of its own 625 writes. Measured from outside, the busiest machines were 83 to 95% busy. The node itself used 0.75 cores, a third of that
 merging; the rest was the kernel, the tunnel and the virtual machine. With a fast leader the hottest table's p99 was 183 ms where the cold half's was 130. We left this alone.
+At twelve times the p99 was 611 ms, with swaps no slower and one node far behind the rest, so this is probably the limit that comes next.
 More cores for the nodes would help, and so would giving a hot table's merges to another node.
 
 ## The store's disk
