@@ -38,6 +38,7 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 - [Packs and hedging](3-packs-and-hedging.md): overtaking a slow PUT with one that was going anyway.
 - [Uneven traffic](3-uneven-traffic.md): bursts, backlogs, a slow store, and one very hot table.
 - [Stalls](3-stalls.md): how long other writers wait when a node fails, and overload.
+- [Overload](3-overload.md): refusing by the length of the queue, and keeping a flooded node in touch.
 - [Wake-ups](3-wake-ups.md): where a nearly idle node's CPU went.
 
 ## 4. Tables that run for ever
