@@ -38,8 +38,8 @@ We had expected safety bugs in shared turns.
 **A million seeds** (1 to 1,000,000; two thirds shared turns, one third classic) took 25 minutes and 103 of CPU on a
 busy machine. They held 202 million tries, 99 million versions, 1.9 million evictions, 1.4 million refused swaps and 528,000
 late ones. One failed: seed 804020, in which two nodes whose commits hung kept the turn between them for over 15 s.
-With that fixed (04c36a8 and the change of 69e58f5), the same million passed, in 19 minutes. Changes to the
-machines after that have had only CI's seeds, unless their own entry says more.
+With that fixed (04c36a8 and the change of 69e58f5), the same million passed, in 19 minutes. Run again after later changes to
+membership, two failed (694616 and 812172: a lone survivor still on probation). With that fixed in `f49a356`, the last change to the machines, all passed.
 
 ## Can it fail?
 
