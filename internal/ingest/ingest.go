@@ -6,6 +6,8 @@
 // still waiting for an earlier one, and a file is durable as soon as any pack with it is.
 // So a slow PUT is overtaken by PUTs that were going to be sent anyway. A version names
 // just one copy of each file, and the rest go when their epoch's packs are deleted.
+//
+// schedule.go decides what goes in which pack, and pool.go which node sends it.
 package ingest
 
 import (
@@ -13,6 +15,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"strconv"
 	"strings"
 	"sync"
@@ -43,6 +46,8 @@ type Config struct {
 	Gather time.Duration
 	// Hedge lets small files ride in later packs. Without it each is uploaded once.
 	Hedge bool
+	// Pool, if set, lets files that may ride do so in another node's packs.
+	Pool Pool
 }
 
 // Uploaded says where a file is.
@@ -70,6 +75,12 @@ type Uploader struct {
 	schedule schedule
 	flying   int
 	timer    *time.Timer
+
+	passenger passenger
+	trips     map[uint64]trip
+	// lastTrip starts at random, so that no answer to an earlier process is taken for ours.
+	lastTrip uint64
+	seated   map[string]time.Duration // when each of our own passengers last sent a file
 }
 
 // New returns an uploader that works until ctx ends. It counts the store as down until
@@ -78,6 +89,7 @@ func New(ctx context.Context, c Config) *Uploader {
 	u := &Uploader{
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
 		troubled: make(chan struct{}, 1), schedule: schedule{gather: c.Gather, hedge: c.Hedge},
+		trips: map[uint64]trip{}, lastTrip: mathrand.Uint64(), seated: map[string]time.Duration{},
 	}
 	u.timer = time.AfterFunc(time.Hour, func() {
 		u.mu.Lock()
@@ -120,14 +132,17 @@ func (u *Uploader) Run() {
 		case <-u.troubled:
 		}
 		for u.Ready() != nil && u.ctx.Err() == nil {
-			if u.config.Position().Epoch != 0 {
-				if _, _, err := u.put(nil); u.note(err) == nil {
-					break
-				}
+			if u.config.Position().Epoch != 0 && u.probe() == nil {
+				break
 			}
 			time.Sleep(probeEvery)
 		}
 	}
+}
+
+func (u *Uploader) probe() error {
+	_, _, err := u.put(nil)
+	return u.note(err)
 }
 
 // Upload returns once bytes are durable. Nothing may change them afterwards, since a
@@ -138,7 +153,7 @@ func (u *Uploader) Upload(ctx context.Context, bytes []byte) (Uploaded, error) {
 	if len(bytes) > maxSharedBytes {
 		f.flying = 1
 		go u.send([]*file{f}, 0)
-	} else {
+	} else if !u.board(f) {
 		u.schedule.add(f)
 		u.dispatch()
 	}
@@ -158,7 +173,8 @@ func (u *Uploader) Upload(ctx context.Context, bytes []byte) (Uploaded, error) {
 
 // dispatch sends the packs that are due, and sets the timer for the next.
 func (u *Uploader) dispatch() {
-	for u.flying < maxFlying {
+	u.countPassengers(time.Since(u.started))
+	for u.flying < maxFlying*u.schedule.pace() {
 		at, pending := u.schedule.next()
 		now := time.Since(u.started)
 		switch {
@@ -186,27 +202,26 @@ func (u *Uploader) send(pack []*file, places int) {
 		}
 		body = *buffer
 	}
-	began := time.Now()
 	key, epoch, err := u.put(body)
 
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if err == nil && len(body) <= 2*maxRidingBytes {
-		u.schedule.observe(time.Since(began))
-	}
 	var offset int64
+	answers := map[string][]Place{}
 	for _, f := range pack {
-		length := int64(len(f.bytes))
 		switch f.flying--; {
-		case f.settled:
+		case f.settled || err != nil && f.flying > 0:
+		case f.owner != "":
+			f.settled, answers[f.owner] = true, append(answers[f.owner], Place{f.id, offset})
 		case err == nil:
-			f.settled = true
-			f.done <- outcome{Uploaded: Uploaded{File: table.File{Object: key, Offset: offset, Length: length}, Epoch: epoch}}
-		case f.flying == 0:
-			f.settled = true
-			f.done <- outcome{err: u.note(err)}
+			f.settle(f.landed(key, epoch, offset))
+		default:
+			f.settle(outcome{err: u.note(err)})
 		}
-		offset += length
+		offset += int64(len(f.bytes))
+	}
+	for owner, places := range answers {
+		u.config.Pool.Send(owner, &Message{Object: key, Places: places})
 	}
 	u.flying -= places
 	u.dispatch()
@@ -214,8 +229,27 @@ func (u *Uploader) send(pack []*file, places int) {
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// put returns a key only for a pack that is durable.
 func (u *Uploader) put(body []byte) (key string, epoch table.Epoch, err error) {
-	position := u.config.Position()
+	position, began := u.config.Position(), time.Now()
 	key = table.PackPrefix + position.String() + "-" + u.process + "-" + strconv.FormatUint(u.serial.Add(1), 36)
-	return key, position.Epoch, u.config.Store.Put(u.ctx, key, body)
+	if err := u.config.Store.Put(u.ctx, key, body); err != nil {
+		return "", 0, err
+	}
+	if len(body) <= 2*maxRidingBytes {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.schedule.observe(time.Since(began))
+	}
+	return key, position.Epoch, nil
+}
+
+func (f *file) landed(pack string, epoch table.Epoch, offset int64) outcome {
+	return outcome{Uploaded: Uploaded{File: table.File{Object: pack, Offset: offset, Length: int64(len(f.bytes))}, Epoch: epoch}}
+}
+
+// settle ends the wait for one of this node's own files. It must be called at most once.
+func (f *file) settle(o outcome) {
+	f.settled = true
+	f.done <- o
 }

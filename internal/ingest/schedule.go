@@ -36,19 +36,25 @@ type file struct {
 	flying  int // those still in flight
 	sent    time.Duration
 	settled bool // durable, failed or abandoned
-	done    chan outcome
+	// The outcome goes to done, or for a passenger's file to its owner.
+	done  chan outcome
+	owner string
+	id    uint64
 }
 
 // schedule decides when a pack goes, and what is in it. It does no I/O.
 type schedule struct {
 	gather time.Duration // the gap between packs; 0 follows the store's latency
 	hedge  bool
+	// passengers is how many other nodes' files it has, and so their allowances for riding.
+	passengers int
 
-	files  []*file       // in order of arrival
-	median time.Duration // of the store's latency for small packs
-	paced  time.Duration // when the next pack would go, were packs evenly spaced
-	saved  float64
-	repaid time.Duration // when files may ride again, by ridingRate
+	files   []*file       // in order of arrival
+	median  time.Duration // of the store's latency for small packs
+	timings int
+	paced   time.Duration // when the next pack would go, were packs evenly spaced
+	saved   float64
+	repaid  time.Duration // when files may ride again, by ridingRate
 }
 
 func (s *schedule) add(f *file) {
@@ -56,9 +62,10 @@ func (s *schedule) add(f *file) {
 	s.saved = min(s.saved+putsPerFile, maxSaved)
 }
 
-// observe moves the estimate of the median a step toward a latency.
+// observe moves the estimate of the median a step toward a latency. The first steps are long.
 func (s *schedule) observe(latency time.Duration) {
-	step := s.median/64 + time.Microsecond
+	s.timings = min(s.timings+1, 64)
+	step := s.median/time.Duration(max(s.timings, 2)) + time.Microsecond
 	switch {
 	case s.median == 0:
 		s.median = latency
@@ -75,8 +82,11 @@ func (s *schedule) gap() time.Duration {
 	if s.gather > 0 {
 		return s.gather
 	}
-	return min(s.median*3/10, maxAutoGap)
+	return min(s.median*3/10, maxAutoGap) / time.Duration(s.pace())
 }
+
+// pace is how many nodes' worth of packs may go. A carrier would gain little from more than two.
+func (s *schedule) pace() int { return min(1+s.passengers, 2) }
 
 // late is when a file's last upload is among the slowest fifth.
 func (s *schedule) late(f *file) time.Duration { return f.sent + max(s.median*18/10, minHedgeAfter) }
@@ -134,7 +144,7 @@ func (s *schedule) take(now time.Duration) (pack []*file) {
 		pack = append(pack, f)
 	}
 	s.paced = min(max(s.paced, now)+s.gap(), now+burst*s.gap())
-	s.repaid = max(s.repaid, now-time.Second) + time.Duration(early)*time.Second/ridingRate
+	s.repaid = max(s.repaid, now-time.Second) + time.Duration(early)*time.Second/time.Duration(ridingRate*(1+s.passengers))
 	s.saved = max(s.saved-1, -maxSaved)
 	return pack
 }

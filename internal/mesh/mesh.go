@@ -23,7 +23,7 @@ import (
 
 const (
 	// greeting opens each connection, followed by the dialler's own address.
-	greeting = "turntable-peer/1 "
+	greeting = "turntable-peer/2 "
 
 	maxFrame         = 4 << 20
 	maxHandshakes    = 1024

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/turntable-db/turntable/internal/commit"
+	"github.com/turntable-db/turntable/internal/ingest"
 	"github.com/turntable-db/turntable/internal/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/wire"
@@ -12,6 +13,7 @@ const (
 	probeFrame byte = iota + 1
 	commitFrame
 	statusFrame
+	uploadFrame
 )
 
 // envelope addresses a commit message to one incarnation, so that a message meant for an
@@ -56,6 +58,11 @@ func (n *Node) receive(address string, frame []byte) {
 	case statusFrame:
 		if message := r.Text(); r.Close() == nil && n.monitor.Receive(address, []byte(message)) != nil {
 			r.Fail(wire.ErrMalformed)
+		}
+	case uploadFrame:
+		var m ingest.Message
+		if m.Decode(r); r.Close() == nil {
+			n.uploader.Receive(address, &m)
 		}
 	default:
 		r.Fail(wire.ErrMalformed)

@@ -54,7 +54,7 @@ type Config struct {
 	Turns          commit.Mode
 	TurnLength     time.Duration
 	Gather         time.Duration
-	Hedge          bool
+	Hedge, Pool    bool
 	EpochLength    time.Duration
 	CompactCatalog bool
 	MaxBody        int64
@@ -179,7 +179,9 @@ func (n *Node) connect() (err error) {
 	reader := store.Hedge(n.bucket)
 	n.archive = archive.New(reader)
 	n.scanner = scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, CacheBytes: c.CacheBytes})
-	n.uploader = ingest.New(n.ctx, ingest.Config{Store: n.bucket, Position: n.position, Gather: c.Gather, Hedge: c.Hedge})
+	n.uploader = ingest.New(n.ctx, ingest.Config{
+		Store: n.bucket, Position: n.position, Gather: c.Gather, Hedge: c.Hedge, Pool: &pool{Node: n},
+	})
 	n.iceberg = iceberg.New(iceberg.Config{
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Merger: n.scanner, Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()},
@@ -235,7 +237,7 @@ func (n *Node) drain(server *http.Server) {
 		s.step(commit.Drain{})
 		waitUntil(passTurnsWait, func() bool { return s.health().Keeping == 0 })
 	}
-	waitUntil(finishWritesWait, func() bool { return n.gate.inProgress() == 0 })
+	waitUntil(finishWritesWait, func() bool { return n.gate.inProgress() == 0 && !n.uploader.Carrying() })
 	n.liveness.step(member.Leave{})
 	waitUntil(leaveWait, func() bool { return n.liveness.standing().Self == 0 })
 	ctx, cancel := context.WithTimeout(n.ctx, finishReadsWait)

@@ -1,0 +1,178 @@
+package ingest
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A file can only ride in packs that go while it waits, and one node of many sends few.
+// So nodes pool their uploads: several passengers send their small files to one carrier,
+// whose packs then go often enough to overtake nearly every slow PUT, and are fewer than
+// the pool's nodes would send by themselves (journal/3-pooled-uploads.md).
+//
+// A carrier is only a way to the store. The write stays the passenger's, which hands it in
+// once it is told of a durable pack, and uploads the file itself if it is not told in time.
+// No one needs to agree on who carries for whom.
+
+// PoolSize is the most nodes that should share a carrier.
+const PoolSize = 8
+
+const (
+	// Pooling is for a store that is much slower than a peer, and has been timed well enough.
+	minPooledMedian = 8 * time.Millisecond
+	minTimings      = 16
+	// A node with more small files than this on their way at once has packs enough of its
+	// own. A file counts once more for each fileBytes, which bounds what a carrier is sent.
+	maxPooledLoad = 6
+	fileBytes     = 8 << 10
+	maxCarried    = 1024
+
+	// A passenger that waits longer on average than it would alone does without its carrier
+	// for a while: twice as long each time, unless things have gone well for as long as that.
+	firstRest, maxRest = time.Second, 32 * time.Second
+	waitWeight         = 32
+	// A passenger times one PUT of its own for so many files. That keeps its yardstick true,
+	// and shows it if it has lost the store.
+	filesPerProbe = 128
+
+	seatKept = time.Second
+)
+
+// Pool is how an Uploader reaches the others. Its functions must not block.
+type Pool interface {
+	// Carrier returns the address of the node that should upload for this one, or "".
+	Carrier() string
+	// Ready is nil while this node may vouch for uploads.
+	Ready() error
+	// Send may lose the message, and does not keep it.
+	Send(address string, m *Message)
+}
+
+// passenger decides whether a file goes to the carrier. It does no I/O.
+type passenger struct {
+	load   float64 // files a second, weighed by size
+	loaded time.Duration
+	wait   time.Duration // the mean for pooled files; 0 until there is one
+	rest   time.Duration
+	rested time.Duration // when the last rest ends
+}
+
+// boards counts a small file, and reports whether it should go to the carrier.
+func (p *passenger) boards(now time.Duration, size int, s *schedule) bool {
+	p.load = p.load*math.Exp((p.loaded-now).Seconds()) + 1 + float64(size)/fileBytes
+	p.loaded = now
+	return now >= p.rested && s.timings >= minTimings && s.median >= minPooledMedian &&
+		p.load*s.median.Seconds() < maxPooledLoad
+}
+
+// patience is long enough that only a carrier in trouble outlasts it.
+func patience(s *schedule) time.Duration { return 4*s.median + 2*s.gather }
+
+// waited notes how long a pooled file took.
+func (p *passenger) waited(now, wait time.Duration, s *schedule) {
+	if now < p.rested {
+		return
+	}
+	alone := s.median*3/2 + s.gather
+	if p.wait == 0 {
+		p.wait = alone * 2 / 3
+	}
+	if p.wait += (wait - p.wait) / waitWeight; p.wait <= alone {
+		return
+	}
+	if p.rest = min(2*p.rest, maxRest); now-p.rested >= p.rest {
+		p.rest = firstRest
+	}
+	p.wait, p.rested = 0, now+p.rest
+}
+
+// trip is one of this node's files that has gone to a carrier.
+type trip struct {
+	*file
+	carrier string
+	began   time.Duration
+	timer   *time.Timer
+}
+
+// board sends a file to the carrier, if there is one and that is worth it.
+func (u *Uploader) board(f *file) bool {
+	if u.config.Pool == nil || !u.schedule.mayCopy(f) {
+		return false
+	}
+	now := time.Since(u.started)
+	if !u.passenger.boards(now, len(f.bytes), &u.schedule) {
+		return false
+	}
+	carrier := u.config.Pool.Carrier()
+	if carrier == "" {
+		return false
+	}
+	u.lastTrip++
+	id := u.lastTrip
+	u.trips[id] = trip{f, carrier, now, time.AfterFunc(patience(&u.schedule), func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.arrive(carrier, "", Place{ID: id})
+	})}
+	u.config.Pool.Send(carrier, &Message{File: f.bytes, ID: id})
+	if id%filesPerProbe == 0 {
+		go func() { _ = u.probe() }()
+	}
+	return true
+}
+
+// arrive ends a trip. Without a pack the node uploads the file after all.
+func (u *Uploader) arrive(carrier, pack string, at Place) {
+	t, ok := u.trips[at.ID]
+	if !ok || t.carrier != carrier {
+		return
+	}
+	delete(u.trips, at.ID)
+	t.timer.Stop()
+	now := time.Since(u.started)
+	if epoch, ok := table.EpochOf(pack); ok {
+		u.passenger.waited(now, now-t.began, &u.schedule)
+		t.settle(t.landed(pack, epoch, at.Offset))
+		return
+	}
+	u.passenger.waited(now, 2*patience(&u.schedule), &u.schedule)
+	u.schedule.add(t.file)
+	u.dispatch()
+}
+
+// Receive takes a message from another node's Uploader, and keeps its bytes.
+func (u *Uploader) Receive(from string, m *Message) {
+	pool := u.config.Pool
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch {
+	case pool == nil:
+	case m.File == nil:
+		for _, at := range m.Places {
+			u.arrive(from, m.Object, at)
+		}
+	case pool.Ready() != nil || len(m.File) > maxRiderBytes || len(u.schedule.files) >= maxCarried:
+		pool.Send(from, &Message{Places: []Place{{ID: m.ID}}})
+	default:
+		u.seated[from] = time.Since(u.started)
+		u.schedule.add(&file{bytes: m.File, owner: from, id: m.ID})
+		u.dispatch()
+	}
+}
+
+// Carrying reports whether any passenger is waiting for this node.
+func (u *Uploader) Carrying() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.ContainsFunc(u.schedule.files, func(f *file) bool { return f.owner != "" && !f.settled })
+}
+
+// countPassengers tells the schedule how many nodes' allowances it has.
+func (u *Uploader) countPassengers(now time.Duration) {
+	maps.DeleteFunc(u.seated, func(_ string, last time.Duration) bool { return now-last > seatKept })
+	u.schedule.passengers = min(len(u.seated), PoolSize-1)
+}

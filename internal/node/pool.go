@@ -1,0 +1,40 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/ingest"
+	"github.com/turntable-db/turntable/internal/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/wire"
+)
+
+// pool is the node as its uploader needs it, which calls it under one lock.
+type pool struct {
+	*Node
+	scratch wire.Writer
+}
+
+func (p *pool) Send(address string, m *ingest.Message) { p.send(&p.scratch, address, uploadFrame, m) }
+
+func (p *pool) Carrier() string {
+	if !p.config.Pool {
+		return ""
+	}
+	s := p.liveness.standing()
+	return carrierOf(s.View.Members, s.Self)
+}
+
+// carrierOf cuts the members into pools of nearly equal size. The first of each carries.
+func carrierOf(members []member.Member, self table.Incarnation) string {
+	me := slices.IndexFunc(members, func(m member.Member) bool { return m.Incarnation == self })
+	if me < 0 {
+		return ""
+	}
+	n := len(members)
+	pools := (n + ingest.PoolSize - 1) / ingest.PoolSize
+	if first := (me*pools/n*n + pools - 1) / pools; first != me {
+		return members[first].Address
+	}
+	return ""
+}
