@@ -76,7 +76,7 @@ const (
 type Server struct {
 	cfg        Config
 	mux        *http.ServeMux
-	seen       *lru.Cache[string, *publication] // by stem
+	seen       *lru.Cache[string, *publication] // the newest of each table
 	lines      sync.Map                         // table name → slots: one publisher at a time
 	publishing slots
 }

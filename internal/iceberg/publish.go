@@ -69,7 +69,7 @@ func (s *Server) current(ctx context.Context, name string, h horizon) (*publicat
 	if err != nil || !h.admitsKey(stem) {
 		return nil, pointer, err
 	}
-	if p, ok := s.seen.Get(stem); ok {
+	if p, ok := s.seen.Get(name); ok && p.Stem == stem {
 		return p, pointer, nil
 	}
 	state, err := s.cfg.Store.Get(ctx, stem+stateSuffix, 0, -1)
@@ -82,7 +82,7 @@ func (s *Server) current(ctx context.Context, name string, h horizon) (*publicat
 	if err := json.Unmarshal(state, p); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", stem+stateSuffix, err)
 	}
-	s.seen.Add(stem, p)
+	s.seen.Add(name, p)
 	return p, pointer, nil
 }
 
@@ -109,7 +109,7 @@ func (s *Server) publish(ctx context.Context, name string, wanted uint64, parent
 			return nil, err
 		}
 		if won, err := s.cfg.Catalog.SwapSetting(ctx, pointerKey(name), pointer, []byte(p.Stem)); err != nil || won {
-			s.seen.Add(p.Stem, p)
+			s.seen.Add(name, p)
 			return p, err
 		}
 		if parent, pointer, err = s.current(ctx, name, h); err != nil || parent.serves(wanted, h) {

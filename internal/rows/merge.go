@@ -53,9 +53,9 @@ func (m *Merger) AddGroup(g *Group, chunks, index [][]byte) error {
 		return errSchemaTooOld
 	}
 	copyable := g.Size >= full && len(g.Chunks) == len(b.Schema)
-	// A few pending rows join g rather than stay a tiny group for ever, unless g is
-	// already so large that groups would grow without bound.
-	if g.Size >= full && b.size() >= full/4 || g.Size >= full*3/2 {
+	// Pending rows join g rather than stay a small group for ever, which costs every scan a
+	// request; unless g is already so large that groups would grow without bound.
+	if g.Size >= full*3/2 {
 		if err := m.flush(); err != nil {
 			return err
 		}

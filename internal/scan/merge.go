@@ -2,12 +2,13 @@ package scan
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/rows"
 	"github.com/turntable-db/turntable/internal/table"
@@ -63,20 +64,29 @@ func (s *Scanner) Merge(ctx context.Context, schema table.Schema, key func() str
 	return f, nil
 }
 
+// offCore is the output of a merge that has one of the cores that merges may use. It frees
+// the core while it waits for the store.
+type offCore struct {
+	cores *semaphore.Weighted
+	w     io.Writer
+}
+
+func (o offCore) Write(b []byte) (int, error) {
+	o.cores.Release(1)
+	// Whoever has the core is computing, so this is short, and without a context cannot fail.
+	defer func() { _ = o.cores.Acquire(context.Background(), 1) }()
+	return o.w.Write(b)
+}
+
 func (s *Scanner) write(ctx context.Context, schema table.Schema, p plan, w io.Writer) (table.MergedFile, error) {
-	var out bytes.Buffer
-	merger := rows.NewMerger(schema, &out, s.groupBytes)
-	// step computes on one of the cores that merges may use, and frees it before it waits for w.
+	out := bufio.NewWriterSize(offCore{s.mergeCores, w}, 64<<10)
+	merger := rows.NewMerger(schema, out, s.groupBytes)
 	step := func(compute func() error) error {
 		if err := s.mergeCores.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		err := compute()
-		s.mergeCores.Release(1)
-		if err == nil {
-			_, err = out.WriteTo(w)
-		}
-		return err
+		defer s.mergeCores.Release(1)
+		return compute()
 	}
 	for part, err := range s.parts(ctx, p) {
 		if err == nil {
@@ -88,8 +98,10 @@ func (s *Scanner) write(ctx context.Context, schema table.Schema, p plan, w io.W
 	}
 	var f table.MergedFile
 	err := step(func() (err error) {
-		f, err = merger.Close()
-		return err
+		if f, err = merger.Close(); err != nil {
+			return err
+		}
+		return out.Flush()
 	})
 	// The inputs are deleted on the strength of this file, so count before anyone commits it.
 	if want := p.rows(); err == nil && f.Rows != want {

@@ -10,8 +10,11 @@ import (
 	"strconv"
 )
 
-// partSize is the least that S3 allows, and all that an Upload holds in memory.
-const partSize = 5 << 20
+const (
+	// partSize is the least that S3 allows, and all that an Upload holds in memory.
+	partSize  = 5 << 20
+	shortBody = 500 << 10
+)
 
 type uploadedPart struct {
 	PartNumber int
@@ -21,7 +24,13 @@ type uploadedPart struct {
 // Upload implements Store, with one Put if the body is shorter than a part.
 func (s *S3) Upload(ctx context.Context, key string, body io.Reader) error {
 	var part bytes.Buffer
-	if _, err := part.ReadFrom(io.LimitReader(body, partSize)); err != nil {
+	// Left to double, the buffer would end at 8 MiB and leave as much garbage.
+	_, err := part.ReadFrom(io.LimitReader(body, shortBody))
+	if err == nil && part.Len() == shortBody {
+		part.Grow(partSize - shortBody + bytes.MinRead)
+		_, err = part.ReadFrom(io.LimitReader(body, partSize-shortBody))
+	}
+	if err != nil {
 		return err
 	}
 	if part.Len() < partSize {
@@ -36,8 +45,7 @@ func (s *S3) Upload(ctx context.Context, key string, body io.Reader) error {
 		return err
 	}
 	upload := request{key: begin.key, query: url.Values{"uploadId": {begun.ID}}.Encode()}
-	err := s.sendParts(ctx, upload, &part, body)
-	if err != nil {
+	if err = s.sendParts(ctx, upload, &part, body); err != nil {
 		// If this fails too, or we die first, the parts are left to the bucket's own clean-up.
 		upload.method = http.MethodDelete
 		_, _ = s.do(context.WithoutCancel(ctx), upload)

@@ -9,23 +9,48 @@ import (
 // Go collects whenever the heap has doubled. That is too often for a node's usual few
 // megabytes, and too generous while it merges a large file. A node aims at a fixed amount
 // of garbage between collections instead, within limits.
+//
+// That share is set from the last look, and a merge can treble the heap before the next.
+// So there is also a ceiling, which with the program's own pages keeps a node under 200 MiB.
+// It gives way to a heap that really is larger, or a busy node would do nothing but collect.
 const (
 	garbageBytes           = 48 << 20
 	minPercent, maxPercent = 60, 400
-	percentStep            = 20 // changing the setting stops the world, so small changes are skipped
+	ceilingBytes           = 144 << 20
+	// Changing a setting stops the world, so small changes are skipped.
+	percentStep = 20
+	ceilingStep = 8 << 20
 )
 
-type collector struct{ percent int }
+type collector struct{ percent, ceiling uint64 }
 
 func (c *collector) fit() {
-	if os.Getenv("GOGC") != "" {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	percent := int(min(max(100*garbageBytes/(live[0].Value.Uint64()+1), minPercent), maxPercent))
-	if percent -= percent % percentStep; percent != c.percent {
-		c.percent = percent
-		debug.SetGCPercent(percent)
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"},
 	}
+	metrics.Read(samples)
+	live, overhead := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	for _, heap := range samples[2:] {
+		overhead -= heap.Value.Uint64()
+	}
+	percent, ceiling := settings(live, overhead)
+	if percent != c.percent {
+		debug.SetGCPercent(int(percent))
+	}
+	if ceiling != c.ceiling {
+		debug.SetMemoryLimit(int64(ceiling))
+	}
+	c.percent, c.ceiling = percent, ceiling
+}
+
+// settings takes the live heap, and the memory that is not heap: mostly stacks.
+func settings(live, overhead uint64) (percent, ceiling uint64) {
+	percent = min(max(100*garbageBytes/(live+1), minPercent), maxPercent)
+	ceiling = max(ceilingBytes, overhead+live*(100+minPercent)/100)
+	return percent - percent%percentStep, (ceiling + ceilingStep - 1) / ceilingStep * ceilingStep
 }
