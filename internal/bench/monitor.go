@@ -24,6 +24,7 @@ var counters = map[string]string{
 	"turntable_swaps_total":                        "swaps",
 	"turntable_swap_refusals_total":                "swap_refusals",
 	"turntable_evictions_total":                    "evictions",
+	"turntable_pooled_files_total":                 "pooled_files",
 	"turntable_peer_messages_sent_total":           "peer_messages",
 	"turntable_catalog_calls_total":                "catalog_calls",
 	`turntable_store_requests_total{method="PUT"}`: "puts",

@@ -44,7 +44,7 @@ func (r *Report) Summary() (s Summary) {
 	add("offered_per_s", float64(r.Counts.Due)/r.Duration)
 	add("writes_per_s", float64(r.Counts.Acknowledged)/r.Duration)
 	add("versions_per_s", r.versions()/r.Duration)
-	for _, name := range []string{"peer_messages", "catalog_calls", "puts", "gets"} {
+	for _, name := range []string{"peer_messages", "catalog_calls", "puts", "gets", "pooled_files"} {
 		add(name+"_per_write", r.perWrite(name))
 	}
 	for _, role := range roles {

@@ -19,6 +19,8 @@ type Target interface {
 	// Holder returns the node that made the hottest table's newest version. It asks none of
 	// the nodes in failed, and waits until the answer is not one of them.
 	Holder(ctx context.Context, failed []string) (string, error)
+	// Carrier is like Holder, for the oldest member. If nodes pool their uploads, it carries.
+	Carrier(ctx context.Context, failed []string) (string, error)
 	// Ready reports whether a node takes writes.
 	Ready(ctx context.Context, node string) bool
 	// Logf adds a line to the run's progress.
@@ -58,6 +60,20 @@ func (t target) Holder(ctx context.Context, failed []string) (string, error) {
 		return "", ctx.Err()
 	}
 	return "", history.Violationf(history.Stalled, "no node but %v made a version of %s within %v", failed, t.record.Tables[0], history.StallLimit)
+}
+
+func (t target) Carrier(ctx context.Context, failed []string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, history.StallLimit)
+	defer cancel()
+	spared := func(n Node) bool { return !slices.Contains(failed, n.Name) }
+	var view struct{ Nodes []Node }
+	if err := t.cluster.getJSON(ctx, slices.IndexFunc(t.Nodes, spared), "/v1/cluster", &view); err != nil {
+		return "", err
+	}
+	if i := slices.IndexFunc(view.Nodes, spared); i >= 0 {
+		return view.Nodes[i].Name, nil
+	}
+	return "", fmt.Errorf("there is no member but %v", failed)
 }
 
 func (t target) Ready(ctx context.Context, node string) bool {

@@ -54,6 +54,8 @@ type Config struct {
 type Uploaded struct {
 	File  table.File
 	Epoch table.Epoch
+	// Pooled says that another node uploaded it.
+	Pooled bool
 }
 
 type outcome struct {

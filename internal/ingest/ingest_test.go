@@ -85,15 +85,17 @@ type result struct {
 	err  error
 }
 
-// start uploads random bytes. If that succeeds, they must at once be where it says.
-func (r *rig) start(size int) <-chan result {
+func (r *rig) start(size int) <-chan result { return r.startOn(r.uploader, size) }
+
+// startOn uploads random bytes. If that succeeds, they must at once be where it says.
+func (r *rig) startOn(uploader *Uploader, size int) <-chan result {
 	content, done := make([]byte, size), make(chan result, 1)
 	for i := 0; i < size; i += 64 {
 		content[i] = byte(rand.Uint32())
 	}
 	go func() {
 		began := time.Now()
-		u, err := r.uploader.Upload(r.t.Context(), content)
+		u, err := uploader.Upload(r.t.Context(), content)
 		if err == nil {
 			stored, err := r.Get(r.t.Context(), u.File.Object, u.File.Offset, u.File.Length)
 			if err != nil || !bytes.Equal(stored, content) || u.File.Checksum != table.Checksum(content) || u.Epoch != testEpoch {
@@ -106,18 +108,22 @@ func (r *rig) start(size int) <-chan result {
 	return done
 }
 
-// load uploads files of 1 to 4 KB at Poisson arrivals, and returns their waits, shortest first.
-func (r *rig) load(files int, perSecond float64) (waits []time.Duration) {
+func (r *rig) load(files int, perSecond float64) []time.Duration {
+	return loadThrough(r.t, files, perSecond, func(_ *rand.Rand, size int) <-chan result { return r.start(size) })
+}
+
+// loadThrough uploads files of 1 to 4 KB at Poisson arrivals, and returns their waits, shortest first.
+func loadThrough(t *testing.T, files int, perSecond float64, start func(*rand.Rand, int) <-chan result) (waits []time.Duration) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var uploads []<-chan result
 	for range files {
 		time.Sleep(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
-		uploads = append(uploads, r.start(1000+random.IntN(3000)))
+		uploads = append(uploads, start(random, 1000+random.IntN(3000)))
 	}
 	for _, u := range uploads {
 		got := <-u
 		if got.err != nil {
-			r.t.Error(got.err)
+			t.Error(got.err)
 		}
 		waits = append(waits, got.wait)
 	}

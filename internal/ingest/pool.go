@@ -136,7 +136,9 @@ func (u *Uploader) arrive(carrier, pack string, at Place) {
 	now := time.Since(u.started)
 	if epoch, ok := table.EpochOf(pack); ok {
 		u.passenger.waited(now, now-t.began, &u.schedule)
-		t.settle(t.landed(pack, epoch, at.Offset))
+		landed := t.landed(pack, epoch, at.Offset)
+		landed.Pooled = true
+		t.settle(landed)
 		return
 	}
 	u.passenger.waited(now, 2*patience(&u.schedule), &u.schedule)

@@ -18,7 +18,7 @@ type metrics struct {
 	writes, duplicates, rows   prometheus.Counter
 	swaps, unknownSwaps        prometheus.Counter
 	peerMessages, catalogCalls prometheus.Counter
-	evictions                  prometheus.Counter
+	evictions, pooled          prometheus.Counter
 	refusals, storeRequests    *prometheus.CounterVec
 
 	parse, upload, commit, swap, total prometheus.Observer
@@ -50,6 +50,7 @@ func newMetrics(n *Node) *metrics {
 	m.peerMessages = counter("turntable_peer_messages_sent_total", "Messages to peers, heartbeats included.")
 	m.catalogCalls = counter("turntable_catalog_calls_total", "Transactions sent to the catalog.")
 	m.evictions = counter("turntable_evictions_total", "Members that this node voted out.")
+	m.pooled = counter("turntable_pooled_files_total", "Files of this node's writes that another node uploaded.")
 	m.refusals = counters("turntable_swap_refusals_total", "Swaps that the catalog refused.", "reason",
 		table.ViewMoved.String(), table.HeadMoved.String(), table.TicketTooLow.String(), table.EpochClosed.String())
 	m.storeRequests = counters("turntable_store_requests_total", "Requests to the store, retries included.", "method",

@@ -49,6 +49,9 @@ func (n *Node) Write(_ context.Context, tbl string, name table.Name, digest uint
 	if err != nil {
 		return table.Receipt{}, err
 	}
+	if uploaded.Pooled {
+		n.metrics.pooled.Inc()
+	}
 	uploaded.File.Filter = f.Filter
 	durable := time.Now()
 	entry := commit.Entry{

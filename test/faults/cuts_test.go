@@ -5,10 +5,14 @@ import (
 	"testing"
 )
 
-func underCut(t *testing.T, nodes int, fault string) {
+func needFirewall(t *testing.T) {
 	if os.Getenv("TEST_CUTS") == "" {
 		t.Skip("needs a firewall: run `make test-cuts`")
 	}
+}
+
+func underCut(t *testing.T, nodes int, fault string) {
+	needFirewall(t)
 	underLoad(t, nodes, fault)
 }
 
@@ -22,3 +26,8 @@ func TestCutOffAMinority(t *testing.T)            { underCut(t, 6, "cut-minority
 func TestCutInHalf(t *testing.T)                  { underCut(t, 4, "cut-half") }
 func TestCutSomePackets(t *testing.T)             { underCut(t, 3, "lose") }
 func TestCutConnectionsByResets(t *testing.T)     { underCut(t, 3, "reset") }
+
+func TestCutCarrierOffFromTheStoreAndThenItsPeers(t *testing.T) {
+	needFirewall(t)
+	whilePooling(t, "cut-store:carrier", "cut-node:carrier")
+}

@@ -67,24 +67,38 @@ func check(t *testing.T, config bench.Config) *bench.Report {
 // underLoad injects faults into a cluster of each mode.
 func underLoad(t *testing.T, nodes int, faults ...string) {
 	t.Parallel()
+	inEachMode(t, func(t *testing.T, turns string) { inject(t, slowCluster(nodes, turns), faults) })
+}
+
+// whilePooling injects faults into a cluster whose store is slow enough for pooled uploads.
+func whilePooling(t *testing.T, faults ...string) {
+	t.Parallel()
+	shape := slowCluster(4, "shared")
+	shape.StoreLatency = 25 * time.Millisecond
+	report := inject(t, shape, faults)
+	if pooled := report.Counters["pooled_files"]; pooled < float64(report.Counts.Acknowledged)/10 {
+		t.Errorf("only %.0f of %d writes were pooled, which proves nothing", pooled, report.Counts.Acknowledged)
+	}
+}
+
+func inject(t *testing.T, shape up.Config, faults []string) *bench.Report {
 	specs, err := fault.Parse(faults)
 	if err != nil {
 		t.Fatal(err)
 	}
-	inEachMode(t, func(t *testing.T, turns string) {
-		shape := slowCluster(nodes, turns)
-		shape.OwnAddresses = fault.NeedFirewall(specs)
-		c := cluster.Start(t, shape)
-		config := lightLoad(c)
-		injector, err := fault.New(c.Cluster, specs, fault.DefaultLength, 1)
-		if err != nil {
-			t.Fatal(err)
-		}
-		config.Faults = injector
-		if report := check(t, config); report.Waits[bench.ReadBack].Count() == 0 {
-			t.Error("nothing was read while the faults lasted")
-		}
-	})
+	shape.OwnAddresses = fault.NeedFirewall(specs)
+	c := cluster.Start(t, shape)
+	config := lightLoad(c)
+	injector, err := fault.New(c.Cluster, specs, fault.DefaultLength, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Faults = injector
+	report := check(t, config)
+	if report.Waits[bench.ReadBack].Count() == 0 {
+		t.Error("nothing was read while the faults lasted")
+	}
+	return report
 }
 
 func TestPeerKilledWhileOthersWaitOnIt(t *testing.T)    { underLoad(t, 4, "kill:random") }
@@ -94,6 +108,9 @@ func TestHolderDrained(t *testing.T)                    { underLoad(t, 3, "drain
 func TestNodeFlappingNearTheTimeout(t *testing.T)       { underLoad(t, 3, "flap") }
 func TestAThirdOfTheNodesDie(t *testing.T)              { underLoad(t, 6, "kill-third") }
 func TestTwoThirdsOfTheNodesDie(t *testing.T)           { underLoad(t, 6, "kill-two-thirds") }
+
+func TestCarrierKilled(t *testing.T) { whilePooling(t, "kill:carrier", "restart:carrier") }
+func TestCarrierPaused(t *testing.T) { whilePooling(t, "pause:carrier") }
 
 // Each restarted node also joins in the middle of a turn, with its ticket counter at zero.
 func TestRestartsFasterThanDetection(t *testing.T) {

@@ -26,20 +26,19 @@ const (
 
 // Spec is one fault to inject.
 type Spec struct {
-	kind   *kind
-	name   string
-	random bool
+	kind      *kind
+	name, aim string
 }
 
-// Parse reads faults such as "kill", which is aimed at the hottest table's holder, and "kill:random".
+// Parse reads faults such as "kill", which is aimed at the hottest table's holder, "kill:carrier" and "kill:random".
 func Parse(names []string) (specs []Spec, err error) {
 	for _, name := range names {
 		base, aim, _ := strings.Cut(name, ":")
 		i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == base })
-		if i < 0 || aim != "" && aim != "holder" && aim != "random" {
-			return nil, fmt.Errorf("unknown fault %q; add :random to any of these, or it strikes the holder:\n%s", name, Help())
+		if i < 0 || !slices.Contains([]string{"", "holder", "carrier", "random"}, aim) {
+			return nil, fmt.Errorf("unknown fault %q; add :carrier or :random to any of these, or it strikes the holder:\n%s", name, Help())
 		}
-		specs = append(specs, Spec{kind: &kinds[i], name: name, random: aim == "random"})
+		specs = append(specs, Spec{kind: &kinds[i], name: name, aim: aim})
 	}
 	return specs, nil
 }
@@ -143,11 +142,14 @@ func (s *strike) run(ctx context.Context) error {
 
 // aim returns the next node to strike.
 func (s *strike) aim(ctx context.Context) (string, error) {
-	if !s.spec.random {
-		return s.target.Holder(ctx, s.Victims)
+	switch s.spec.aim {
+	case "carrier":
+		return s.target.Carrier(ctx, s.Victims)
+	case "random":
+		spared := slices.DeleteFunc(slices.Clone(s.nodes), func(n string) bool { return slices.Contains(s.Victims, n) })
+		return spared[s.random.IntN(len(spared))], nil
 	}
-	spared := slices.DeleteFunc(slices.Clone(s.nodes), func(n string) bool { return slices.Contains(s.Victims, n) })
-	return spared[s.random.IntN(len(spared))], nil
+	return s.target.Holder(ctx, s.Victims)
 }
 
 // awaitRecovery demands that every node takes writes again, all at once. A node that has
