@@ -74,6 +74,8 @@ func TestAddColumn(t *testing.T) {
 	f.send(t, add, `{"name":"note","type":"string"}`).expect(t, 201, `"version":2`, `"note"`)
 	f.send(t, add, `{"name":"note","type":"string"}`).expect(t, 200, `"version":2`)
 	f.send(t, add, `{"name":"note","type":"int"}`).expect(t, 409, "column_exists")
+	f.send(t, add, `{"name":"Note","type":"string"}`).expect(t, 409, "column_exists")
+	f.send(t, "PUT /v1/tables/cases", `{"columns":[{"name":"a","type":"int"},{"name":"A","type":"int"}]}`).expect(t, 400, "invalid_request")
 	for _, body := range []string{`{"name":"a","type":"int","required":true}`, `{"name":"a"}`, `{"name":"_turntable_mark","type":"int"}`} {
 		f.send(t, add, body).expect(t, 400)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -104,6 +105,11 @@ func (s Schema) Index(name string) int {
 	return slices.IndexFunc(s, func(c Column) bool { return c.Name == name })
 }
 
+// has ignores case, as DuckDB and Spark do: to them, two such columns would be one.
+func (s Schema) has(name string) bool {
+	return slices.ContainsFunc(s, func(c Column) bool { return strings.EqualFold(c.Name, name) })
+}
+
 // Validate reports why a table cannot have this schema.
 func (s Schema) Validate() error {
 	if len(s) == 0 || len(s) > MaxColumns {
@@ -113,12 +119,12 @@ func (s Schema) Validate() error {
 		switch {
 		case c.Name == "" || len(c.Name) > MaxColumnNameSize || !utf8.ValidString(c.Name):
 			return Invalidf("column %d needs a name of 1 to %d bytes of UTF-8", i+1, MaxColumnNameSize)
-		case c.Name == VersionColumn || c.Name == MarkName:
+		case strings.EqualFold(c.Name, VersionColumn) || strings.EqualFold(c.Name, MarkName):
 			return Invalidf("the column name %q is reserved", c.Name)
 		case c.Type.Primitive == 0:
 			return Invalidf("column %q needs a type", c.Name)
-		case s.Index(c.Name) != i:
-			return Invalidf("column %q is listed twice", c.Name)
+		case s[:i].has(c.Name):
+			return Invalidf("column %q is listed twice; names must differ by more than case", c.Name)
 		}
 	}
 	return nil

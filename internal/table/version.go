@@ -124,7 +124,7 @@ type Root struct {
 func (r Root) Apply(c Change) (Root, error) {
 	switch c.Kind {
 	case AddColumn:
-		if r.Schema.Index(c.Column.Name) >= 0 {
+		if r.Schema.has(c.Column.Name) {
 			return r, ErrExists
 		}
 		if c.Column.Required {
