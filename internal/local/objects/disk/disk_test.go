@@ -325,6 +325,27 @@ func TestDeletingMakesRoomOnAFullDisk(t *testing.T) {
 	must(get(d, keys[0]))
 }
 
+func TestGarbageBehindLiveObjectsIsReclaimedOnceSpaceIsShort(t *testing.T) {
+	dir, env := t.TempDir(), testEnvironment()
+	free := int64(1 << 40)
+	env.freeSpace = func(string) (int64, error) { return free, nil }
+	d := start(t, dir, env)
+	var keys []string
+	for i := range 100 {
+		keys = append(keys, fmt.Sprint(i))
+		check(put(d, keys[i], strings.Repeat("x", 10<<10)))
+	}
+	check(d.Delete(keys[70:]...))
+	before, want := spaceUsed(dir), contents(d)
+	if check(d.reclaim()); spaceUsed(dir) != before {
+		t.Error("much was copied to free little, with space to spare")
+	}
+	free = reserve + maxSmall
+	if check(d.reclaim()); spaceUsed(dir) > before-3*env.segmentSize || !maps.Equal(contents(d), want) {
+		t.Errorf("%d bytes of %d are still used, by %d objects", spaceUsed(dir), before, len(contents(d)))
+	}
+}
+
 func TestLargeFilesGoWithTheirObjects(t *testing.T) {
 	dir, large := t.TempDir(), strings.Repeat("x", maxSmall+1)
 	d := must(open(dir, testEnvironment()))
