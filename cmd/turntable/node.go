@@ -75,7 +75,7 @@ func nodeCommand() *cobra.Command {
 	flags.DurationVar(&config.Gather, "gather", 0,
 		"the time between one node's uploads; 250ms needs a tenth of the PUTs (default: a small share of the store's latency)")
 	flags.BoolVar(&config.Hedge, "hedge", true, "get round slow uploads by sending small files again in later packs")
-	flags.BoolVar(&config.Pool, "pool", true, "upload small files through one of every eight nodes, where that is quicker")
+	flags.BoolVar(&config.Pool, "pool", true, "upload small files through one of every twelve nodes, where that is quicker")
 	flags.Int64Var(&config.MaxBody, "max-body", api.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")

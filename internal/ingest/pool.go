@@ -19,7 +19,7 @@ import (
 // No one needs to agree on who carries for whom.
 
 // PoolSize is the most nodes that should share a carrier.
-const PoolSize = 8
+const PoolSize = 12
 
 const (
 	// Pooling is for a store that is much slower than a peer, and has been timed well enough.
@@ -27,8 +27,9 @@ const (
 	minTimings      = 16
 	// A node with more small files than this on their way at once has packs enough of its
 	// own. A file counts once more for each fileBytes, which bounds what a carrier is sent.
-	maxPooledLoad = 6
+	maxPooledLoad = 5.5
 	fileBytes     = 8 << 10
+	loadMemory    = 250 * time.Millisecond // short, so that a surge does not all land on the carrier
 	maxCarried    = 1024
 
 	// A passenger that waits longer on average than it would alone does without its carrier
@@ -63,7 +64,7 @@ type passenger struct {
 
 // boards counts a small file, and reports whether it should go to the carrier.
 func (p *passenger) boards(now time.Duration, size int, s *schedule) bool {
-	p.load = p.load*math.Exp((p.loaded-now).Seconds()) + 1 + float64(size)/fileBytes
+	p.load = p.load*math.Exp(float64(p.loaded-now)/float64(loadMemory)) + (1+float64(size)/fileBytes)/loadMemory.Seconds()
 	p.loaded = now
 	return now >= p.rested && s.timings >= minTimings && s.median >= minPooledMedian &&
 		p.load*s.median.Seconds() < maxPooledLoad

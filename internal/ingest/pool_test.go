@@ -119,10 +119,10 @@ func TestPoolingIsQuickerAndCheaperUntilANodeHasPacksEnoughOfItsOwn(t *testing.T
 		rate   float64
 		most   figures
 	}{
-		"a tenth of the load": {0, 6.25, figures{75 * ms, 250 * ms, 1.2, 2}},
-		"the load":            {0, 62.5, figures{48 * ms, 80 * ms, 0.55, 2}},
+		"a tenth of the load": {0, 6.25, figures{65 * ms, 250 * ms, 1.2, 2}},
+		"the load":            {0, 62.5, figures{40 * ms, 80 * ms, 0.55, 2}},
 		"five times the load": {0, 312.5, figures{90 * ms, 150 * ms, 0.5, 0.3}},
-		"gathering":           {40 * ms, 62.5, figures{130 * ms, 200 * ms, 0.06, 2}},
+		"gathering":           {25 * ms, 62.5, figures{100 * ms, 200 * ms, 0.07, 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withPool(t, Config{Gather: c.gather}, cloud, func(t *testing.T, p *testPool) {

@@ -46,7 +46,8 @@ type file struct {
 type schedule struct {
 	gather time.Duration // the gap between packs; 0 follows the store's latency
 	hedge  bool
-	// passengers is how many other nodes' files it has, and so their allowances for riding.
+	// passengers is how many other nodes' files it has. Each brings twice ridingRate, which is
+	// safe because only lightly loaded nodes are passengers.
 	passengers int
 
 	files   []*file       // in order of arrival
@@ -85,8 +86,8 @@ func (s *schedule) gap() time.Duration {
 	return min(s.median*3/10, maxAutoGap) / time.Duration(s.pace())
 }
 
-// pace is how many nodes' worth of packs may go. A carrier would gain little from more than two.
-func (s *schedule) pace() int { return min(1+s.passengers, 2) }
+// pace is how many nodes' worth of packs may go. A carrier would gain little from more than three.
+func (s *schedule) pace() int { return min(1+s.passengers, 3) }
 
 // late is when a file's last upload is among the slowest fifth.
 func (s *schedule) late(f *file) time.Duration { return f.sent + max(s.median*18/10, minHedgeAfter) }
@@ -144,7 +145,7 @@ func (s *schedule) take(now time.Duration) (pack []*file) {
 		pack = append(pack, f)
 	}
 	s.paced = min(max(s.paced, now)+s.gap(), now+burst*s.gap())
-	s.repaid = max(s.repaid, now-time.Second) + time.Duration(early)*time.Second/time.Duration(ridingRate*(1+s.passengers))
+	s.repaid = max(s.repaid, now-time.Second) + time.Duration(early)*time.Second/time.Duration(ridingRate*(1+2*s.passengers))
 	s.saved = max(s.saved-1, -maxSaved)
 	return pack
 }
