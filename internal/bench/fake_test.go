@@ -108,7 +108,8 @@ func (f *fake) write(w http.ResponseWriter, r *http.Request, body []byte) {
 		refuse(http.StatusConflict, "not_written")
 		return
 	case bug == "lost":
-		answer(f.append(nil), false)
+		f.landed[key] = f.append(nil) // or a repeat of the write would mend the loss
+		answer(f.landed[key], false)
 		return
 	case bug == "reordered":
 		f.versions[f.spare-1].Writes, f.bodies[f.spare-1], f.landed[key] = []history.Entry{entry}, body, f.spare
