@@ -4,6 +4,7 @@ import (
 	"github.com/turntable-db/turntable/internal/commit"
 	"github.com/turntable-db/turntable/internal/ingest"
 	"github.com/turntable-db/turntable/internal/member"
+	"github.com/turntable-db/turntable/internal/scan"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/wire"
 )
@@ -14,6 +15,7 @@ const (
 	commitFrame
 	statusFrame
 	uploadFrame
+	copyFrame
 )
 
 // envelope addresses a commit message to one incarnation, so that a message meant for an
@@ -64,10 +66,31 @@ func (n *Node) receive(address string, frame []byte) {
 		if m.Decode(r); r.Close() == nil {
 			n.uploader.Receive(address, &m)
 		}
+	case copyFrame:
+		var m scan.Message
+		if m.Decode(r); r.Close() == nil {
+			n.scanner.Receive(address, &m)
+		}
 	default:
 		r.Fail(wire.ErrMalformed)
 	}
 	if err := r.Close(); err != nil {
 		n.log.Warn("dropped a frame from a peer", "from", address, "error", err)
 	}
+}
+
+// holders is the node as its scanner needs it.
+type holders struct{ *Node }
+
+func (h holders) Send(address string, m *scan.Message) {
+	h.send(new(wire.Writer), address, copyFrame, m)
+}
+
+// Address is "" with classic turns, where a tail's files are spread over all the nodes.
+func (h holders) Address(holder table.Incarnation) string {
+	s := h.liveness.standing()
+	if m, alive := s.View.Find(holder); alive && holder != s.Self && s.InTouch() && h.config.Turns == commit.Shared {
+		return m.Address
+	}
+	return ""
 }

@@ -178,7 +178,7 @@ func (n *Node) connect() (err error) {
 	}
 	reader := store.Hedge(n.bucket)
 	n.archive = archive.New(reader)
-	n.scanner = scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, CacheBytes: c.CacheBytes})
+	n.scanner = scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: holders{n}, CacheBytes: c.CacheBytes})
 	n.uploader = ingest.New(n.ctx, ingest.Config{
 		Store: n.bucket, Position: n.position, Gather: c.Gather, Hedge: c.Hedge, Pool: &pool{Node: n},
 	})

@@ -7,12 +7,9 @@ import (
 
 	"github.com/turntable-db/turntable/internal/commit"
 	"github.com/turntable-db/turntable/internal/rows"
+	"github.com/turntable-db/turntable/internal/scan"
 	"github.com/turntable-db/turntable/internal/table"
 )
-
-// maxCopyBytes is the largest file that rides in its hand-in. For a larger one, a request to
-// the store is a small part of the cost of merging it.
-const maxCopyBytes = 8 << 10
 
 var errBacklog = fmt.Errorf("%w: this table's small files are not being merged as fast as they come", table.ErrBusy)
 
@@ -59,7 +56,7 @@ func (n *Node) Write(_ context.Context, tbl string, name table.Name, digest uint
 		Change: table.Change{Kind: table.Append},
 		Epoch:  uploaded.Epoch,
 	}
-	if len(f.Bytes) <= maxCopyBytes {
+	if len(f.Bytes) <= scan.MaxCopyBytes {
 		entry.Copy = f.Bytes
 	}
 	receipt, err := n.commit(tbl, entry)

@@ -33,14 +33,6 @@ type fetcher struct {
 	flights singleflight.Group
 }
 
-// Remember keeps a copy of the file of a write that has just landed, until Merge has used it.
-// It ignores data that is not that file.
-func (s *Scanner) Remember(f table.File, data []byte) {
-	if len(data) > 0 && table.Checksum(data) == f.Checksum {
-		s.fresh.add(cacheKey{f.Object, extentOf(&f)}, data)
-	}
-}
-
 // fetch returns the bytes of each extent, which the caller must not change. Extents may be
 // empty, in any order, and repeated. It adds to the cache only if keep is set.
 func (f *fetcher) fetch(ctx context.Context, object string, extents []table.Extent, keep bool) ([][]byte, error) {

@@ -58,7 +58,7 @@ func (s *Scanner) Merge(ctx context.Context, schema table.Schema, key func() str
 		return table.MergedFile{}, fmt.Errorf("merging: %w", cmp.Or(err, writeErr))
 	}
 	for _, file := range p.writes {
-		s.fresh.remove(cacheKey{file.Object, extentOf(file)})
+		s.fresh.remove(keyOf(file))
 	}
 	f.Object = object
 	return f, nil

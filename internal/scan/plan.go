@@ -127,21 +127,22 @@ func (s *Scanner) planTail(p *plan, add func(job[*part]) error) error {
 	var versions []uint64
 	var files []*table.File
 	var bytes int64
+	var holder table.Incarnation // that made the last of versions
 	flush := func() error {
-		next, its := &part{versions: versions}, files
+		next, its, maker := &part{versions: versions}, files, holder
 		packs := make(map[string]bool, len(files))
 		for _, f := range files {
 			packs[f.Object] = true
 		}
 		j := job[*part]{bytes: bytes, requests: int64(len(packs)), run: func(ctx context.Context) (_ *part, err error) {
-			next.data, err = s.fetchFiles(ctx, its, p.cached)
+			next.data, err = s.fetchFiles(ctx, its, maker, p.cached)
 			return next, err
 		}}
 		versions, files, bytes = nil, nil, 0
 		return add(j)
 	}
-	for version, f := range p.writes {
-		versions, files, bytes = append(versions, version), append(files, f), bytes+f.Length
+	for r, f := range p.writes {
+		versions, files, bytes, holder = append(versions, r.Version), append(files, f), bytes+f.Length, r.Ticket.Incarnation
 		if len(files) == partWrites || bytes >= partBytes {
 			if err := flush(); err != nil {
 				return err
@@ -155,26 +156,33 @@ func (s *Scanner) planTail(p *plan, add func(job[*part]) error) error {
 }
 
 // writes yields the wanted files of the tail, each with its version.
-func (p *plan) writes(yield func(uint64, *table.File) bool) {
+func (p *plan) writes(yield func(*table.Record, *table.File) bool) {
 	for i := range p.tail {
 		r := &p.tail[i]
 		if r.Kind != table.Append || !p.overlaps(r.Version, r.Version) {
 			continue
 		}
 		for j := range r.Writes {
-			if f := &r.Writes[j].File; p.selection.NeedsWrite(f) && !yield(r.Version, f) {
+			if f := &r.Writes[j].File; p.selection.NeedsWrite(f) && !yield(r, f) {
 				return
 			}
 		}
 	}
 }
 
-// fetchFiles asks for all packs at once. Files that share a pack may share a request.
-func (s *Scanner) fetchFiles(ctx context.Context, files []*table.File, cached bool) ([][]byte, error) {
-	byPack := map[string][]int{}
+// fetchFiles asks the store for what is in neither this node's memory nor the holder's, for
+// all packs at once. Files that share a pack may share a request.
+func (s *Scanner) fetchFiles(ctx context.Context, files []*table.File, holder table.Incarnation, cached bool) ([][]byte, error) {
 	data := make([][]byte, len(files))
 	for i, f := range files {
-		if data[i] = s.fresh.get(cacheKey{f.Object, extentOf(f)}); data[i] == nil {
+		if data[i] = s.fresh.get(keyOf(f)); data[i] == nil {
+			data[i] = s.fetcher.cache.get(keyOf(f))
+		}
+	}
+	s.borrow(ctx, holder, files, data, cached)
+	byPack := map[string][]int{}
+	for i, f := range files {
+		if data[i] == nil {
 			byPack[f.Object] = append(byPack[f.Object], i)
 		}
 	}
@@ -198,6 +206,8 @@ func (s *Scanner) fetchFiles(ctx context.Context, files []*table.File, cached bo
 func extentOf(f *table.File) table.Extent {
 	return table.Extent{Offset: f.Offset, Length: f.Length, Checksum: f.Checksum}
 }
+
+func keyOf(f *table.File) cacheKey { return cacheKey{f.Object, extentOf(f)} }
 
 func length(extents []table.Extent) (n int64) {
 	for _, e := range extents {

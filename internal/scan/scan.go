@@ -39,6 +39,7 @@ type Config struct {
 	Catalog Catalog
 	Store   store.Store
 	Archive Archive
+	Peers   Peers // optional
 	// CacheBytes bounds the cache of footers and small files. Zero turns it off.
 	CacheBytes int64
 	// GroupBytes is for tests and measurements: see rows.NewMerger.
@@ -50,7 +51,8 @@ type Scanner struct {
 	catalog Catalog
 	archive Archive
 	fetcher *fetcher
-	fresh   *cache              // see Remember; apart from the other cache, so that no large read empties it
+	fresh   *cache // see Remember; apart from the other cache, so that no large read empties it
+	lender  *lender
 	spare   *semaphore.Weighted // see ahead
 	// mergeCores is half of the cores, so that writes do not queue behind merges.
 	mergeCores *semaphore.Weighted
@@ -67,6 +69,7 @@ func New(c Config) *Scanner {
 		archive:    c.Archive,
 		fetcher:    &fetcher{store: c.Store, cache: newCache(c.CacheBytes)},
 		fresh:      newCache(freshBytes),
+		lender:     newLender(c.Peers),
 		spare:      semaphore.NewWeighted(spareBytes),
 		mergeCores: semaphore.NewWeighted(int64(max(tuning.Cores/2, 1))),
 		groupBytes: c.GroupBytes,
