@@ -24,13 +24,15 @@ var counters = map[string]string{
 	"turntable_swaps_total":                        "swaps",
 	"turntable_swap_refusals_total":                "swap_refusals",
 	"turntable_evictions_total":                    "evictions",
-	"turntable_pooled_files_total":                 "pooled_files",
+	pooledFiles:                                    "pooled_files",
 	"turntable_peer_messages_sent_total":           "peer_messages",
 	"turntable_catalog_calls_total":                "catalog_calls",
 	`turntable_store_requests_total{method="PUT"}`: "puts",
 	`turntable_store_requests_total{method="GET"}`: "gets",
 	"process_cpu_seconds_total":                    "node_cpu_seconds",
 }
+
+const pooledFiles = "turntable_pooled_files_total"
 
 // Sample is the cluster's size at one moment.
 type Sample struct {

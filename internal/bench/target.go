@@ -19,7 +19,7 @@ type Target interface {
 	// Holder returns the node that made the hottest table's newest version. It asks none of
 	// the nodes in failed, and waits until the answer is not one of them.
 	Holder(ctx context.Context, failed []string) (string, error)
-	// Carrier is like Holder, for the oldest member. If nodes pool their uploads, it carries.
+	// Carrier is like Holder, for the oldest member, once nodes are pooling their uploads.
 	Carrier(ctx context.Context, failed []string) (string, error)
 	// Ready reports whether a node takes writes.
 	Ready(ctx context.Context, node string) bool
@@ -65,6 +65,17 @@ func (t target) Holder(ctx context.Context, failed []string) (string, error) {
 func (t target) Carrier(ctx context.Context, failed []string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, history.StallLimit)
 	defer cancel()
+	pooled := func() (files float64) {
+		for _, m := range t.cluster.scrape(ctx) {
+			files += m[pooledFiles]
+		}
+		return files
+	}
+	for before := pooled(); pooled() < before+float64(5*len(t.Nodes)); time.Sleep(100 * time.Millisecond) {
+		if ctx.Err() != nil {
+			return "", errors.New("there is no carrier to strike: nodes pool only at a light load on a slow store")
+		}
+	}
 	spared := func(n Node) bool { return !slices.Contains(failed, n.Name) }
 	var view struct{ Nodes []Node }
 	if err := t.cluster.getJSON(ctx, slices.IndexFunc(t.Nodes, spared), "/v1/cluster", &view); err != nil {

@@ -213,8 +213,11 @@ func (u *Uploader) send(pack []*file, places int) {
 	for _, f := range pack {
 		switch f.flying--; {
 		case f.settled || err != nil && f.flying > 0:
-		case f.owner != "":
+		case f.done == nil:
 			f.settled, answers[f.owner] = true, append(answers[f.owner], Place{f.id, offset})
+			if err != nil {
+				_ = u.note(err)
+			}
 		case err == nil:
 			f.settle(f.landed(key, epoch, offset))
 		default:

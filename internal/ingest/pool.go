@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -26,19 +28,21 @@ const (
 	minPooledMedian = 8 * time.Millisecond
 	minTimings      = 16
 	// A node with more small files than this on their way at once has packs enough of its
-	// own. A file counts once more for each fileBytes, which bounds what a carrier is sent.
+	// own, and is neither passenger nor carrier. A file counts once more for each fileBytes, which bounds what a carrier is sent.
 	maxPooledLoad = 5.5
 	fileBytes     = 8 << 10
 	loadMemory    = 250 * time.Millisecond // short, so that a surge does not all land on the carrier
 	maxCarried    = 1024
 
 	// A passenger that waits longer on average than it would alone does without its carrier
-	// for a while: twice as long each time, unless things have gone well for as long as that.
+	// for a while: twice as long each time, unless many files have gone well since.
 	firstRest, maxRest = time.Second, 32 * time.Second
+	forgivingFiles     = 128
 	waitWeight         = 32
-	// A passenger times one PUT of its own for so many files. That keeps its yardstick true,
-	// and shows it if it has lost the store.
+	// A passenger times one PUT of its own for so many files, or seconds. That keeps its
+	// yardstick true, and shows it if it has lost the store.
 	filesPerProbe = 128
+	maxProbeGap   = 10 * time.Second
 
 	seatKept = time.Second
 )
@@ -58,20 +62,35 @@ type passenger struct {
 	load   float64 // files a second, weighed by size
 	loaded time.Duration
 	wait   time.Duration // the mean for pooled files; 0 until there is one
+	files  int           // that have gone into that mean
 	rest   time.Duration
 	rested time.Duration // when the last rest ends
+	probed time.Duration
 }
 
-// boards counts a small file, and reports whether it should go to the carrier.
-func (p *passenger) boards(now time.Duration, size int, s *schedule) bool {
-	p.load = p.load*math.Exp(float64(p.loaded-now)/float64(loadMemory)) + (1+float64(size)/fileBytes)/loadMemory.Seconds()
-	p.loaded = now
-	return now >= p.rested && s.timings >= minTimings && s.median >= minPooledMedian &&
-		p.load*s.median.Seconds() < maxPooledLoad
+// count notes one of this node's own small files.
+func (p *passenger) count(now time.Duration, size int) {
+	p.load, p.loaded = p.loadAt(now)+(1+float64(size)/fileBytes)/loadMemory.Seconds(), now
 }
 
-// patience is long enough that only a carrier in trouble outlasts it.
-func patience(s *schedule) time.Duration { return 4*s.median + 2*s.gather }
+func (p *passenger) loadAt(now time.Duration) float64 {
+	return p.load * math.Exp(float64(p.loaded-now)/float64(loadMemory))
+}
+
+func (p *passenger) busy(now time.Duration, s *schedule) bool {
+	return p.loadAt(now)*s.median.Seconds() >= maxPooledLoad
+}
+
+// boards reports whether a small file should go to the carrier.
+func (p *passenger) boards(now time.Duration, s *schedule) bool {
+	return now >= p.rested && s.timings >= minTimings && s.median >= minPooledMedian && !p.busy(now, s)
+}
+
+// patience is long enough that only a carrier in trouble outlasts it. A passenger's idea of
+// the store follows slowly, so after a slow spell the carrier's own record is the better guide.
+func (p *passenger) patience(s *schedule) time.Duration {
+	return 4*min(s.median, cmp.Or(p.wait*3/2, s.median)) + 2*s.gather
+}
 
 // waited notes how long a pooled file took.
 func (p *passenger) waited(now, wait time.Duration, s *schedule) {
@@ -79,16 +98,16 @@ func (p *passenger) waited(now, wait time.Duration, s *schedule) {
 		return
 	}
 	alone := s.median*3/2 + s.gather
-	if p.wait == 0 {
+	if p.files++; p.wait == 0 {
 		p.wait = alone * 2 / 3
 	}
 	if p.wait += (wait - p.wait) / waitWeight; p.wait <= alone {
 		return
 	}
-	if p.rest = min(2*p.rest, maxRest); now-p.rested >= p.rest {
+	if p.rest = min(max(2*p.rest, firstRest), maxRest); p.files >= forgivingFiles {
 		p.rest = firstRest
 	}
-	p.wait, p.rested = 0, now+p.rest
+	p.wait, p.files, p.rested = 0, 0, now+p.rest
 }
 
 // trip is one of this node's files that has gone to a carrier.
@@ -105,7 +124,7 @@ func (u *Uploader) board(f *file) bool {
 		return false
 	}
 	now := time.Since(u.started)
-	if !u.passenger.boards(now, len(f.bytes), &u.schedule) {
+	if u.passenger.count(now, len(f.bytes)); !u.passenger.boards(now, &u.schedule) {
 		return false
 	}
 	carrier := u.config.Pool.Carrier()
@@ -114,13 +133,14 @@ func (u *Uploader) board(f *file) bool {
 	}
 	u.lastTrip++
 	id := u.lastTrip
-	u.trips[id] = trip{f, carrier, now, time.AfterFunc(patience(&u.schedule), func() {
+	u.trips[id] = trip{f, carrier, now, time.AfterFunc(u.passenger.patience(&u.schedule), func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.arrive(carrier, "", Place{ID: id})
 	})}
 	u.config.Pool.Send(carrier, &Message{File: f.bytes, ID: id})
-	if id%filesPerProbe == 0 {
+	if id%filesPerProbe == 0 || now-u.passenger.probed >= maxProbeGap {
+		u.passenger.probed = now
 		go func() { _ = u.probe() }()
 	}
 	return true
@@ -135,21 +155,21 @@ func (u *Uploader) arrive(carrier, pack string, at Place) {
 	delete(u.trips, at.ID)
 	t.timer.Stop()
 	now := time.Since(u.started)
-	if epoch, ok := table.EpochOf(pack); ok {
+	if epoch, ok := table.EpochOf(pack); ok && strings.HasPrefix(pack, table.PackPrefix) {
 		u.passenger.waited(now, now-t.began, &u.schedule)
 		landed := t.landed(pack, epoch, at.Offset)
 		landed.Pooled = true
 		t.settle(landed)
 		return
 	}
-	u.passenger.waited(now, 2*patience(&u.schedule), &u.schedule)
+	u.passenger.waited(now, 2*u.passenger.patience(&u.schedule), &u.schedule)
 	u.schedule.add(t.file)
 	u.dispatch()
 }
 
 // Receive takes a message from another node's Uploader, and keeps its bytes.
 func (u *Uploader) Receive(from string, m *Message) {
-	pool := u.config.Pool
+	pool, now := u.config.Pool, time.Since(u.started)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	switch {
@@ -158,10 +178,10 @@ func (u *Uploader) Receive(from string, m *Message) {
 		for _, at := range m.Places {
 			u.arrive(from, m.Object, at)
 		}
-	case pool.Ready() != nil || len(m.File) > maxRiderBytes || len(u.schedule.files) >= maxCarried:
+	case pool.Ready() != nil || u.passenger.busy(now, &u.schedule) || len(m.File) > maxRiderBytes || len(u.schedule.files) >= maxCarried:
 		pool.Send(from, &Message{Places: []Place{{ID: m.ID}}})
 	default:
-		u.seated[from] = time.Since(u.started)
+		u.seated[from] = now
 		u.schedule.add(&file{bytes: m.File, owner: from, id: m.ID})
 		u.dispatch()
 	}
@@ -171,7 +191,7 @@ func (u *Uploader) Receive(from string, m *Message) {
 func (u *Uploader) Carrying() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return slices.ContainsFunc(u.schedule.files, func(f *file) bool { return f.owner != "" && !f.settled })
+	return slices.ContainsFunc(u.schedule.files, func(f *file) bool { return f.done == nil && !f.settled })
 }
 
 // countPassengers tells the schedule how many nodes' allowances it has.

@@ -59,7 +59,7 @@ func (s seatPool) Ready() error {
 	if s.unready.Load() {
 		return errBroken
 	}
-	return nil
+	return s.Uploader.Ready()
 }
 
 func (s seatPool) Send(address string, m *Message) {
@@ -202,6 +202,58 @@ func TestAPassengerNoticesThatItHasLostTheStore(t *testing.T) {
 			t.Error("still ready")
 		}
 		s.storeless.Store(false)
+	})
+}
+
+func TestACarrierWithNoFilesOfItsOwnNoticesThatItHasLostTheStore(t *testing.T) {
+	withPool(t, Config{}, steady, func(t *testing.T, p *testPool) {
+		p.seats[0].storeless.Store(true)
+		slow := 0
+		for range 100 {
+			if got := <-p.startOn(p.seats[1].Uploader, 1000); got.wait > 30*ms {
+				slow++
+			}
+			time.Sleep(time.Second)
+		}
+		if slow > 3 {
+			t.Errorf("%d of 100 files waited for it", slow)
+		}
+		p.seats[0].storeless.Store(false)
+	})
+}
+
+func TestPatienceComesBackDownAfterASlowSpell(t *testing.T) {
+	var slow atomic.Bool
+	withPool(t, Config{}, func(n int) (time.Duration, error) {
+		if slow.Load() {
+			return 800 * ms, nil
+		}
+		return steady(n)
+	}, func(t *testing.T, p *testPool) {
+		slow.Store(true)
+		p.load(PoolSize*600, 20)
+		slow.Store(false)
+		p.load(PoolSize*300, 1)
+		p.seats[0].deaf.Store(true)
+		if got := <-p.startOn(p.seats[1].Uploader, 1000); got.wait > 200*ms {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestATrickleFromPassengersDoesNotRaiseABusyNodesAllowance(t *testing.T) {
+	withPool(t, Config{}, cloud, func(t *testing.T, p *testPool) {
+		const files = 10_000
+		before := len(p.sent())
+		loadThrough(t, files, 2000, func(random *rand.Rand, size int) <-chan result {
+			if at := random.IntN(50 * PoolSize); at < PoolSize {
+				return p.startOn(p.seats[at].Uploader, size)
+			}
+			return p.startOn(p.seats[0].Uploader, size)
+		})
+		if puts := len(p.sent()) - before; puts > files/8 {
+			t.Errorf("%d PUTs for %d files", puts, files)
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/ingest"
@@ -16,6 +17,13 @@ type pool struct {
 }
 
 func (p *pool) Send(address string, m *ingest.Message) { p.send(&p.scratch, address, uploadFrame, m) }
+
+func (p *pool) Ready() error {
+	if !p.config.Pool {
+		return errors.ErrUnsupported
+	}
+	return p.Node.Ready()
+}
 
 func (p *pool) Carrier() string {
 	if !p.config.Pool {

@@ -105,27 +105,38 @@ func (s Schema) Index(name string) int {
 	return slices.IndexFunc(s, func(c Column) bool { return c.Name == name })
 }
 
-// has ignores case, as DuckDB and Spark do: to them, two such columns would be one.
-func (s Schema) has(name string) bool {
-	return slices.ContainsFunc(s, func(c Column) bool { return strings.EqualFold(c.Name, name) })
-}
+// folded is a column's name as DuckDB and Spark see it. To them "a" and "A" are one column.
+func folded(name string) string { return strings.ToLower(name) }
 
 // Validate reports why a table cannot have this schema.
 func (s Schema) Validate() error {
 	if len(s) == 0 || len(s) > MaxColumns {
 		return Invalidf("a table needs 1 to %d columns, not %d", MaxColumns, len(s))
 	}
+	seen := make(map[string]bool, len(s))
 	for i, c := range s {
-		switch {
-		case c.Name == "" || len(c.Name) > MaxColumnNameSize || !utf8.ValidString(c.Name):
-			return Invalidf("column %d needs a name of 1 to %d bytes of UTF-8", i+1, MaxColumnNameSize)
-		case strings.EqualFold(c.Name, VersionColumn) || strings.EqualFold(c.Name, MarkName):
-			return Invalidf("the column name %q is reserved", c.Name)
-		case c.Type.Primitive == 0:
-			return Invalidf("column %q needs a type", c.Name)
-		case s[:i].has(c.Name):
+		if err := c.validate(i); err != nil {
+			return err
+		}
+		name := folded(c.Name)
+		if seen[name] {
 			return Invalidf("column %q is listed twice; names must differ by more than case", c.Name)
 		}
+		seen[name] = true
+	}
+	return nil
+}
+
+func (c Column) validate(position int) error {
+	switch name := folded(c.Name); {
+	case position >= MaxColumns:
+		return Invalidf("a table can have at most %d columns", MaxColumns)
+	case name == "" || len(c.Name) > MaxColumnNameSize || !utf8.ValidString(c.Name):
+		return Invalidf("column %d needs a name of 1 to %d bytes of UTF-8", position+1, MaxColumnNameSize)
+	case name == VersionColumn || name == MarkName:
+		return Invalidf("the column name %q is reserved", c.Name)
+	case c.Type.Primitive == 0:
+		return Invalidf("column %q needs a type", c.Name)
 	}
 	return nil
 }

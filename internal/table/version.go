@@ -124,14 +124,15 @@ type Root struct {
 func (r Root) Apply(c Change) (Root, error) {
 	switch c.Kind {
 	case AddColumn:
-		if r.Schema.has(c.Column.Name) {
+		name := folded(c.Column.Name)
+		if slices.ContainsFunc(r.Schema, func(old Column) bool { return folded(old.Name) == name }) {
 			return r, ErrExists
 		}
 		if c.Column.Required {
 			return r, Invalidf("column %q must be optional: older rows have no value for it", c.Column.Name)
 		}
 		r.Schema = append(slices.Clip(r.Schema), c.Column)
-		return r, r.Schema.Validate()
+		return r, c.Column.validate(len(r.Schema) - 1)
 	case Checkpoint:
 		if c.Base != r.Manifest || c.Through < r.Through {
 			return r, ErrSuperseded

@@ -17,6 +17,7 @@ const (
 	garbageBytes           = 48 << 20
 	minPercent, maxPercent = 60, 400
 	ceilingBytes           = 144 << 20
+	ceilingPercent         = 40 // the garbage that the ceiling always has room for
 	// Changing a setting stops the world, so small changes are skipped.
 	percentStep = 20
 	ceilingStep = 8 << 20
@@ -25,13 +26,12 @@ const (
 type collector struct{ percent, ceiling uint64 }
 
 func (c *collector) fit() {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+	if os.Getenv("GOGC") != "" {
 		return
 	}
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
-		{Name: "/memory/classes/heap/unused:bytes"},
 	}
 	metrics.Read(samples)
 	live, overhead := samples[0].Value.Uint64(), samples[1].Value.Uint64()
@@ -42,15 +42,15 @@ func (c *collector) fit() {
 	if percent != c.percent {
 		debug.SetGCPercent(int(percent))
 	}
-	if ceiling != c.ceiling {
+	if ceiling != c.ceiling && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(ceiling))
 	}
 	c.percent, c.ceiling = percent, ceiling
 }
 
-// settings takes the live heap, and the memory that is not heap: mostly stacks.
+// settings takes the live heap, and the memory that no collection can free: stacks, and gaps between objects.
 func settings(live, overhead uint64) (percent, ceiling uint64) {
 	percent = min(max(100*garbageBytes/(live+1), minPercent), maxPercent)
-	ceiling = max(ceilingBytes, overhead+live*(100+minPercent)/100)
+	ceiling = max(ceilingBytes, overhead+live*(100+ceilingPercent)/100)
 	return percent - percent%percentStep, (ceiling + ceilingStep - 1) / ceilingStep * ceilingStep
 }

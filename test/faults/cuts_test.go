@@ -31,3 +31,8 @@ func TestCutCarrierOffFromTheStoreAndThenItsPeers(t *testing.T) {
 	needFirewall(t)
 	whilePooling(t, "cut-store:carrier", "cut-node:carrier")
 }
+
+func TestCutPoolingNodesOffFromTheStore(t *testing.T) {
+	needFirewall(t)
+	whilePooling(t, "cut-store", "cut-store:random")
+}

@@ -1,0 +1,35 @@
+package tuning
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
+
+var garbage []byte
+
+// A flood leaves a few objects on each of many pages, and those pages count against Go's limit.
+func TestAFragmentedHeapIsNotCollectedWithoutEnd(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	survivors := make([]*[512]byte, ceilingBytes/512)
+	for i := range survivors {
+		survivors[i] = new([512]byte)
+	}
+	for i := range survivors {
+		if i%16 != 0 {
+			survivors[i] = nil
+		}
+	}
+	runtime.GC()
+	new(collector).fit()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range 2000 {
+		garbage = make([]byte, 16<<10)
+	}
+	if runtime.ReadMemStats(&after); after.NumGC-before.NumGC > 20 {
+		t.Errorf("%d collections for 32 MB of garbage", after.NumGC-before.NumGC)
+	}
+	runtime.KeepAlive(survivors)
+}
