@@ -40,10 +40,11 @@ type Archive interface {
 	Manifest(ctx context.Context, root table.Root) (*archive.Manifest, error)
 }
 
-// Merger writes and uploads one Parquet object with the rows of the given files and versions.
+// Merger writes one Parquet object with the rows of the given versions. It is in the store
+// once uploaded has returned nil.
 type Merger interface {
-	Merge(ctx context.Context, schema table.Schema, key func() string, merged []table.MergedFile,
-		tail []table.Record) (table.MergedFile, error)
+	Copy(ctx context.Context, schema table.Schema, key func() string,
+		tail []table.Record) (f table.MergedFile, uploaded func() error, err error)
 }
 
 // Bucket tells readers where the store is. It holds no keys: readers bring their own.

@@ -67,6 +67,8 @@ type snapshot struct {
 type contents struct {
 	files []table.MergedFile
 	epoch table.Epoch // as snapshot.Epoch
+	// uploads wait for the files that may still be on their way, beside the metadata.
+	uploads []func() error
 }
 
 // horizon is the oldest epoch whose objects may still be handed out.

@@ -105,7 +105,7 @@ func (s *Server) publish(ctx context.Context, name string, wanted uint64, parent
 	// of those wins once, so the rounds are bounded by the number of nodes.
 	for {
 		p, dropped := follow(parent, &snap, c, h)
-		if err := s.upload(ctx, p, dropped); err != nil {
+		if err := s.upload(ctx, p, dropped, c.uploads); err != nil {
 			return nil, err
 		}
 		if won, err := s.cfg.Catalog.SwapSetting(ctx, pointerKey(name), pointer, []byte(p.Stem)); err != nil || won {
@@ -127,25 +127,31 @@ func (s *Server) publish(ctx context.Context, name string, wanted uint64, parent
 func (s *Server) gather(ctx context.Context, snap *table.Snapshot, parent *publication) (contents, error) {
 	copies, copied := reusable(snap, parent)
 	var manifest *archive.Manifest
-	g, ctx := errgroup.WithContext(ctx)
+	g, failed := errgroup.WithContext(ctx) // the uploads outlive the group
 	g.SetLimit(1 + maxMerges)
 	g.Go(func() (err error) {
-		manifest, err = s.cfg.Archive.Manifest(ctx, snap.Root)
+		manifest, err = s.cfg.Archive.Manifest(failed, snap.Root)
 		return err
 	})
 	key := func() string { return newStem(snap) + ".parquet" }
 	missing := runs(snap.Tail, copied)
-	made := make([]table.MergedFile, len(missing))
+	made, uploads := make([]table.MergedFile, len(missing)), make([]func() error, len(missing))
 	for i, run := range missing {
 		g.Go(func() (err error) {
-			made[i], err = s.cfg.Merger.Merge(ctx, snap.Root.Schema, key, nil, run)
+			if failed.Err() != nil {
+				return failed.Err()
+			}
+			made[i], uploads[i], err = s.cfg.Merger.Copy(ctx, snap.Root.Schema, key, run)
+			if err == nil && i < len(missing)-maxMerges {
+				err = uploads[i]()
+			}
 			return err
 		})
 	}
 	if err := g.Wait(); err != nil {
 		return contents{}, err
 	}
-	return contents{files: slices.Concat(manifest.Files, copies.files, made), epoch: copies.epoch}, nil
+	return contents{files: slices.Concat(manifest.Files, copies.files, made), epoch: copies.epoch, uploads: uploads}, nil
 }
 
 // reusable returns parent's copies of the tail and the version that they reach, if they
@@ -192,7 +198,7 @@ func runs(tail []table.Record, after uint64) (all [][]table.Record) {
 }
 
 // upload writes p's objects, all at once: no one looks for them before the pointer moves.
-func (s *Server) upload(ctx context.Context, p *publication, dropped []file) (err error) {
+func (s *Server) upload(ctx context.Context, p *publication, dropped []file, begun []func() error) (err error) {
 	objects := map[string][]byte{}
 	if n := len(p.Snapshots); n > 0 && p.Snapshots[n-1].Stem == p.Stem {
 		if objects[manifestSuffix], objects[listSuffix], err = s.manifests(p, dropped); err != nil {
@@ -206,6 +212,9 @@ func (s *Server) upload(ctx context.Context, p *publication, dropped []file) (er
 		return err
 	}
 	g, ctx := errgroup.WithContext(ctx)
+	for _, uploaded := range begun {
+		g.Go(uploaded)
+	}
 	for suffix, body := range objects {
 		g.Go(func() error { return s.cfg.Store.Put(ctx, p.Stem+suffix, body) })
 	}

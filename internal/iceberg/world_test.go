@@ -99,9 +99,9 @@ func (w *world) SwapSetting(_ context.Context, key string, old, value []byte) (b
 	return same, nil
 }
 
-func (w *world) Merge(_ context.Context, schema table.Schema, key func() string, _ []table.MergedFile,
-	tail []table.Record,
-) (table.MergedFile, error) {
+// Copy's file is in the store only once someone has waited for it.
+func (w *world) Copy(ctx context.Context, schema table.Schema, key func() string, tail []table.Record,
+) (table.MergedFile, func() error, error) {
 	w.mu.Lock()
 	var versions []uint64
 	for _, r := range tail {
@@ -110,6 +110,8 @@ func (w *world) Merge(_ context.Context, schema table.Schema, key func() string,
 		}
 	}
 	f := w.putFile(key(), schema, versions)
+	body, _ := w.store.Get(ctx, f.Object, 0, -1)
+	_ = w.store.Delete(ctx, []string{f.Object})
 	w.copied += len(versions)
 	hook := w.onMerge
 	w.onMerge = nil
@@ -117,7 +119,7 @@ func (w *world) Merge(_ context.Context, schema table.Schema, key func() string,
 	if hook != nil {
 		hook()
 	}
-	return f, nil
+	return f, func() error { return w.store.Put(ctx, f.Object, body) }, nil
 }
 
 func (w *world) putFile(key string, schema table.Schema, versions []uint64) table.MergedFile {

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/rows"
@@ -29,39 +31,56 @@ func everything(schema table.Schema, files []table.MergedFile, tail []table.Reco
 func (s *Scanner) Merge(ctx context.Context, schema table.Schema, key func() string,
 	merged []table.MergedFile, tail []table.Record,
 ) (table.MergedFile, error) {
-	defer tuning.Busy()()
-	p, err := everything(schema, merged, tail)
+	f, uploaded, err := s.startMerge(ctx, schema, key, merged, tail)
+	if err == nil {
+		err = uploaded()
+	}
 	if err != nil {
 		return table.MergedFile{}, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	r, w := io.Pipe()
-	var f table.MergedFile
-	written := make(chan error, 1)
-	go func() {
-		var err error
-		f, err = s.write(ctx, schema, p, w)
-		w.CloseWithError(err)
-		written <- err
-	}()
-
-	var object string
-	body := bufio.NewReader(r)
-	if _, err = body.Peek(1); err == nil {
-		object = key()
-		err = s.fetcher.store.Upload(ctx, object, body)
+	for i := range tail {
+		for j := range tail[i].Writes {
+			s.fresh.remove(keyOf(&tail[i].Writes[j].File))
+		}
 	}
-	r.CloseWithError(err)
-	cancel()
-	if writeErr := <-written; err != nil || writeErr != nil {
-		return table.MergedFile{}, fmt.Errorf("merging: %w", cmp.Or(err, writeErr))
-	}
-	for _, file := range p.writes {
-		s.fresh.remove(keyOf(file))
-	}
-	f.Object = object
 	return f, nil
+}
+
+// Copy is a Merge of a tail that is not being replaced. It returns as soon as the file can be
+// described, which is durable only once uploaded has returned nil.
+func (s *Scanner) Copy(ctx context.Context, schema table.Schema, key func() string, tail []table.Record,
+) (f table.MergedFile, uploaded func() error, err error) {
+	return s.startMerge(ctx, schema, key, nil, tail)
+}
+
+func (s *Scanner) startMerge(ctx context.Context, schema table.Schema, key func() string,
+	merged []table.MergedFile, tail []table.Record,
+) (f table.MergedFile, uploaded func() error, err error) {
+	defer tuning.Busy()()
+	p, err := everything(schema, merged, tail)
+	if err != nil {
+		return f, nil, err
+	}
+	r, w := io.Pipe()
+	key = sync.OnceValue(key)
+	var upload errgroup.Group
+	upload.Go(func() error {
+		body := bufio.NewReader(r)
+		_, err := body.Peek(1)
+		if err == nil {
+			err = s.fetcher.store.Upload(ctx, key(), body)
+		}
+		if r.CloseWithError(err); err != nil {
+			return fmt.Errorf("merging: %w", err)
+		}
+		return nil
+	})
+	f, err = s.write(ctx, schema, p, w)
+	if w.CloseWithError(err); err != nil {
+		return f, nil, cmp.Or(upload.Wait(), err)
+	}
+	f.Object = key()
+	return f, upload.Wait, nil
 }
 
 // offCore is the output of a merge that has one of the cores that merges may use. It frees
