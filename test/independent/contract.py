@@ -190,6 +190,30 @@ class Contract:
             self.lands("api_grown", "old", sequence("p", number + 1), "a repeat after a column was added", duplicate=True)
         self.equal(self.lines("api_grown", version=1), [{"text": "old", "number": None}], "the columns of version 1")
 
+    def column_case(self):
+        def add(name, kind="string"):
+            return self.send("POST", "/v1/tables/api_case/columns", json.dumps({"name": name, "type": kind})).status
+
+        def columns(*names):
+            return [{"name": name, "type": "string"} for name in names]
+
+        for names in (("a", "A"), ("parcelId", "other", "parcelID"), ("é", "É"), ("_Turntable_Version",)):
+            self.refused(self.create("api_never", columns(*names)), 400, f"the columns {names}", code="invalid_request")
+        self.equal(self.create("api_case", columns("Text")).status, 201, "a column with a capital")
+        self.refused(self.create("api_case", columns("text")), 409, "the same table but for case", code="table_exists")
+        self.equal((add("Text"), add("Added")), (200, 201), "a column that is there, and a new one")
+        for name, kind in (("text", "string"), ("TEXT", "int"), ("added", "string"), ("_TURNTABLE_VERSION", "long")):
+            self.equal(add(name, kind) in (400, 409), True, f"adding {name} is refused")
+        kept = ["Text", "Added"]
+        for number in range(5):
+            rivals = [f"{stem}{number}" for stem in ("ab", "aB", "Ab", "AB")]
+            with ThreadPoolExecutor(4) as pool:
+                statuses = list(pool.map(add, rivals))
+            self.equal(sorted(400 if s == 409 else s for s in statuses), [201, 400, 400, 400], f"racing additions of {rivals}")
+            kept += [name for name, status in zip(rivals, statuses) if status == 201]
+        self.equal(self.write("api_case", ndjson({"Text": "a"})).status, 200, "a write after refused columns")
+        self.equal(self.lines("api_case"), [{**dict.fromkeys(kept), "Text": "a"}], "only accepted columns are there, as spelt")
+
     def write_values(self):
         for number, (kind, (good, bad)) in enumerate(VALUES.items()):
             table = f"api_type_{number}"
@@ -229,7 +253,8 @@ class Contract:
     def check_new(self):
         for check in (
             self.tables, self.bad_requests, self.names, self.names_of_unnamed_writes, self.remembered_names,
-            self.largest_body, self.added_columns, self.write_values, self.read_values, self.queries, self.operating,
+            self.largest_body, self.added_columns, self.column_case, self.write_values, self.read_values, self.queries,
+            self.operating,
         ):
             check()
 

@@ -13,7 +13,9 @@ from cluster import wait_until
 from contract import Contract
 from features import followers_resume, interrupted_load, token_rights
 from flood import flood, flood_history
+from pools import carriers, counts, failing_carrier, growth, sparing_all_but
 from proxy import HARMS, StoreProxy
+from timing import blames_the_upload
 from workload import PROBED_TABLES
 
 DROP, RESET, REJECT = "drop", "reject with tcp reset", "reject"
@@ -567,6 +569,140 @@ def blackouts(s):
         s.recover(6)
 
 
+def busier(s):
+    """So that a carrier nearly always has others' files in hand when it is hit."""
+    s.workload.add_writers(6)
+
+
+def column_case(s):
+    Contract(s.client).column_case()
+
+
+def passenger(s):
+    return random.choice(s.others(*carriers(s)))
+
+
+def carrier_kills(s):
+    for how in (signal.SIGKILL, signal.SIGTERM) * 2:
+        with failing_carrier(s) as carrier:
+            s.crash(carrier, how=how)
+        with failing_carrier(s) as carrier:
+            s.crash(carrier, how=how, seconds=0, writing=[])
+    for how, seconds in ((signal.SIGKILL, 3), (signal.SIGTERM, 3), (signal.SIGKILL, 0)):
+        s.crash(passenger(s), how=how, seconds=seconds)
+    s.crash(*carriers(s), "store", seconds=0, writing=[])
+
+
+def pooling_turned_off(s):
+    node = passenger(s)
+    s.cluster.parts[node]["argv"].append("--pool=false")
+    s.crash(node, seconds=0, how=signal.SIGTERM)
+    pooled, uploaded, _ = counts(s, node)
+    s.record.require(pooled == 0 < uploaded, "pooling", f"--pool=false pools nothing: {pooled} of {uploaded}")
+
+
+def carrier_pauses(s):
+    """With short epochs, a pack is too old to commit after 1.5 s and deleted soon after: before and after an eviction."""
+    for seconds in (0.3, 1, 2, 2.5, 4, 17):
+        with failing_carrier(s) as carrier:
+            s.pause(carrier, seconds=seconds, writing=None if seconds > 15 else [])
+    for seconds in (1, 2, 2.5, 8):
+        s.pause(passenger(s), seconds=seconds, writing=[])
+    s.pause(passenger(s), *carriers(s), seconds=2.5, writing=[])
+    deleted = sum(s.client.metric(node, "turntable_deleted_objects_total") for node in s.cluster.names())
+    s.record.require(deleted, "checker", "clean-up ran meanwhile")
+
+
+def carrier_cuts(s):
+    for verdict, one_way in ((DROP, False), (RESET, False), (DROP, True)):
+        with failing_carrier(s) as carrier:
+            s.isolate([carrier], verdict, one_way=one_way)
+    with failing_carrier(s) as carrier:
+        s.cut(s.others(carrier), [carrier], DROP, one_way=True, writing=s.others(carrier), refusing=[carrier])
+    s.isolate([passenger(s)], DROP)
+    carrier = carriers(s)[0]
+    ends = [carrier, random.choice(s.others(carrier))]
+    with sparing_all_but(s, *ends):
+        s.cut(ends[:1], ends[1:], DROP, one_way=True, writing=s.others(*ends), link=ends)
+
+
+def carrier_loses_store_or_catalog(s):
+    for verdict in (RESET, DROP):
+        with failing_carrier(s) as carrier:
+            s.cluster.cut([carrier], ["store"], verdict)
+            refusal = s.client.write(carrier, Write("hot", f"storeless-{carrier}-{len(verdict)}", 2))
+            s.record.require(blames_the_upload(refusal), "checker", f"a failed upload can be told by its answer: {refusal}")
+            s.hold(6, writing=s.others(carrier))
+            s.cluster.heal()
+            s.recover()
+    with failing_carrier(s) as carrier:  # Its packs arrive, and it is not told so.
+        s.cut(["store"], [carrier], DROP, one_way=True, seconds=6, writing=s.others(carrier))
+    for seconds in (2.5, 17):  # It carries on with an epoch that has passed.
+        with failing_carrier(s) as carrier:
+            s.cut([carrier], s.cluster.names("catalog"), DROP, seconds=seconds, writing=s.others(carrier))
+    for part in ("store", "catalog-1"):
+        node = passenger(s)
+        s.cut([node], [part], DROP, seconds=8, writing=s.others(node))
+
+
+def late_packets(s):
+    """Files on their way to the carrier, its packs and its answers arrive epochs late, or after their sender died."""
+    for dies in (False, True):
+        for leg in range(3):
+            carrier = carriers(s)[0]
+            rider = random.choice(s.others(carrier))
+            sender, receivers = ((rider, [carrier]), (carrier, ["store"]), (carrier, s.others(carrier)))[leg]
+            with sparing_all_but(s, carrier, sender):
+                s.cluster.cut([sender], receivers, one_way=True)
+                time.sleep(0.3)
+                if dies:
+                    s.cluster.kill(sender)
+                s.hold(1.8)
+                s.cluster.heal()
+                s.hold(2, writing=s.others(carrier, sender))
+                if dies:
+                    s.cluster.start(sender)
+                s.recover()
+
+
+def carrier_and_bad_store(s):
+    proxy = StoreProxy(s.cluster.parts["store"]["url"])
+    for node in s.cluster.names():
+        argv = s.cluster.parts[node]["argv"]
+        argv[argv.index("--store") + 1] = proxy.url
+    s.crash(*s.cluster.names(), seconds=0, how=signal.SIGTERM)
+    for harm in HARMS:
+        before = {node: counts(s, node) for node in s.others(*carriers(s))}
+        s.record.fault(f"the store's proxy: {harm}")
+        proxy.harm = harm
+        s.hold(7)
+        proxy.harm = None
+        pooled = sum(grown[0] for grown in growth(s, before).values())
+        s.record.require(pooled >= 20, "pooling", f"files are pooled while the store gives '{harm}': {pooled:.0f}")
+    s.recover(10)
+
+
+def carrier_and_lost_store(s):
+    for outage in (lost_store, lambda s: s.crash("store", writing=[]), lambda s: s.pause("store", seconds=6, writing=[]), lost_store):
+        carriers(s)
+        outage(s)
+    carriers(s)
+
+
+def two_pools(s):
+    """Fourteen nodes make two pools, and twelve make one, so most of these faults deal the passengers anew."""
+    for pool, how in ((1, signal.SIGKILL), (0, signal.SIGTERM)):
+        with failing_carrier(s, pool) as carrier:
+            s.crash(carrier, how=how)
+    for harm in (s.crash, s.pause, lambda *nodes: s.cut(nodes, ["store"], DROP, seconds=6, writing=s.others(*nodes))):
+        both = carriers(s)
+        with sparing_all_but(s, *both):
+            harm(*both)
+    both = carriers(s)
+    s.isolate([both[1], *random.sample(s.others(*both), 4)], DROP)
+    carriers(s)
+
+
 @dataclass(frozen=True)
 class Scenario:
     nodes: int
@@ -620,4 +756,12 @@ SCENARIOS = {
     "classic-kills": Scenario(3, (kills, pauses, blackouts), "classic", cloud=True, short_epochs=True),
     "classic-links": Scenario(3, (single_links, bad_network), "classic", short_epochs=True),
     "classic-outages": Scenario(3, (calm, catalog_outages, store_outages), "classic", short_epochs=True),
+    "carrier-kills": Scenario(5, (busier, column_case, carrier_kills, pooling_turned_off), cloud=True),
+    "carrier-pauses": Scenario(5, (busier, carrier_pauses), cloud=True, short_epochs=True),
+    "carrier-cuts": Scenario(5, (busier, carrier_cuts), cloud=True),
+    "carrier-stranded": Scenario(4, (busier, carrier_loses_store_or_catalog), cloud=True, short_epochs=True),
+    "carrier-late": Scenario(5, (busier, late_packets), cloud=True, short_epochs=True),
+    "carrier-bad-store": Scenario(4, (busier, carrier_and_bad_store), cloud=True, short_epochs=True),
+    "carrier-lost-store": Scenario(4, (busier, carrier_and_lost_store), cloud=True),
+    "two-pools": Scenario(14, (two_pools,), cloud=True, short_epochs=True),
 }

@@ -52,7 +52,21 @@ def failure_to_refuse(asked, expectation):
     return None
 
 
+def failed_uploads(events):
+    """Only new writes count, since a repeat may need the store to look its name up."""
+    for spared in select(events, "spared"):
+        asked = during(events, spared)
+        for event in (e for node in spared["nodes"] for e in select(asked[node], "write")):
+            if blames_the_upload(event):
+                yield "passengers", f"{event['node']} failed a write sent at {event['start']:.1f} s: {event['problem']}"
+
+
+def blames_the_upload(event):
+    return any(word in event.get("problem", {}).get("detail", "") for word in ("upload", "carrier", "store"))
+
+
 def check(events):
+    yield from failed_uploads(events)
     for expectation in select(events, "expectation"):
         asked, why = during(events, expectation), cause(events, expectation)
         for delay, node, table in delays(asked, expectation, expectation["writing"]):

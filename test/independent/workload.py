@@ -45,6 +45,10 @@ class Workload:
         for activity, pause in activities:
             self._spawn(self._loop, activity, pause)
 
+    def add_writers(self, count):
+        for _ in range(count):
+            self._spawn(self._loop, self._append, 0.03)
+
     def stop(self):
         self._stopping.set()
         while self._threads:
