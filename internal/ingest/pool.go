@@ -83,7 +83,16 @@ func (p *passenger) busy(now time.Duration, s *schedule) bool {
 
 // boards reports whether a small file should go to the carrier.
 func (p *passenger) boards(now time.Duration, s *schedule) bool {
-	return now >= p.rested && s.timings >= minTimings && s.median >= minPooledMedian && !p.busy(now, s)
+	return now >= p.rested && s.slow() && !p.busy(now, s)
+}
+
+func (s *schedule) slow() bool { return s.timings >= minTimings && s.median >= minPooledMedian }
+
+// StoreIsSlow reports whether this node has found the store to be much slower than a peer.
+func (u *Uploader) StoreIsSlow() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.schedule.slow()
 }
 
 // patience is long enough that only a carrier in trouble outlasts it. A passenger's idea of

@@ -86,11 +86,13 @@ func (h holders) Send(address string, m *scan.Message) {
 	h.send(new(wire.Writer), address, copyFrame, m)
 }
 
-// Address is "" with classic turns, where a tail's files are spread over all the nodes.
+// Address is "" with classic turns, where a tail's files are spread over all the nodes, and
+// where the store is so quick that troubling the holder would gain nothing.
 func (h holders) Address(holder table.Incarnation) string {
 	s := h.liveness.standing()
-	if m, alive := s.View.Find(holder); alive && holder != s.Self && s.InTouch() && h.config.Turns == commit.Shared {
-		return m.Address
+	m, alive := s.View.Find(holder)
+	if !alive || holder == s.Self || !s.InTouch() || h.config.Turns != commit.Shared || !h.uploader.StoreIsSlow() {
+		return ""
 	}
-	return ""
+	return m.Address
 }

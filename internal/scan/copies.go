@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -22,10 +23,12 @@ import (
 const MaxCopyBytes = 8 << 10
 
 const (
-	// borrowPatience is all that a holder in trouble can add to a read.
+	// A holder that is late, or refuses, is left alone for a while.
 	borrowPatience = 20 * time.Millisecond
-	// A holder's work is writes. It lends so many bytes a second, and a request counts as some.
-	lendRate    = 16 << 20
+	borrowRest     = time.Second
+	// A holder's work is writes, and its heartbeats queue behind what it lends. It lends so
+	// many bytes a second, and a request counts as some.
+	lendRate    = 8 << 20
 	requestCost = 16 << 10
 )
 
@@ -41,7 +44,7 @@ type Peers interface {
 type Message struct {
 	ID     uint64
 	Wanted []table.File // none in an answer
-	Copies [][]byte     // in the order wanted; empty for a file that is not lent
+	Copies [][]byte     // in the order wanted, and empty for one that is not there; none in a refusal
 }
 
 // Encode appends m.
@@ -75,11 +78,13 @@ func (m *Message) Decode(r *wire.Reader) {
 type lender struct {
 	Peers
 	allowance *rate.Limiter
-	asked     sync.Map // a request's ID → chan [][]byte
+	asked     sync.Map                                 // a request's ID → chan [][]byte
+	spared    *lru.Cache[table.Incarnation, time.Time] // until when
 }
 
 func newLender(peers Peers) *lender {
-	return &lender{Peers: peers, allowance: rate.NewLimiter(lendRate, lendRate/4)}
+	spared, _ := lru.New[table.Incarnation, time.Time](256) // fails only for a size below 1
+	return &lender{Peers: peers, allowance: rate.NewLimiter(lendRate, lendRate/4), spared: spared}
 }
 
 func isCopy(data []byte, f *table.File) bool {
@@ -96,7 +101,7 @@ func (s *Scanner) Remember(f table.File, data []byte) {
 
 // borrow fills the gaps in data that it can with the holder's copies of files.
 func (s *Scanner) borrow(ctx context.Context, holder table.Incarnation, files []*table.File, data [][]byte, keep bool) {
-	if s.lender.Peers == nil {
+	if until, _ := s.lender.spared.Peek(holder); s.lender.Peers == nil || time.Now().Before(until) {
 		return
 	}
 	request := Message{ID: rand.Uint64()}
@@ -114,17 +119,22 @@ func (s *Scanner) borrow(ctx context.Context, holder table.Incarnation, files []
 	s.lender.asked.Store(request.ID, answer)
 	defer s.lender.asked.Delete(request.ID)
 	s.lender.Send(address, &request)
+	var copies [][]byte
 	select {
 	case <-ctx.Done():
+		return
 	case <-time.After(borrowPatience):
-	case copies := <-answer:
-		for n, i := range gaps[:min(len(gaps), len(copies))] {
-			if !isCopy(copies[n], files[i]) {
-				continue
-			}
-			if data[i] = copies[n]; keep {
-				s.fetcher.cache.add(keyOf(files[i]), data[i])
-			}
+	case copies = <-answer:
+	}
+	if copies == nil {
+		s.lender.spared.Add(holder, time.Now().Add(borrowRest))
+	}
+	for n, i := range gaps[:min(len(gaps), len(copies))] {
+		if !isCopy(copies[n], files[i]) {
+			continue
+		}
+		if data[i] = copies[n]; keep {
+			s.fetcher.cache.add(keyOf(files[i]), data[i])
 		}
 	}
 }
@@ -137,13 +147,14 @@ func (s *Scanner) Receive(from string, m *Message) {
 		}
 		return
 	}
-	answer, cost := Message{ID: m.ID}, requestCost
-	for i := range m.Wanted {
-		data := s.fresh.get(keyOf(&m.Wanted[i]))
-		answer.Copies, cost = append(answer.Copies, data), cost+len(data)
+	answer, cost := Message{ID: m.ID}, int64(requestCost)
+	for _, f := range m.Wanted {
+		cost += min(f.Length, maxCachedSize)
 	}
-	if !s.lender.allowance.AllowN(time.Now(), cost) {
-		answer.Copies = nil
+	if s.lender.allowance.AllowN(time.Now(), int(cost)) {
+		for i := range m.Wanted {
+			answer.Copies = append(answer.Copies, s.fresh.get(keyOf(&m.Wanted[i])))
+		}
 	}
 	s.lender.Send(from, &answer)
 }

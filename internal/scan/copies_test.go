@@ -75,8 +75,21 @@ func TestAHolderLendsOnlySoMuch(t *testing.T) {
 		for range reads {
 			w.expect(t, allRows, lines(0, 4))
 		}
-		if lent := 2*reads - w.gets.Load(); lent < 100 || lent > 300 {
+		if lent := 2*reads - w.gets.Load(); lent < 50 || lent > 150 {
 			t.Errorf("%d of %d reads at one instant were lent a copy", lent, reads)
+		}
+	})
+}
+
+func TestASilentHolderIsLeftAloneForAWhile(t *testing.T) {
+	const writes = 2000
+	withHolder(t, writes, func(*scan.Message) bool { return false }, func(t *testing.T, w *world) {
+		for _, want := range []time.Duration{20 * time.Millisecond, 0, 20 * time.Millisecond} {
+			began := time.Now()
+			if w.expect(t, allRows, lines(0, 2*writes)); time.Since(began) != want {
+				t.Errorf("a read took %v, not %v", time.Since(began), want)
+			}
+			time.Sleep(600 * time.Millisecond)
 		}
 	})
 }

@@ -63,7 +63,7 @@ func (s *Scanner) startMerge(ctx context.Context, schema table.Schema, key func(
 	}
 	r, w := io.Pipe()
 	key = sync.OnceValue(key)
-	var upload errgroup.Group
+	upload, ctx := errgroup.WithContext(ctx)
 	upload.Go(func() error {
 		body := bufio.NewReader(r)
 		_, err := body.Peek(1)

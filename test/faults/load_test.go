@@ -5,7 +5,10 @@
 package faults
 
 import (
+	"context"
 	"io"
+	"os/exec"
+	"sync"
 	"testing"
 	"time"
 
@@ -75,13 +78,26 @@ func whilePooling(t *testing.T, faults ...string) {
 	t.Parallel()
 	shape := slowCluster(4, "shared")
 	shape.StoreLatency = 25 * time.Millisecond
-	report := inject(t, shape, faults)
+	// Reads and merges mostly use the holder's copies, so only verify shows that each file is
+	// in the store where its carrier said. It must look before a checkpoint replaces the file.
+	shape.Dir = t.TempDir()
+	verified := 0
+	report := inject(t, shape, faults, func() {
+		out, err := exec.Command(cluster.Binary(t), "verify", "--dir", shape.Dir).CombinedOutput()
+		if verified++; err != nil {
+			t.Errorf("verify: %v: %s", err, out)
+		}
+	})
+	if verified == 0 {
+		t.Error("the store was never verified")
+	}
 	if pooled := report.Counters["pooled_files"]; pooled < float64(report.Counts.Acknowledged)/10 {
 		t.Errorf("only %.0f of %d writes were pooled, which proves nothing", pooled, report.Counts.Acknowledged)
 	}
 }
 
-func inject(t *testing.T, shape up.Config, faults []string) *bench.Report {
+// inject also calls each of meanwhile, again and again while the load runs.
+func inject(t *testing.T, shape up.Config, faults []string, meanwhile ...func()) *bench.Report {
 	specs, err := fault.Parse(faults)
 	if err != nil {
 		t.Fatal(err)
@@ -94,6 +110,17 @@ func inject(t *testing.T, shape up.Config, faults []string) *bench.Report {
 		t.Fatal(err)
 	}
 	config.Faults = injector
+	var beside sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer beside.Wait()
+	defer stop()
+	for _, f := range meanwhile {
+		beside.Go(func() {
+			for time.Sleep(3 * time.Second); ctx.Err() == nil; time.Sleep(3 * time.Second) {
+				f()
+			}
+		})
+	}
 	report := check(t, config)
 	if report.Waits[bench.ReadBack].Count() == 0 {
 		t.Error("nothing was read while the faults lasted")
