@@ -27,12 +27,14 @@ const (
 	// Pooling is for a store that is much slower than a peer, and has been timed well enough.
 	minPooledMedian = 8 * time.Millisecond
 	minTimings      = 16
-	// A node with more small files than this on their way at once has packs enough of its
-	// own, and is neither passenger nor carrier. A file counts once more for each fileBytes, which bounds what a carrier is sent.
-	maxPooledLoad = 5.5
-	fileBytes     = 8 << 10
-	loadMemory    = 250 * time.Millisecond // short, so that a surge does not all land on the carrier
-	maxCarried    = 1024
+	// A node with more small files than this on their way at once has packs enough of its own.
+	// A file counts once more for each fileBytes, which bounds what a carrier is sent. Carriers
+	// hold out longer than passengers, or at an even load they would refuse at every flicker.
+	maxPassengerLoad = 6.5
+	maxCarrierLoad   = 10
+	fileBytes        = 8 << 10
+	loadMemory       = 250 * time.Millisecond // short, so that a surge does not all land on the carrier
+	maxCarried       = 1024
 
 	// A passenger that waits longer on average than it would alone does without its carrier
 	// for a while: twice as long each time, unless many files have gone well since.
@@ -77,13 +79,13 @@ func (p *passenger) loadAt(now time.Duration) float64 {
 	return p.load * math.Exp(float64(p.loaded-now)/float64(loadMemory))
 }
 
-func (p *passenger) busy(now time.Duration, s *schedule) bool {
-	return p.loadAt(now)*s.median.Seconds() >= maxPooledLoad
+func (p *passenger) underWay(now time.Duration, s *schedule) float64 {
+	return p.loadAt(now) * s.median.Seconds()
 }
 
 // boards reports whether a small file should go to the carrier.
 func (p *passenger) boards(now time.Duration, s *schedule) bool {
-	return now >= p.rested && s.slow() && !p.busy(now, s)
+	return now >= p.rested && s.slow() && p.underWay(now, s) < maxPassengerLoad
 }
 
 func (s *schedule) slow() bool { return s.timings >= minTimings && s.median >= minPooledMedian }
@@ -187,7 +189,8 @@ func (u *Uploader) Receive(from string, m *Message) {
 		for _, at := range m.Places {
 			u.arrive(from, m.Object, at)
 		}
-	case pool.Ready() != nil || u.passenger.busy(now, &u.schedule) || len(m.File) > maxRiderBytes || len(u.schedule.files) >= maxCarried:
+	case pool.Ready() != nil || u.passenger.underWay(now, &u.schedule) >= maxCarrierLoad ||
+		len(m.File) > maxRiderBytes || len(u.schedule.files) >= maxCarried:
 		pool.Send(from, &Message{Places: []Place{{ID: m.ID}}})
 	default:
 		u.seated[from] = now

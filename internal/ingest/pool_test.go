@@ -121,6 +121,7 @@ func TestPoolingIsQuickerAndCheaperUntilANodeHasPacksEnoughOfItsOwn(t *testing.T
 	}{
 		"a tenth of the load": {0, 6.25, figures{65 * ms, 250 * ms, 1.2, 2}},
 		"the load":            {0, 62.5, figures{40 * ms, 80 * ms, 0.55, 2}},
+		"twice the load":      {0, 125, figures{55 * ms, 120 * ms, 0.35, 2}},
 		"five times the load": {0, 312.5, figures{90 * ms, 150 * ms, 0.5, 0.3}},
 		"gathering":           {25 * ms, 62.5, figures{100 * ms, 200 * ms, 0.07, 2}},
 	} {
