@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -83,6 +84,8 @@ func (s *Scanner) startMerge(ctx context.Context, schema table.Schema, key func(
 	return f, upload.Wait, nil
 }
 
+const maxMergePause = 250 * time.Millisecond
+
 // offCore is the output of a merge that has one of the cores that merges may use. It frees
 // the core while it waits for the store.
 type offCore struct {
@@ -104,8 +107,14 @@ func (s *Scanner) write(ctx context.Context, schema table.Schema, p plan, w io.W
 		if err := s.mergeCores.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer s.mergeCores.Release(1)
-		return compute()
+		began := time.Now()
+		err := compute()
+		s.mergeCores.Release(1)
+		// Merged files can wait, and on a small machine a whole core is more than writes can spare.
+		if len(p.files) > 0 && tuning.Cores < 4 && tuning.Strained() {
+			time.Sleep(min(time.Since(began), maxMergePause))
+		}
+		return err
 	}
 	for part, err := range s.parts(ctx, p) {
 		if err == nil {

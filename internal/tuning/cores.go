@@ -10,6 +10,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -19,10 +20,17 @@ const (
 	// Shares of one core. More threads use more CPU for the same work, hence the gap.
 	widenAbove  = 0.6
 	narrowBelow = 0.45
+	// Over about ten seconds, which one merge does not fill.
+	strainedAbove, strainLooks = 0.5, 40
 )
 
 // Cores is how many cores the process was given.
 var Cores = runtime.GOMAXPROCS(0)
+
+var strained atomic.Bool
+
+// Strained reports whether the process has needed much CPU for a good while.
+func Strained() bool { return strained.Load() }
 
 var state struct {
 	sync.Mutex
@@ -57,6 +65,7 @@ func setNarrow(narrow bool) {
 // Run tunes the whole process until ctx ends. Without it Busy does nothing.
 func Run(ctx context.Context) {
 	var heap collector
+	var strain float64
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	for used, looked := cpuTime(), time.Now(); ; {
@@ -71,7 +80,9 @@ func Run(ctx context.Context) {
 		state.Lock()
 		setNarrow(state.busy == 0 && (share < narrowBelow || state.narrow && share <= widenAbove))
 		state.Unlock()
-		heap.fit()
+		strain += (min(share, 1) - strain) / strainLooks
+		strained.Store(strain > strainedAbove)
+		heap.fit(Strained())
 	}
 }
 

@@ -1,6 +1,7 @@
 package tuning
 
 import (
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -18,6 +19,8 @@ const (
 	minPercent, maxPercent = 60, 400
 	ceilingBytes           = 144 << 20
 	ceilingPercent         = 40 // the garbage that the ceiling always has room for
+	// A node that is short of CPU spends memory instead: no ceiling, and so many times the garbage.
+	strainedFactor = 3
 	// Changing a setting stops the world, so small changes are skipped.
 	percentStep = 20
 	ceilingStep = 8 << 20
@@ -25,7 +28,7 @@ const (
 
 type collector struct{ percent, ceiling uint64 }
 
-func (c *collector) fit() {
+func (c *collector) fit(strained bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -39,6 +42,10 @@ func (c *collector) fit() {
 		overhead -= heap.Value.Uint64()
 	}
 	percent, ceiling := settings(live, overhead)
+	if strained {
+		percent, _ = settings(live/strainedFactor, 0)
+		ceiling = math.MaxInt64
+	}
 	if percent != c.percent {
 		debug.SetGCPercent(int(percent))
 	}

@@ -22,7 +22,7 @@ func TestAFragmentedHeapIsNotCollectedWithoutEnd(t *testing.T) {
 		}
 	}
 	runtime.GC()
-	new(collector).fit()
+	new(collector).fit(false)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for range 2000 {
