@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from client import Write
@@ -22,6 +23,7 @@ DROP, RESET, REJECT = "drop", "reject with tcp reset", "reject"
 LOSSY = "numgen random mod 100 < 15 drop"
 SMALL_PACKETS_ONLY = "meta length > 400 drop"  # Lets heartbeats through, and little else.
 CLOUD = ("--store-latency", "25ms", "--catalog-latency", "5ms", "--peer-latency", "1ms")
+PASSENGER_REFUSES_WITHIN = 15  # The documents say "some seconds" after it loses the store.
 
 
 class Stage:
@@ -290,11 +292,12 @@ def holder_loses_store(s):
     s.cut([holder], [name for name in s.cluster.parts if name != holder], DROP, writing=s.others(holder), refusing=[holder])
 
 
+def checkpoints(s, node):
+    return sum(v["kind"] == "checkpoint" for v in flood_history(s.client, node))
+
+
 def one_loses_store(s):
     """A node that has lost only the store acknowledges nothing new, and the others write and make checkpoints."""
-    def checkpoints(node):
-        return sum(v["kind"] == "checkpoint" for v in flood_history(s.client, node))
-
     def cut_off(victim, verdict, seconds):
         s.cluster.cut([victim], ["store"], verdict)
         body = f"storeless-{victim}-{seconds}"
@@ -307,9 +310,9 @@ def one_loses_store(s):
         holder = flood_history(s.client, "node-1")[-1]["node"]
         witness = s.others(holder)[0]
         cut_off(holder, DROP, 5)
-        before = checkpoints(witness)
+        before = checkpoints(s, witness)
         s.hold(85, writing=s.others(holder))
-        s.record.require(checkpoints(witness) > before, "recovery", "checkpoints go on within 90 s of the holder losing the store")
+        s.record.require(checkpoints(s, witness) > before, "recovery", "checkpoints go on within 90 s of the holder losing the store")
         s.cluster.heal()
         s.recover()
 
@@ -645,6 +648,59 @@ def carrier_loses_store_or_catalog(s):
         s.cut([node], [part], DROP, seconds=8, writing=s.others(node))
 
 
+def one_of_a_pool_loses_store(s):
+    """As one_loses_store, but a passenger may go on for some seconds. A carrier may not."""
+    def cut_off(victim, carrier, verdict):
+        s.cluster.cut([victim], ["store"], verdict)
+        start = s.record.now()
+        time.sleep(0 if victim == carrier else PASSENGER_REFUSES_WITHIN)
+        for _ in range(3):
+            sent = s.record.now()
+            body = f"storeless-{victim}-{sent * 1000:.0f}"
+            status = s.client.write(victim, Write("hot", body, 2, body))["status"]
+            s.record.require(status == 503, "answers", f"{victim} refuses writes {sent - start:.1f} s without the store: {status}")
+            time.sleep(1)
+        return start
+
+    def under_flood():
+        time.sleep(3)
+        holder = flood_history(s.client, "node-1")[-1]["node"]
+        witness = s.others(holder)[0]
+        with ThreadPoolExecutor(1) as aside:
+            refusals = aside.submit(cut_off, holder, carrier, DROP)
+            s.hold(5, writing=s.others(holder))
+            before = checkpoints(s, witness)
+            s.hold(85, writing=s.others(holder))
+            s.record.require(checkpoints(s, witness) > before, "recovery", "checkpoints go on within 90 s of the holder losing the store")
+            refusals.result()
+        s.cluster.heal()
+        s.recover()
+
+    for verdict, is_carrier in ((RESET, False), (DROP, False), (RESET, True), (DROP, True)):
+        carrier = carriers(s)[0]
+        victim = carrier if is_carrier else random.choice(s.others(carrier))
+        start = cut_off(victim, carrier, verdict)
+        time.sleep(max(0, start + 17 - s.record.now()))
+        s.expect(start, writing=s.others(victim))
+        s.cluster.heal()
+        s.recover()
+    carrier = carriers(s)[0]
+    flood(s.client, 10, 100, under_flood)
+
+
+def carried_writes_outlive_all_copies(s):
+    """What a passenger acknowledges without the store is in the store, and not just in some node's memory."""
+    node, nodes = passenger(s), s.cluster.names()
+    s.cluster.cut([node], ["store"])
+    start = s.record.now()
+    went_on = wait_until(lambda: all(s.workload.probed_at[node, table] > start for table in PROBED_TABLES), 5)
+    s.record.require(went_on, "passengers", f"{node} goes on through its carrier when it has just lost the store")
+    s.cluster.kill(*nodes)
+    s.cluster.heal()
+    s.cluster.start(*nodes)
+    s.recover()
+
+
 def late_packets(s):
     """Files on their way to the carrier, its packs and its answers arrive epochs late, or after their sender died."""
     for dies in (False, True):
@@ -711,13 +767,15 @@ class Scenario:
     catalog_members: int = 1
     cloud: bool = False
     short_epochs: bool = False
+    pool: bool = True
 
     def flags(self):
         sizes = ["--nodes", str(self.nodes), "--catalog-members", str(self.catalog_members)]
         return [*sizes, "--turns", self.turns, *(CLOUD if self.cloud else ())]
 
     def environment(self):
-        return {"TURNTABLE_EPOCH_LENGTH": "500ms"} if self.short_epochs else {}
+        epochs = {"TURNTABLE_EPOCH_LENGTH": "500ms"} if self.short_epochs else {}
+        return epochs if self.pool else {**epochs, "TURNTABLE_POOL": "false"}
 
 
 SCENARIOS = {
@@ -745,7 +803,8 @@ SCENARIOS = {
     "creeping-five": Scenario(5, (creeping_isolation,)),
     "roaming": Scenario(5, (roaming_cut,)),
     "classic-roaming": Scenario(5, (roaming_cut,), "classic"),
-    "storeless": Scenario(3, (one_loses_store, lost_store_and_restart), cloud=True),
+    "storeless": Scenario(3, (one_loses_store, lost_store_and_restart), cloud=True, pool=False),
+    "pooled-storeless": Scenario(3, (carried_writes_outlive_all_copies, one_of_a_pool_loses_store, lost_store_and_restart), cloud=True),
     "flood": Scenario(3, (valid_flood,), cloud=True),
     "flood-and-kill": Scenario(3, (flood_and_kill,), cloud=True),
     "followers": Scenario(3, (followers_resume,), short_epochs=True),
