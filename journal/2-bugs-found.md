@@ -33,7 +33,10 @@
 | With one node cut off from the catalog and the link between the other two broken, each of those counted the first as on its side, and they took the view from each other for ever: 13 evictions in 30 s. | review, then a script | A node that says it is stuck counts for no side. `bug-two-nodes-take-the-view-from-each-other.script`. It went on where the counted node looks well (52 evictions in 60 s when both sides have a broken link inside), so a node that took the view in vain now waits two minutes. `bug-two-broken-sides-take-the-view-from-each-other.script` |
 | When a holder alone had lost the store, no one made its table's checkpoints for 95 s: the deputy for each epoch could be that same holder. Nothing was lost. | the second independent check, 1 run of 2 | The keeper is never its own deputy. `TestADeputyIsAnyoneButTheKeeper` |
 | The only survivor of a cluster was out of the view on an 8 s probation, which a dead member's delayed renewal then restarted. It was back later than the promised 15 s. | simulator, 2 seeds in a second million (694616, 812172) | There is no probation when no member is left. `bug-probation-with-no-one-left.script` |
-| With one node cut off from the catalog and the link between the other two broken, each of those counted the first as on its side, and they took the view from each other for ever: 13 evictions in 30 s. | review, then a script | A node that says it is stuck counts for no side. `bug-two-nodes-take-the-view-from-each-other.script`. **Not fixed** where the counted node looks well: its commits hang (38 evictions in 60 s, three nodes), or both sides have a broken link inside (52, six nodes). In one simulated run of each, at least three quarters of the writes still landed and no healthy node stalled for 15 s. |
 | When the catalog's leader lost power, swaps that a follower had passed on to it waited out their 2 s timeout, although there was a new leader. | fault runs on separate machines | A call ends when a new leader is found. `TestACallThatALostLeaderTookWithItEndsWhenTheNextIsFound` |
 | After that stall, readers of the large versions that followed used up the store's 20,000 file descriptors, and uploads failed: 6.1 s in all. | the same run | At most 256 GETs in flight a node. `TestAFloodOfReadsIsBoundedAndHoldsUpNoWrite` |
 | The bundled store let its log grow to twice the live data whatever the disk's size, and copied out of turn only once it was refusing puts. | a long run on separate machines, stopped before the disk filled | It reclaims once garbage exceeds the free space. `6-ten-times.md` |
+| Columns named `a` and `A` were both accepted, and DuckDB and Spark take them for one. | review | Names must differ by more than case. |
+| A carrier with no writes of its own never noticed that it had lost the store, so every passenger's file waited for it first. A passenger's patience stayed at seconds for half an hour after a slow spell. | review, in virtual time | `TestACarrierWithNoFilesOfItsOwnNoticesThatItHasLostTheStore`, `TestPatienceComesBackDownAfterASlowSpell` |
+| On a fragmented heap the memory ceiling made the collector run without end. | review | `4-memory.md` |
+| Reads that borrowed the holder's copies no longer failed on a damaged store. Their rows were right. | review, then `TestDamagedBytesAreNeitherServedNorCached` and `TestRotOnTheStoresDiskFailsTheRead` | Only a node that has found the store slow borrows. The tests are unchanged. `4-reading-from-the-holder.md` |

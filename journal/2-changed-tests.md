@@ -57,3 +57,13 @@ The stricter scripts passed at their first run, under 20 seeds each. This check'
 
 Two in `a7eaebf`, read by someone who did not write them. A probe of a node that no longer exists is recorded as unsent instead of crashing the checker, and the
 flooded table's history, which is judged by a check of its own, is left out of the general record. Neither changes a limit, a timing or a workload.
+
+## Since pooling
+
+Each was read by someone who did not make it.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 380ba58 | The load tests' set-up is shared with the new ones that strike carriers. | No limit, timing, workload or seed changed. |
+| dbdc6a2 | `TestPlantedBugsAreCaught` failed once: the load repeated the one write that the fake server had dropped, and so mended the loss. The fake now calls that repeat a duplicate. | The test was wrong, and is as strict. With the victim at each of 126 places, the old fake lost nothing in 27 and the new one in none. |
+| 52c5027 | The independent check's `storeless` failed: it demanded 503 from a node without the store, and a passenger wrote, durably, through its carrier. It now runs with pooling off, and a new scenario covers the default. | The test was wrong: no promise demands that refusal. Its assertions are unchanged. The new one gives a passenger 15 s before it must refuse, which is the one relaxation, and counts checkpoints from 5 s after the cut. |

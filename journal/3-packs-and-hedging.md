@@ -46,4 +46,6 @@ At the Harrowgate load packs alone save nothing, since a node's writes are 16 ms
 **Wrong guess.** We took bytes to be free. On separate machines at four times the load each file went about four times, and the store's bytes were the first limit. Since `02bbaab` a node spends at most 512 KiB a second on copies that are not late yet, so a
 busy node gains less than the model's last line: in virtual time the upload's p99 is 61 ms at the Harrowgate load, and 76 ms with 0.42 PUTs at five times it (`TestPutsStayWithinTheirBudgetAndNoFileStarves`). A nearly idle node has few packs to ride in, and gets 99 ms.
 
+Later, [pooling](3-pooled-uploads.md) paid that network hop after all, for more packs to ride in.
+
 **What this does not show.** The imitated store draws each request's latency independently, which is the best case for hedging. Where a real store's slow requests come together, it gains less. None of this was run on Amazon S3.

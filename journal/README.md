@@ -36,6 +36,7 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 - [Turn length](3-turn-length.md): it costs messages, and does not show in the wait.
 - [Where names live](3-where-names-live.md): packed in the version record, or a catalog key each.
 - [Packs and hedging](3-packs-and-hedging.md): overtaking a slow PUT with one that was going anyway.
+- [Pooled uploads](3-pooled-uploads.md): twelve nodes share their packs, for a quarter off p99 and half the PUTs.
 - [Uneven traffic](3-uneven-traffic.md): bursts, backlogs, a slow store, and one very hot table.
 - [Stalls](3-stalls.md): how long other writers wait when a node fails, and overload.
 - [Overload](3-overload.md): refusing by the length of the queue, and keeping a flooded node in touch.
@@ -48,6 +49,8 @@ For the heart of it, read the baseline, shared turns, fencing and liveness.
 - [Clean-up](4-clean-up.md): deleting by epochs, never by a clock.
 - [Merged files](4-merged-files.md): splicing row groups, and checksums for ranges.
 - [Lookups](4-lookups.md): finding one parcel in 11 million rows.
+- [Reading from the holder](4-reading-from-the-holder.md): the newest rows without the store, and DuckDB's scan.
+- [Memory](4-memory.md): a peak and a creep that only a long run shows.
 - [Following](4-following.md): telling a follower how far it has got.
 - [Publishing for Iceberg](4-iceberg-publishing.md): making metadata for a table whose head never stands still.
 - [Iceberg engines](4-iceberg-engines.md): two gave wrong answers over valid metadata.

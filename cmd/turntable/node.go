@@ -73,7 +73,7 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&turns, "turns", string(commit.Shared), "how nodes take turns, the same on all: shared, or classic")
 	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")
 	flags.DurationVar(&config.Gather, "gather", 0,
-		"the time between one node's uploads; 250ms needs a tenth of the PUTs (default: a small share of the store's latency)")
+		"the time between one node's uploads; 25ms needs a seventh of the PUTs (default: a small share of the store's latency)")
 	flags.BoolVar(&config.Hedge, "hedge", true, "get round slow uploads by sending small files again in later packs")
 	flags.BoolVar(&config.Pool, "pool", true, "upload small files through one of every twelve nodes, where that is quicker")
 	flags.Int64Var(&config.MaxBody, "max-body", api.DefaultMaxBody, "the largest body of a write, in bytes")
