@@ -91,7 +91,8 @@ func New(ctx context.Context, c Config) *Uploader {
 	u := &Uploader{
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
 		troubled: make(chan struct{}, 1), schedule: schedule{gather: c.Gather, hedge: c.Hedge},
-		trips: map[uint64]trip{}, lastTrip: mathrand.Uint64(), seated: map[string]time.Duration{},
+		passenger: passenger{carriers: map[string]*carrier{}},
+		trips:     map[uint64]trip{}, lastTrip: mathrand.Uint64(), seated: map[string]time.Duration{},
 	}
 	u.timer = time.AfterFunc(time.Hour, func() {
 		u.mu.Lock()

@@ -36,7 +36,7 @@ const (
 	loadMemory       = 250 * time.Millisecond // short, so that a surge does not all land on the carrier
 	maxCarried       = 1024
 
-	// A passenger that waits longer on average than it would alone does without its carrier
+	// A passenger that waits longer on average than it would alone does without that carrier
 	// for a while: twice as long each time, unless many files have gone well since.
 	firstRest, maxRest = time.Second, 32 * time.Second
 	forgivingFiles     = 128
@@ -51,8 +51,8 @@ const (
 
 // Pool is how an Uploader reaches the others. Its functions must not block.
 type Pool interface {
-	// Carrier returns the address of the node that should upload for this one, or "".
-	Carrier() string
+	// Carriers returns the addresses of the few nodes that may upload for this one, best first.
+	Carriers() []string
 	// Ready is nil while this node may vouch for uploads.
 	Ready() error
 	// Send may lose the message, and does not keep it.
@@ -61,13 +61,33 @@ type Pool interface {
 
 // passenger decides whether a file goes to the carrier. It does no I/O.
 type passenger struct {
-	load   float64 // files a second, weighed by size
-	loaded time.Duration
-	wait   time.Duration // the mean for pooled files; 0 until there is one
-	files  int           // that have gone into that mean
-	rest   time.Duration
-	rested time.Duration // when the last rest ends
-	probed time.Duration
+	load     float64 // files a second, weighed by size
+	loaded   time.Duration
+	probed   time.Duration
+	carriers map[string]*carrier
+}
+
+// carrier is how one has served this node.
+type carrier struct {
+	address string
+	wait    time.Duration // the mean for its files; 0 until there is one
+	files   int           // that have gone into that mean
+	rest    time.Duration
+	rested  time.Duration // when the last rest ends
+}
+
+// choose returns the first of these carriers that is not being rested, and forgets all others.
+func (p *passenger) choose(now time.Duration, addresses []string) *carrier {
+	maps.DeleteFunc(p.carriers, func(a string, _ *carrier) bool { return !slices.Contains(addresses, a) })
+	for _, a := range addresses {
+		if p.carriers[a] == nil {
+			p.carriers[a] = &carrier{address: a}
+		}
+		if c := p.carriers[a]; now >= c.rested {
+			return c
+		}
+	}
+	return nil
 }
 
 // count notes one of this node's own small files.
@@ -83,9 +103,9 @@ func (p *passenger) underWay(now time.Duration, s *schedule) float64 {
 	return p.loadAt(now) * s.median.Seconds()
 }
 
-// boards reports whether a small file should go to the carrier.
+// boards reports whether a small file should go to a carrier.
 func (p *passenger) boards(now time.Duration, s *schedule) bool {
-	return now >= p.rested && s.slow() && p.underWay(now, s) < maxPassengerLoad
+	return s.slow() && p.underWay(now, s) < maxPassengerLoad
 }
 
 func (s *schedule) slow() bool { return s.timings >= minTimings && s.median >= minPooledMedian }
@@ -99,32 +119,32 @@ func (u *Uploader) StoreIsSlow() bool {
 
 // patience is long enough that only a carrier in trouble outlasts it. A passenger's idea of
 // the store follows slowly, so after a slow spell the carrier's own record is the better guide.
-func (p *passenger) patience(s *schedule) time.Duration {
-	return 4*min(s.median, cmp.Or(p.wait*3/2, s.median)) + 2*s.gather
+func (c *carrier) patience(s *schedule) time.Duration {
+	return 4*min(s.median, cmp.Or(c.wait*3/2, s.median)) + 2*s.gather
 }
 
 // waited notes how long a pooled file took.
-func (p *passenger) waited(now, wait time.Duration, s *schedule) {
-	if now < p.rested {
+func (c *carrier) waited(now, wait time.Duration, s *schedule) {
+	if now < c.rested {
 		return
 	}
 	alone := s.median*3/2 + s.gather
-	if p.files++; p.wait == 0 {
-		p.wait = alone * 2 / 3
+	if c.files++; c.wait == 0 {
+		c.wait = alone * 2 / 3
 	}
-	if p.wait += (wait - p.wait) / waitWeight; p.wait <= alone {
+	if c.wait += (wait - c.wait) / waitWeight; c.wait <= alone {
 		return
 	}
-	if p.rest = min(max(2*p.rest, firstRest), maxRest); p.files >= forgivingFiles {
-		p.rest = firstRest
+	if c.rest = min(max(2*c.rest, firstRest), maxRest); c.files >= forgivingFiles {
+		c.rest = firstRest
 	}
-	p.wait, p.files, p.rested = 0, 0, now+p.rest
+	c.wait, c.files, c.rested = 0, 0, now+c.rest
 }
 
 // trip is one of this node's files that has gone to a carrier.
 type trip struct {
 	*file
-	carrier string
+	carrier *carrier
 	began   time.Duration
 	timer   *time.Timer
 }
@@ -138,18 +158,18 @@ func (u *Uploader) board(f *file) bool {
 	if u.passenger.count(now, len(f.bytes)); !u.passenger.boards(now, &u.schedule) {
 		return false
 	}
-	carrier := u.config.Pool.Carrier()
-	if carrier == "" {
+	c := u.passenger.choose(now, u.config.Pool.Carriers())
+	if c == nil {
 		return false
 	}
 	u.lastTrip++
 	id := u.lastTrip
-	u.trips[id] = trip{f, carrier, now, time.AfterFunc(u.passenger.patience(&u.schedule), func() {
+	u.trips[id] = trip{f, c, now, time.AfterFunc(c.patience(&u.schedule), func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		u.arrive(carrier, "", Place{ID: id})
+		u.arrive(c.address, "", Place{ID: id})
 	})}
-	u.config.Pool.Send(carrier, &Message{File: f.bytes, ID: id})
+	u.config.Pool.Send(c.address, &Message{File: f.bytes, ID: id})
 	if id%filesPerProbe == 0 || now-u.passenger.probed >= maxProbeGap {
 		u.passenger.probed = now
 		go func() { _ = u.probe() }()
@@ -158,22 +178,22 @@ func (u *Uploader) board(f *file) bool {
 }
 
 // arrive ends a trip. Without a pack the node uploads the file after all.
-func (u *Uploader) arrive(carrier, pack string, at Place) {
+func (u *Uploader) arrive(from, pack string, at Place) {
 	t, ok := u.trips[at.ID]
-	if !ok || t.carrier != carrier {
+	if !ok || t.carrier.address != from {
 		return
 	}
 	delete(u.trips, at.ID)
 	t.timer.Stop()
 	now := time.Since(u.started)
 	if epoch, ok := table.EpochOf(pack); ok && strings.HasPrefix(pack, table.PackPrefix) {
-		u.passenger.waited(now, now-t.began, &u.schedule)
+		t.carrier.waited(now, now-t.began, &u.schedule)
 		landed := t.landed(pack, epoch, at.Offset)
 		landed.Pooled = true
 		t.settle(landed)
 		return
 	}
-	u.passenger.waited(now, 2*u.passenger.patience(&u.schedule), &u.schedule)
+	t.carrier.waited(now, 2*t.carrier.patience(&u.schedule), &u.schedule)
 	u.schedule.add(t.file)
 	u.dispatch()
 }

@@ -31,6 +31,7 @@ type testPool struct {
 	seats    []*seat
 	hop      atomic.Int64 // a time.Duration
 	messages atomic.Int64
+	deputy   atomic.Bool // the second may carry too
 }
 
 type seatStore struct {
@@ -48,11 +49,11 @@ func (s seatStore) Put(ctx context.Context, key string, body []byte) error {
 
 type seatPool struct{ *seat }
 
-func (s seatPool) Carrier() string {
-	if s.at == 0 {
-		return ""
+func (s seatPool) Carriers() []string {
+	if s.pool.deputy.Load() {
+		return []string{"0", "1"}[:min(s.at, 2)]
 	}
-	return "0"
+	return []string{"0"}[:min(s.at, 1)]
 }
 
 func (s seatPool) Ready() error {
@@ -172,6 +173,16 @@ func TestPassengersDoWithoutABadCarrierAndComeBackToAGoodOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheSecondOfAPoolStandsInForABadCarrier(t *testing.T) {
+	withPool(t, Config{}, cloud, func(t *testing.T, p *testPool) {
+		p.deputy.Store(true)
+		p.seats[0].unready.Store(true)
+		if got := p.load(8000, 62.5); got.puts > 0.7 || got.p99 > 55*ms {
+			t.Errorf("%+v", got)
+		}
+	})
 }
 
 func TestAPackThatFailsOnTheCarrierVouchesForNothing(t *testing.T) {

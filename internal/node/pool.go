@@ -25,24 +25,26 @@ func (p *pool) Ready() error {
 	return p.Node.Ready()
 }
 
-func (p *pool) Carrier() string {
+func (p *pool) Carriers() []string {
 	if !p.config.Pool {
-		return ""
+		return nil
 	}
 	s := p.liveness.standing()
-	return carrierOf(s.View.Members, s.Self)
+	return carriersOf(s.View.Members, s.Self)
 }
 
-// carrierOf cuts the members into pools of nearly equal size. The first of each carries.
-func carrierOf(members []member.Member, self table.Incarnation) string {
+// carriersOf cuts the members into pools of nearly equal size. The first of each carries, and
+// the second stands in for it: a node that has lost the store may stay a member for long.
+func carriersOf(members []member.Member, self table.Incarnation) (addresses []string) {
 	me := slices.IndexFunc(members, func(m member.Member) bool { return m.Incarnation == self })
 	if me < 0 {
-		return ""
+		return nil
 	}
 	n := len(members)
 	pools := (n + ingest.PoolSize - 1) / ingest.PoolSize
-	if first := (me*pools/n*n + pools - 1) / pools; first != me {
-		return members[first].Address
+	first := (me*pools/n*n + pools - 1) / pools
+	for _, m := range members[first:min(first+2, me)] {
+		addresses = append(addresses, m.Address)
 	}
-	return ""
+	return addresses
 }

@@ -15,13 +15,13 @@ func TestPoolsAreEvenAndNoCarrierIsAPassenger(t *testing.T) {
 		members = append(members, member.Member{Incarnation: table.Incarnation(n), Address: strconv.Itoa(n)})
 		pools := map[string]int{}
 		for _, m := range members {
-			switch carrier := carrierOf(members, m.Incarnation); {
-			case carrier == "":
+			switch carriers := carriersOf(members, m.Incarnation); {
+			case carriers == nil:
 				pools[m.Address] = 1
-			case pools[carrier] == 0:
-				t.Fatalf("of %d nodes, %s is carried by the passenger %s", n, m.Address, carrier)
+			case pools[carriers[0]] == 0 || len(carriers) != min(pools[carriers[0]], 2):
+				t.Fatalf("of %d nodes, %s is carried by %v", n, m.Address, carriers)
 			default:
-				pools[carrier]++
+				pools[carriers[0]]++
 			}
 		}
 		for _, size := range pools {
@@ -30,7 +30,7 @@ func TestPoolsAreEvenAndNoCarrierIsAPassenger(t *testing.T) {
 			}
 		}
 	}
-	if carrier := carrierOf(members, 0); carrier != "" {
-		t.Errorf("a node that is no member is carried by %s", carrier)
+	if carriers := carriersOf(members, 0); carriers != nil {
+		t.Errorf("a node that is no member is carried by %v", carriers)
 	}
 }
