@@ -40,3 +40,4 @@
 | A carrier with no writes of its own never noticed that it had lost the store, so every passenger's file waited for it first. A passenger's patience stayed at seconds for half an hour after a slow spell. | review, in virtual time | `TestACarrierWithNoFilesOfItsOwnNoticesThatItHasLostTheStore`, `TestPatienceComesBackDownAfterASlowSpell` |
 | On a fragmented heap the memory ceiling made the collector run without end. | review | `4-memory.md` |
 | Reads that borrowed the holder's copies no longer failed on a damaged store. Their rows were right. | review, then `TestDamagedBytesAreNeitherServedNorCached` and `TestRotOnTheStoresDiskFailsTheRead` | Only a node that has found the store slow borrows. The tests are unchanged. `4-reading-from-the-holder.md` |
+| A pool stopped pooling for as long as its carrier was without the store, and for up to 32 s after a bad carrier had been replaced. No write failed. | real processes: `TestCutPoolingNodesOffFromTheStore`, `TestCutCarrierOffFromTheStoreAndThenItsPeers` | The second of a pool stands in. The tests are unchanged. `3-pooled-uploads.md` |

@@ -64,5 +64,7 @@ That covers a carrier that is dead, busy, far away or without the store.
 
 - **That twice the load would pool.** Carriers and passengers stopped at the same load, so near it carriers refused at every flicker, and passengers rested for ever longer: 4 to 26% of files were pooled. Carriers now hold out longer (`9586337`), and it is 90%.
 - **That a passenger is worth a full allowance.** An independent review showed that a trickle from eleven passengers let a busy carrier send 2.5 times the PUTs for its own files. A busy node no longer carries.
+- **That one carrier for a pool was enough.** Two new fault tests failed, because hardly a file was pooled in them. A carrier that has lost the store stays a member, so its passengers rested for ever longer, and went on
+  resting when it had been replaced. Each carrier is now judged apart, and the second of a pool stands in for the first (`edd4d33`). The tests are unchanged.
 - **That the load tests would cover it.** Their store is too quick for pooling. And reads and merges use the holder's copies, so a carrier that named the wrong place would go unseen. The tests that strike carriers wait until files are being pooled, and
   run `verify` every 3 s; with a wrong offset planted, they fail.
