@@ -24,3 +24,8 @@ The mean moves by 3 or 4 MiB from minute to minute, so a creep of less than that
 - It applied to nodes that have more need of CPU than of memory. At ten times the load on two-core machines, one hot table's holder fell behind and p99 was 2.3 s. A node that has used half a core for some ten seconds now has no ceiling
   and up to three times the garbage, and on a small machine it rests between the steps of a merge (`4a069fc`). Hot holders then collect about once a second instead of three times, and take about 240 MiB instead of 135, and 330 at most.
   [The runs](../docs/separate-machines.md#ten-times-the-load) are too few to show that the ceiling caused that collapse, or that this prevents it: with a fast catalog the gain was 213 ms to 193 and 200.
+
+Judged and not built for those holders: running their merges on another node, which is the real cure but would have us delete inputs on a peer's word; moving a hot turn off a slow machine, which gains nothing among equal ones;
+and a low priority for the merging thread, which would hold up Go's collector.
+
+The 33 minutes were not repeated after `4a069fc`. At the Harrowgate load a node averages a tenth of a core, but a carrier that also holds a hot table on a slow machine could cross that half, and then pass 200 MiB.

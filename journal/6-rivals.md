@@ -16,6 +16,6 @@ The results are in [docs/rivals.md](../docs/rivals.md). This is what we changed 
 
 The check of the rows was tried on a table with one row missing, two doubled, and a write that was never sent; it reported each.
 
-**The first two runs** were not on a quiet machine; a third was, and is the one in the results. In the first two the load average was 40 to 240, which cost DuckLake a third to a half of its rate, and Turntable
+**The first two runs** were not on a quiet machine; a third was, and is the one in the results. In the first two the load average was 40 to 240, which cost DuckLake about half of its rate, and Turntable
 about a third. The trial at 10,000 small writes a second measured only that overload: minutes later `turntable bench`
 at the same rate found the floor, one plain PUT and one swap, at 3.6 s.

@@ -142,6 +142,7 @@ func (s *Server) gather(ctx context.Context, snap *table.Snapshot, parent *publi
 				return failed.Err()
 			}
 			made[i], uploads[i], err = s.cfg.Merger.Copy(ctx, snap.Root.Schema, key, run)
+			// An upload holds its bytes, so only the last few may be left to finish later.
 			if err == nil && i < len(missing)-maxMerges {
 				err = uploads[i]()
 			}

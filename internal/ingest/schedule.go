@@ -52,7 +52,7 @@ type schedule struct {
 
 	files   []*file       // in order of arrival
 	median  time.Duration // of the store's latency for small packs
-	timings int
+	timings int           // that have gone into median, up to where its steps stop shrinking
 	paced   time.Duration // when the next pack would go, were packs evenly spaced
 	saved   float64
 	repaid  time.Duration // when files may ride again, by ridingRate
