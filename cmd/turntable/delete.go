@@ -21,7 +21,7 @@ func deleteCommand() *cobra.Command {
 		Args:        arguments(1, 1),
 		Annotations: namesATable,
 	}
-	cmd.Flags().StringArrayVarP(&where, "where", "w", nil, "COLUMN=VALUE, or with != < <= > >=; may repeat, and all must hold")
+	cmd.Flags().StringArrayVarP(&where, "where", "w", nil, "COLUMN=VALUE or COLUMN='any text', or with != <> < <= > >=; may repeat, and all must hold")
 	consent := asksFirst(cmd)
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
 		return s.Delete(ctx, args[0], where, consent())

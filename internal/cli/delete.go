@@ -18,14 +18,15 @@ func (s *Session) Delete(ctx context.Context, name string, filters []string, con
 	if err != nil {
 		return err
 	}
-	var d client.Delete
-	for _, filter := range filters {
-		d.Where = append(d.Where, apiFilter(t.Columns, filter))
+	where, err := apiFilters(t.Columns, filters)
+	if err != nil {
+		return err
 	}
+	d := client.Delete{Where: where}
 	if !consent.Yes {
 		matches, err := s.countRows(ctx, name, d.Where)
 		if err == nil {
-			err = s.ask(consent, "Delete %s of the %s in %s?", thousands(matches), count(t.Rows, "row"), t.Name)
+			err = s.ask(consent, "Delete %s of the %s in %s, where %s?", thousands(matches), count(t.Rows, "row"), t.Name, inSQL(t.Columns, where))
 		}
 		if err != nil {
 			return err

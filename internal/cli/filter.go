@@ -1,34 +1,106 @@
 package cli
 
 import (
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/client"
 )
 
-const comparison = `(?:\.(?:eq|ne|lt|le|gt|ge)\.|\s*(!=|<=|>=|==?|<|>)\s*)(.*)$`
+// A filter decides which rows a delete removes, so it is read as SQL would read it, or refused.
+// All the signs in a row are taken for the operator, so that none can slip into the value.
+const comparison = `(?:\.(eq|ne|lt|le|gt|ge)\.|\s*([=!<>~^]+))(.*)$`
 
 var (
 	afterName = regexp.MustCompile(`(?s)^` + comparison)
 	anyName   = regexp.MustCompile(`(?s)^(.+?)` + comparison)
-	operators = map[string]string{"=": "eq", "==": "eq", "!=": "ne", "<": "lt", "<=": "le", ">": "gt", ">=": "ge"}
+	quoted    = regexp.MustCompile(`^'((?:[^']|'')*)'$`)
+	bare      = regexp.MustCompile(`^[\pL\pN_+./-][\pL\pM\pN_+./:@=<>-]*$`)
+
+	operators = map[string]string{"=": "eq", "==": "eq", "!=": "ne", "<>": "ne", "<": "lt", "<=": "le", ">": "gt", ">=": "ge"}
+	signs     = map[string]string{"eq": "=", "ne": "!=", "lt": "<", "le": "<=", "gt": ">", "ge": ">="}
 )
 
-// apiFilter turns grams>=5 into grams.ge.5, and leaves anything else as it is. A name may hold
-// an operator too, so as in the API the column is the longest of the table's that one follows.
-func apiFilter(columns []client.Column, filter string) string {
-	name := ""
-	for _, c := range columns {
-		if rest, ok := strings.CutPrefix(filter, c.Name); ok && len(c.Name) > len(name) && afterName.MatchString(rest) {
-			name = c.Name
+// apiFilters applies apiFilter to each.
+func apiFilters(columns []client.Column, filters []string) (where []string, err error) {
+	where = make([]string, len(filters))
+	for i, filter := range filters {
+		if where[i], err = apiFilter(columns, filter); err != nil {
+			return nil, fmt.Errorf("--where %s: %w", filter, err)
 		}
 	}
-	if m := anyName.FindStringSubmatch(filter); name == "" && m != nil {
-		name = m[1] // for the node to accept, as it does _turntable_version, or to name in its error
+	return where, nil
+}
+
+// apiFilter turns grams>=5 into grams.ge.5. It leaves a filter without such an operator as it is,
+// for the node to judge.
+func apiFilter(columns []client.Column, filter string) (string, error) {
+	c := splitFilter(columns, filter)
+	if c.sign == "" {
+		return filter, nil
 	}
-	if m := afterName.FindStringSubmatch(filter[len(name):]); name != "" && m != nil && m[1] != "" {
-		return name + "." + operators[m[1]] + "." + m[2]
+	operator := operators[c.sign]
+	if operator == "" {
+		return "", fmt.Errorf("%s is not one of the operators = != <> < <= > >=", c.sign)
 	}
-	return filter
+	value, err := literal(columns, strings.TrimSpace(c.value))
+	if err != nil {
+		return "", err
+	}
+	spelt := c.column + "." + operator + "." + value
+	if other := splitFilter(columns, spelt); other.operator != "" && other.column != c.column {
+		return "", fmt.Errorf("a node would take it for a filter on the column %q", other.column)
+	}
+	return spelt, nil
+}
+
+// literal returns the value that text stands for. Without quotes it must be one plain word that
+// means nothing else in SQL. An empty one is most likely a shell's variable that was not set.
+func literal(columns []client.Column, text string) (string, error) {
+	if m := quoted.FindStringSubmatch(text); m != nil {
+		return strings.ReplaceAll(m[1], "''", "'"), nil
+	}
+	switch {
+	case !bare.MatchString(text):
+		return "", fmt.Errorf("the value must be one word, or be in single quotes, as in %s. Give each condition its own --where", `"name='O''Neil & Co'"`)
+	case strings.EqualFold(text, "null"):
+		return "", fmt.Errorf("no comparison holds for null. For the text, write %s", quote(text))
+	case slices.ContainsFunc(columns, func(c client.Column) bool { return c.Name == text }):
+		return "", fmt.Errorf("two columns can't be compared. For the text, write %s", quote(text))
+	}
+	return text, nil
+}
+
+func quote(value string) string { return "'" + strings.ReplaceAll(value, "'", "''") + "'" }
+
+// filterParts has an operator if the filter is in the API's form, and a sign if it is in SQL's.
+type filterParts struct{ column, operator, sign, value string }
+
+// splitFilter allows for a name with an operator in it: as in the API, the column is the longest
+// of the table's that an operator follows.
+func splitFilter(columns []client.Column, filter string) (parts filterParts) {
+	for _, c := range columns {
+		rest, named := strings.CutPrefix(filter, c.Name)
+		if m := afterName.FindStringSubmatch(rest); named && m != nil && len(c.Name) > len(parts.column) {
+			parts = filterParts{c.Name, m[1], m[2], m[3]}
+		}
+	}
+	if m := anyName.FindStringSubmatch(filter); parts.column == "" && m != nil {
+		// The node accepts this name, as it does _turntable_version, or gives it in its error.
+		parts = filterParts{m[1], m[2], m[3], m[4]}
+	}
+	return parts
+}
+
+// inSQL shows a person the filters that are about to be sent to a node.
+func inSQL(columns []client.Column, where []string) string {
+	shown := slices.Clone(where)
+	for i, filter := range where {
+		if c := splitFilter(columns, filter); c.operator != "" {
+			shown[i] = c.column + " " + signs[c.operator] + " " + quote(c.value)
+		}
+	}
+	return strings.Join(shown, " and ")
 }

@@ -27,9 +27,9 @@ func (s *Session) Read(ctx context.Context, name string, o ReadOptions) error {
 		if err != nil {
 			return err
 		}
-		q.Where = nil
-		for _, filter := range o.Query.Where {
-			q.Where = append(q.Where, apiFilter(t.Columns, filter))
+		q.Where, err = apiFilters(t.Columns, q.Where)
+		if err != nil {
+			return err
 		}
 	}
 	if o.Format == "" {

@@ -153,3 +153,18 @@ func TestARestoreSaysWhenItBringsDeletedRowsBack(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCommandDeletesWhatSQLWould(t *testing.T) {
+	s := start(t, up.Config{Nodes: 1}, table.EpochLength, 0)
+	s.append(scan{Parcel: "0421"}, scan{Parcel: "0422"}, scan{Parcel: "leeds"})
+	if out, err := s.command("", "delete", scans, "--where", "parcel=>0", "--yes"); err == nil {
+		t.Errorf("=> was taken: %s", out)
+	}
+	out := must(s.command("y\n", "delete", scans, "--where", "parcel<>0421", "--where", "parcel != 'leeds'"))
+	if !strings.Contains(out, "Delete 1 of the 3 rows in scans, where parcel != '0421' and parcel != 'leeds'?") {
+		t.Error(out)
+	}
+	if rows := s.read(client.Query{}); !slices.Equal(rows, []scan{{Parcel: "0421"}, {Parcel: "leeds"}}) {
+		t.Errorf("left: %v", rows)
+	}
+}
