@@ -14,13 +14,20 @@ import (
 
 const generationHeader = "Turntable-Generation"
 
-func (c *Client) alter(ctx context.Context, t Table, method, path string, in any) (_ Table, err error) {
+// generationOf asks for the table's present generation if t has none.
+func (c *Client) generationOf(ctx context.Context, t Table) (_ string, err error) {
 	if t.Generation == "" {
-		if t, err = c.Table(ctx, t.Name); err != nil {
-			return t, err
-		}
+		t, err = c.Table(ctx, t.Name)
 	}
-	return callWith[Table](ctx, c, method, tablePath(t.Name)+path, http.Header{generationHeader: {t.Generation}}, in)
+	return t.Generation, err
+}
+
+func (c *Client) alter(ctx context.Context, t Table, method, path string, in any) (Table, error) {
+	generation, err := c.generationOf(ctx, t)
+	if err != nil {
+		return Table{}, err
+	}
+	return callWith[Table](ctx, c, method, tablePath(t.Name)+path, http.Header{generationHeader: {generation}}, in)
 }
 
 // columnPath escapes dots too, because a column may be called "..".

@@ -13,12 +13,16 @@ type Delete struct {
 	Where []string // such as "parcel.eq.P00042"; there must be at least one
 	// Key is made up if it is empty. A repeat under the same key gets the first answer.
 	Key string
+	// Generation, as a Table or a Stream gave it, keeps the delete from a table that has taken the
+	// name since. If it is empty, the table is described first. A key means nothing to another
+	// table, so whoever saves a Key for a later repeat must save this with it.
+	Generation string
 }
 
 // UnknownDeleteError means that the client gave up on a delete that may have landed. Any other
 // error from a delete means that this call removed no rows, and never will.
 type UnknownDeleteError struct {
-	// Delete carries the key that it was sent under. Send it again to settle it.
+	// Delete carries the key and the generation that it was sent under. Send it again to settle it.
 	Delete Delete
 	Err    error
 }
@@ -37,12 +41,17 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 	if d.Key == "" {
 		d.Key = rand.Text()
 	}
+	var err error
+	d.Generation, err = c.generationOf(ctx, Table{Name: table, Generation: d.Generation})
+	if err != nil {
+		return Receipt{}, err
+	}
 	var receipt Receipt
 	r := &request{
 		method: http.MethodDelete, path: tablePath(table) + "/rows?" + url.Values{"where": d.Where}.Encode(),
-		header: http.Header{"Idempotency-Key": {d.Key}}, into: &receipt,
+		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt,
 	}
-	err := c.do(ctx, r)
+	err = c.do(ctx, r)
 	// Without a body, net/http may have sent it again unseen, so only a refusal for good proves anything.
 	if err != nil && (r.mayLand || passing(err)) {
 		err = &UnknownDeleteError{Delete: d, Err: err}
@@ -58,5 +67,5 @@ type Retention struct {
 
 // SetRetention sets a table's rule, or with nil turns it off.
 func (c *Client) SetRetention(ctx context.Context, table string, rule *Retention) (Table, error) {
-	return call[Table](ctx, c, http.MethodPatch, tablePath(table), map[string]any{"retention": rule})
+	return c.alter(ctx, Table{Name: table}, http.MethodPatch, "", map[string]any{"retention": rule})
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/turntable-db/turntable/client"
 )
 
-// Delete removes the rows that match all the filters. It counts them before it asks.
+// Delete removes the rows that match all the filters. It counts them before it asks, and the
+// generation ties the filters, the count and the delete to one table.
 func (s *Session) Delete(ctx context.Context, name string, filters []string, consent Consent) error {
 	if len(filters) == 0 {
 		return errors.New("a delete needs at least one --where, such as --where parcel=P00042")
@@ -22,9 +23,9 @@ func (s *Session) Delete(ctx context.Context, name string, filters []string, con
 	if err != nil {
 		return err
 	}
-	d := client.Delete{Where: where}
+	d := client.Delete{Where: where, Generation: t.Generation}
 	if !consent.Yes {
-		matches, err := s.countRows(ctx, name, d.Where)
+		matches, err := s.countRows(ctx, name, d)
 		if err == nil {
 			err = s.ask(consent, "Delete %s of the %s in %s, where %s?", thousands(matches), count(t.Rows, "row"), t.Name, inSQL(t.Columns, where))
 		}
@@ -42,8 +43,9 @@ func (s *Session) Delete(ctx context.Context, name string, filters []string, con
 	})
 }
 
-func (s *Session) countRows(ctx context.Context, name string, where []string) (n int64, _ error) {
-	stream, err := s.Client.Read(ctx, name, client.Query{Where: where, Columns: []string{"_turntable_version"}}, client.NDJSON)
+func (s *Session) countRows(ctx context.Context, name string, d client.Delete) (n int64, _ error) {
+	q := client.Query{Where: d.Where, Generation: d.Generation, Columns: []string{"_turntable_version"}}
+	stream, err := s.Client.Read(ctx, name, q, client.NDJSON)
 	if err != nil {
 		return 0, err
 	}

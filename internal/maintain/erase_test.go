@@ -82,7 +82,7 @@ func (a *aging) remove(kind table.Kind) {
 	if kind == table.Expire {
 		first, end = 0, first/3
 	}
-	found, err := a.Find(a.t.Context(), "t", func(*table.Root) ([]string, error) {
+	found, err := a.Find(a.t.Context(), "t", "", func(*table.Root) ([]string, error) {
 		return []string{fmt.Sprint("id.ge.", first), fmt.Sprint("id.lt.", end)}, nil
 	})
 	a.check(err)

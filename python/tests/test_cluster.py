@@ -136,6 +136,34 @@ def test_a_depots_token(own_cluster):
     assert db.tokens() == []
 
 
+@pytest.mark.parametrize("call", ["delete", "retain"])
+def test_a_retry_spares_the_table_that_took_the_name(db, monkeypatch, call):
+    for name in (call, f"{call}_staging"):
+        db.create_table(name, {"n": "long", "at": "timestamptz"})
+        db.append(name, [{"n": 1}])
+    send = db._nodes._try
+
+    def lose_the_answer(method, *rest):
+        answer = send(method, *rest)
+        if method == "GET":
+            return answer
+        monkeypatch.undo()
+        db.rename_table(call, f"{call}_old")
+        db.rename_table(f"{call}_staging", call)
+        raise turntable.nodes._Passing("the answer was lost", may_land=True)
+
+    monkeypatch.setattr(db._nodes, "_try", lose_the_answer)
+    if call == "delete":
+        with pytest.raises(turntable.OutcomeUnknown) as unknown:
+            db.delete(call, "n.ge.0")
+        with pytest.raises(turntable.Refused):
+            db.delete(call, "n.ge.0", **unknown.value.name)
+    else:
+        with pytest.raises(turntable.Refused):
+            db.set_retention(call, "at", "1h")
+    assert db.describe(call)["rows"] == 1 and "retention" not in db.describe(call)
+
+
 def test_delete_and_retention(db):
     db.create_table("removals", {"n": "long", "at": "timestamptz"})
     db.append("removals", [{"n": n} for n in range(5)])

@@ -153,10 +153,13 @@ class Client:
         rows = pa.ipc.open_stream(response.data).read_all()
         return rows.replace_schema_metadata({"turntable.version": response.headers["Turntable-Version"]})
 
+    def generation(self, table):
+        """Returns a text that changes when the table is replaced or renamed, or a column is renamed, widened or dropped."""
+        return self._nodes.request("GET", _path(table)).headers["Turntable-Generation"]
+
     def _alter(self, method, table, path, value=None):
         # With the generation, a retry can't hit a table or a column that has taken the name since.
-        generation = self._nodes.request("GET", _path(table)).headers["Turntable-Generation"]
-        headers = {"Content-Type": "application/json", "Turntable-Generation": generation}
+        headers = {"Content-Type": "application/json", "Turntable-Generation": self.generation(table)}
         return self._nodes.request(method, _path(table) + path, headers, None if value is None else json.dumps(value).encode())
 
     def create_token(self, name, right="read", *, tables=None, producer=None):
@@ -176,16 +179,21 @@ class Client:
         """Ends a token on every node within five seconds."""
         self._json("DELETE", "/v1/tokens/" + quote(name, safe=""))
 
-    def delete(self, table, where, *, key=None):
-        """Removes the rows that match all the filters in where, and returns a Receipt that counts them."""
-        name = {"key": key or uuid.uuid4().hex}
+    def delete(self, table, where, *, key=None, generation=None):
+        """Removes the rows that match all the filters in where, and returns a Receipt that counts them.
+
+        It applies to the table of that generation, by default the present one, and never to one that
+        takes the name later. If you save a key for a later repeat, save generation(table) with it.
+        """
+        name = {"key": key or uuid.uuid4().hex, "generation": generation or self.generation(table)}
+        headers = {"Idempotency-Key": name["key"], "Turntable-Generation": name["generation"]}
         path = f"{_path(table)}/rows?{urlencode({'where': where}, doseq=True)}"
-        answer = self._nodes.request("DELETE", path, {"Idempotency-Key": name["key"]}, None, name).json()
+        answer = self._nodes.request("DELETE", path, headers, None, name).json()
         return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"])
 
     def set_retention(self, table, column, keep=None):
         """Makes rows leave once their time in column is older than keep, such as "2160h". A column of None turns that off."""
-        return self._json("PATCH", _path(table), {"retention": column and {"column": column, "keep": keep}})
+        return self._alter("PATCH", table, "", {"retention": column and {"column": column, "keep": keep}}).json()
 
     def _json(self, method, path, value=None):
         body = None if value is None else json.dumps(value).encode()

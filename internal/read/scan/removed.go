@@ -123,9 +123,10 @@ const checkSizeEvery = 8 << 10
 
 // Find returns the ids of the newest version's rows that match the conditions which where gives
 // for that version's root. It does not read a file whose bounds show that all its rows match.
-func (s *Scanner) Find(ctx context.Context, name string, where func(*table.Root) ([]string, error)) (Found, error) {
+// generation is as in a Query.
+func (s *Scanner) Find(ctx context.Context, name, generation string, where func(*table.Root) ([]string, error)) (Found, error) {
 	return again(func() (Found, error) {
-		r, err := s.start(ctx, name, Query{Limit: -1})
+		r, err := s.start(ctx, name, Query{Limit: -1, Generation: generation})
 		if err != nil {
 			return Found{}, err
 		}

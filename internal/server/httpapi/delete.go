@@ -40,7 +40,8 @@ func (h *handler) deleteRows(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer release()
 	// The token may be revoked during a long search.
-	result, err := h.Remover.Delete(r.Context(), tbl, p.values["where"], name, func() error { return h.open.stillValid(bearer(r)) })
+	result, err := h.Remover.Delete(r.Context(), tbl, r.Header.Get(generationHeader), p.values["where"], name,
+		func() error { return h.open.stillValid(bearer(r)) })
 	if err != nil {
 		return err
 	}

@@ -286,6 +286,7 @@ paths:
           in: header
           description: Remembered for at least 15 minutes.
           schema: *name
+        - $ref: "#/components/parameters/Generation"
       responses:
         "200":
           description: The delete is durable. rows counts those that this version removed.
@@ -296,6 +297,7 @@ paths:
         "401": *refused
         "403": *refused
         "404": *refused
+        "409": *refused
         "422": *refused
         "429": *later
         "503": *later

@@ -15,7 +15,7 @@ var errNoRule = errors.New("the table has no retention rule")
 func (r *Remover) Expire(ctx context.Context, tableName string, now time.Time) (expired bool, err error) {
 	for {
 		removal := table.Removal{Due: now.UnixMicro()}
-		found, err := r.Scanner.Find(ctx, tableName, func(root *table.Root) ([]string, error) {
+		found, err := r.Scanner.Find(ctx, tableName, "", func(root *table.Root) ([]string, error) {
 			i := root.Schema.Field(root.Retention.Field)
 			if removal.Rule = root.Retention; i < 0 {
 				return nil, errNoRule

@@ -28,7 +28,7 @@ import (
 
 // Scanner is what removing needs of *scan.Scanner.
 type Scanner interface {
-	Find(ctx context.Context, name string, where func(*table.Root) ([]string, error)) (scan.Found, error)
+	Find(ctx context.Context, name, generation string, where func(*table.Root) ([]string, error)) (scan.Found, error)
 	Refresh(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 }
 
@@ -89,7 +89,11 @@ var errTooMany = table.Invalidf("the conditions match more scattered rows than o
 
 // Delete removes the rows that match all the conditions, in one version. If name is not zero, a
 // repeat gets the first answer. mayCommit is asked once the search is over.
-func (r *Remover) Delete(ctx context.Context, tableName string, where []string, name table.Name, mayCommit func() error) (Result, error) {
+//
+// Unless generation is empty, a table of any other is left alone, with scan.ErrAltered. The holder
+// lands a removal only in the generation that was searched, so the check cannot go stale.
+func (r *Remover) Delete(ctx context.Context, tableName, generation string, where []string, name table.Name, mayCommit func() error,
+) (Result, error) {
 	if len(where) == 0 {
 		return Result{}, table.Invalidf("a delete needs at least one where=COLUMN.OP.VALUE")
 	}
@@ -99,9 +103,9 @@ func (r *Remover) Delete(ctx context.Context, tableName string, where []string, 
 	// If the table is altered meanwhile, the conditions may mean something else, and are read again.
 	var first table.ID
 	for range maxAttempts {
-		found, err := r.Scanner.Find(ctx, tableName, func(*table.Root) ([]string, error) { return where, nil })
+		found, err := r.Scanner.Find(ctx, tableName, generation, func(*table.Root) ([]string, error) { return where, nil })
 		switch {
-		case errors.Is(err, scan.ErrAltered):
+		case errors.Is(err, scan.ErrAltered) && generation == "":
 			continue
 		case err != nil:
 			return Result{}, err
