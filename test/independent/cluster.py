@@ -120,7 +120,8 @@ class Cluster:
             part = self.parts[name]
             environment = dict(entry.split("=", 1) for entry in part["env"])
             with open(self.directory / "logs" / f"{name}.log", "a") as log:
-                part["pid"] = subprocess.Popen(part["argv"], env=environment, stdout=log, stderr=log).pid
+                # A group of its own, as `up` gives it. In ours, it would get SIGHUP if it was paused when our shell exited.
+                part["pid"] = subprocess.Popen(part["argv"], env=environment, stdout=log, stderr=log, process_group=0).pid
             part["ours"] = True
             note_start(part)
             self._killed.discard(name)
