@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -19,8 +20,9 @@ import (
 
 func restoreCommand() *cobra.Command {
 	var (
-		backends          backendFlags
-		overwrite, asJSON bool
+		backends backendFlags
+		options  backup.Options
+		asJSON   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore [FILE]",
@@ -29,7 +31,9 @@ func restoreCommand() *cobra.Command {
 			"Each table comes back as of the backup or of its last checkpoint in the store, whichever is later.\n" +
 			"Later writes are lost, and their version numbers will be used again. If a delete is among them, its\n" +
 			"rows come back, and a warning says so. Without FILE the store alone is used,\n" +
-			"which loses the tokens and any table that has had no checkpoint.",
+			"which loses the tokens and any table that has had no checkpoint.\n\n" +
+			"It names each table that it leaves out, and each lost change to a table's columns. It names each\n" +
+			"retention rule too, and turns it off until you confirm it with `turntable retain`.",
 		Example: "  turntable restore catalog.backup --dir ./turntable-data\n" +
 			"  turntable restore catalog.backup --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
 		Args: cobra.MaximumNArgs(1),
@@ -59,18 +63,19 @@ func restoreCommand() *cobra.Command {
 			}
 			defer catalog.Close()
 			defer bucket.Close()
-			outcomes, err := backup.Restore(cmd.Context(), catalog, bucket, saved, overwrite)
+			report, err := backup.Restore(cmd.Context(), catalog, bucket, saved, options)
 			if err != nil {
 				return err
 			}
 			if asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"tables": outcomes})
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 			}
-			return printOutcomes(cmd.OutOrStdout(), outcomes)
+			return printRestored(cmd.OutOrStdout(), report)
 		},
 	}
 	backends.register(cmd.Flags())
-	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "replace what the catalog holds now")
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace what the catalog holds now")
+	cmd.Flags().BoolVar(&options.KeepRetention, "keep-retention", false, "confirm the restored retention rules, which are otherwise turned off")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -87,17 +92,17 @@ func startWithoutNodes(ctx context.Context, b *backendFlags) (*up.Cluster, error
 	return up.Start(ctx, up.Config{Dir: b.dir, Secret: secret, WithoutNodes: true})
 }
 
-func printOutcomes(w io.Writer, outcomes []backup.Outcome) error {
+func printRestored(w io.Writer, report *backup.Report) error {
 	columns := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(columns, "TABLE\tVERSION IN THE BACKUP\tVERSION NOW\tROWS")
-	for _, o := range outcomes {
+	for _, o := range report.Tables {
 		saved := "-"
 		if o.Saved != nil {
 			saved = fmt.Sprint(*o.Saved)
 		}
 		fmt.Fprintf(columns, "%s\t%s\t%d\t%d\n", o.Table, saved, o.Version, o.Rows)
 	}
-	for _, o := range outcomes {
+	for _, o := range report.Tables {
 		switch {
 		case o.Erased:
 			fmt.Fprintf(columns, "\nThe table %s of the backup has since been dropped and erased, and stays so.\n", o.Table)
@@ -110,6 +115,24 @@ func printOutcomes(w io.Writer, outcomes []backup.Outcome) error {
 			fmt.Fprintf(columns, "\nWarning: this restore may have brought deleted rows back. Deletes that were begun on %s and are lost: %d.\n"+
 				"Send its recent deletes again; their conditions are stored nowhere.\n", o.Table, o.LostDeletes)
 		}
+		for _, change := range o.LostChanges {
+			fmt.Fprintf(columns, "\nWarning: in %s, %s.\n", o.Table, change)
+		}
+		if rule := o.Retention; rule != nil && rule.On {
+			fmt.Fprintf(columns, "\nRetention is on for %s: rows leave once their %s is older than %s.\n", o.Table, rule.Column, rule.Keep)
+		} else if rule != nil {
+			fmt.Fprintf(columns, "\nRetention is OFF for %s. If its restored rule is still wanted, confirm it:\n"+
+				"  turntable retain %[1]s --column %q --keep %s\n", o.Table, rule.Column, rule.Keep)
+		}
+		for _, object := range o.LostIndexes {
+			fmt.Fprintf(columns, "\nThe store has lost %s, an index of %s. Nodes make it again when they first need it.\n", object, o.Table)
+		}
+	}
+	for _, t := range report.LeftOut {
+		fmt.Fprintf(columns, "\nWARNING: the table %s (id %d) is left out. It is in no backup given, and %s.\n", cmp.Or(t.Table, "of unknown name"), t.ID, t.Reason)
+	}
+	if report.FormatRaised {
+		fmt.Fprintf(columns, "\nThe cluster is now at format %d, which only the store knew of. Releases without that format are refused.\n", report.Format)
 	}
 	fmt.Fprintln(columns, "\nStart the nodes, and revoke again any token that was revoked after the backup.")
 	return columns.Flush()

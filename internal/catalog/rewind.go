@@ -64,9 +64,8 @@ func (c *Client) sawRevision(before, revision int64) error {
 type State struct {
 	Cluster string // random, and empty until the first node has started
 	table.Position
-	Joined    bool         // some node has
-	LastTable table.ID     // as LastID returns it
-	Format    table.Format // 0 until a node has joined
+	Joined    bool     // some node has
+	LastTable table.ID // as LastID returns it
 }
 
 // State reads the catalog's state, even while other calls are barred. It fails with
@@ -90,7 +89,6 @@ func (c *Client) State(ctx context.Context) (State, error) {
 		return State{}, err
 	}
 	return State{
-		Format:    view.Format,
 		Cluster:   string(valueOf(resp, 2)),
 		Position:  table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), Revision: resp.Header.Revision},
 		Joined:    valueOf(resp, 5) != nil,

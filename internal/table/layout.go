@@ -42,6 +42,13 @@ const TablesPrefix = "tables/"
 // Prefix returns the prefix of all that is stored for one table alone.
 func Prefix(id ID) string { return TablesPrefix + strconv.FormatUint(uint64(id), 10) + "/" }
 
+// CreatedPrefix holds an empty object for each table, created-tables/ID/NAME, so that a restore
+// can name a table of which the store has nothing else.
+const CreatedPrefix = "created-tables/"
+
+// CreatedPrefixOf starts that key for one table.
+func CreatedPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", CreatedPrefix, id) }
+
 // DroppedPrefix holds empty objects that tell a restore, and garbage collection, which tables a
 // user has dropped. They are written only after the version that they tell of has landed.
 const DroppedPrefix = "dropped-tables/"
@@ -73,9 +80,22 @@ func NewMarkerKey(id ID, e Epoch, version uint64) string {
 }
 
 // MarkedVersion returns the version in a key from NewMarkerKey.
-func MarkedVersion(key string) (version uint64, ok bool) {
+func MarkedVersion(key string) (version uint64, ok bool) { return versionIn(markerFolder, key) }
+
+// changeFolder holds a copy of each recent change to a table's columns, name or retention, for a restore.
+const changeFolder = "changes"
+
+// NewChangeKey names the copy of the change that landed in a version. It is collected as a marker is.
+func NewChangeKey(id ID, e Epoch, version uint64) string {
+	return NewObjectKey(id, changeFolder, e, strconv.FormatUint(version, 10))
+}
+
+// ChangedVersion returns the version in a key from NewChangeKey.
+func ChangedVersion(key string) (version uint64, ok bool) { return versionIn(changeFolder, key) }
+
+func versionIn(folder, key string) (version uint64, ok bool) {
 	version, err := strconv.ParseUint(strings.TrimPrefix(path.Ext(key), "."), 10, 64)
-	return version, err == nil && path.Base(path.Dir(key)) == markerFolder
+	return version, err == nil && path.Base(path.Dir(key)) == folder
 }
 
 // icebergFolder holds what is published for outside engines. ClickHouse reads nothing outside

@@ -145,7 +145,7 @@ func TestARestoreSaysWhenItBringsDeletedRowsBack(t *testing.T) {
 		rows int64
 	}{{after, 1}, {before, 2}} {
 		info := s.Info()
-		out, err := s.command("", "restore", c.file, "--overwrite", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+		out, err := s.command("", "restore", c.file, "--overwrite", "--keep-retention", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 			"--secret-file", filepath.Join(s.dir, "secret"))
 		snap := s.snapshot()
 		if err != nil || snap.Head.Rows != c.rows || snap.Root.Retention.IsZero() || strings.Contains(out, "deleted rows back") != (c.file == before) {

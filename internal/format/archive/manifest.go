@@ -137,6 +137,22 @@ func (m *Manifest) Objects() iter.Seq[string] {
 	}
 }
 
+// Rebuildable returns those of m's objects that hold only lookup indexes or runs of the dedup index.
+// Nodes make them again, from the data files and the history, when they find them missing.
+func (m *Manifest) Rebuildable() map[string]bool {
+	objects := map[string]bool{}
+	for _, x := range LookupIndexes(m.Files) {
+		objects[x.Object] = true
+	}
+	for _, run := range slices.Concat(m.Segments[Keys], m.Segments[Producers]) {
+		objects[run.Object] = true
+	}
+	for _, segment := range m.Segments[History] {
+		delete(objects, segment.Object)
+	}
+	return objects
+}
+
 // storedAt gives the segments that share m's object that object's key.
 func (m *Manifest) storedAt(key string) {
 	m.unsaved = nil

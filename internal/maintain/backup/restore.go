@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -31,26 +32,18 @@ const (
 	tablesAtOnce        = 8
 )
 
-// Outcome tells what became of one table.
-type Outcome struct {
-	Table string `json:"table"`
-	// Saved is the table's version in the backup, or nil if the backup does not have it.
-	Saved   *uint64 `json:"saved_version"`
-	Version uint64  `json:"version"`
-	Rows    int64   `json:"rows"`
-	// Dropped says that it is restored as a dropped table, and Erased that it is not restored.
-	Dropped bool `json:"dropped,omitempty"`
-	Erased  bool `json:"erased,omitempty"`
-	// DroppedIn, unless it is 0, is a version above Version that dropped the table. The restore has undone that.
-	DroppedIn uint64 `json:"dropped_in,omitempty"`
-	// LostDeletes counts the deletes that were begun after Version. Their rows are back.
-	LostDeletes int `json:"lost_deletes,omitempty"`
+// Options are what an operator has confirmed.
+type Options struct {
+	// Overwrite allows a catalog that is not empty.
+	Overwrite bool
+	// KeepRetention leaves retention rules on. Otherwise they are turned off, since a rule that was
+	// lifted in a lost version would take rows as soon as a node starts.
+	KeepRetention bool
 }
 
 // Restore fills the catalog from b and the store. With b nil it uses the store alone, and
-// loses the tokens and each table that has had no checkpoint. Unless overwrite is set, the
-// catalog must be empty. No node may be running.
-func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, overwrite bool) ([]Outcome, error) {
+// loses the tokens and each table that has had no checkpoint. No node may be running.
+func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o Options) (*Report, error) {
 	state, err := c.State(ctx)
 	if err != nil {
 		return nil, err
@@ -66,12 +59,17 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if b == nil {
 		b = &Backup{Cluster: last.Cluster}
 	}
-	format, err := rollback.StoreFormat(ctx, s)
+	view, err := c.View(ctx)
 	if err != nil {
 		return nil, err
 	}
-	format = max(format, b.Format, state.Format)
-	if err := format.Check("the cluster"); err != nil {
+	noted, err := rollback.StoreFormat(ctx, s, view)
+	if err != nil {
+		return nil, err
+	}
+	known := max(table.FormatTagged, b.Format, view.Format)
+	report := &Report{Format: max(noted, known), FormatRaised: noted > known}
+	if err := report.Format.Check("the cluster"); err != nil {
 		return nil, err
 	}
 	switch {
@@ -80,7 +78,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	case state.Cluster == "":
 	case state.Cluster != last.Cluster:
 		return nil, fmt.Errorf("the catalog belongs to another cluster, %s: check --catalog", state.Cluster)
-	case !overwrite:
+	case !o.Overwrite:
 		return nil, errors.New("the catalog is not empty: take a backup of it, and then pass --overwrite")
 	default:
 		if err := checkNoNodeRuns(ctx, c); err != nil {
@@ -94,29 +92,40 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	}
 	first := table.Incarnation(epoch) * incarnationsPerEpoch
 	contents := catalog.Contents{
-		Cluster: b.Cluster, Epoch: epoch, View: member.View{ID: uint64(first), Issued: first, Format: format},
+		Cluster: b.Cluster, Epoch: epoch, View: member.View{ID: uint64(first), Issued: first, Format: report.Format},
 		Settings: map[string][]byte{},
 	}
 	maps.Copy(contents.Settings, b.Settings)
 	maps.DeleteFunc(contents.Settings, func(key string, _ []byte) bool { return strings.HasPrefix(key, publicationSettings) })
-	r := &roller{store: s, archive: archive.New(s), epoch: epoch, incarnation: first}
-	if r.drops, err = listDrops(ctx, s); err != nil {
-		return nil, err
-	}
-	if contents.Tables, contents.LastTable, err = r.rollAll(ctx, b.Tables); err != nil {
-		return nil, err
-	}
 	// A new table with a used id would take over what the store still holds under it.
-	contents.LastTable = max(contents.LastTable, b.LastTable, state.LastTable)
+	lastID := max(b.LastTable, state.LastTable)
 	for _, m := range markers {
-		contents.LastTable = max(contents.LastTable, m.LastTable)
+		lastID = max(lastID, m.LastTable)
 	}
+	r := &roller{store: s, archive: archive.New(s), epoch: epoch, incarnation: first, keepRetention: o.KeepRetention}
+	all, err := r.restoreAll(ctx, b, lastID)
+	if err != nil {
+		return nil, err
+	}
+	contents.LastTable = lastID
+	for _, t := range all {
+		contents.LastTable = max(contents.LastTable, t.id)
+		if t.table != nil {
+			contents.Tables = append(contents.Tables, *t.table)
+		}
+		if t.leftOut != "" {
+			report.LeftOut = append(report.LeftOut, LeftOut{ID: t.id, Table: t.Table, Reason: t.leftOut})
+		} else if t.table != nil || t.Saved != nil {
+			report.Tables = append(report.Tables, t.Outcome)
+		}
+	}
+	slices.SortFunc(report.Tables, func(a, b Outcome) int { return strings.Compare(a.Table, b.Table) })
 	// From here on the lost catalog counts as too old, should it ever turn up again.
 	marker := rollback.Marker{Position: table.Position{Epoch: epoch}, Cluster: b.Cluster, LastTable: contents.LastTable}
 	if err := rollback.Leave(ctx, s, marker); err != nil {
 		return nil, err
 	}
-	return outcomesOf(contents.Tables, b.Tables, r.drops, r.lost), c.Overwrite(ctx, contents)
+	return report, c.Overwrite(ctx, contents)
 }
 
 func checkNoNodeRuns(ctx context.Context, c *catalog.Client) error {
@@ -164,91 +173,67 @@ func listTables(ctx context.Context, s store.Store) (map[table.ID]map[string]boo
 	return objects, nil
 }
 
-// rollAll restores every table that the backup or the store knows. It also returns the highest
-// id among them, which counts the tables that left too little in the store to be restored.
-func (r *roller) rollAll(ctx context.Context, saved []table.Snapshot) (tables []table.Snapshot, last table.ID, _ error) {
+// restoreAll deals with every table that the backup or the store knows, in order of id. That
+// includes each id up to last that was given out after the backup, even if nothing else is known of it.
+func (r *roller) restoreAll(ctx context.Context, b *Backup, last table.ID) ([]restored, error) {
 	objects, err := listTables(ctx, r.store)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	byID := map[table.ID]*table.Snapshot{}
-	for i, t := range saved {
-		byID[t.ID] = &saved[i]
+	if r.drops, err = listDrops(ctx, r.store); err != nil {
+		return nil, err
 	}
-	ids := slices.AppendSeq(slices.Collect(maps.Keys(objects)), maps.Keys(byID))
+	if r.created, err = listCreated(ctx, r.store); err != nil {
+		return nil, err
+	}
+	saved := map[table.ID]*table.Snapshot{}
+	for i, t := range b.Tables {
+		saved[t.ID] = &b.Tables[i]
+	}
+	var ids []table.ID
+	for _, known := range []iter.Seq[table.ID]{maps.Keys(objects), maps.Keys(saved), maps.Keys(r.created), maps.Keys(r.drops.erased)} {
+		ids = slices.AppendSeq(ids, known)
+	}
+	for id := b.LastTable + 1; id <= last; id++ {
+		ids = append(ids, id)
+	}
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
 
-	rolled, lost := make([]*table.Snapshot, len(ids)), make([]int, len(ids))
+	all := make([]restored, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(tablesAtOnce)
 	for i, id := range ids {
-		if last = id; r.drops.erased[id] {
-			continue
-		}
 		group.Go(func() (err error) {
-			if rolled[i], err = r.roll(ctx, id, byID[id], objects[id]); err == nil && rolled[i] != nil {
-				lost[i], err = r.lostDeletes(ctx, rolled[i], objects[id])
-			}
-			if err != nil {
-				return fmt.Errorf("the table under %s: %w", table.Prefix(id), err)
+			if all[i], err = r.restore(ctx, id, saved[id], objects[id]); err != nil {
+				return fmt.Errorf("the table %s under %s: %w", all[i].Table, table.Prefix(id), err)
 			}
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	r.lost = map[table.ID]int{}
-	for i, t := range rolled {
-		if t != nil {
-			tables, r.lost[t.ID] = append(tables, *t), lost[i]
-		}
-	}
-	for id := range r.drops.erased {
-		last = max(last, id)
-	}
-	separateNames(tables)
-	return tables, last, nil
+	separateNames(all)
+	return all, nil
 }
 
 // separateNames gives each of tables, which are in order of id, a name of its own. Two can have
 // the same if the first, or its drop or rename, was lost, and the name was used again. The newer keeps the
 // name. The older is kept too, since only a user may decide that rows are not wanted.
-func separateNames(tables []table.Snapshot) {
+func separateNames(tables []restored) {
 	owners := map[string]table.ID{}
 	for _, t := range tables {
-		if t.Root.Dropped == 0 {
-			owners[t.Root.Name] = t.ID
+		if t.table != nil && !t.Dropped {
+			owners[t.Table] = t.id
 		}
 	}
 	for i := range tables {
 		t := &tables[i]
-		for n := t.ID; t.Root.Dropped == 0 && owners[t.Root.Name] != t.ID; n++ {
+		for n := t.id; t.table != nil && !t.Dropped && owners[t.Table] != t.id; n++ {
 			if name := fmt.Sprint("restored.table_", n); owners[name] == 0 {
-				t.Root.Name, owners[name] = name, t.ID
+				t.Table, t.table.Root.Name, owners[name] = name, name, t.id
 			}
 		}
 	}
-}
-
-// outcomesOf describes the restored tables, in order of name.
-func outcomesOf(tables, saved []table.Snapshot, d drops, lostDeletes map[table.ID]int) (outcomes []Outcome) {
-	versions := map[table.ID]*uint64{}
-	for _, t := range saved {
-		versions[t.ID] = &t.Head.Version
-		if d.erased[t.ID] {
-			outcomes = append(outcomes, Outcome{Table: t.Root.Name, Saved: versions[t.ID], Erased: true})
-		}
-	}
-	for _, t := range tables {
-		o := Outcome{Table: t.Root.Name, Saved: versions[t.ID], Version: t.Head.Version, Rows: t.Head.Rows, Dropped: t.Root.Dropped != 0}
-		o.LostDeletes = lostDeletes[t.ID]
-		if !o.Dropped && d.newest[t.ID] > o.Version {
-			o.DroppedIn = d.newest[t.ID]
-		}
-		outcomes = append(outcomes, o)
-	}
-	slices.SortFunc(outcomes, func(a, b Outcome) int { return strings.Compare(a.Table, b.Table) })
-	return outcomes
 }

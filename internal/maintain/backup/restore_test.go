@@ -2,9 +2,11 @@ package backup
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/table"
@@ -39,7 +41,7 @@ func TestARestoreNeverGivesAnIDAgain(t *testing.T) {
 		must(t, rollback.Leave(t.Context(), w.store, rollback.Marker{Cluster: "c", LastTable: tc.marker}))
 		must(t, c.Overwrite(t.Context(), catalog.Contents{Cluster: "c", LastTable: tc.catalog}))
 
-		_, err := Restore(t.Context(), c, w.store, &Backup{Cluster: "c", LastTable: tc.saved}, true)
+		_, err := Restore(t.Context(), c, w.store, &Backup{Cluster: "c", LastTable: tc.saved}, Options{Overwrite: true})
 		must(t, err)
 		// The backup has no table, so the name and the root can only be the manifest's.
 		if got, err := c.Read(t.Context(), "scans", 0); err != nil || got.ID != scans || got.Head.Rows != 3 {
@@ -61,8 +63,9 @@ func TestTwoRestoredTablesOfOneNameAreBothKept(t *testing.T) {
 		{ID: 8, Root: table.NewRoot("restored.table_7", table.Schema{id})},
 		{ID: 9, Root: table.NewRoot("scans", table.Schema{id})},
 	}}
-	outcomes, err := Restore(t.Context(), c, w.store, b, false)
+	report, err := Restore(t.Context(), c, w.store, b, Options{})
 	must(t, err)
+	outcomes := report.Tables
 	var ids []table.ID
 	for _, o := range outcomes {
 		got, err := c.Read(t.Context(), o.Table, 0)
@@ -71,5 +74,40 @@ func TestTwoRestoredTablesOfOneNameAreBothKept(t *testing.T) {
 	}
 	if !slices.Equal(ids, []table.ID{8, scans, 9}) || outcomes[1].Rows != 5 || outcomes[2].Table != "scans" {
 		t.Errorf("restored %+v, with the ids %v", outcomes, ids)
+	}
+}
+
+func TestARestoreDoesWithoutALookupIndexButNamesATableWithoutItsData(t *testing.T) {
+	w, c := newWorld(t), openCatalog(t)
+	must(t, rollback.Leave(t.Context(), w.store, rollback.Marker{Cluster: "c", LastTable: scans}))
+	saved, data, index := w.saved(6), w.newKey("parquet")(), &table.LookupIndex{Object: w.newKey("filters")(), Files: 1, Stripes: 1, StripeSize: 32}
+	m := &archive.Manifest{}
+	m.Extend(saved, 5, []table.DataFile{{Object: data, Rows: 4, First: 1, Last: 5, Filter: table.FilterPlace{Index: index}}}, archive.NewAddition(saved.Tail[:5]))
+	key, err := w.archive.Save(t.Context(), m, w.newKey("manifest"))
+	must(t, err)
+	saved.Root.Manifest, saved.Root.Through, saved.Tail = key, 5, saved.Tail[5:]
+
+	report, err := Restore(t.Context(), c, w.store, &Backup{Cluster: "c", LastTable: scans - 2}, Options{})
+	must(t, err)
+	if out := report.LeftOut; len(report.Tables) != 0 || len(out) != 2 || out[0].ID != scans-1 || out[1].Table != "scans" || !strings.Contains(out[1].Reason, data) {
+		t.Errorf("without the data file: %+v", report)
+	}
+
+	must(t, w.store.Put(t.Context(), data, nil))
+	for rows, b := range map[int64]*Backup{4: nil, 5: {Cluster: "c", Tables: []table.Snapshot{*saved}}} {
+		report, err := Restore(t.Context(), c, w.store, b, Options{Overwrite: true})
+		must(t, err)
+		if got := report.Tables; len(got) != 1 || got[0].Rows != rows || !slices.Equal(got[0].LostIndexes, []string{index.Object}) {
+			t.Errorf("want %d rows: %+v", rows, report)
+		}
+	}
+}
+
+func TestTheRestoresOwnVersionHidesNoLostDrop(t *testing.T) {
+	w := newWorld(t)
+	w.manifest(3)
+	w.drops.newest = map[table.ID]uint64{scans: 4}
+	if got, err := w.restore(t.Context(), scans, nil, w.objects); err != nil || got.Version != 4 || got.DroppedIn != 4 {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -31,10 +31,12 @@ type roller struct {
 	epoch       table.Epoch
 	incarnation table.Incarnation
 	drops       drops
-	lost        map[table.ID]int // the deletes of each table that rollAll could not restore
+	created     map[table.ID]string
+
+	keepRetention bool
 }
 
-// roll returns a table's newest state of which nothing is missing, or nil if there is none.
+// roll returns a table's newest state of which nothing is lost for good, or nil if there is none.
 // saved may be nil. objects holds the keys under the table's prefix.
 func (r *roller) roll(ctx context.Context, id table.ID, saved *table.Snapshot, objects map[string]bool) (*table.Snapshot, error) {
 	key, manifest, err := r.newestManifest(ctx, objects)
@@ -69,17 +71,41 @@ func (r *roller) roll(ctx context.Context, id table.ID, saved *table.Snapshot, o
 		landed = landed || record.Change.Manifest == key
 		t.Head = record.Head()
 	}
-	if t.Tail = tail; !landed {
-		record := r.checkpoint(t)
-		t.Tail, t.Head = append(slices.Clip(tail), record), record.Head()
+	t.Tail = tail
+	if !landed {
+		r.extend(t, table.Change{Kind: table.Checkpoint, Manifest: t.Root.Manifest, Through: t.Root.Through, Unerased: t.Root.Unerased})
 	}
 	return t, nil
 }
 
-// newestManifest returns the manifest that reaches furthest among those whose objects are all
-// there, or an empty one. It need not have landed: it was made from versions that had.
+// newestManifest returns the manifest that reaches furthest among those that are usable, or an
+// empty one. It need not have landed: it was made from versions that had.
 func (r *roller) newestManifest(ctx context.Context, objects map[string]bool) (key string, newest *archive.Manifest, _ error) {
-	newest = &archive.Manifest{}
+	newest, fewest := &archive.Manifest{}, 0
+	err := r.eachManifest(ctx, objects, func(candidate string, m *archive.Manifest) {
+		lost, usable := missing(m, objects)
+		if usable && (m.Through > newest.Through || m.Through == newest.Through && len(lost) < fewest) {
+			key, newest, fewest = candidate, m, len(lost)
+		}
+	})
+	return key, newest, err
+}
+
+// missing returns the objects of m that the store lacks. m is usable if all of them can be made again.
+func missing(m *archive.Manifest, objects map[string]bool) (lost []string, usable bool) {
+	for object := range m.Objects() {
+		if !objects[object] {
+			lost = append(lost, object)
+		}
+	}
+	slices.Sort(lost)
+	rebuildable := m.Rebuildable()
+	lost = slices.Compact(lost)
+	return lost, !slices.ContainsFunc(lost, func(object string) bool { return !rebuildable[object] })
+}
+
+// eachManifest calls visit with each of the manifests among objects, one at a time and in no order.
+func (r *roller) eachManifest(ctx context.Context, objects map[string]bool, visit func(key string, m *archive.Manifest)) error {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
@@ -94,21 +120,13 @@ func (r *roller) newestManifest(ctx context.Context, objects map[string]bool) (k
 			} else if err != nil {
 				return err
 			}
-			for object := range m.Objects() {
-				if !objects[object] {
-					return nil
-				}
-			}
 			mu.Lock()
 			defer mu.Unlock()
-			if m.Through > newest.Through {
-				key, newest = candidate, m
-			}
+			visit(candidate, m)
 			return nil
 		})
 	}
-	err := group.Wait()
-	return key, newest, err
+	return group.Wait()
 }
 
 // firstRoot returns the root at version 0 of a table that has had no checkpoint.
@@ -159,14 +177,13 @@ func (r *roller) stillStored(ctx context.Context, tail []table.Record) ([]table.
 	return tail, err
 }
 
-// checkpoint returns the version that brings in t's manifest.
-func (r *roller) checkpoint(t *table.Snapshot) table.Record {
+// extend gives t a version of the restore's own, with a change that its root already has.
+func (r *roller) extend(t *table.Snapshot, change table.Change) {
 	record := table.Record{
-		Kind: table.Checkpoint, Time: time.Now().UnixMicro(),
+		Kind: change.Kind, Change: change, Time: time.Now().UnixMicro(),
 		Ticket: table.Ticket{Counter: t.Head.Ticket.Counter + 1, Incarnation: r.incarnation}, Node: restorer, Epoch: r.epoch,
 		Writes: []table.Write{{Name: table.Name{Kind: table.ByNode, Key: rand.Text()}, Attempt: table.Attempt{Origin: r.incarnation}}},
-		Change: table.Change{Kind: table.Checkpoint, Manifest: t.Root.Manifest, Through: t.Root.Through, Unerased: t.Root.Unerased},
 	}
 	record.Follow(t.Head)
-	return record
+	t.Tail, t.Head = append(slices.Clip(t.Tail), record), record.Head()
 }

@@ -3,33 +3,63 @@ package rollback
 import (
 	"context"
 	"fmt"
-	"strconv"
-	"strings"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+// When the catalog is lost and the backup is older than an upgrade, a restore has only the store to
+// tell it the cluster's format. The store must know before the format rises, but the rise may then
+// be refused. So formats/N.VIEW says that the view with that id was proposed at format N, and
+// formats/N says that the cluster has reached N.
 const formatPrefix = "formats/"
 
-// LeaveFormat notes in the store that the cluster is about to use format f. A restore has
-// nothing else to go by when the catalog is lost and the backup is older than the upgrade.
-func LeaveFormat(ctx context.Context, s store.Store, f table.Format) error {
+func leaveFormat(ctx context.Context, s store.Store, f table.Format) error {
 	if f == table.FormatTagged {
 		return nil // a store without a note is at this one
 	}
 	return s.Put(ctx, fmt.Sprint(formatPrefix, f), nil)
 }
 
-// StoreFormat returns the highest format that the store's objects may be in.
-func StoreFormat(ctx context.Context, s store.Store) (table.Format, error) {
+// Proposer is what RaiseFormat needs of *catalog.Client.
+type Proposer interface {
+	Propose(context.Context, member.Propose) (now member.View, taken bool, err error)
+}
+
+// RaiseFormat proposes a view with a higher format, and keeps the store's notes of that.
+func RaiseFormat(ctx context.Context, c Proposer, s store.Store, next member.View) (taken bool, _ error) {
+	proposal := fmt.Sprintf("%s%d.%d", formatPrefix, next.Format, next.ID)
+	if err := s.Put(ctx, proposal, nil); err != nil {
+		return false, fmt.Errorf("noting the format in the store: %w", err)
+	}
+	now, taken, err := c.Propose(ctx, member.Propose{Next: next})
+	if err != nil {
+		return false, fmt.Errorf("the format may or may not have risen: %w", err)
+	}
+	// Either request may fail. The proposal's note then stays, and StoreFormat errs on the safe side.
+	if now.Format >= next.Format {
+		_ = leaveFormat(ctx, s, next.Format)
+	} else if now.ID >= next.ID {
+		_ = s.Delete(ctx, []string{proposal})
+	}
+	return taken, nil
+}
+
+// StoreFormat returns the highest format that the store's objects may be in. known is a view that
+// the cluster has had, or the zero View. Formats only rise, so it refutes any proposal of a higher
+// format that it has overtaken.
+func StoreFormat(ctx context.Context, s store.Store, known member.View) (table.Format, error) {
 	highest := table.FormatTagged
 	for o, err := range s.List(ctx, formatPrefix, "") {
 		if err != nil {
 			return 0, err
 		}
-		if f, err := strconv.ParseUint(strings.TrimPrefix(o.Key, formatPrefix), 10, 32); err == nil {
-			highest = max(highest, table.Format(f))
+		var format table.Format
+		var view uint64
+		_, err := fmt.Sscanf(o.Key, formatPrefix+"%d.%d", &format, &view)
+		if refuted := err == nil && view <= known.ID && known.Format < format; !refuted {
+			highest = max(highest, format)
 		}
 	}
 	return highest, nil

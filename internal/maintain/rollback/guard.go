@@ -110,7 +110,7 @@ func (g *Guard) admit(ctx context.Context) error {
 	}
 	g.cluster = state.Cluster
 	if !state.Joined { // a new cluster starts at the format of its first member
-		if err := LeaveFormat(ctx, g.Store, table.NewestFormat()); err != nil {
+		if err := leaveFormat(ctx, g.Store, table.NewestFormat()); err != nil {
 			return err
 		}
 	}

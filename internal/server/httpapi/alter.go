@@ -64,6 +64,7 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 			return snap, afterSubmitting(err)
 		}
 		// The change has landed, so nothing from here on may fail the request.
+		h.Notes.Changed(r.Context(), &snap, change, version)
 		if change.Kind != table.DropTable {
 			if now, err := readTable(r.Context(), h.Catalog, root.Name, noTail); err == nil && now.ID == snap.ID {
 				return now, nil

@@ -62,6 +62,12 @@ type Remover interface {
 	Delete(ctx context.Context, tbl, generation string, where []string, name table.Name, mayCommit func() error) (remove.Result, error)
 }
 
+// Notes tells a later restore of what has landed. See backup.Notes.
+type Notes interface {
+	Created(ctx context.Context, name string)
+	Changed(ctx context.Context, t *table.Snapshot, c table.Change, version uint64)
+}
+
 // Archive reads a table's history, wherever each part of it is kept.
 type Archive interface {
 	History(ctx context.Context, snap table.Snapshot, after uint64) iter.Seq2[table.Record, error]
@@ -91,6 +97,7 @@ type Config struct {
 	Scanner Scanner
 	Archive Archive
 	Remover Remover
+	Notes   Notes
 	Cluster func(context.Context) (Cluster, error)
 	Auth    auth.Authorizer
 	Tokens  Tokens

@@ -73,6 +73,8 @@ func newFake() (*fake, Config) {
 	f.schemas = write.NewSchemas(context.Background(), f)
 	history := archive.New(f.store)
 	return f, Config{
+		Notes: noNotes{},
+
 		Writes: f, Catalog: f, Archive: history, Auth: testTokens{}, MaxBody: testMaxBody, Log: slog.New(slog.DiscardHandler),
 		Scanner:       scan.New(scan.Config{Catalog: f, Store: f.store, Archive: history, CacheBytes: 1}),
 		Cluster:       func(context.Context) (Cluster, error) { return Cluster{View: 1}, nil },
@@ -290,3 +292,8 @@ func (f *fake) Recall(write.Write) (uint64, error) { return 0, nil }
 func (f *fake) DroppedTables(context.Context) ([]table.Snapshot, error) { return nil, nil }
 
 func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
+
+type noNotes struct{}
+
+func (noNotes) Created(context.Context, string)                                {}
+func (noNotes) Changed(context.Context, *table.Snapshot, table.Change, uint64) {}

@@ -85,6 +85,7 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	case !created:
 		return h.describeTable(w, r)
 	}
+	h.Notes.Created(r.Context(), name)
 	w.Header().Set("Location", r.URL.Path)
 	sendJSON(w, http.StatusCreated, jsonType, description{Name: name, Columns: request.Columns})
 	return nil

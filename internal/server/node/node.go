@@ -23,6 +23,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/maintain"
+	"github.com/turntable-db/turntable/internal/maintain/backup"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -244,6 +245,7 @@ func (n *Node) handler() http.Handler {
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: n.metrics.handler(), Registerer: n.metrics.registry,
 		MaxBody: n.config.MaxBody, Log: n.log,
+		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
 	})
 }
 

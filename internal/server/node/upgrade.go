@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -24,12 +23,9 @@ func (n *Node) finishUpgrade(ctx context.Context) error {
 		if err != nil || next.ID == view.ID {
 			return err
 		}
-		if err := rollback.LeaveFormat(ctx, n.bucket, next.Format); err != nil {
-			return fmt.Errorf("noting the format in the store: %w", err)
-		}
-		_, taken, err := n.catalog.Propose(ctx, member.Propose{Next: next})
+		taken, err := rollback.RaiseFormat(ctx, n.catalog, n.bucket, next)
 		if err != nil {
-			return fmt.Errorf("the format may or may not have risen: %w", err)
+			return err
 		}
 		if taken {
 			n.log.Info("raised the cluster's format", "from", view.Format, "to", next.Format, "view", next.ID)
