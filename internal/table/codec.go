@@ -237,15 +237,9 @@ func (r *Record) Proto() *pb.Record {
 		r.Writes[i].FillProto(&writes[i], &p.Objects)
 		p.Writes[i] = &writes[i]
 	}
-	if r.Rehearsed {
-		p.ProtoReflect().SetUnknown([]byte(rehearsalField))
-	}
+	r.Future.addTo(p)
 	return p
 }
-
-// rehearsalField is field 1000 with the value 1. It is not in table.proto, because a release
-// must meet it as it would a field from the future.
-const rehearsalField = "\xc0\x3e\x01"
 
 // RecordFromProto is the inverse of Record.Proto.
 func RecordFromProto(p *pb.Record) (r Record, err error) {
@@ -256,8 +250,7 @@ func RecordFromProto(p *pb.Record) (r Record, err error) {
 		Version: p.Version, Time: p.Time, Node: p.Node, Epoch: Epoch(p.Epoch),
 		FirstRow: RowID(p.FirstRow), TableRows: p.TableRows, Writes: make([]Write, len(p.Writes)),
 	}
-	r.Rehearsed = NewestFormat() >= FormatRehearsal && string(p.ProtoReflect().GetUnknown()) == rehearsalField
-	if err := CheckKnown(p); err != nil && !r.Rehearsed {
+	if r.Future, err = futureOf(p); err != nil {
 		return r, err
 	}
 	if r.Ticket, err = TicketFromProto(p.Ticket); err != nil {

@@ -19,28 +19,16 @@ type Format uint32
 const (
 	// FormatTagged gave ids to tables, columns and rows, and tags to every stored form.
 	FormatTagged Format = 2 + iota
-	// FormatRehearsal stands for whatever comes next, and so stays last. No release has it. It
-	// adds a field to each record.
-	FormatRehearsal
 )
 
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatTagged
 
-// rehearsal is set by the linker, to build a "next release" for test/upgrade. It is "next", or
-// "hasty" for a faulty release that does not wait for the cluster's format to rise.
-var rehearsal string
-
 // NewestFormat returns the highest that this build can run at.
-func NewestFormat() Format {
-	if rehearsal != "" {
-		return FormatRehearsal
-	}
-	return FormatTagged
-}
+func NewestFormat() Format { return FormatTagged + rehearsedFormats }
 
 // Allows reports whether a cluster at format f may use what came with feature.
-func (f Format) Allows(feature Format) bool { return f >= feature || rehearsal == "hasty" }
+func (f Format) Allows(feature Format) bool { return f >= feature }
 
 // ErrUnsupportedFormat means that this build must keep away from a cluster's data.
 var ErrUnsupportedFormat = errors.New("this release of Turntable can't use it, and has left it as it was")

@@ -97,6 +97,7 @@ type RowID int64
 
 // Record is one version of a table. Its parent is always Version-1.
 type Record struct {
+	Future  Future
 	Version uint64
 	Kind    Kind
 	Time    int64 // Unix microseconds; never below the parent's. For people, not for safety.
@@ -110,8 +111,6 @@ type Record struct {
 	// exactly one, without rows, so that it too lands exactly once. See Removal for its file.
 	Writes []Write
 	Change Change // unless Kind is Append
-	// Rehearsed is what FormatRehearsal adds. It means nothing.
-	Rehearsed bool
 }
 
 // Change is what a version other than an Append does to the table's root.

@@ -67,9 +67,9 @@ func link(name string, flags ...string) (string, error) {
 	return path, nil
 }
 
-// BinaryWith links the command anew, with one string variable set, and returns its path.
-func BinaryWith(variable, value string) (string, error) {
-	return link("turntable-"+value, "-ldflags=-X "+variable+"="+value)
+// BinaryWith builds the command anew, with a build tag and one string variable set, and returns its path.
+func BinaryWith(tag, variable, value string) (string, error) {
+	return link("turntable-"+value, "-tags="+tag, "-ldflags=-X "+variable+"="+value)
 }
 
 // Binary returns the path of the turntable command, built from this checkout.

@@ -48,7 +48,7 @@ func must(t *testing.T, err error) {
 }
 
 func start(t *testing.T, rehearsal string) *site {
-	next, err := cluster.BinaryWith("github.com/turntable-db/turntable/internal/table.rehearsal", rehearsal)
+	next, err := cluster.BinaryWith("rehearsal", "github.com/turntable-db/turntable/internal/table.rehearsal", rehearsal)
 	must(t, err)
 	s := &site{t: t, old: cluster.Binary(t), next: next, exits: make(chan error, 2)}
 	s.Cluster = cluster.Start(t, up.Config{

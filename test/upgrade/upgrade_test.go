@@ -1,7 +1,7 @@
 // Package upgrade takes a cluster under load from this release to the next, node by node.
 //
-// The next release is this checkout, linked so that it has table.FormatRehearsal. Once the cluster
-// allows that format it puts a field into every record, and this release can't read such a record.
+// The next release is this checkout, built with the tag "rehearsal". Once the cluster
+// allows its format it puts a field into every record, and this release can't read such a record.
 package upgrade
 
 import (

@@ -84,7 +84,7 @@ func (g *group) newSwap(ticket table.Ticket) *table.Swap {
 		assert(g.followsHead(t), "a version follows a copy as of the group's head")
 		r := &table.Record{
 			Kind: change.Kind, Change: change, Time: m.now.Wall, Ticket: ticket, Node: m.Name, Epoch: m.epoch,
-			Writes: make([]table.Write, len(v.entries)), Rehearsed: m.view.Format.Allows(table.FormatRehearsal),
+			Writes: make([]table.Write, len(v.entries)), Future: m.view.Format.Future(),
 		}
 		for j, w := range v.entries {
 			r.Writes[j], w.state = w.Write, swapping
