@@ -105,3 +105,16 @@
 | When deletes and writes together needed more than `--put-budget`, two or three uploaders each ran up an overdraft, and the excess was reported too low. | 10,000 seeds of the simulator with deletes: 1926, 3261, 4888 and six more | A node that exhausts its overdraft reports that too. Several overdrafts of which none is exhausted would still go unreported. |
 | On a catalog that took about 500 ms, a table's changes took turns with its writes, and one waited for more than 15 s. | the same: seeds 432, 1582 and 5706 with alterations | A swap holds a table's writes and then one change. Changes of one table still land one to a swap. |
 | A wrong password for the catalog was retried for 4 s, and could then be reported as a timeout. | `TestOwnEtcdWithAPassword`, on a busy machine | It is not retried. |
+
+## Round 3
+
+| bug | layer that found it | fix |
+| --- | --- | --- |
+| `delete --where` read `<>`, `=>` and quotes as part of the value, and deleted rows that were meant to stay. So did `and`, `null` and an empty value. | an independent check | A filter is read as in SQL or refused, and the prompt shows it. `TestAFilterIsReadAsSQLWouldOrRefused`, `TestTheCommandDeletesWhatSQLWould` |
+| A repeated delete emptied the table that had taken the name, and the command could count one table and delete from another. A retried retention rule could land on that table too. | an independent check; the rule by reading | Deletes obey `Turntable-Generation`, and the clients send it. `test/removal/generation_test.go`, `test_a_retry_spares_the_table_that_took_the_name` |
+| A restore turned a lifted retention rule back on, and undid changes to columns, without a word. | an independent check | Rules are off until confirmed, and lost changes are named. `TestARestoreLeavesRetentionOffAndNamesWhatItUndoes`, `TestARuleThatARestoreTurnedOffStaysOff` |
+| A restore left tables out without a word. | an independent check | Each is named. `TestARestoreNamesTheTablesThatItLeavesOut` |
+| A lost lookup index, or run of the dedup index, cost a restore its table or failed it. | an independent check; the run by reading | Nodes rebuild them afterwards. `TestARestoreDoesWithoutALookupIndexButNamesATableWithoutItsData`, `TestARestoreOutlivesALostRunOfTheDedupIndex` |
+| A restore did not mention a lost drop if its own checkpoint took that version's number. | reading the code | `TestTheRestoresOwnVersionHidesNoLostDrop` |
+| A refused `finish-upgrade` left a note by which a restore raised the format silently. | an independent check | A proposal is told from a rise, and a restore says when it raises the format. `TestOnlyARiseThatMayHaveHappenedCounts`, `TestRollingUpgradeUnderLoad` |
+| In `outages`, a paused store or catalog died of SIGHUP when the launching shell exited. | [an experiment](r3-1-outages.md) | The check was at fault. It restarts parts in process groups of their own. |

@@ -121,3 +121,5 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Deletes, erasure and retention](r2-6-deletes.md): exact counts without retries, a digest that can be shredded, and where values hide.
 - [A table of real age](r2-6-old-tables.md): one index over many files, and why Iceberg still has one manifest.
 - [Dropping and renaming tables and columns](r2-6-drop-and-rename.md): generations, a condition that must stay false, and duplicates from a dropped table.
+- [Deletes and restores that took or hid too much](r3-1-deletes-and-restore.md): filters, repeats, notes in the store, and a refused upgrade.
+- [Why a paused store or catalog died in `outages`](r3-1-outages.md): an orphaned process group.

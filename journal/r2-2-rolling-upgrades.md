@@ -47,7 +47,7 @@ The price is a step that can be forgotten. `status` says so in its first line, a
 ## The test
 
 There is one release so far, so the test links a second with `-X table.rehearsal=next`. A build tag would keep that out of the
-shipped code, but would compile nearly everything again. This release has format 3, and then puts a field into every record
+shipped code, but would compile nearly everything again. (It has since become the tag `rehearsal`.) This release has format 3, and then puts a field into every record
 that the ordinary build does not know. Four nodes under 100 writes a second are upgraded one by one, with one going back. The last
 old node is paused through the rise, and must exit when it wakes. The benchmark's checker judges every answer.
 
@@ -62,7 +62,7 @@ The bundled catalog's and store's own files are outside this scheme.
 It found no way to lose data, or for an old build to act after the version has risen. These are **not fixed yet**:
 
 - `finish-upgrade` writes its note to the store before it swaps the view. If an old node joins in between, the command is refused but the note stays. The old release's `restore` then
-  refuses wrongly, and the new release's raises the version without saying so. `restore` should trust an intact catalog over the note.
+  refuses wrongly, and the new release's raises the version without saying so. `restore` should trust an intact catalog over the note. (This one has been [fixed since](r3-1-deletes-and-restore.md#a-refused-finish-upgrade).)
 - Tokens and Iceberg publications are JSON, and an old build ignores fields in them that it does not know.
 - One root that a build cannot read fails the listing of all tables, not only that table.
 - No test yet holds today's stored bytes fixed.
