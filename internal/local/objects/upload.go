@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,8 +23,10 @@ const (
 	uploadsPrefix = "\x00"
 	afterUploads  = uploadsPrefix + "\xff"
 
-	maxParts   = 10000
-	uploadLife = 24 * time.Hour
+	maxParts = 10000
+	// An upload is abandoned once it has had no new part for so long. The parts that a dead node
+	// leaves may have values that must be erased within the hour.
+	abandonedAfter = 30 * time.Minute
 )
 
 func uploadFolder(id string) string { return uploadsPrefix + id + "/" }
@@ -50,16 +54,12 @@ func (s *Server) routeUpload(c *call) error {
 	case http.MethodPost:
 		return s.completeUpload(c, folder)
 	case http.MethodDelete:
-		return c.answerEmpty(s.dropUploads(folder, afterUploads))
+		return c.answerEmpty(s.dropUpload(folder))
 	}
 	return errNotImplemented
 }
 
 func (s *Server) beginUpload(c *call) error {
-	// Each new upload clears away the abandoned ones, so they can't pile up.
-	if err := s.dropUploads(uploadsPrefix, fmt.Sprintf("%s%012x", uploadsPrefix, time.Now().Add(-uploadLife).Unix())); err != nil {
-		return err
-	}
 	id := fmt.Sprintf("%012x%s", time.Now().Unix(), rand.Text())
 	if _, err := s.disk.Put(uploadFolder(id), strings.NewReader(c.key), int64(len(c.key)), nil); err != nil {
 		return err
@@ -70,16 +70,32 @@ func (s *Server) beginUpload(c *call) error {
 	}{store.DefaultBucket, c.key, id})
 }
 
-// dropUploads deletes an upload's worth of the hidden objects under prefix that sort below before.
-func (s *Server) dropUploads(prefix, before string) error {
-	page, _ := s.disk.List(prefix, "", "", maxParts+1)
+// contents returns the hidden objects of one upload.
+func (s *Server) contents(folder string) []disk.Listed {
+	page, _ := s.disk.List(folder, "", "", maxParts+1)
+	return page
+}
+
+func (s *Server) dropUpload(folder string) error {
 	var keys []string
-	for _, item := range page {
-		if item.Key < before {
-			keys = append(keys, item.Key)
-		}
+	for _, item := range s.contents(folder) {
+		keys = append(keys, item.Key)
 	}
 	return s.disk.Delete(keys...)
+}
+
+// dropAbandoned looks at the oldest uploads. A failure waits for the next call.
+func (s *Server) dropAbandoned() {
+	recent := func(item disk.Listed) bool { return time.Since(modified(item.Info)) < abandonedAfter }
+	folders, _ := s.disk.List(uploadsPrefix, "/", "", maxKeys)
+	for _, folder := range folders {
+		if slices.ContainsFunc(s.contents(folder.Key), recent) {
+			continue
+		}
+		if err := s.dropUpload(folder.Key); err != nil {
+			slog.Warn("could not drop an abandoned upload", "error", err)
+		}
+	}
 }
 
 // completeUpload copies the parts into one object. That writes the bytes twice, and leaves
@@ -111,7 +127,7 @@ func (s *Server) completeUpload(c *call, folder string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.dropUploads(folder, afterUploads); err != nil {
+	if err := s.dropUpload(folder); err != nil {
 		c.log(err) // The object is there, and the parts will go when they are old.
 	}
 	return c.answer("CompleteMultipartUploadResult", struct{ Bucket, Key, ETag string }{store.DefaultBucket, c.key, etag(info)})

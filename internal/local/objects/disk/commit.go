@@ -23,6 +23,10 @@ type segment struct {
 	size    int64 // durable bytes
 	live    int64 // of those, the ones that the index points to
 	readers sync.WaitGroup
+
+	mu      sync.Mutex
+	reading map[int64]int // how many open objects have their blocks at each offset
+	dead    []extent      // the blocks that are yet to be scrubbed
 }
 
 // change is a record to be written if its condition holds.
@@ -30,6 +34,10 @@ type change struct {
 	record
 	condition func(current entry, exists bool) bool // nil: always
 }
+
+// endMark changes no object. Written in a later batch, it shows recovery that the last real one
+// was durable, so that bad blocks in that are not taken for a torn tail.
+var endMark = record{kind: tombstone}
 
 type submission struct {
 	changes []change
@@ -68,7 +76,13 @@ type committer struct {
 	bytes       []byte
 	submissions []*submission
 	outcome     map[string]entry // by key; one with no segment is a deletion
+	added       []keyed          // every record, in order
 	unused      []uint64         // large files that it replaces or deletes
+}
+
+type keyed struct {
+	key string
+	entry
 }
 
 func (d *Disk) commitLoop() {
@@ -79,10 +93,8 @@ func (d *Disk) commitLoop() {
 		case s := <-d.queue:
 			c.commit(s)
 		case <-d.closing:
-			// One more batch shows recovery that the last real one was durable, so that later
-			// damage to it is not taken for a torn tail.
 			c.begin()
-			c.add(record{kind: tombstone})
+			c.add(endMark)
 			if err := c.write(); err != nil {
 				slog.Warn("could not mark the end of the store's log", "error", err)
 			}
@@ -120,7 +132,7 @@ func (c *committer) begin() {
 	c.mu.RUnlock()
 	clear(c.outcome)
 	clear(c.submissions)
-	c.bytes, c.submissions, c.unused = c.bytes[:0], c.submissions[:0], nil
+	c.bytes, c.submissions, c.added, c.unused = c.bytes[:0], c.submissions[:0], c.added[:0], nil
 }
 
 func (c *committer) take(s *submission) {
@@ -130,7 +142,7 @@ func (c *committer) take(s *submission) {
 		switch {
 		case ch.condition != nil && !ch.condition(current, exists):
 			s.err = ErrCondition
-		case exists || ch.kind != tombstone:
+		case exists || ch.kind != tombstone || ch.key == endMark.key:
 			c.add(ch.record)
 			if current.large != 0 && current.large != ch.large {
 				c.unused = append(c.unused, current.large)
@@ -151,7 +163,8 @@ func (c *committer) add(r record) {
 	offset := c.segment.size + int64(len(c.bytes))
 	r.batch = c.segment.size
 	c.bytes = r.append(c.bytes, c.segment.id, offset)
-	c.outcome[r.key] = r.entry(c.segment.id, offset)
+	e := r.entry(c.segment.id, offset)
+	c.outcome[r.key], c.added = e, append(c.added, keyed{r.key, e})
 }
 
 // entry returns what the index holds once the record, at this place, is applied.
@@ -188,8 +201,8 @@ func (c *committer) publish() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.segment.size += int64(len(c.bytes))
-	for key, e := range c.outcome {
-		c.apply(key, e)
+	for _, r := range c.added {
+		c.apply(r.key, r.entry)
 	}
 	if unused := c.unused; len(unused) > 0 {
 		c.running.Go(func() { c.removeLarge(unused...) }) // Unlinking a large file is slow.
@@ -205,7 +218,11 @@ func (d *Disk) apply(key string, e entry) {
 		d.segment(e.segment).live += recordLength(key, e)
 	}
 	if old.segment != 0 {
-		d.segment(old.segment).live -= recordLength(key, old)
+		s := d.segment(old.segment)
+		s.live -= recordLength(key, old)
+		if old.large == 0 && old.Size > 0 {
+			s.addDead(blocksOf(key, old))
+		}
 	}
 }
 

@@ -4,7 +4,8 @@
 // arrive together share one write and one fsync, and only then enter the index, an ordered
 // map in memory that is rebuilt from the log at start. So an object is neither acknowledged
 // nor visible before it is durable. A small object's bytes follow its record; a large one's
-// are in a file of their own, which is durable before its record is written.
+// are in a file of their own, which is durable before its record is written. The bytes of an
+// object that has been deleted or replaced do not stay: see scrub.go.
 //
 //	DIR/log/0000000000000001     segments
 //	DIR/large/9f3c...            large objects

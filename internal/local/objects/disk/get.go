@@ -30,15 +30,15 @@ func (d *Disk) Get(key string) (*Object, error) {
 		}
 		return &Object{Info: e.Info, key: key, file: f}, nil
 	}
-	s := d.segment(e.segment)
-	s.readers.Add(1)
-	return &Object{Info: e.Info, key: key, file: s.file, start: e.offset + headerSize + int64(len(key)), segment: s}, nil
+	s, start := d.segment(e.segment), blocksOf(key, e).offset
+	s.addReaders(start, 1)
+	return &Object{Info: e.Info, key: key, file: s.file, start: start, segment: s}, nil
 }
 
 // Close releases the object.
 func (o *Object) Close() {
 	if o.segment != nil {
-		o.segment.readers.Done()
+		o.segment.addReaders(o.start, -1)
 	} else {
 		_ = o.file.Close() // Nothing was written, so nothing can be lost.
 	}

@@ -26,6 +26,10 @@ func (d *Disk) reclaimLoop() {
 		if err := d.reclaim(); err != nil && !errors.Is(err, ErrClosed) {
 			slog.Warn("could not reclaim space", "error", err)
 		}
+		// Reclaiming comes first, since a segment that has gone needs no scrubbing.
+		if err := d.scrub(); err != nil && !errors.Is(err, ErrClosed) {
+			slog.Warn("could not overwrite deleted objects", "error", err)
+		}
 	}
 }
 

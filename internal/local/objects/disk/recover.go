@@ -50,14 +50,18 @@ func (d *Disk) replay(id uint64, last bool) error {
 	s := &segment{id: id, file: f}
 	d.segments = append(d.segments, s)
 
+	var durable int64 // all below it is known to have been
 	for s.size < int64(len(contents)) {
 		r, ok := parseRecord(contents, id, s.size)
 		if ok && r.kind > lastKind {
 			return fmt.Errorf("%s was written by a newer version of Turntable", path)
 		}
-		if last && !(ok && allIntact(r.blocks)) && !wasDurable(contents, id, s.size) {
-			slog.Warn("dropping the end of the store's log, which a crash cut short", "bytes", int64(len(contents))-s.size)
-			return f.Truncate(s.size)
+		if last && s.size >= durable && !(ok && allIntact(r.blocks)) {
+			durable = laterBatch(contents, id, s.size)
+			if durable == 0 {
+				slog.Warn("dropping the end of the store's log, which a crash cut short", "bytes", int64(len(contents))-s.size)
+				return f.Truncate(s.size)
+			}
 		}
 		// Damaged blocks spoil one object, and reading it says so. Behind a damaged header could
 		// be any change to any key, so no answer could be trusted.
@@ -70,16 +74,17 @@ func (d *Disk) replay(id uint64, last bool) error {
 	return nil
 }
 
-// wasDurable tells damage from a torn write. A batch is written only after the one before is
+// laterBatch returns where a batch after that of a bad record starts, or 0 if there is none. That tells
+// damage and scrubbing from a torn write. A batch is written only after the one before is
 // durable, so a bad record with a later batch behind it was once good, and was acknowledged.
 // A good record of the same batch proves nothing: a crash can keep a batch's end and lose its start.
-func wasDurable(contents []byte, segment uint64, bad int64) bool {
+func laterBatch(contents []byte, segment uint64, bad int64) int64 {
 	for offset := bad + 1; offset < int64(len(contents)); offset++ {
 		if r, ok := parseRecord(contents, segment, offset); ok && r.batch > bad {
-			return true
+			return r.batch
 		}
 	}
-	return false
+	return 0
 }
 
 // removeOrphans removes the large files that no record names.
