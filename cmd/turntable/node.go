@@ -100,7 +100,7 @@ func nodeCommand() *cobra.Command {
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,
 		"the unit of time in which garbage collection waits, the same on all nodes; below the default, keys are remembered for less than the promised 15 minutes")
 	flags.DurationVar(&config.EraseWithin, "erase-within", maintain.DefaultEraseWithin,
-		"how soon the values of removed rows are gone from the store, the same on all nodes; at least 120 epochs")
+		"how soon the values of removed rows and dropped columns and tables are gone from the store, the same on all nodes; at least 120 epochs")
 	flags.DurationVar(&config.CatalogLatency, "catalog-latency", 0, "imitate distance: add this to each catalog request")
 	flags.DurationVar(&config.PeerLatency, "peer-latency", 0, "imitate distance: add this to each round trip between nodes")
 	profiles.register(flags)

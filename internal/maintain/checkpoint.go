@@ -25,10 +25,11 @@ const (
 // namer returns a source of keys for one table's new objects. They are named after an epoch
 // that is still to come, because a key is chosen before its upload, and a long compaction that
 // outlived its epoch would be refused every time. That only puts off the orphans' deletion.
-func (m *Maintainer) namer(snap *table.Snapshot, folder, extension string) func() string {
+// What may take long to write gets the extra epochs of its job's lead.
+func (m *Maintainer) namer(snap *table.Snapshot, extra table.Epoch, folder, extension string) func() string {
 	id, least := snap.ID, snap.Epoch
 	return func() string {
-		return table.NewObjectKey(id, folder, max(least, m.Node.Epoch())+m.Limits.LeadEpochs, extension)
+		return table.NewObjectKey(id, folder, max(least, m.Node.Epoch())+m.Limits.LeadEpochs+extra, extension)
 	}
 }
 
@@ -45,7 +46,7 @@ type outcome struct {
 //
 // It never deletes. Whatever goes wrong, a crash and an unknown outcome included, its
 // objects are either referenced by a manifest or left for the garbage collector.
-func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*compaction) (*outcome, error) {
+func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*compaction, extraLead table.Epoch) (*outcome, error) {
 	defer tuning.Busy()()
 	snap, err := m.Catalog.ReadID(ctx, id, 0)
 	if errors.Is(err, table.ErrNotFound) || snap.Root.Erased {
@@ -67,7 +68,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	if !changed && base.Removed.Erasing.Since != 0 {
 		// A round of erasure was left half done. Unless it can end now, there is nothing to commit,
 		// but files or lookup indexes to write.
-		if hidden, err := m.Archive.Hidden(ctx, base); err != nil || !hidden.Erasing.IsEmpty() || m.awaitsIndexes(base, snap.Epoch) {
+		if hidden, err := m.Archive.Hidden(ctx, base); err != nil || !rewritten(base, &hidden) || m.awaitsIndexes(base, snap.Epoch) {
 			snap.Tail = nil
 			return &outcome{snap: snap, manifest: base, hidden: hidden}, err
 		}
@@ -80,7 +81,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	}
 
 	parts, taken := m.Limits.parts(snap.Tail, len(snap.Root.Schema))
-	if err := m.archiveTail(ctx, &snap, parts, taken, next); err != nil {
+	if err := m.archiveTail(ctx, &snap, extraLead, parts, taken, next); err != nil {
 		return nil, err
 	}
 	forget(next, snap.Epoch)
@@ -89,7 +90,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		return nil, err
 	}
 	next.TrimHistory()
-	manifestKey := m.namer(&snap, manifestFolder, "manifest")
+	manifestKey := m.namer(&snap, 0, manifestFolder, "manifest")
 	if m.Limits.chunkDue(next) {
 		if err := m.Archive.SaveChunk(ctx, next, m.Limits.finalFiles(next.Files), manifestKey); err != nil {
 			return nil, err
@@ -118,7 +119,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 
 // archiveTail uploads the files of the first taken records, side by side, and adds them to
 // next with the records' history and names.
-func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, parts []part, taken int, next *archive.Manifest) error {
+func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, extraLead table.Epoch, parts []part, taken int, next *archive.Manifest) error {
 	group, ctx := errgroup.WithContext(ctx)
 	parts = slices.DeleteFunc(parts, func(c part) bool { return c.rows == 0 })
 	group.SetLimit(m.Limits.atOnce(parts))
@@ -130,7 +131,7 @@ func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, part
 				return err
 			}
 			defer m.partBytes.Release(weight)
-			files[i], err = m.compactRows(ctx, snap, nil, c.records, c.rows)
+			files[i], err = m.compactRows(ctx, snap, extraLead, nil, c.records, c.rows)
 			return err
 		})
 	}
@@ -144,8 +145,10 @@ func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, part
 
 // compactRows makes one file, and checks that it has as many rows as its inputs:
 // once it is committed, they will be deleted.
-func (m *Maintainer) compactRows(ctx context.Context, snap *table.Snapshot, files []table.DataFile, tail []table.Record, rows int64) (table.DataFile, error) {
-	f, err := m.Compactor.Compact(ctx, snap.ID, snap.Root, m.namer(snap, dataFolder, "parquet"), files, tail)
+func (m *Maintainer) compactRows(ctx context.Context, snap *table.Snapshot, extraLead table.Epoch,
+	files []table.DataFile, tail []table.Record, rows int64,
+) (table.DataFile, error) {
+	f, err := m.Compactor.Compact(ctx, snap.ID, snap.Root, m.namer(snap, extraLead, dataFolder, "parquet"), files, tail)
 	if err != nil {
 		return f, err
 	}

@@ -40,7 +40,7 @@ func TestMoreCoresDoNotMakeCheckpointsTakeMoreMemory(t *testing.T) {
 		defer cancel()
 		go func() {
 			parts, taken := m.Limits.parts(snap.Tail, 1)
-			if err := m.archiveTail(ctx, &snap, parts, taken, nil); !errors.Is(err, context.Canceled) {
+			if err := m.archiveTail(ctx, &snap, 0, parts, taken, nil); !errors.Is(err, context.Canceled) {
 				t.Error(err)
 			}
 		}()

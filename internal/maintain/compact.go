@@ -34,16 +34,26 @@ type lane struct {
 	through     uint64 // the last version in their files
 	attempts    int
 	backoff     backoff
+	lead        lead
 }
+
+// reset makes the lane idle.
+func (l *lane) reset() { *l = lane{backoff: l.backoff, lead: l.lead} }
 
 // expiring reports whether a result can wait no longer: the epoch that it is named after has begun.
 func (l *lane) expiring(now table.Epoch) bool {
 	return l.state == waiting && slices.ContainsFunc(l.compactions, func(c *compaction) bool { return now >= c.epoch() })
 }
 
-// offer returns the results that a checkpoint should bring in.
-func (l *lane) offer() []*compaction {
+// offer returns the results that a checkpoint should bring in. It gives up those that have come
+// too late, which would get the whole checkpoint refused.
+func (l *lane) offer(now, leadEpochs table.Epoch) []*compaction {
 	if l.state != waiting {
+		return nil
+	}
+	if slices.ContainsFunc(l.compactions, func(c *compaction) bool { return c.epoch() != 0 && c.epoch().ClosedAt(now) }) {
+		l.lead.after(false, now, leadEpochs)
+		l.reset()
 		return nil
 	}
 	l.state, l.attempts = offered, l.attempts+1
@@ -51,13 +61,14 @@ func (l *lane) offer() []*compaction {
 }
 
 // settle takes the outcome of a checkpoint.
-func (l *lane) settle(err error) {
+func (l *lane) settle(err error, now, leadEpochs table.Epoch) {
 	switch {
 	case l.state != offered:
 	case err != nil && l.attempts < commitAttempts:
 		l.state = waiting
 	default:
-		*l = lane{backoff: l.backoff}
+		l.lead.after(err == nil, now, leadEpochs)
+		l.reset()
 	}
 }
 
@@ -79,6 +90,7 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	}
 	if large != nil && !t.large.backoff.until.After(now) {
 		t.large.state, t.large.through = running, through
+		t.large.lead.allowFor(large[0].bytes(), m.EpochLength)
 		m.jobs.Go(func() { m.runLane(ctx, t, &t.large, &done.snap, large, m.largeCompactions) })
 	}
 }
@@ -86,19 +98,9 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 // runLane uploads the results of compactions, and leaves those that it could make for the next
 // checkpoint. A later one plans the others again.
 func (m *Maintainer) runLane(ctx context.Context, t *tableState, l *lane, snap *table.Snapshot, batch []*compaction, slots *semaphore.Weighted) {
-	var uploads sync.WaitGroup
-	errs := make([]error, len(batch))
-	for i, c := range batch {
-		uploads.Go(func() {
-			if errs[i] = slots.Acquire(ctx, 1); errs[i] == nil {
-				defer slots.Release(1)
-				errs[i] = m.compact(ctx, snap, c)
-			}
-		})
-	}
-	uploads.Wait()
+	errs, began := m.compactSome(ctx, snap, batch, slots, l.lead.extra)
 	var made []*compaction
-	for i, c := range batch {
+	for i, c := range batch[:len(errs)] {
 		if !m.note("compaction", t.id, errs[i]) {
 			made = append(made, c)
 		} else if l == &t.large {
@@ -109,15 +111,42 @@ func (m *Maintainer) runLane(ctx context.Context, t *tableState, l *lane, snap *
 	defer m.mu.Unlock()
 	l.backoff.after(errors.Join(errs...), m.EpochLength)
 	if made == nil {
-		*l = lane{backoff: l.backoff}
+		l.reset()
 		return
 	}
-	l.state, l.compactions = waiting, made
+	l.state, l.compactions, l.lead.began = waiting, made, began
 	// One more manifest is little beside a large file, and the next of them should not wait.
 	// Writes may be waiting for a repair, and erasure has a deadline.
 	if t.backlog.start(t.id, time.Now()); l != &t.small || slices.ContainsFunc(made, func(c *compaction) bool { return c.erases }) {
 		t.backlog.hurry(t.id, time.Now())
 	}
+}
+
+// compactSome does the first compactions of a batch, and returns the outcome of each. It starts no
+// more once the first is half through its lead, so that a result never ages behind a queue.
+func (m *Maintainer) compactSome(ctx context.Context, snap *table.Snapshot, batch []*compaction, slots *semaphore.Weighted,
+	extraLead table.Epoch,
+) (errs []error, began table.Epoch) {
+	starts, stop := context.WithCancel(ctx)
+	defer stop()
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	all := make([]error, len(batch))
+	for i, c := range batch {
+		if slots.Acquire(starts, 1) != nil {
+			return all[:i], began
+		}
+		if i == 0 {
+			began = m.Node.Epoch()
+			time.AfterFunc(time.Duration(m.Limits.LeadEpochs)*m.EpochLength/2, stop)
+		}
+		c.extraLead = extraLead
+		uploads.Go(func() {
+			defer slots.Release(1)
+			all[i] = m.compact(ctx, snap, c)
+		})
+	}
+	return all, began
 }
 
 // compact does the work of c, and leaves its result in it. The schema in snap is new
@@ -126,14 +155,14 @@ func (m *Maintainer) compact(ctx context.Context, snap *table.Snapshot, c *compa
 	defer tuning.Busy()()
 	if x := c.index; x != nil {
 		if x.lost == "" {
-			x.places, err = m.Indexer.Index(ctx, snap.ID, m.namer(snap, lookupFolder, "filters"), x.files)
+			x.places, err = m.Indexer.Index(ctx, snap.ID, m.namer(snap, c.extraLead, lookupFolder, "filters"), x.files)
 		}
 		return err
 	}
 	if !c.ofFiles {
-		newKey := m.namer(snap, indexFolder, "index")
+		newKey := m.namer(snap, c.extraLead, indexFolder, "index")
 		if c.series == archive.History {
-			newKey = m.namer(snap, historyFolder, "history")
+			newKey = m.namer(snap, c.extraLead, historyFolder, "history")
 		}
 		if c.rebuild {
 			c.segment, err = m.Archive.Rebuild(ctx, c.base, c.series, c.from, newKey)
@@ -144,10 +173,10 @@ func (m *Maintainer) compact(ctx context.Context, snap *table.Snapshot, c *compa
 	}
 	rows := rowsIn(c.files()) - c.without.Len()
 	if c.without.IsEmpty() {
-		c.file, err = m.compactRows(ctx, snap, c.files(), nil, rows)
+		c.file, err = m.compactRows(ctx, snap, c.extraLead, c.files(), nil, rows)
 		return err
 	}
-	c.file, err = m.Rows.Rewrite(ctx, snap.ID, snap.Root, m.namer(snap, dataFolder, "parquet"), c.files(), c.without)
+	c.file, err = m.Rows.Rewrite(ctx, snap.ID, snap.Root, m.namer(snap, c.extraLead, dataFolder, "parquet"), c.files(), c.without)
 	if err == nil && c.file.Rows != rows {
 		return fmt.Errorf("%s has %d rows, but should have %d", c.file.Object, c.file.Rows, rows)
 	}

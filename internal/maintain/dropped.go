@@ -36,9 +36,8 @@ const (
 // keptEpochs is for how long a dropped table can be brought back. Readers that began before the
 // drop get their grace period from it too.
 func (m *Maintainer) keptEpochs() table.Epoch {
-	within := table.Epoch(m.EraseWithin / m.EpochLength)
-	// An epoch lasts a little longer than its length, which adds up over days.
-	return max(min(within*3/4, max(within, erasureEpochs)-erasureEpochs), m.Limits.GraceEpochs+table.OpenEpochs, table.NameEpochs)
+	threeQuarters := table.Epoch(m.EraseWithin/m.EpochLength) * 3 / 4
+	return max(min(threeQuarters, m.epochsToErase()-erasureEpochs), m.Limits.GraceEpochs+table.OpenEpochs, table.NameEpochs)
 }
 
 // eraseDropped works in the background, since a large table's objects take minutes to delete.

@@ -12,9 +12,9 @@ import (
 )
 
 // Erasure goes in rounds, which archive.Removed describes. A round begins in a checkpoint, once
-// the oldest removed row has waited for eraseAfter. Compactions then write the files that hold
-// such rows anew, and the checkpoint that brings in the last of them ends it. Garbage collection
-// does the rest.
+// the oldest removed row or dropped column has waited for eraseAfter. Compactions then write the
+// files that hold their values anew, and the checkpoint that brings in the last of them ends it.
+// Garbage collection does the rest.
 
 const (
 	// afterRound is the epochs that a replaced file may outlive its round: it is named up to 11
@@ -22,8 +22,7 @@ const (
 	// epochs that last longer than they must.
 	afterRound = 100
 
-	// maxRewrites is how many files are written anew for one checkpoint. All must be done before
-	// the epoch of the first has closed.
+	// maxRewrites is the most files that are written anew for one checkpoint.
 	maxRewrites = 8
 )
 
@@ -44,14 +43,17 @@ func NeedsPunctualEpochs(eraseWithin, epochLength time.Duration) bool {
 	return cmp.Or(eraseWithin, DefaultEraseWithin) < MinEraseEpochs*(epochLength*5/4+hearsOfEpoch)
 }
 
-// eraseAfter leaves two thirds of the time to the round itself, and to the one before it.
-func (m *Maintainer) eraseAfter() table.Epoch {
+// epochsToErase is the deadline in epochs that last as long as they can.
+func (m *Maintainer) epochsToErase() table.Epoch {
 	epoch := m.EpochLength * 5 / 4
 	if !NeedsPunctualEpochs(m.EraseWithin, m.EpochLength) {
 		epoch += hearsOfEpoch
 	}
-	return table.Epoch(max(m.EraseWithin/epoch, MinEraseEpochs)-afterRound) / 3
+	return table.Epoch(max(m.EraseWithin/epoch, MinEraseEpochs))
 }
+
+// eraseAfter leaves two thirds of the time to the round itself, and to the one before it.
+func (m *Maintainer) eraseAfter() table.Epoch { return (m.epochsToErase() - afterRound) / 3 }
 
 // erasureDue takes an archive.RowList's Since.
 func (m *Maintainer) erasureDue(since, now table.Epoch) bool {
@@ -70,7 +72,7 @@ func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, a
 	if h, err = m.Archive.Hidden(ctx, next); err != nil {
 		return h, err
 	}
-	was, newKey := h, m.namer(snap, removedFolder, "ids")
+	was, newKey := h, m.namer(snap, 0, removedFolder, "ids")
 	for _, c := range applied {
 		h.Forget(c.without)
 	}
@@ -87,7 +89,7 @@ func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, a
 		}
 	}
 	dropFiles(next, &h)
-	if r.Erasing.Since != 0 && h.Erasing.IsEmpty() && !m.awaitsIndexes(next, snap.Epoch) {
+	if r.Erasing.Since != 0 && rewritten(next, &h) && !m.awaitsIndexes(next, snap.Epoch) {
 		next.DropIndexes(archive.Indexed.Stale)
 		if err := m.Archive.EndErasure(ctx, next); err != nil {
 			return h, err
@@ -101,6 +103,16 @@ func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, a
 		err = fmt.Errorf("version %d has %d rows, but its files hold %d, of which %d are removed", next.Through, next.Head.Rows, stored, r.Rows())
 	}
 	return h, err
+}
+
+// erasable reports whether f has values that the current round must take out.
+func erasable(m *archive.Manifest, h *archive.Hidden, f *table.DataFile) bool {
+	return m.Removed.HasErasingColumn(f) || !h.Erasing.Within(f.FirstRow, f.EndRow()).IsEmpty()
+}
+
+// rewritten reports whether no file is left for the current round to write anew.
+func rewritten(m *archive.Manifest, h *archive.Hidden) bool {
+	return h.Erasing.IsEmpty() && !slices.ContainsFunc(m.Files, func(f table.DataFile) bool { return m.Removed.HasErasingColumn(&f) })
 }
 
 func rowsIn(files []table.DataFile) (n int64) {
@@ -133,20 +145,20 @@ func (l *Limits) compactionsHiding(m *archive.Manifest, h *archive.Hidden, busy 
 	}
 	for _, c := range slices.Concat(small, large) {
 		if c.ofFiles {
-			first, end := m.Files[c.from].FirstRow, m.Files[c.to-1].EndRow()
-			c.without, c.erases = h.Within(first, end), !h.Erasing.Within(first, end).IsEmpty()
+			c.without = h.Within(m.Files[c.from].FirstRow, m.Files[c.to-1].EndRow())
+			c.erases = slices.ContainsFunc(c.files(), func(f table.DataFile) bool { return erasable(m, h, &f) })
 		}
 	}
 	return small, large
 }
 
 // rewrites returns the files that should be written anew, other than the inputs of planned
-// compactions: those with a row of this round, and those of which half has expired.
+// compactions: those with a row or a column of this round, and those of which half has expired.
 func (l *Limits) rewrites(m *archive.Manifest, h *archive.Hidden, planned []*compaction) (batch []*compaction) {
 	var bytes int64
 	for i := 0; i < len(m.Files) && len(batch) < maxRewrites && bytes < 2*l.FileBytes; i++ {
 		f := &m.Files[i]
-		due := !h.Erasing.Within(f.FirstRow, f.EndRow()).IsEmpty() || 2*h.Expired.Within(f.FirstRow, f.EndRow()).Len() > f.Rows && !l.expiresSoon(m, i)
+		due := erasable(m, h, f) || 2*h.Expired.Within(f.FirstRow, f.EndRow()).Len() > f.Rows && !l.expiresSoon(m, i)
 		if due && !slices.ContainsFunc(planned, func(c *compaction) bool { return c.ofFiles && c.from <= i && i < c.to }) {
 			batch, bytes = append(batch, &compaction{base: m, window: window{from: i, to: i + 1}, ofFiles: true}), bytes+f.Size
 		}

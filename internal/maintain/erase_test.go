@@ -131,7 +131,7 @@ func (a *aging) maintain() {
 	if a.random.IntN(4) > 0 {
 		offered, a.results = a.results, nil
 	}
-	done, err := a.m.checkpoint(ctx, a.snap.ID, offered)
+	done, err := a.m.checkpoint(ctx, a.snap.ID, offered, 0)
 	if a.check(err); done != nil && len(a.results) < 8 {
 		small, large := a.m.Limits.compactionsHiding(done.manifest, &done.hidden, 0)
 		for _, c := range slices.Concat(small, large) {

@@ -114,6 +114,7 @@ type tableState struct {
 
 	checkpointing bool
 	backoff       backoff
+	lead          lead
 	// A table has one lane for small compactions and one for large ones, and its checkpoints
 	// wait for neither.
 	small, large lane
@@ -126,6 +127,8 @@ type tableState struct {
 	indexes     lane
 	lostIndexes []string
 }
+
+func (t *tableState) lanes() []*lane { return []*lane{&t.small, &t.large, &t.repairs, &t.indexes} }
 
 // backoff spaces out the attempts at something that keeps failing, as it does while a file is damaged.
 type backoff struct {
@@ -238,11 +241,15 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 		due = due[:free]
 	}
 	for _, t := range due {
-		taken, results := t.backlog, slices.Concat(t.small.offer(), t.large.offer(), t.repairs.offer(), t.indexes.offer())
-		t.backlog, t.checkpointing = backlog{}, true
+		var results []*compaction
+		for _, l := range t.lanes() {
+			results = append(results, l.offer(epoch, m.Limits.LeadEpochs)...)
+		}
+		taken, extraLead := t.backlog, t.lead.extra
+		t.backlog, t.checkpointing, t.lead.began = backlog{}, true, epoch
 		m.checkpoints++
 		m.jobs.Go(func() {
-			done, err := m.checkpoint(ctx, t.id, results)
+			done, err := m.checkpoint(ctx, t.id, results, extraLead)
 			m.note("checkpoint", t.id, err)
 			m.finish(ctx, t, taken, done, err)
 		})
@@ -252,15 +259,16 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 // finish takes in the outcome of a checkpoint, and starts the compactions that its manifest is due for.
 func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, done *outcome, err error) {
 	view, self, active := m.Node.Standing()
+	now := m.Node.Epoch()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t.checkpointing = false
 	m.checkpoints--
 	t.backoff.after(err, m.EpochLength)
-	t.small.settle(err)
-	t.large.settle(err)
-	t.repairs.settle(err)
-	t.indexes.settle(err)
+	t.lead.after(err == nil, now, m.Limits.LeadEpochs)
+	for _, l := range t.lanes() {
+		l.settle(err, now, m.Limits.LeadEpochs)
+	}
 	switch {
 	case err != nil:
 		// Only the owner tries again. Others would keep superseding its checkpoints.

@@ -40,7 +40,8 @@ type Limits struct {
 	// IndexInputs at a time, and compaction ends at IndexFiles.
 	IndexAfter, IndexInputs, IndexFiles int
 
-	// LeadEpochs is how much longer than an upload a compaction may take, from start to commit.
+	// LeadEpochs is how much longer than an upload a compaction may take, from start to commit,
+	// until it has shown that it needs more. See lead.
 	LeadEpochs table.Epoch
 	// GraceEpochs and PackGraceEpochs are how long objects outlive the last reference to them.
 	GraceEpochs, PackGraceEpochs table.Epoch
@@ -73,7 +74,7 @@ type part struct {
 // slow reports whether c was cut for its footer, and so takes long for its bytes.
 func (l *Limits) slow(c part) bool { return c.weight >= l.PartBytes && c.weight > 2*c.bytes }
 
-// maxSlowParts keeps a checkpoint well within LeadEpochs, after which its commit would be refused.
+// maxSlowParts keeps a checkpoint well within LeadEpochs, after which it would have to be made again.
 const maxSlowParts = 4
 
 // atOnce is how many of a checkpoint's parts may ask for the node's budget at once. Slow ones
@@ -153,9 +154,10 @@ type compaction struct {
 	ofFiles bool
 	series  archive.Series
 	rebuild bool // its one input is damaged, and is made again from the history
-	// without is the hidden rows in its files, and erases says that a round of erasure waits for some.
-	without table.RowSet
-	erases  bool
+	// without is the hidden rows in its files, and erases says that a round of erasure waits for one of those files.
+	without   table.RowSet
+	erases    bool
+	extraLead table.Epoch
 
 	// Its result, once uploaded. The file has no Object if no row was left.
 	file    table.DataFile
@@ -173,9 +175,13 @@ func (m *compaction) bytes() (n int64) {
 	return n
 }
 
-// epoch returns the epoch that m's result is named after.
+// epoch returns the epoch that m's result is named after, or 0 if it has no object.
 func (m *compaction) epoch() table.Epoch {
-	e, _ := table.EpochOf(cmp.Or(m.file.Object, m.segment.Object))
+	object := cmp.Or(m.file.Object, m.segment.Object)
+	if m.index != nil && m.index.places != nil {
+		object = m.index.places[0].Object()
+	}
+	e, _ := table.EpochOf(object)
 	return e
 }
 
@@ -217,7 +223,7 @@ func (m *compaction) apply(next *archive.Manifest) (ok bool) {
 	}
 	if m.ofFiles {
 		chunked, _ := next.Chunked()
-		if !m.without.IsEmpty() {
+		if m.erases || !m.without.IsEmpty() {
 			return m.applyRewrite(next, chunked)
 		}
 		next.Files, ok = replace(next.Files, chunked, m.files(), m.file, func(f table.DataFile) string { return f.Object })
@@ -231,7 +237,7 @@ func (m *compaction) apply(next *archive.Manifest) (ok bool) {
 	return ok
 }
 
-// applyRewrite is apply for files from which rows were erased. That happens to final ones too.
+// applyRewrite is apply for files from which rows or columns were erased. That happens to final ones too.
 func (m *compaction) applyRewrite(next *archive.Manifest, chunked int) (ok bool) {
 	i := slices.IndexFunc(next.Files, func(f table.DataFile) bool { return f.Object == m.files()[0].Object })
 	if next.Files, ok = replace(next.Files, 0, m.files(), m.file, func(f table.DataFile) string { return f.Object }); !ok {

@@ -98,3 +98,43 @@ func TestErasureDropsTheIndexesThatItCannotCopyInTime(t *testing.T) {
 		w.checkErased(t, stale)
 	})
 }
+
+func (w *world) dropColumn(t *testing.T, name string) table.FieldID {
+	root := w.snap.Root
+	change := table.Change{Kind: table.DropColumn, Generation: root.Generation}
+	change.Was = root.Schema[slices.IndexFunc(root.Schema, func(c table.Column) bool { return c.Name == name })]
+	_, err := w.land(table.Record{Kind: change.Kind, Change: change, Writes: []table.Write{{Name: table.Name{Kind: table.ByNode, Key: name}}}})
+	must(t, err)
+	return change.Was.ID
+}
+
+func TestADroppedColumnLeavesFinalFilesAndTheirIndexes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		owner := w.grow(t, 100, 0)
+		before := slices.Collect(w.manifest(t).Objects())
+		field := w.dropColumn(t, "postcode")
+		owner.maintain(t, w)
+		want := owner.query(t)
+		w.snap.Epoch += untilRound
+		owner.maintain(t, w)
+
+		m := w.manifest(t)
+		if w.snap.Root.Unerased != 0 {
+			t.Fatalf("erasure has not ended: %+v", m.Removed)
+		}
+		for i, f := range m.Files {
+			if slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool { return c.Field == field }) || f.Filter.Index == nil {
+				t.Fatalf("file %d still has the column, or is in no index", i)
+			}
+		}
+		for object := range m.Objects() {
+			if folder := folderOf(object); folder != "history" && folder != "index" && slices.Contains(before, object) {
+				t.Fatalf("the table still refers to %s, which has the column's values, bounds or hashes", object)
+			}
+		}
+		if problems := w.problems(t); problems != "" || w.node().query(t) != want {
+			t.Error("the other columns have changed: ", problems)
+		}
+	})
+}

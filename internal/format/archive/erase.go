@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 
@@ -110,7 +111,7 @@ func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, remov
 	return err
 }
 
-// BeginErasure starts a round with all the rows that have been removed so far.
+// BeginErasure starts a round with all the rows that have been removed so far, and all the columns that have been dropped.
 func (a *Archive) BeginErasure(ctx context.Context, m *Manifest, h *Hidden) error {
 	r := &m.Removed
 	for i := range r.Deleted {
@@ -123,15 +124,33 @@ func (a *Archive) BeginErasure(ctx context.Context, m *Manifest, h *Hidden) erro
 	h.Erasing, h.Expired = h.Erasing.Or(h.Expired), table.RowSet{}
 	r.Erasing.Since = r.Since()
 	r.Deleted, r.Expired.Since = nil, 0
+	r.ErasingColumns, r.ColumnsSince = m.droppedColumns(), 0
 	return nil
 }
 
-// EndErasure ends a round whose rows are in no file any more.
+// droppedColumns returns those that some file still has, in order.
+func (m *Manifest) droppedColumns() []table.FieldID {
+	stored := map[table.FieldID]bool{}
+	for i := range m.Files {
+		for _, c := range m.Files[i].Columns {
+			// A file may also have columns that were added after the manifest's version.
+			if c.Field <= m.LastField {
+				stored[c.Field] = true
+			}
+		}
+	}
+	for _, c := range m.Schema {
+		delete(stored, c.ID)
+	}
+	return slices.Sorted(maps.Keys(stored))
+}
+
+// EndErasure ends a round whose rows and columns are in no file any more.
 //
 // Earlier manifests have the bounds of the files that held those rows, and one is kept for as long
 // as any segment that shares its object. So those segments move into m's own object.
 func (a *Archive) EndErasure(ctx context.Context, m *Manifest) error {
-	m.Removed.Erasing.Since = 0
+	m.Removed.Erasing.Since, m.Removed.ErasingColumns = 0, nil
 	var moving []*Segment
 	for _, segments := range m.Segments {
 		for i := range segments {

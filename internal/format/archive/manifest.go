@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -98,6 +99,7 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 			m.Former = append(m.Former, FormerColumn{r.Version, r.Change.Was})
 		case table.DropColumn:
 			m.Former = slices.DeleteFunc(m.Former, func(f FormerColumn) bool { return f.ID == r.Change.Was.ID })
+			m.Removed.ColumnsSince = cmp.Or(m.Removed.ColumnsSince, r.Epoch+1)
 		default:
 		}
 	}

@@ -27,6 +27,12 @@ type Removed struct {
 	// read whether the files that it goes on in may lack rows that it should show.
 	Erased, ExpiredAt uint64
 	ExpiredBelow      table.RowID
+
+	// Dropped columns go through the same rounds. ColumnsSince is a RowList.Since for those that
+	// wait for one. ErasingColumns is those of the current round, in order. A later drop does not
+	// join it, or a table that keeps losing columns would never end one.
+	ColumnsSince   table.Epoch
+	ErasingColumns []table.FieldID
 }
 
 // RowList is some sets of row ids, each with the version that removed them. It lies in the
@@ -166,14 +172,24 @@ func (r *Removed) Rows() (n int64) {
 	return n
 }
 
-// Since returns the lowest RowList.Since among the lists in use, or 0 if nothing is left to erase.
-func (r *Removed) Since() (since table.Epoch) {
+// Since returns the lowest RowList.Since among the lists in use and the dropped columns, or 0 if
+// nothing is left to erase.
+func (r *Removed) Since() table.Epoch {
+	since := r.ColumnsSince
 	for _, l := range r.lists() {
 		if l.Since != 0 && (since == 0 || l.Since < since) {
 			since = l.Since
 		}
 	}
 	return since
+}
+
+// HasErasingColumn reports whether f has a value in one of ErasingColumns.
+func (r *Removed) HasErasingColumn(f *table.DataFile) bool {
+	return len(r.ErasingColumns) > 0 && slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool {
+		_, erasing := slices.BinarySearch(r.ErasingColumns, c.Field)
+		return erasing && c.Nulls < f.Rows
+	})
 }
 
 // MayLack reports whether rows from an id on, which a version had, may be missing from the
@@ -193,6 +209,10 @@ func (r *Removed) proto() *pb.Removed {
 	}
 	p := &pb.Removed{
 		Expired: r.Expired.proto(), Erasing: r.Erasing.proto(), Erased: r.Erased, ExpiredAt: r.ExpiredAt, ExpiredBelow: int64(r.ExpiredBelow),
+		ColumnsSince: uint64(r.ColumnsSince),
+	}
+	for _, id := range r.ErasingColumns {
+		p.ErasingColumns = append(p.ErasingColumns, int32(id))
 	}
 	for i := range r.Deleted {
 		p.Deleted = append(p.Deleted, r.Deleted[i].proto())
@@ -209,6 +229,10 @@ func removedFromProto(p *pb.Removed) (r Removed, err error) {
 		return r, nil
 	}
 	r = Removed{Deleted: make([]RowList, len(p.Deleted)), Erased: p.Erased, ExpiredAt: p.ExpiredAt, ExpiredBelow: table.RowID(p.ExpiredBelow)}
+	r.ColumnsSince = table.Epoch(p.ColumnsSince)
+	for _, id := range p.ErasingColumns {
+		r.ErasingColumns = append(r.ErasingColumns, table.FieldID(id))
+	}
 	stored := append([]*pb.RowList{p.Expired, p.Erasing}, p.Deleted...)
 	for i, l := range r.lists() {
 		s := stored[i]

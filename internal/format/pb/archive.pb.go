@@ -651,15 +651,17 @@ func (x *HistoryBlock) GetRecords() []*Record {
 }
 
 type Removed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deleted       []*RowList             `protobuf:"bytes,1,rep,name=deleted,proto3" json:"deleted,omitempty"`
-	Expired       *RowList               `protobuf:"bytes,2,opt,name=expired,proto3" json:"expired,omitempty"`
-	Erasing       *RowList               `protobuf:"bytes,3,opt,name=erasing,proto3" json:"erasing,omitempty"`
-	Erased        uint64                 `protobuf:"varint,4,opt,name=erased,proto3" json:"erased,omitempty"`
-	ExpiredAt     uint64                 `protobuf:"varint,5,opt,name=expired_at,json=expiredAt,proto3" json:"expired_at,omitempty"`
-	ExpiredBelow  int64                  `protobuf:"varint,6,opt,name=expired_below,json=expiredBelow,proto3" json:"expired_below,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Deleted        []*RowList             `protobuf:"bytes,1,rep,name=deleted,proto3" json:"deleted,omitempty"`
+	Expired        *RowList               `protobuf:"bytes,2,opt,name=expired,proto3" json:"expired,omitempty"`
+	Erasing        *RowList               `protobuf:"bytes,3,opt,name=erasing,proto3" json:"erasing,omitempty"`
+	Erased         uint64                 `protobuf:"varint,4,opt,name=erased,proto3" json:"erased,omitempty"`
+	ExpiredAt      uint64                 `protobuf:"varint,5,opt,name=expired_at,json=expiredAt,proto3" json:"expired_at,omitempty"`
+	ExpiredBelow   int64                  `protobuf:"varint,6,opt,name=expired_below,json=expiredBelow,proto3" json:"expired_below,omitempty"`
+	ColumnsSince   uint64                 `protobuf:"varint,7,opt,name=columns_since,json=columnsSince,proto3" json:"columns_since,omitempty"`
+	ErasingColumns []int32                `protobuf:"varint,8,rep,packed,name=erasing_columns,json=erasingColumns,proto3" json:"erasing_columns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Removed) Reset() {
@@ -732,6 +734,20 @@ func (x *Removed) GetExpiredBelow() int64 {
 		return x.ExpiredBelow
 	}
 	return 0
+}
+
+func (x *Removed) GetColumnsSince() uint64 {
+	if x != nil {
+		return x.ColumnsSince
+	}
+	return 0
+}
+
+func (x *Removed) GetErasingColumns() []int32 {
+	if x != nil {
+		return x.ErasingColumns
+	}
+	return nil
 }
 
 type RowList struct {
@@ -1157,7 +1173,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x06counts\x18\x02 \x03(\x03R\x06counts\x12\x16\n" +
 	"\x06fences\x18\x05 \x01(\fR\x06fencesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\";\n" +
 	"\fHistoryBlock\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.turntable.RecordR\arecords\"\xef\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.turntable.RecordR\arecords\"\xbd\x02\n" +
 	"\aRemoved\x12,\n" +
 	"\adeleted\x18\x01 \x03(\v2\x12.turntable.RowListR\adeleted\x12,\n" +
 	"\aexpired\x18\x02 \x01(\v2\x12.turntable.RowListR\aexpired\x12,\n" +
@@ -1165,7 +1181,9 @@ const file_archive_proto_rawDesc = "" +
 	"\x06erased\x18\x04 \x01(\x04R\x06erased\x12\x1d\n" +
 	"\n" +
 	"expired_at\x18\x05 \x01(\x04R\texpiredAt\x12#\n" +
-	"\rexpired_below\x18\x06 \x01(\x03R\fexpiredBelow\"\x87\x01\n" +
+	"\rexpired_below\x18\x06 \x01(\x03R\fexpiredBelow\x12#\n" +
+	"\rcolumns_since\x18\a \x01(\x04R\fcolumnsSince\x12'\n" +
+	"\x0ferasing_columns\x18\b \x03(\x05R\x0eerasingColumns\"\x87\x01\n" +
 	"\aRowList\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x12\n" +
