@@ -118,3 +118,8 @@
 | A restore did not mention a lost drop if its own checkpoint took that version's number. | reading the code | `TestTheRestoresOwnVersionHidesNoLostDrop` |
 | A refused `finish-upgrade` left a note by which a restore raised the format silently. | an independent check | A proposal is told from a rise, and a restore says when it raises the format. `TestOnlyARiseThatMayHaveHappenedCounts`, `TestRollingUpgradeUnderLoad` |
 | In `outages`, a paused store or catalog died of SIGHUP when the launching shell exited. | [an experiment](r3-1-outages.md) | The check was at fault. It restarts parts in process groups of their own. |
+| Erased values stayed in plain text in the bundled store's log, past the deadline. | an independent check, by searching the disk | Dead blocks are overwritten. `TestErasedValuesLeaveTheDisk`, `TestDeadObjectsAreOverwrittenAndNoOthers` |
+| The parts of an abandoned upload stayed in the bundled store until another upload began a day later. | reading the code | They go after 30 idle minutes. `TestAnAbandonedUploadGoesAlthoughNoOtherBegins` |
+| A dropped column's values stayed for ever in final files and lookup indexes. | an independent check | A drop starts a round of erasure. `TestADroppedColumnLeavesFinalFilesAndTheirIndexes` |
+| A rewrite, compaction or checkpoint that took over 11 epochs was refused and repeated for ever, so at short epochs erasing 248 MiB never finished. | an independent check | Objects are named as far ahead as the last attempt needed. `TestMaintenanceGetsOnHoweverLongAFileTakes` |
+| At short epochs a dropped table stayed far past the deadline, because its time was counted as if no epoch were late. | an independent check | `TestADroppedTableGoesInTimeAlthoughEpochsRunLate` |

@@ -123,3 +123,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Dropping and renaming tables and columns](r2-6-drop-and-rename.md): generations, a condition that must stay false, and duplicates from a dropped table.
 - [Deletes and restores that took or hid too much](r3-1-deletes-and-restore.md): filters, repeats, notes in the store, and a refused upgrade.
 - [Why a paused store or catalog died in `outages`](r3-1-outages.md): an orphaned process group.
+
+## Round 3
+
+- [Erasure down to the bytes on disk](r3-1-erasure.md): the bundled store's log, dropped columns, and files that outlast their epoch.
