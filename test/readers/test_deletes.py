@@ -1,13 +1,14 @@
 """Engines must leave out just the rows that Turntable's own reads do, before and after they are erased."""
 
 import json
+import time
 import urllib.parse
 
 import pytest
 
 import engines
 import local
-from test_history import numbers, patient, snapshot_id, spark_on  # noqa: F401
+from test_history import now, numbers, patient, snapshot_id, spark_on  # noqa: F401
 from test_readers import Table, wait_until
 
 
@@ -96,3 +97,42 @@ def test_a_new_stream_never_starts_with_deleted_rows(patient, tmp_path):  # noqa
     delete(table, 2, 4)
     with pytest.raises(Exception, match="Cannot process overwrite snapshot"):
         spark.stream(table.name, tmp_path, **{"streaming-skip-delete-snapshots": True}).processAllAvailable()
+
+
+@pytest.mark.parametrize("engine", engines.ALL)
+def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows(patient, engine):  # noqa: F811
+    table, engine = Table(patient), engine(patient.read_only(), patient.urls[0])
+    table.append(10)
+    time.sleep(0.1)
+    full = now()
+    time.sleep(11)  # A table may be shown as it was 10 s later.
+    delete(table, 0, 10)
+    assert numbers(engine.read(table.name)) == [] and count(engine, table.name) == 0
+    with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time|NoSuchKeyException"):  # Spark does not name the file.
+        engine.read_at(table.name, full)
+    table.append(2)
+    assert numbers(engine.read(table.name)) == [10, 11]
+
+
+@pytest.mark.parametrize("first, end", [(20, 30), (0, 30), (8, 12)], ids=["one file", "all files", "part of a file"])
+def test_a_changelog_has_the_appends_and_fails_at_a_delete(patient, first, end):  # noqa: F811
+    table, spark = Table(patient), spark_on(patient)
+
+    def changes(after, through):
+        rows = spark.read_between(f"{table.name}.changes", after, through).to_pylist()
+        return sorted((row["_change_type"], row["n"]) for row in rows)
+
+    table.append(10)
+    start = snapshot_id(table)
+    table.append(10)
+    before = snapshot_id(table)
+    table.append(10)  # The next load copies these rows into a file of their own.
+    delete(table, first, end)
+    after = snapshot_id(table)
+    table.append(5)
+    assert changes(start, before) == [("INSERT", n) for n in range(10, 20)]
+    for since in (start, before):
+        with pytest.raises(Exception, match="Delete files are currently not supported"):
+            print(changes(since, after))
+    if end - first >= 10:  # Otherwise later snapshots have position deletes too.
+        assert changes(after, snapshot_id(table)) == [("INSERT", n) for n in range(30, 35)]

@@ -3,6 +3,7 @@ package iceberg
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -18,6 +19,10 @@ import (
 // Engines learn of removed rows from position deletes, the one kind that they all read. A base
 // has those for every removed row that its files still hold, and a load that finds that rows have
 // been removed always makes a new base. So an append never has to think about them.
+//
+// A changelog scan takes a snapshot's added files for inserted rows, and a base adds all of its
+// files anew. The scan passes over a `replace`, and refuses a snapshot that has a manifest of
+// deletes. So a base that removes rows always lists one, which is empty if only whole files have gone.
 
 const (
 	deletesSuffix        = ".deletes.parquet"
@@ -84,7 +89,7 @@ func (d *draft) findRemoved(ctx context.Context, m *archive.Manifest, files []ta
 
 // addDeletes writes the position deletes of a base, and their manifest.
 func (d *draft) addDeletes(s *snapshot, files []holed) error {
-	if len(files) == 0 {
+	if len(files) == 0 && !s.Base.Removes {
 		return nil
 	}
 	var manifest bytes.Buffer
@@ -115,9 +120,11 @@ func (d *draft) addDeletes(s *snapshot, files []holed) error {
 		}
 		d.objects[key], s.Base.Deletes, files = body, s.Base.Deletes.plus(count{1, positions, size}), files[n:]
 	}
-	err = w.Close()
+	if err := w.Close(); err != nil && !errors.Is(err, spec.ErrEmptyManifest) {
+		return err
+	}
 	d.objects[s.Stem+deleteManifestSuffix], s.Base.DeleteManifestSize = manifest.Bytes(), int64(manifest.Len())
-	return err
+	return nil
 }
 
 func encodeDeletes(files []holed) ([]byte, error) {
@@ -150,15 +157,10 @@ func encodeDeletes(files []holed) ([]byte, error) {
 	return rows.WithoutPageIndexes(out.Bytes())
 }
 
-// deleteManifests returns what a manifest list says of a base's position deletes.
-func (s *Server) deleteManifests(of *snapshot) []spec.ManifestFile {
+// deleteManifest returns what a manifest list says of a base's position deletes.
+func (s *Server) deleteManifest(of *snapshot) spec.ManifestFile {
 	deletes, sequence := of.Base.Deletes, int64(of.Version)
-	if deletes.Files == 0 {
-		return nil
-	}
-	return []spec.ManifestFile{
-		spec.NewManifestFile(formatVersion, s.url(of.Stem+deleteManifestSuffix), of.Base.DeleteManifestSize, 0, of.ID).
-			Content(spec.ManifestContentDeletes).SequenceNum(sequence, sequence).
-			AddedFiles(int32(deletes.Files)).AddedRows(deletes.Rows).Build(),
-	}
+	return spec.NewManifestFile(formatVersion, s.url(of.Stem+deleteManifestSuffix), of.Base.DeleteManifestSize, 0, of.ID).
+		Content(spec.ManifestContentDeletes).SequenceNum(sequence, sequence).
+		AddedFiles(int32(deletes.Files)).AddedRows(deletes.Rows).Build()
 }

@@ -41,8 +41,8 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 			d.removing = d.Removed - parent.Removed
 		}
 	}
-	if snap.Head.Rows == 0 && len(d.Snapshots) == 0 || after.Version == d.Version && d.serves(d.Version, snap.Epoch) {
-		return d, nil // There is nothing to show, or only the old end of the list has aged.
+	if snap.Head.Rows+d.Removed == 0 && len(d.Snapshots) == 0 || after.Version == d.Version && d.serves(d.Version, snap.Epoch) {
+		return d, nil // The table has never had a row, or only the old end of the list has aged.
 	}
 	gapFrom, err := s.gapFrom(ctx, snap, after)
 	if err != nil {

@@ -67,7 +67,9 @@ func (d *draft) addManifests(files []file) error {
 	if newest.Base != nil {
 		newest.Base.ManifestSize = int64(manifest.Len())
 	}
-	manifests = append(manifests, d.server.deleteManifests(&first)...)
+	if first.Base.Deletes.Files > 0 || newest.Base != nil && newest.Base.Removes {
+		manifests = append(manifests, d.server.deleteManifest(&first))
+	}
 	var parent *int64
 	if n := len(d.Snapshots); n > 1 {
 		parent = &d.Snapshots[n-2].ID

@@ -51,7 +51,7 @@ type publication struct {
 	Generation uint64              `json:"generation,omitempty"`
 	Earlier    map[uint64][]column `json:"earlier,omitempty"`
 	// Snapshots is oldest first, each the parent of the next, and starts with a base.
-	// It is empty until there are rows.
+	// It is empty until the table has had rows.
 	Snapshots []snapshot `json:"snapshots"`
 	// Appended are the files that the snapshots since the newest base have added.
 	Appended []file `json:"appended"`
@@ -209,8 +209,10 @@ func (p *publication) serves(version uint64, now table.Epoch) bool {
 	if p == nil || p.Version < version {
 		return false
 	}
-	return len(p.Snapshots) == 0 ||
-		servable(now).admits(p.Snapshots[0].Base.Epoch) && young(now).admits(p.sinceBase()[0].Base.Epoch)
+	if len(p.Snapshots) == 0 {
+		return p.Removed == 0 // An emptied table needs a snapshot, so that time travel finds a gap before it.
+	}
+	return servable(now).admits(p.Snapshots[0].Base.Epoch) && young(now).admits(p.sinceBase()[0].Base.Epoch)
 }
 
 // summary describes a snapshot in Iceberg's words, given the files that it has and that it drops,

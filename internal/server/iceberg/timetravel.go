@@ -27,6 +27,11 @@ const (
 
 // gapFrom returns the snapshot.GapFrom for snap's head, if the snapshot before shows after.
 func (s *Server) gapFrom(ctx context.Context, snap *table.Snapshot, after table.Head) (int64, error) {
+	if after.Version == 0 && snap.Head.Rows < int64(snap.Head.NextRow) {
+		// Before the first snapshot DuckDB finds an empty table. Whoever looks there for
+		// removed rows would conclude that they never existed.
+		return beginningOfTime, nil
+	}
 	if snap.Head.Time-after.Time <= maxStaleness.Microseconds() {
 		return 0, nil // A polled table's loads need not read its history.
 	}
