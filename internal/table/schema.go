@@ -3,6 +3,7 @@
 package table
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -126,14 +127,30 @@ func (s Schema) Index(name string) int {
 // folded is a column's name as DuckDB and Spark see it. To them "a" and "A" are one column.
 func folded(name string) string { return strings.ToLower(name) }
 
-// Validate reports why a table cannot have this schema.
+// engineColumns are the columns that Iceberg engines add to a table's own. They can't read a table that has one already.
+var engineColumns = []string{
+	"_file", "_pos", "_deleted", "_partition", "_spec_id", "_row_id", "_last_updated_sequence_number",
+	"_change_type", "_change_ordinal", "_commit_snapshot_id", // in a changelog
+	"__filename", "__fragment_index", "__batch_index", "__last_in_fragment", // PyArrow's, and so PyIceberg's
+}
+
+// CheckColumnName refuses a reserved name for a new or renamed column. Root.Apply does not,
+// since it also replays versions from before a name was reserved.
+func CheckColumnName(name string) error {
+	if strings.HasPrefix(folded(name), "_turntable") || slices.Contains(engineColumns, folded(name)) {
+		return Invalidf("the column name %q is reserved for Turntable or for Iceberg engines", name)
+	}
+	return nil
+}
+
+// Validate reports why a new table cannot have this schema.
 func (s Schema) Validate() error {
 	if len(s) == 0 || len(s) > MaxColumns {
 		return Invalidf("a table needs 1 to %d columns, not %d", MaxColumns, len(s))
 	}
 	seen := make(map[string]bool, len(s))
 	for i, c := range s {
-		if err := c.validate(i); err != nil {
+		if err := cmp.Or(c.validate(i), CheckColumnName(c.Name)); err != nil {
 			return err
 		}
 		name := folded(c.Name)
@@ -146,13 +163,11 @@ func (s Schema) Validate() error {
 }
 
 func (c Column) validate(position int) error {
-	switch name := folded(c.Name); {
+	switch {
 	case position >= MaxColumns:
 		return Invalidf("a table can have at most %d columns", MaxColumns)
-	case name == "" || len(c.Name) > MaxColumnNameSize || !utf8.ValidString(c.Name):
+	case c.Name == "" || len(c.Name) > MaxColumnNameSize || !utf8.ValidString(c.Name):
 		return Invalidf("column %d needs a name of 1 to %d bytes of UTF-8", position+1, MaxColumnNameSize)
-	case name == VersionColumn || name == MarkName:
-		return Invalidf("the column name %q is reserved", c.Name)
 	case c.Type.Primitive == 0:
 		return Invalidf("column %q needs a type", c.Name)
 	}

@@ -43,6 +43,11 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 		if err != nil || change.Kind == 0 {
 			return snap, err
 		}
+		if change.Kind == table.AddColumn || change.Kind == table.RenameColumn {
+			if err := table.CheckColumnName(change.Column.Name); err != nil {
+				return snap, err
+			}
+		}
 		if change.Generation = snap.Root.Generation; change.Kind.Alters() {
 			change.OldName = snap.Root.Name
 		}

@@ -151,3 +151,15 @@ func (a stuckArchive) History(ctx context.Context, _ table.Snapshot, _ uint64) i
 }
 
 func (stuckArchive) Trimmed(context.Context, table.Root) (uint64, error) { return 0, nil }
+
+func TestReservedColumnNames(t *testing.T) {
+	f := serve(t)
+	for name := range strings.FieldsSeq(`_file _pos _POS _deleted _partition _spec_id _row_id _last_updated_sequence_number
+		_change_type _change_ordinal _commit_snapshot_id __filename _turntable _turntable_version _Turntable_later`) {
+		column := `{"name":"` + name + `","type":"int"}`
+		f.send(t, "PUT /v1/tables/other", `{"columns":[`+column+`]}`).expect(t, 400, "reserved")
+		f.send(t, "POST /v1/tables/scans/columns", column).expect(t, 400, "reserved")
+		f.send(t, "PATCH /v1/tables/scans/columns/parcel", `{"name":"`+name+`"}`).expect(t, 400, "reserved")
+	}
+	f.send(t, "POST /v1/tables/scans/columns", `{"name":"_position","type":"int"}`).expect(t, 201)
+}
