@@ -51,6 +51,29 @@ def test_a_table_from_a_frame(db, kind):
     assert db.read("from_" + kind).to_pylist() == [ROW]
 
 
+def test_a_time_with_a_zone_does_not_become_another_without(db):
+    db.create_table("walls", {"at": "timestamp"})
+    times = pd.DataFrame({"at": [pd.Timestamp("2026-07-01 00:30", tz="Europe/Berlin")]})
+    with pytest.raises(turntable.Refused, match="Europe/Berlin"):
+        db.append("walls", times)
+    db.append("walls", times.assign(at=times["at"].dt.tz_localize(None)))
+    assert str(db.read("walls")["at"][0]) == "2026-07-01 00:30:00"
+
+
+def test_times_of_several_zones_in_one_column(db):
+    def frame(column, *zones):
+        return pd.DataFrame({column: pd.Series([pd.Timestamp("2026-07-01 00:30", tz=zone) for zone in zones], dtype=object)})
+
+    db.create_table("zones", {"wall": "timestamp", "at": "timestamptz"})
+    for mixed in frame("wall", None, "Europe/Berlin"), frame("at", "Europe/Berlin", None):
+        with pytest.raises(ValueError, match="times without one"):
+            db.append("zones", mixed)
+    with pytest.raises(turntable.Refused, match="Europe/Berlin"):
+        db.append("zones", frame("wall", "UTC", "Europe/Berlin"))
+    db.append("zones", frame("at", "UTC", "Europe/Berlin"))
+    assert [time.hour for time in db.read("zones")["at"].to_pylist()] == [0, 22]
+
+
 def test_types_that_need_more_than_a_lookup(db):
     ids = pa.table({"id": pa.array([uuid.uuid4().bytes], pa.uuid())})
     assert db.create_table("ids", ids.schema)["columns"][0]["type"] == "uuid"

@@ -1,6 +1,7 @@
 """Frames of pandas, Polars and Arrow: their columns' types, and the writes that carry their rows."""
 
 import bisect
+import datetime
 import sys
 
 import pyarrow as pa
@@ -30,8 +31,20 @@ def as_table(rows):
     """Returns a frame as a pyarrow.Table, or None if rows is no frame."""
     pandas = sys.modules.get("pandas")  # if it was never imported, rows is no DataFrame
     if pandas and isinstance(rows, pandas.DataFrame):
-        rows = pa.Table.from_pandas(rows, preserve_index=False)
+        frame, rows = rows, pa.Table.from_pandas(rows, preserve_index=False)
+        for i, (field, (_, values)) in enumerate(zip(rows.schema, frame.items())):
+            if pa.types.is_timestamp(field.type) and values.dtype == object:
+                rows = rows.set_column(i, field.name, rows[i].cast(_time_type(field, values.dropna())))
     return pa.table(rows).replace_schema_metadata() if hasattr(rows, "__arrow_c_stream__") else None
+
+
+def _time_type(field, times):
+    """Arrow gives Python's own times the zone of the first, or its lack of one. That must not hide the others' from a node."""
+    by_offset = {time.utcoffset(): time for time in times if isinstance(time, datetime.datetime)}
+    if None in by_offset and len(by_offset) > 1:
+        raise ValueError(f"column {field.name!r} has times with a zone and times without one")
+    zoned = [time for offset, time in by_offset.items() if offset]
+    return pa.timestamp(field.type.unit, pa.scalar(zoned[0]).type.tz) if zoned and len(by_offset) > 1 else field.type
 
 
 def columns_of(source):

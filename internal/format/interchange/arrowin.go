@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -233,7 +234,8 @@ func (in *arrowInput) add(column int, values arrow.Array, i int) error {
 		}
 	case *array.Timestamp:
 		// A time without a zone names no instant, so it is no timestamptz.
-		if t, _ := a.DataType().(*arrow.TimestampType); kind == table.Timestamp || kind == table.Timestamptz && t.TimeZone != "" {
+		t, _ := a.DataType().(*arrow.TimestampType)
+		if kind == table.Timestamp && !HasOtherZone(t) || kind == table.Timestamptz && t.TimeZone != "" {
 			return b.Int(column, microseconds(int64(a.Value(i)), t.Unit))
 		}
 	default:
@@ -243,6 +245,13 @@ func (in *arrowInput) add(column int, values arrow.Array, i int) error {
 		}
 	}
 	return table.Invalidf("column %q is %s, and cannot take Arrow's %s", in.schema[column].Name, in.schema[column].Type, values.DataType())
+}
+
+// HasOtherZone reports whether t is a time in another zone than UTC. Arrow keeps such a time in
+// UTC, so a timestamp column would show another hour than its sender sees.
+func HasOtherZone(t arrow.DataType) bool {
+	time, ok := t.(*arrow.TimestampType)
+	return ok && !slices.Contains([]string{"", "UTC", "utc", "Etc/UTC", "GMT", "Z", "+00:00"}, time.TimeZone)
 }
 
 // appendNumber spells a number, which leaves it to the builder to say whether it fits. A
