@@ -100,15 +100,16 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 	return printErr
 }
 
+// summary says only what was loaded before. Whether the table still has those rows is not known.
 func summary(name string, p load.Progress) string {
 	switch {
-	case p.Repeated == 0:
+	case !p.Resent:
 		return fmt.Sprintf("%s: loaded %s into %s", p.File, count(p.Rows, "row"), name)
 	case p.Rows == 0:
-		return fmt.Sprintf("%s: loaded nothing, as %s has its %s already. To add them again, use --as NAME",
-			p.File, name, count(p.Repeated, "row"))
+		return fmt.Sprintf("%s: loaded nothing, as it was already loaded into %s. "+
+			"To add its rows again, even after a delete, use --as NAME", p.File, name)
 	}
-	return fmt.Sprintf("%s: loaded %s into %s, which had %s already", p.File, count(p.Rows, "row"), name, count(p.Repeated, "other"))
+	return fmt.Sprintf("%s: loaded %s into %s; an earlier run had already loaded the rest", p.File, count(p.Rows, "row"), name)
 }
 
 type progressBar struct {

@@ -108,6 +108,20 @@ func testLoadKeepsEveryValue(t *testing.T, s site) {
 
 	sh.write("digits.csv", "exact,long\n9007199254740992,9007199254740993\n1.5,1.5\n")
 	sh.prints("load digits.csv", "exact:double long:string")
+	sh.write("amounts.csv", "v\n12345678901234567.89\n")
+	sh.prints("load amounts.csv", "v:decimal(38,2)")
+	sh.prints("read amounts --format csv", "v\n12345678901234567.89\n")
+	sh.fails("load --table rounded double.parquet amounts.csv", "no one type")
+	sh.write("fine.csv", "v\n0.1234567890123\n")
+	sh.prints("load --table fine float.parquet fine.csv", "v:double")
+	sh.expect(false, "load --table piped_amounts", "v\n"+strings.Repeat("1000000.5\n", 300_000)+"12345678901234567.89\n",
+		`line 300002: column "v" is a double, which would round`)
+	sh.write("reserved.csv", "_pos\n1\n")
+	sh.fails("load --dry-run reserved.csv", "reserved")
+
+	sh.prints("delete amounts --where v>0 --yes", "1 row")
+	sh.prints("load amounts.csv", "it was already loaded into amounts. To add its rows again, even after a delete")
+
 	sh.write("comma.csv", "\"city, state\"\n\n \nx\n")
 	sh.prints("load comma.csv", "loaded 3 rows")
 }

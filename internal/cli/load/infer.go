@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
+	"unicode/utf8"
 
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/format/interchange"
@@ -20,7 +20,7 @@ import (
 // What a value may turn out to be, the most telling type first.
 var (
 	jsonBooleans = []table.Primitive{table.Boolean}
-	jsonNumbers  = []table.Primitive{table.Long, table.Double}
+	jsonNumbers  = []table.Primitive{table.Long, table.Double, table.Decimal}
 	jsonStrings  = []table.Primitive{table.Date, table.Timestamptz, table.Timestamp, table.UUID, table.String}
 	anyText      = slices.Concat(jsonBooleans, jsonNumbers, jsonStrings)
 )
@@ -38,6 +38,9 @@ type guess struct {
 	marker   string // one of usualMarkers that it has, which the candidates have not been shown
 	// The node's own parser judges the values, so it never refuses what was inferred.
 	candidates []candidate
+	// whole and scale are the most digits that a number has before its point, and after it.
+	whole, scale int
+	settled      bool // the table has been created with the first candidate
 }
 
 type candidate struct {
@@ -61,13 +64,50 @@ func (g *inference) column(name string) *guess {
 
 func (g *inference) result() (columns []client.Column) {
 	for _, c := range g.columns {
-		kind := table.String
-		if c.seen && c.marker == "" {
-			kind = c.candidates[0].kind
+		kind := c.declared
+		switch {
+		case kind == "float" && c.seen:
+			kind = "double" // A float would round the numbers in the text files.
+		case kind == "" && c.seen && c.marker == "":
+			kind = c.best().String()
 		}
-		columns = append(columns, client.Column{Name: c.name, Type: cmp.Or(c.declared, table.Type{Primitive: kind}.String())})
+		columns = append(columns, client.Column{Name: c.name, Type: cmp.Or(kind, "string")})
 	}
 	return columns
+}
+
+// best returns the most telling type that holds all values so far.
+func (c *guess) best() table.Type {
+	return table.Type{Primitive: c.candidates[0].kind, Precision: maxPrecision, Scale: c.scale}
+}
+
+// settle ends the inference, and reports why no table should have its result.
+func (g *inference) settle() error {
+	for _, c := range g.columns {
+		if err := table.CheckColumnName(c.name); err != nil {
+			return fmt.Errorf("%w. Rename it in the input", err)
+		}
+		fitsDouble := slices.ContainsFunc(c.candidates, func(t candidate) bool { return t.kind == table.Double })
+		if (c.declared == "float" || c.declared == "double") && !fitsDouble {
+			return fmt.Errorf("no one type holds both a Parquet file's %s and the other values of column %q. Create the table first", c.declared, c.name)
+		}
+		c.settled = true
+	}
+	return nil
+}
+
+// checkDigits refuses a batch that the inference has not seen, if a column that it made a double
+// would round one of its numbers. A node refuses all else that does not fit. g may be nil.
+func (g *inference) checkDigits(in *input, b batch) error {
+	isDouble := func(c *guess) bool { return c.settled && c.best().Primitive == table.Double }
+	if g == nil || in.declared != nil || !slices.ContainsFunc(g.columns, isDouble) {
+		return nil
+	}
+	if err := g.add(in, b); err != nil {
+		return fmt.Errorf("%w\nRows before line %d are loaded. The columns were inferred from the start of the input: "+
+			"create a table first to choose their types", err, b.linesBefore+in.headerLines+1)
+	}
+	return nil
 }
 
 // usualMarkers are how R, pandas, Postgres and others spell null.
@@ -79,7 +119,7 @@ func (g *inference) checkMarkers() error {
 	for _, c := range g.columns {
 		if c.marker != "" && c.seen && c.declared == "" && c.candidates[0].kind != table.String {
 			return fmt.Errorf("column %q would be a %s, but for the value %s. If that stands for null, give --null '%[3]s', "+
-				"which applies where it is not in quotes. If not, create the table first, with a string column", c.name, table.Type{Primitive: c.candidates[0].kind}, c.marker)
+				"which applies where it is not in quotes. If not, create the table first, with a string column", c.name, c.best(), c.marker)
 		}
 	}
 	return nil
@@ -118,6 +158,10 @@ func (g *inference) addFirst(in *input) error {
 	} else if !errors.Is(err, io.EOF) {
 		return err
 	}
+	return g.add(in, b)
+}
+
+func (g *inference) add(in *input, b batch) error {
 	for _, c := range g.columns {
 		for i := range c.candidates {
 			c.candidates[i].builder = nil
@@ -171,7 +215,7 @@ func (g *inference) addCSV(body []byte) error {
 			} else if i < len(columns) && slices.Contains(usualMarkers, string(field.Value)) {
 				columns[i].marker = string(field.Value)
 			} else if i < len(columns) && len(field.Value) > 0 && !columns[i].narrow(field.Value, anyText) {
-				return fmt.Errorf("line %d: column %q is not valid UTF-8", reader.Line, columns[i].name)
+				return columns[i].misfit(reader.Line, field.Value)
 			}
 		}
 	}
@@ -190,7 +234,7 @@ func (g *inference) addNDJSON(body []byte) error {
 		g.addNames(line, row)
 		for name, value := range row {
 			if !g.byName[name].narrowJSON(value) {
-				return fmt.Errorf("line %d: no one type holds both %.40s and the earlier values of column %q", number, value, name)
+				return g.byName[name].misfit(number, value)
 			}
 		}
 	}
@@ -225,32 +269,46 @@ func (c *guess) narrowJSON(value json.RawMessage) bool {
 	return c.narrow(value, jsonNumbers)
 }
 
+// misfit is the error for a value that has left the column no type.
+func (c *guess) misfit(line int, text []byte) error {
+	switch {
+	case !utf8.Valid(text):
+		return fmt.Errorf("line %d: column %q is not valid UTF-8", line, c.name)
+	case c.settled:
+		return fmt.Errorf("line %d: column %q is a double, which would round %.40s", line, c.name, text)
+	}
+	return fmt.Errorf("line %d: no one type holds both %.40s and the earlier values of column %q", line, text, c.name)
+}
+
 // narrow drops the types that are not allowed or can't hold text, and reports whether any is left.
 func (c *guess) narrow(text []byte, allowed []table.Primitive) bool {
+	if c.settled {
+		return c.best().Primitive != table.Double || keepsDigits(text)
+	}
 	kept := c.candidates[:0]
-	for _, t := range c.candidates {
-		if t.builder == nil {
-			t.builder = rows.NewBuilder(table.Schema{{Name: c.name, Type: table.Type{Primitive: t.kind}}})
-		}
-		if slices.Contains(allowed, t.kind) && (!slices.Contains(jsonNumbers, t.kind) || isQuantity(text)) &&
-			(t.kind != table.Double || keepsDigits(text)) &&
-			(t.kind != table.Long || !bytes.ContainsAny(text, ".eE")) && // a long would take 1.0, but later files may have 1.5
-			interchange.AddText(t.builder, 0, t.kind, text) == nil && t.builder.EndRow() == nil {
-			kept = append(kept, t)
+	for i := range c.candidates {
+		if t := &c.candidates[i]; slices.Contains(allowed, t.kind) && c.holds(t, text) {
+			kept = append(kept, *t)
 		}
 	}
 	c.candidates, c.seen = kept, true
 	return len(kept) > 0
 }
 
-// isQuantity is false for what a number would mangle: 007, +44 or a 22-digit tracking code.
-func isQuantity(text []byte) bool {
-	_, err := strconv.ParseInt(string(text), 10, 64)
-	return json.Valid(text) && (err == nil || bytes.ContainsAny(text, ".eE"))
-}
-
-// keepsDigits is false for a whole number that would come back from a double as another.
-func keepsDigits(text []byte) bool {
-	n, err := strconv.ParseInt(string(text), 10, 64)
-	return err != nil || -1<<53 <= n && n <= 1<<53 || strconv.FormatFloat(float64(n), 'f', -1, 64) == string(text)
+// holds reports whether text would come back from a column of t's type as the same value.
+func (c *guess) holds(t *candidate, text []byte) bool {
+	switch {
+	case slices.Contains(jsonNumbers, t.kind) && !isQuantity(text),
+		t.kind == table.Long && !isWhole(text), // A long would take 1.0, but later files may have 1.5.
+		t.kind == table.Double && !keepsDigits(text):
+		return false
+	case t.kind == table.Decimal:
+		n := parseNumber(text)
+		c.whole, c.scale = max(c.whole, n.point), max(c.scale, n.scale)
+		// A whole number that is too long for a double is more likely a code than an amount.
+		return c.whole+c.scale <= maxPrecision && (!isWhole(text) || keepsDigits(text))
+	case t.builder == nil:
+		t.builder = rows.NewBuilder(table.Schema{{Name: c.name, Type: table.Type{Primitive: t.kind}}})
+	}
+	return interchange.AddText(t.builder, 0, t.kind, text) == nil && t.builder.EndRow() == nil
 }

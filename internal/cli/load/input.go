@@ -33,6 +33,8 @@ type input struct {
 	format     client.Format
 	unit       string          // what a position is counted in: "line" or "row"
 	declared   []client.Column // if the input names its own types
+	zoned      []string        // the declared columns whose times have another zone than UTC
+	guess      *inference      // if a new table's columns were inferred from only the input's first batch
 	parquet    *parquetFile    // nil for text
 	// appendRecord appends one text record with its line end, or returns io.EOF.
 	appendRecord func(dst []byte) ([]byte, error)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"compress/gzip"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/google/uuid"
 	"github.com/parquet-go/parquet-go"
 
@@ -29,7 +32,7 @@ func inferred(t *testing.T, data string) string {
 		return err.Error()
 	}
 	var g inference
-	if err := errors.Join(g.addAll(t.Context(), in), g.checkMarkers(), in.close()); err != nil {
+	if err := errors.Join(g.addAll(t.Context(), in), g.checkMarkers(), g.settle(), in.close()); err != nil {
 		return err.Error()
 	}
 	var columns []string
@@ -59,13 +62,19 @@ func TestInference(t *testing.T) {
 		padding + `{"n":"x"}`:                    `line 3001: no one type holds both "x" and the earlier values of column "n"`,
 		`{"n":[1]}`:                              "line 1: no one type",
 		"whole,at\n1.0,2026-01-01 10:00:00+00\n": "whole:double at:timestamptz",
-		"n\n1\nNA\n":                             `column "n" would be a long, but for the value NA`,
-		"land,none\nNA,NA\nDE,\n":                "land:string none:string",
-		"a\tb\n1\t2\n":                           "--delimiter tab",
-		"[id],[name]\n1,x\n":                     "[id]:long",
-		" [\n {\"a\":1}]":                        "it is a JSON array",
-		gzipped("PK\x03\x04abc"):                 "it is a zip archive",
-		gzipped(padding)[:1000]:                  "unexpected EOF",
+		"a,b\n12345678901234567.89,0.1234567890123456789\n-1.500,1e3\n":              "a:decimal(38,3) b:decimal(38,19)",
+		`{"a":12345678901234567.89}`:                                                 "a:decimal(38,2)",
+		"a,b,c\n0.30000000000000004,1.000000000000000056e-01,0.000000000000000000\n": "a:double b:double c:double",
+		"a,b,c\n1e-400,1.2345678901234567890123e50,\"\"\"e\"\"\"\n":                  "a:string b:string c:string",
+		`{"a":1e-400}`:            "no one type",
+		"n,_Pos\n1,2\n":           `"_Pos" is reserved`,
+		"n\n1\nNA\n":              `column "n" would be a long, but for the value NA`,
+		"land,none\nNA,NA\nDE,\n": "land:string none:string",
+		"a\tb\n1\t2\n":            "--delimiter tab",
+		"[id],[name]\n1,x\n":      "[id]:long",
+		" [\n {\"a\":1}]":         "it is a JSON array",
+		gzipped("PK\x03\x04abc"):  "it is a zip archive",
+		gzipped(padding)[:1000]:   "unexpected EOF",
 	} {
 		if got := inferred(t, data); !strings.Contains(got, want) {
 			t.Errorf("%.60q: got %s, want %s", data, got, want)
@@ -126,6 +135,27 @@ func TestParquet(t *testing.T) {
 	for _, columns := range []string{columns, others} {
 		if got := asNodeReads(t, columns, parquetBatches(t, file.Bytes(), columns)[0]); got != want {
 			t.Errorf("into %s: got %s", columns, got)
+		}
+	}
+}
+
+func TestAZoneInParquetIsNotDropped(t *testing.T) {
+	type row struct {
+		T int64 `parquet:"t,timestamp(microsecond)"`
+	}
+	for zone, refused := range map[string]bool{"Europe/Berlin": true, "UTC": false} {
+		var noted, file bytes.Buffer
+		schema := arrow.NewSchema([]arrow.Field{{Name: "t", Type: &arrow.TimestampType{Unit: arrow.Microsecond, TimeZone: zone}}}, nil)
+		if err := errors.Join(ipc.NewWriter(&noted, ipc.WithSchema(schema)).Close(), parquet.Write(&file, []row{{}},
+			parquet.KeyValueMetadata("ARROW:schema", base64.StdEncoding.EncodeToString(noted.Bytes())))); err != nil {
+			t.Fatal(err)
+		}
+		in, err := openParquet(bytes.NewReader(file.Bytes()), int64(file.Len()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := in.checkTypes(tableOf("t:timestamp")); (err != nil) != refused || in.checkTypes(tableOf("t:timestamptz")) != nil {
+			t.Errorf("%s: %v", zone, err)
 		}
 	}
 }

@@ -41,7 +41,8 @@ type Loader struct {
 type Progress struct {
 	File     string  `json:"file"`
 	Rows     int64   `json:"rows"`           // that this run added
-	Repeated int64   `json:"repeated"`       // that an earlier run had added
+	Repeated int64   `json:"repeated"`       // that an earlier run had added, and may have been deleted since
+	Resent   bool    `json:"-"`              // part of it had landed before, even if its version has expired and so counts no rows
 	Version  uint64  `json:"version"`        // in which the last of them landed
 	NaNs     int64   `json:"nans,omitempty"` // among the values that this run added, which became nulls
 	Fraction float64 `json:"-"`              // of the input; negative if its size is unknown
@@ -65,7 +66,7 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 		if err != nil {
 			return err
 		}
-		if err = cmp.Or(in.checkBinary(t), in.fillPartitions(t)); err == nil {
+		if err = cmp.Or(in.checkTypes(t), in.fillPartitions(t)); err == nil {
 			err = l.send(ctx, in, t, names)
 		}
 		if err := errors.Join(err, in.close()); err != nil {
@@ -109,7 +110,7 @@ func (l *Loader) infer(ctx context.Context, paths []string, open func(string) (*
 		}
 		l.Inferring(in.name)
 		if path == Stdin {
-			err = guess.addFirst(in)
+			in.guess, err = &guess, guess.addFirst(in)
 		} else {
 			err = errors.Join(guess.addAll(ctx, in), guess.addPartitions(in), in.close())
 		}
@@ -120,7 +121,7 @@ func (l *Loader) infer(ctx context.Context, paths []string, open func(string) (*
 	if len(guess.columns) == 0 {
 		return nil, errors.New("there are no rows from which to infer the new table's columns")
 	}
-	return guess.result(), guess.checkMarkers()
+	return guess.result(), cmp.Or(guess.checkMarkers(), guess.settle())
 }
 
 func (l *Loader) create(ctx context.Context, paths []string, open func(string) (*input, error)) (none client.Table, _ error) {
@@ -158,6 +159,8 @@ func (l *Loader) send(ctx context.Context, in *input, t client.Table, names prod
 		}
 		if sequence == 1 {
 			producer = names.of(in)
+		} else if err := in.guess.checkDigits(in, b); err != nil {
+			return err
 		}
 		receipt, err := l.Client.Write(ctx, l.Table, client.Write{
 			Body: b.body, Format: in.format, Producer: producer, Sequence: sequence,
@@ -167,6 +170,7 @@ func (l *Loader) send(ctx context.Context, in *input, t client.Table, names prod
 		}
 		if receipt.Duplicate {
 			progress.Repeated += receipt.Rows
+			progress.Resent = true
 		} else {
 			progress.Rows += receipt.Rows
 			progress.NaNs += b.nans

@@ -3,12 +3,14 @@ package load
 import (
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
@@ -17,6 +19,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/format/interchange"
 )
 
 // These decide where a Parquet file is cut, as batchSize does for text. One write is in flight
@@ -88,7 +91,7 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 		return nil, err
 	}
 	f := &parquetFile{reader: parquet.NewReader(file), buffer: make([]parquet.Row, 64)}
-	in := &input{format: client.Arrow, unit: "row", parquet: f}
+	in := &input{format: client.Arrow, unit: "row", parquet: f, zoned: zonedColumns(file)}
 	for _, field := range file.Schema().Fields() {
 		c := parquetColumn{name: field.Name(), size: valueSize}
 		if field.Leaf() && !field.Repeated() {
@@ -105,9 +108,32 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 	return in, nil
 }
 
-// checkBinary refuses to load bytes into a column of another type, or the reverse. The node
-// would take bytes for a string's, and a string for base64, and so store other values.
-func (in *input) checkBinary(t client.Table) error {
+// zonedColumns names the columns that pandas, Polars or Arrow wrote from times in another zone
+// than UTC. Parquet keeps only the instants, so they note the zone in a schema of their own.
+func zonedColumns(file *parquet.File) (names []string) {
+	noted, _ := file.Lookup("ARROW:schema")
+	reader, err := ipc.NewReader(base64.NewDecoder(base64.StdEncoding, strings.NewReader(noted)))
+	if err != nil {
+		return nil // Other writers leave no such note.
+	}
+	defer reader.Release()
+	for _, field := range reader.Schema().Fields() {
+		if interchange.HasOtherZone(field.Type) {
+			names = append(names, field.Name)
+		}
+	}
+	return names
+}
+
+// checkTypes refuses the pairs of types for which a node would store other values than the file has.
+// It would take bytes for a string's, a string for base64, and a time in UTC for the local one.
+func (in *input) checkTypes(t client.Table) error {
+	for _, name := range in.zoned {
+		if typeIn(t, name) == "timestamp" {
+			return fmt.Errorf("its column %q has a time zone, but that of %s is a timestamp, which has none. "+
+				"Drop the zone, or convert the times to UTC", name, t.Name)
+		}
+	}
 	for _, c := range in.declared {
 		if kind := typeIn(t, c.Name); kind != "" && c.Type != "" && (kind == binaryType.kind) != (c.Type == binaryType.kind) {
 			return fmt.Errorf("its column %q is %s, but that of %s is %s", c.Name, c.Type, t.Name, kind)

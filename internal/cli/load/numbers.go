@@ -1,0 +1,63 @@
+package load
+
+import (
+	"bytes"
+	"encoding/json"
+	"strconv"
+)
+
+const (
+	maxPrecision = 38 // of a decimal
+	doubleDigits = 15 // A double keeps any number of so many digits.
+)
+
+// isQuantity is false for what is no number, and for what a number would mangle: 007, +44 or a 22-digit tracking code.
+func isQuantity(text []byte) bool {
+	_, err := strconv.ParseFloat(string(text), 64)
+	if isWhole(text) {
+		_, err = strconv.ParseInt(string(text), 10, 64)
+	}
+	return err == nil && json.Valid(text)
+}
+
+func isWhole(text []byte) bool { return !bytes.ContainsAny(text, ".eE") }
+
+// number is the size of a number, whatever its spelling: 0.digits times ten to the point.
+type number struct {
+	digits string // with no zero at either end
+	point  int
+	scale  int // how many decimals it was spelt with
+}
+
+func parseNumber(text []byte) number {
+	exponent := 0
+	if e := bytes.IndexAny(text, "eE"); e >= 0 {
+		parsed, _ := strconv.ParseInt(string(text[e+1:]), 10, 16) // One that is too large saturates.
+		text, exponent = text[:e], int(parsed)
+	}
+	whole, fraction, _ := bytes.Cut(bytes.TrimLeft(text, "+-"), []byte("."))
+	digits := bytes.TrimLeft(append(whole[:len(whole):len(whole)], fraction...), "0")
+	if len(digits) == 0 {
+		return number{}
+	}
+	return number{string(bytes.TrimRight(digits, "0")), len(digits) - len(fraction) + exponent, len(fraction) - exponent}
+}
+
+// keepsDigits is false for a number that would come back from a double as another.
+func keepsDigits(text []byte) bool {
+	scientific := bytes.ContainsAny(text, "eE")
+	if len(text) <= doubleDigits && !scientific {
+		return true
+	}
+	f, err := strconv.ParseFloat(string(text), 64)
+	if err != nil {
+		return true // No double comes of it, and a node says so.
+	}
+	sent := parseNumber(text)
+	isPrintedWith := func(decimals int) bool {
+		got := parseNumber(strconv.AppendFloat(nil, f, 'e', decimals, 64))
+		return got.digits == sent.digits && got.point == sent.point
+	}
+	// NumPy and C print a double with more digits than it needs, as in 1.000000000000000056e-01 for 0.1.
+	return isPrintedWith(-1) || scientific && isPrintedWith(len(sent.digits)-1)
+}
