@@ -105,9 +105,7 @@ def pyiceberg_filter(c):
              "string": str, "uuid": uuid.UUID, "binary": base64.b64decode}.get(c["type"].split("(")[0])
     test = OPERATORS[c["op"]][1](c["column"], parse(c["text"]) if parse else c["number"])
     # In Iceberg's expressions, unlike SQL's, a null may differ from a constant. PyIceberg says so where a file lacks the column.
-    # It also takes a comparison with a constant that no float can reach for true of nulls, in files from before a widening.
-    matches_nulls = c["op"] == "ne" or c["type"] == "double" and abs(float(c["text"])) > 3.4028235e38
-    return expressions.And(expressions.NotNull(c["column"]), test) if matches_nulls else test
+    return expressions.And(expressions.NotNull(c["column"]), test) if c["op"] == "ne" else test
 
 
 def duckdb_filter(c):
