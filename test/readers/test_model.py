@@ -14,8 +14,10 @@ import subprocess
 import uuid
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from pyiceberg import expressions
+from pyiceberg.io.pyarrow import ArrowScan
 
 import engines
 import local
@@ -61,8 +63,8 @@ def test_an_engine_agrees_with_the_model(engine, exported, seed):
     rows = rows_of(model, model.schema)
     wrong = []
 
-    def check(where, want):
-        arrow = engine.read(table, where)
+    def check(where, want, arrow=None):
+        arrow = engine.read(table, where) if arrow is None else arrow
         if isinstance(engine, engines.ClickHouse):
             arrow = engine.with_types(arrow, model.schema)
         got, want = collections.Counter(rows_of(arrow, model.schema)), collections.Counter(want)
@@ -74,8 +76,31 @@ def test_an_engine_agrees_with_the_model(engine, exported, seed):
     for condition in json.loads((exported / f"{table}.json").read_text()):
         if isinstance(engine, engines.PyIceberg) and "." in condition["column"]:
             continue  # It takes the name for a path into a struct, and raises an error.
-        check(FILTERS[type(engine)](condition), [rows[i] for i in condition["rows"]])
+        where, want = FILTERS[type(engine)](condition), [rows[i] for i in condition["rows"]]
+        if isinstance(engine, engines.PyIceberg) and holds_for_every_float(condition):
+            # PyIceberg's bug on any table (test_pyiceberg_bugs.py) must add exactly the rows that it explains.
+            scan = engine.catalog.load_table(f"default.{table}").scan(where)
+            check(where, want + rows_of(nulls_in_float_files(scan, condition["column"]), model.schema), scan.to_arrow())
+            where = expressions.And(expressions.NotNull(condition["column"]), where)
+        check(where, want)
     assert not wrong, "\n".join(wrong)
+
+
+def holds_for_every_float(c):
+    sign = {"lt": 1, "le": 1, "gt": -1, "ge": -1}.get(c["op"], 0)
+    return c["type"] == "double" and sign * float(c["text"]) > 3.4028235e38
+
+
+def nulls_in_float_files(scan, column):
+    """Returns the rows with a null in column, from those of the scan's files that were written while it was a float."""
+    field_id = str(scan.projection().find_field(column).field_id).encode()
+
+    def has_floats(task):
+        with scan.io.new_input(task.file.file_path).open() as file:
+            return any(f.type == pa.float32() and f.metadata[b"PARQUET:field_id"] == field_id for f in pq.read_schema(file))
+
+    nulls = ArrowScan(scan.table_metadata, scan.io, scan.projection(), expressions.IsNull(column))
+    return nulls.to_table([task for task in scan.plan_files() if has_floats(task)])
 
 
 def rows_of(arrow, schema):
