@@ -92,7 +92,7 @@
 | With a bound on tails of under 32, one swap's deletes could overfill an empty tail. | simulator, seed 3827 with deletes and alterations | They count the room that is left. |
 | When PUTs other than packs come near `--put-budget` or exceed it, an overrun is reported late. The simulator saw one request more than the budget and the reports allow. | simulator, seed 3261 with deletes, and 1926 with alterations too | **Not fixed.** A node hands its debt to the uploader twice a second, and only that reports. A wider margin did not help, and handing large debts over at once made another seed fail. Since `2865693` an exhausted overdraft is reported, and 10,000 seeds pass. |
 | With a catalog that takes 573 ms, and its holder cut off, a drop waited for over 15 s. Many of the group's swaps were refused for names that renames had lost. | simulator, seed 1582 with deletes and alterations | **Not fixed.** A swap takes one change of a name, and each that is refused costs a whole swap. Since `2430967` 10,000 seeds pass, but that is still so. |
-| PyIceberg matched nulls to `c < 1.8e308` in files from before `c` was widened from a `float`. | the engines' model-based test, seed 3 | **Not ours to fix.** The test adds `IS NOT NULL` for such constants, as for `!=`, and the page on Iceberg says so. |
+| PyIceberg matched nulls to `c < 1.8e308` in files from before `c` was widened from a `float`. | the engines' model-based test, seed 3 | It is [PyIceberg's own](r3-1-values.md#pyiceberg-and-widened-columns), on a table that it wrote itself too. The test at first added `IS NOT NULL`, which was weaker, and has been replaced. |
 | After a table was dropped, made again and then brought back, a Kafka producer's batches waited until they timed out. The old table remembered the stream, and waited for the batches that had gone to the other table. | the same check, with librdkafka | A connection that sees its topic lead to another table lets the next batch skip the gap, on the same evidence that lets a stream resume. `TestAProducerGoesOnInATableThatGetsItsNameBack`. **Not fixed** if the connection is lost as well. |
 | Nothing bounded the Kafka connections that had signed in, so one depot could take all of a node's file descriptors. | the same check, by reading | They are bounded, and the token with most makes room. `TestATokenWithManyConnectionsMakesRoomForOthers`. Each door has its own bound, so under a low limit on open files, floods of both at once can still exceed it. |
 | One token's flood of 230 KB writes filled a node's room for bodies, and other tokens got 429. | a test on real processes | Spare room for tokens that hold little. `TestOneTokensFloodGetsThe429s` |
@@ -123,3 +123,9 @@
 | A dropped column's values stayed for ever in final files and lookup indexes. | an independent check | A drop starts a round of erasure. `TestADroppedColumnLeavesFinalFilesAndTheirIndexes` |
 | A rewrite, compaction or checkpoint that took over 11 epochs was refused and repeated for ever, so at short epochs erasing 248 MiB never finished. | an independent check | Objects are named as far ahead as the last attempt needed. `TestMaintenanceGetsOnHoweverLongAFileTakes` |
 | At short epochs a dropped table stayed far past the deadline, because its time was counted as if no epoch were late. | an independent check | `TestADroppedTableGoesInTimeAlthoughEpochsRunLate` |
+| DuckDB's time travel to before a delete that emptied the table returned no rows and no error, since the table was published without a snapshot. | an independent check | An emptied table has a snapshot, and the time before the first snapshot of a table that has lost rows is a gap. `test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows` |
+| Spark's changelog scan over a delete of whole files showed no deleted row, and inserted the remaining rows a second time. | a test of a suspicion | Every `delete` snapshot lists a manifest of deletes, if need be an empty one, at which the scan fails. `test_a_changelog_has_the_appends_and_fails_at_a_delete` |
+| A column named `_pos`, or one of 13 other names, made the table or its changelog unreadable for Spark or PyIceberg. | an independent check; then 34 names tried on four engines | They are refused when a column is created, added, renamed or inferred. `TestReservedColumnNames` |
+| A pandas time of 00:30 in Berlin landed in a `timestamp` column as 22:30. So did the same frame saved as Parquet, and such a time in a column of objects whose first had no zone. | an independent check; then by reading | All are refused, as the same time in text always was. `TestArrowTypesConvertOnlyWithoutLoss`, `TestAZoneInParquetIsNotDropped`, `test_times_of_several_zones_in_one_column` |
+| `load` made `12345678901234567.89` a double, from CSV and NDJSON. It also rounded text that came with a Parquet file's floats, and numbers after the first 2 MiB of a pipe. | an independent check; then by reading | A column is a double only if each number reads back the same, and else a decimal or a string, or `load` stops. `TestInference`, `testLoadKeepsEveryValue` |
+| `load` said that a table had a file's rows already, after they had been deleted. | an independent check | It says only that the file was loaded before. `testLoadKeepsEveryValue` |

@@ -127,3 +127,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 ## Round 3
 
 - [Erasure down to the bytes on disk](r3-1-erasure.md): the bundled store's log, dropped columns, and files that outlast their epoch.
+- [Wrong or changed values](r3-1-values.md): a changelog that fails at a delete, when a number is a double, and a bug of PyIceberg's.
