@@ -34,8 +34,8 @@ test: ## Run the tests; RACE=true adds the race detector, to the started process
 # and a tail at its bound takes longer to load than peers wait.
 test-without-race: build ## Run the tests that the race detector weakens
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./internal/maintain ./test/memory
-	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./test/operating ./test/storefaults \
-		-run '^(TestUnfinishedRequestsRefuseNoOneElse|TestStalledReadersGiveWay|TestAStuckTableIsBoundedAndTakesNoOtherDown)$$'
+	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./test/operating ./test/removal ./test/storefaults \
+		-run '^(TestUnfinishedRequestsRefuseNoOneElse|TestStalledReadersGiveWay|TestAStuckTableIsBoundedAndTakesNoOtherDown|TestDeletingOneOfTwoAlternating.*)$$'
 
 lint: bin/golangci-lint ## Check the code's format and style
 	nice bin/golangci-lint run

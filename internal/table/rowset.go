@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"weak"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 )
@@ -180,7 +181,15 @@ func (s RowSet) Size() int {
 	return int(s.ids.GetSizeInBytes())
 }
 
-// ParseRowSet is the inverse of RowSet.Bytes.
+// Weak returns a function that gives s back for as long as anything else refers to it, and the
+// empty set after that.
+func (s RowSet) Weak() func() RowSet {
+	ids := weak.Make(s.ids)
+	return func() RowSet { return RowSet{ids.Value()} }
+}
+
+// ParseRowSet is the inverse of RowSet.Bytes. Clients choose what is in a set, so it must take
+// time in proportion to the bytes, which older releases of the library's Validate did not.
 func ParseRowSet(b []byte) (s RowSet, err error) {
 	if len(b) == 0 {
 		return s, nil
@@ -213,9 +222,25 @@ func ParseRowSet(b []byte) (s RowSet, err error) {
 type RowSets []RowSet
 
 // Within returns the ids from first to end-1 that are in any of the sets.
-func (sets RowSets) Within(first, end RowID) (all RowSet) {
+func (sets RowSets) Within(first, end RowID) RowSet {
+	var all RowSetBuilder
 	for _, s := range sets {
-		all = all.Or(s.Within(first, end))
+		all.AddSet(s.Within(first, end))
 	}
-	return all
+	return all.Finish()
+}
+
+// stretch is how many ids are looked at in one step of a walk that may end early. It is the span of
+// one of the library's containers.
+const stretch = 1 << 16
+
+// Cover reports whether each of ids is in one of the sets. It stops soon after the first that is not.
+func (sets RowSets) Cover(ids RowSet) bool {
+	for first, end := ids.Bounds(); first < end; first += stretch {
+		some := ids.Within(first, first+stretch)
+		if !some.Without(sets.Within(some.Bounds())).IsEmpty() {
+			return false
+		}
+	}
+	return true
 }
