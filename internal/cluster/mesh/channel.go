@@ -20,7 +20,8 @@ const (
 )
 
 // Handle gives the messages of one channel to handle, which may keep them. It is called
-// concurrently and must not block. All handlers must be set before Serve.
+// concurrently. While it runs, the same peer's other messages wait, except its probes. All
+// handlers must be set before Serve.
 func Handle[M any, P interface {
 	*M
 	proto.Message
@@ -35,11 +36,11 @@ func Handle[M any, P interface {
 }
 
 // deliver skips a channel that it does not know, which a newer release may have added.
-func (m *Mesh) deliver(from string, frame []byte) {
-	if len(frame) == 0 || Channel(frame[0]) >= channels || m.handlers[frame[0]] == nil {
+func (m *Mesh) deliver(from string, f frame) {
+	if Channel(f[0]) >= channels || m.handlers[f[0]] == nil {
 		return
 	}
-	if err := m.handlers[frame[0]](from, frame[1:]); err != nil {
-		m.config.Log.Warn("dropped a message from a peer", "from", from, "channel", frame[0], "error", err)
+	if err := m.handlers[f[0]](from, f[1:]); err != nil {
+		m.config.Log.Warn("dropped a message from a peer", "from", from, "channel", f[0], "error", err)
 	}
 }

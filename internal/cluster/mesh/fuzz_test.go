@@ -12,7 +12,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(binary.AppendUvarint(nil, 1<<63))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		in := bufio.NewReader(bytes.NewReader(stream))
-		for frame, err := readFrame(in, nil); err == nil; frame, err = readFrame(in, nil) {
+		for frame, err := readFrame(in); err == nil; frame, err = readFrame(in) {
 			if !bytes.Contains(stream, frame) {
 				t.Fatalf("read a frame that was never sent: %q", frame)
 			}

@@ -4,11 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/turntable-db/turntable/internal/sys/delay"
 	"github.com/turntable-db/turntable/internal/sys/socket"
@@ -31,49 +29,11 @@ const (
 type link struct {
 	mesh    *Mesh
 	address string
-	wake    chan struct{}
-
-	mu    sync.Mutex
-	queue queue
+	queue   *queue
+	latest  atomic.Pointer[time.Time] // when the newest frame was queued
 }
 
-func (l *link) enqueue(c Channel, message proto.Message) {
-	size := 1 + proto.Size(message)
-	l.mu.Lock()
-	l.queue.add(c, message, size)
-	l.queue.latest = time.Now()
-	l.mu.Unlock()
-	l.rouse()
-}
-
-func (l *link) rouse() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
-
-// take returns the next frames to write, in spare unless that is far larger than what it last held.
-func (l *link) take(spare []byte) (frames []byte, latest time.Time) {
-	if cap(spare) > keptBuffer && len(spare) < cap(spare)/8 {
-		spare = nil
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	frames, more := l.queue.take(spare[:0])
-	if more {
-		l.rouse()
-	}
-	return frames, l.queue.latest
-}
-
-// drop empties the queue.
-func (l *link) drop() (latest time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.queue = queue{latest: l.queue.latest}
-	return l.queue.latest
-}
+func (l *link) touch() { l.latest.Store(new(time.Now())) }
 
 // run redials as soon as a connection ends, with or without anything to send, because
 // a refused dial is how a killed peer is noticed within milliseconds.
@@ -92,7 +52,8 @@ func (l *link) run() {
 		} else if errors.Is(err, syscall.ECONNREFUSED) {
 			m.config.Refused(l.address)
 		}
-		if time.Since(l.drop()) > abandonAfter && pause == lastRedial {
+		l.queue.drop()
+		if time.Since(*l.latest.Load()) > abandonAfter && pause == lastRedial {
 			return
 		}
 		select {
@@ -132,21 +93,27 @@ func (l *link) pump(conn *tls.Conn) {
 		defer ended()
 		_, _ = conn.Read(make([]byte, 1)) // the peer never writes: this returns when it goes
 	}()
-	var frames []byte
+	var buffer []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-l.wake:
+		case <-l.queue.ready:
 		}
-		var latest time.Time
-		if frames, latest = l.take(frames); len(frames) == 0 {
+		for _, f := range l.queue.take() {
+			buffer = appendFrame(buffer, f)
+		}
+		if len(buffer) == 0 {
 			continue
 		}
-		delay.Sleep(time.Until(latest.Add(l.latency())))
-		if _, err := conn.Write(frames); err != nil {
+		delay.Sleep(time.Until(l.latest.Load().Add(l.latency())))
+		if _, err := conn.Write(buffer); err != nil {
 			return
 		}
+		if cap(buffer) > keptBuffer && len(buffer) < cap(buffer)/8 {
+			buffer = nil
+		}
+		buffer = buffer[:0]
 	}
 }
 

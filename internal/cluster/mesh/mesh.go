@@ -4,6 +4,10 @@
 // connection, so there is no race about who dials whom. Delivery is best effort: Send
 // never blocks, and frames are dropped when a connection breaks or a queue is full. The
 // protocols above repeat what matters. Messages of different channels may overtake one another.
+//
+// A late pong gets a node evicted, and clients decide what most other messages cost. So a probe
+// never waits while another message is encoded, decoded or handled. It does share their
+// connection, so that a peer whose other messages get nowhere is also one that is not heard.
 package mesh
 
 import (
@@ -16,9 +20,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,6 +37,7 @@ const (
 	MaxMessage = maxFrame - 1
 
 	maxFrame         = 4 << 20
+	maxUnhandled     = 8 * maxQueued // in each lane, from all peers together
 	maxHandshakes    = 1024
 	handshakeTimeout = 5 * time.Second
 )
@@ -59,7 +64,8 @@ type Mesh struct {
 	stop   context.CancelFunc
 	done   sync.WaitGroup
 
-	handlers [channels]func(from string, message []byte) error
+	handlers  [channels]func(from string, message []byte) error
+	unhandled [lanes]atomic.Int64 // the weight of the frames that wait for their handlers
 
 	mu    sync.RWMutex
 	links map[string]*link
@@ -113,7 +119,15 @@ func (m *Mesh) Send(address string, c Channel, message proto.Message) {
 		}
 	}
 	m.config.OnMessage()
-	l.enqueue(c, message)
+	size := 1 + proto.Size(message)
+	if size > maxFrame {
+		return
+	}
+	f, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(append(make(frame, 0, size), byte(c)), message)
+	if err == nil {
+		l.touch()
+		l.queue.add(f)
+	}
 }
 
 func (m *Mesh) open(address string) *link {
@@ -121,7 +135,8 @@ func (m *Mesh) open(address string) *link {
 	defer m.mu.Unlock()
 	l := m.links[address]
 	if l == nil && m.ctx.Err() == nil {
-		l = &link{mesh: m, address: address, wake: make(chan struct{}, 1)}
+		l = &link{mesh: m, address: address, queue: newQueue()}
+		l.touch()
 		m.links[address] = l
 		m.done.Go(l.run)
 	}
@@ -139,7 +154,7 @@ func (m *Mesh) receive(raw net.Conn, handshakes chan struct{}) {
 	defer func() { _ = raw.Close() }()
 	in := bufio.NewReaderSize(tls.Server(raw, m.config.ServerTLS), 2048)
 	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout))
-	hello, err := readFrame(in, nil)
+	hello, err := readFrame(in)
 	<-handshakes
 	if err != nil {
 		m.config.Log.Debug("turned away a connection to the peer port", "from", raw.RemoteAddr(), "error", err)
@@ -152,23 +167,58 @@ func (m *Mesh) receive(raw net.Conn, handshakes chan struct{}) {
 		return
 	}
 	_ = raw.SetDeadline(time.Time{})
-	for buffer := make([]byte, keptBuffer); ; {
-		frame, err := readFrame(in, buffer)
-		if err != nil {
+	m.read(from, in)
+}
+
+// read handles probes itself, and leaves all else to another goroutine. It never waits for that
+// one, not even when the queue is full, since the next frame may be a probe.
+func (m *Mesh) read(from string, in *bufio.Reader) {
+	inbox := newQueue()
+	ended := make(chan struct{})
+	defer close(ended)
+	m.done.Go(func() { m.handle(from, inbox, ended) })
+	for {
+		f, err := readFrame(in)
+		switch {
+		case err != nil:
 			return
+		case len(f) == 0:
+		case f.lane() == probeLane:
+			m.deliver(from, f)
+		default:
+			unhandled := &m.unhandled[f.lane()]
+			total := unhandled.Add(f.weight())
+			if total > maxUnhandled || !inbox.add(f) {
+				unhandled.Add(-f.weight())
+			}
 		}
-		m.deliver(from, frame)
+	}
+}
+
+// handle delivers all that a connection has brought, even once that has ended.
+func (m *Mesh) handle(from string, inbox *queue, ended <-chan struct{}) {
+	for {
+		select {
+		case <-inbox.ready:
+		case <-ended:
+			if len(inbox.ready) == 0 {
+				return
+			}
+		}
+		for _, f := range inbox.take() {
+			m.deliver(from, f)
+			m.unhandled[f.lane()].Add(-f.weight())
+		}
 	}
 }
 
 var errFrameTooLong = errors.New("frame too long")
 
-func appendFrame(dst, frame []byte) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(frame))), frame...)
+func appendFrame(dst []byte, f frame) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(f))), f...)
 }
 
-// readFrame uses buffer if the frame fits.
-func readFrame(in *bufio.Reader, buffer []byte) ([]byte, error) {
+func readFrame(in *bufio.Reader) (frame, error) {
 	size, err := binary.ReadUvarint(in)
 	if err != nil {
 		return nil, err
@@ -176,7 +226,7 @@ func readFrame(in *bufio.Reader, buffer []byte) ([]byte, error) {
 	if size > maxFrame {
 		return nil, errFrameTooLong
 	}
-	frame := slices.Grow(buffer[:0], int(size))[:size]
-	_, err = io.ReadFull(in, frame)
-	return frame, err
+	f := make(frame, size)
+	_, err = io.ReadFull(in, f)
+	return f, err
 }

@@ -1,15 +1,9 @@
 package mesh
 
-import (
-	"encoding/binary"
-	"time"
+import "sync"
 
-	"google.golang.org/protobuf/proto"
-)
-
-// A link has a queue for each lane, and always sends from the first that has anything. So a
-// heartbeat never waits behind megabytes of rows, nor is it dropped for want of room. Messages of
-// one channel stay in order.
+// A queue has lanes, and frames always leave from the first that has any. So a ping never waits
+// behind megabytes of rows, nor is it dropped for want of room. Messages of one channel stay in order.
 type lane uint8
 
 const (
@@ -34,52 +28,74 @@ func (c Channel) lane() lane {
 
 const (
 	maxQueued = 2 * maxFrame // in each lane
-	// turnBytes is how much a link writes, in whole frames, before it looks at the first lane again.
+	// turnBytes is how much leaves a queue, in whole frames, before the first lane is looked at again.
 	turnBytes = 256 << 10
 )
 
-// queue is the frames that wait for one link.
+// frame is a channel's number, followed by an encoded message.
+type frame []byte
+
+func (f frame) lane() lane { return Channel(f[0]).lane() }
+
+// weight counts the frame's place in a list too, since a message may be empty.
+func (f frame) weight() int64 { return int64(len(f)) + 24 }
+
+// queue is the frames that wait to be written to one peer, or that wait for their handlers. Its
+// lock is held only to move pointers, so the size of one frame never delays another.
 type queue struct {
+	ready chan struct{} // has a value whenever there are frames to take
+
+	mu    sync.Mutex
 	lanes [lanes]struct {
-		frames []byte
-		taken  int // bytes at their start that have been sent
-	}
-	latest time.Time // when the newest frame was queued
-}
-
-// add drops the message if its lane is full. size is that of its frame.
-func (q *queue) add(c Channel, message proto.Message, size int) {
-	l := &q.lanes[c.lane()]
-	if size > maxFrame || len(l.frames)-l.taken+size > maxQueued {
-		return
-	}
-	if l.taken > len(l.frames)/2 {
-		l.frames, l.taken = l.frames[:copy(l.frames, l.frames[l.taken:])], 0
-	}
-	start := append(binary.AppendUvarint(l.frames, uint64(size)), byte(c))
-	if whole, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(start, message); err == nil {
-		l.frames = whole
+		frames []frame
+		weight int64
 	}
 }
 
-// take appends the next turn's frames to dst, and reports whether any are left.
-func (q *queue) take(dst []byte) (frames []byte, more bool) {
+func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
+
+// add drops the frame if its lane is full.
+func (q *queue) add(f frame) (added bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := &q.lanes[f.lane()]
+	if l.weight+f.weight() > maxQueued {
+		return false
+	}
+	l.frames, l.weight = append(l.frames, f), l.weight+f.weight()
+	q.rouse()
+	return true
+}
+
+func (q *queue) rouse() {
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+// take returns the next turn's frames.
+func (q *queue) take() (frames []frame) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	var taken int64
 	for i := range q.lanes {
 		l := &q.lanes[i]
-		from := l.taken
-		for l.taken < len(l.frames) && len(dst)+l.taken-from < turnBytes {
-			size, n := binary.Uvarint(l.frames[l.taken:])
-			l.taken += n + int(size)
+		for len(l.frames) > 0 && taken < turnBytes {
+			f := l.frames[0]
+			l.frames[0], l.frames, l.weight = nil, l.frames[1:], l.weight-f.weight()
+			frames, taken = append(frames, f), taken+f.weight()
 		}
-		dst = append(dst, l.frames[from:l.taken]...)
-		switch {
-		case l.taken < len(l.frames):
-			more = true
-		case cap(l.frames) > keptBuffer && l.taken < cap(l.frames)/8:
-			l.frames, l.taken = nil, 0
-		default:
-			l.frames, l.taken = l.frames[:0], 0
+		if len(l.frames) > 0 {
+			q.rouse()
 		}
 	}
-	return dst, more
+	return frames
+}
+
+// drop empties the queue.
+func (q *queue) drop() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	clear(q.lanes[:])
 }

@@ -1,40 +1,32 @@
 package mesh
 
 import (
-	"bufio"
 	"bytes"
 	"slices"
 	"testing"
-
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
 func TestControlMessagesOvertakeRowsAndAreNotDroppedForThem(t *testing.T) {
-	var q queue
+	q := newQueue()
 	serial := byte(0)
 	add := func(c Channel, size, times int) {
 		for range times {
 			serial++
-			m := wrapperspb.Bytes(bytes.Repeat([]byte{serial}, size))
-			q.add(c, m, 1+proto.Size(m))
+			q.add(append(frame{byte(c)}, bytes.Repeat([]byte{serial}, size)...))
 		}
 	}
 	var sent []Channel
 	var latest [channels]byte
 	turn := func() bool {
-		frames, more := q.take(nil)
-		for in := bufio.NewReader(bytes.NewReader(frames)); ; {
-			frame, err := readFrame(in, nil)
-			if err != nil {
-				return more
-			}
+		<-q.ready
+		for _, frame := range q.take() {
 			c, number := Channel(frame[0]), frame[len(frame)-1]
 			if number <= latest[c] {
 				t.Errorf("on channel %d, message %d came after %d", c, number, latest[c])
 			}
 			sent, latest[c] = append(sent, c), number
 		}
+		return len(q.ready) > 0
 	}
 	const large = 1<<20 - 100
 	add(Cache, large, 20)
