@@ -61,6 +61,7 @@ type Archive struct {
 	chunks    *cache[*Manifest]
 	summaries summaryCache
 	rowLists  *cache[*rowList] // by object
+	rowSets   *SharedSets      // what reads need of those
 	damaged   *lru.Cache[place, struct{}]
 }
 
@@ -70,6 +71,7 @@ func New(s store.Store) *Archive {
 		store:     s,
 		manifests: newCache[*Manifest](manifestCacheBytes),
 		rowLists:  newCache[*rowList](rowListCacheBytes),
+		rowSets:   NewSharedSets(),
 		chunks:    newCache[*Manifest](chunkCacheBytes),
 		summaries: summaryCache{limit: summaryCacheBytes, runs: map[place]weak.Pointer[run]{}},
 		damaged:   lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),

@@ -80,10 +80,10 @@ func parseRowList(b []byte, rows int64) (*rowList, error) {
 	})
 }
 
-// union returns the rows of the first n sets.
-func (l *rowList) union(n int) (table.RowSet, error) {
+// parseUnion returns the rows that are in any of some encoded sets.
+func parseUnion(sets [][]byte) (table.RowSet, error) {
 	var all table.RowSetBuilder
-	for _, encoded := range l.sets[:n] {
+	for _, encoded := range sets {
 		set, err := table.ParseRowSet(encoded)
 		if err != nil {
 			return set, err
@@ -133,18 +133,14 @@ func (a *Archive) RemovedAt(ctx context.Context, m *Manifest, version uint64) (t
 	if version == 0 {
 		lists = lists[:2]
 	}
-	sets := make(table.RowSets, len(lists))
+	sets := make([]table.RowSets, len(lists))
 	var group errgroup.Group
 	for i, l := range lists {
-		group.Go(func() error {
-			contents, err := a.rowList(ctx, l)
-			switch {
-			case err != nil:
-			case i < 2 || l.Last <= version:
-				sets[i] = contents.all
-			default:
-				n, _ := slices.BinarySearch(contents.versions, version+1)
-				sets[i], err = contents.union(n)
+		group.Go(func() (err error) {
+			if i < 2 || l.Last <= version {
+				sets[i], err = a.allOf(ctx, l)
+			} else {
+				sets[i], err = a.removedThrough(ctx, l, version)
 			}
 			return err
 		})
@@ -152,7 +148,48 @@ func (a *Archive) RemovedAt(ctx context.Context, m *Manifest, version uint64) (t
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("reading the ids of removed rows: %w", err)
 	}
-	return slices.DeleteFunc(sets, table.RowSet.IsEmpty), nil
+	return slices.DeleteFunc(slices.Concat(sets...), table.RowSet.IsEmpty), nil
+}
+
+// share gives all readers the same copy of some part of a list. One without an object is too small to matter.
+func (a *Archive) share(ctx context.Context, l *RowList, part string, load func(context.Context) (table.RowSet, error)) (table.RowSet, error) {
+	if l.Object == "" {
+		return load(ctx)
+	}
+	return a.rowSets.Load(ctx, l.Object+" "+part, load)
+}
+
+func (a *Archive) allOf(ctx context.Context, l *RowList) (table.RowSets, error) {
+	all, err := a.share(ctx, l, "all", func(ctx context.Context) (table.RowSet, error) {
+		contents, err := a.rowList(ctx, l)
+		if err != nil {
+			return table.RowSet{}, err
+		}
+		return contents.all, nil
+	})
+	return table.RowSets{all}, err
+}
+
+// removedThrough returns the rows of l's versions up to one. They come in parts that begin at the
+// same places whatever the version, so that reads of different versions share all but their last.
+func (a *Archive) removedThrough(ctx context.Context, l *RowList, version uint64) (parts table.RowSets, _ error) {
+	contents, err := a.rowList(ctx, l)
+	if err != nil {
+		return nil, err
+	}
+	n, _ := slices.BinarySearch(contents.versions, version+1)
+	for from, to := 0, 0; from < n; from = to {
+		for size := 0; to < n && size < table.MaxRemovalBytes/2; to++ {
+			size += len(contents.sets[to])
+		}
+		sets := contents.sets[from:to]
+		part, err := a.share(ctx, l, fmt.Sprint(from, to), func(context.Context) (table.RowSet, error) { return parseUnion(sets) })
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	return parts, nil
 }
 
 // lists returns Expired, Erasing, and then the others.

@@ -146,7 +146,7 @@ type Reader struct {
 	Found   func(table.RowID)
 
 	after, through uint64
-	ids            []table.RowID // of a group's rows, if they are needed
+	ids            []table.RowID // of a page's rows, if they are needed
 	in, out        *Batch
 	padded         Batch // out, with shared nulls for the columns in which a group has no value
 	tested         Vector
@@ -167,11 +167,13 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 	defer release()
 	defer r.trim()
 	conditions := slices.Concat(r.conditions, r.versionConditions(g))
-	removed := r.identify(g)
+	ids, removed := r.identify(g)
+	r.ids = r.ids[:0]
 	for lo := 0; lo < g.Rows; lo += pageRows {
+		r.identifyPage(ids)
 		r.wanted = r.wanted[:0]
 		for row := lo; row < min(lo+pageRows, g.Rows); row++ {
-			if removed.IsEmpty() || !removed.Has(r.ids[row]) {
+			if removed.IsEmpty() || !removed.Has(r.ids[row-lo]) {
 				r.wanted = append(r.wanted, int32(row))
 			}
 		}
@@ -182,7 +184,7 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 			return err
 		}
 		for i := 0; r.Found != nil && i < r.out.Rows; i++ {
-			r.Found(r.ids[r.wanted[i]])
+			r.Found(r.ids[int(r.wanted[i])-lo])
 		}
 		r.padded = Batch{Schema: r.output, Rows: r.out.Rows, Columns: append(r.padded.Columns[:0], r.out.Columns...)}
 		for i, c := range r.columns {
@@ -197,16 +199,32 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 	return nil
 }
 
-// identify returns g's removed rows. It fills r.ids if there are any, or if Found needs them.
-func (r *Reader) identify(g *Group) (removed table.RowSet) {
+// identify returns g's removed rows, and the ids of all its rows if there are any or Found needs them.
+func (r *Reader) identify(g *Group) (ids, removed table.RowSet) {
 	if len(r.Removed) == 0 && r.Found == nil {
-		return removed
+		return ids, removed
 	}
-	ids := g.IDs()
-	if removed = r.Removed.Within(ids.Bounds()); !removed.IsEmpty() || r.Found != nil {
-		r.ids = slices.AppendSeq(r.ids[:0], ids.From(0))
+	ids = g.IDs()
+	removed = r.Removed.Within(ids.Bounds())
+	if removed.IsEmpty() && r.Found == nil {
+		return table.RowSet{}, removed
 	}
-	return removed
+	return ids, removed
+}
+
+// identifyPage moves r.ids on to the next page of ids. A whole group's would take up to 32 MB.
+func (r *Reader) identifyPage(ids table.RowSet) {
+	var next table.RowID
+	if n := len(r.ids); n > 0 {
+		next = r.ids[n-1] + 1
+	}
+	r.ids = r.ids[:0]
+	for id := range ids.From(next) {
+		r.ids = append(r.ids, id)
+		if len(r.ids) == pageRows {
+			break
+		}
+	}
 }
 
 func (r *Reader) findChunks(g *Group) error {

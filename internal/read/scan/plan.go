@@ -33,11 +33,7 @@ func (p *plan) overlaps(first, last uint64) bool { return last > p.after && firs
 
 // allRemoved reports whether none of some rows is wanted.
 func (p *plan) allRemoved(ids func() table.RowSet) bool {
-	if len(p.removed) == 0 {
-		return false
-	}
-	all := ids()
-	return all.Without(p.removed.Within(all.Bounds())).IsEmpty()
+	return len(p.removed) > 0 && p.removed.Cover(ids())
 }
 
 // part is checked bytes: of one row group, or else of the files of some consecutive writes.

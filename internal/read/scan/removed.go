@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,14 +28,9 @@ func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Rec
 		d := r.Change.Removal
 		ids := d.Rows
 		if d.Large {
-			data, err := s.fetchWrites(ctx, id, []*table.Write{&r.Writes[0]}, true)
-			if err == nil {
-				ids, err = table.ParseRowSet(data[0])
-			}
-			if err != nil {
+			if ids, err = s.largeRemoval(ctx, id, r); err != nil {
 				return nil, fmt.Errorf("reading the ids of the rows that version %d removed: %w", r.Version, err)
 			}
-			ids = ids.Without(d.Except)
 		}
 		if ids.Len() != d.Count {
 			return nil, fmt.Errorf("%w: version %d removed %d rows, but names %d", table.ErrMalformed, r.Version, d.Count, ids.Len())
@@ -42,6 +38,18 @@ func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Rec
 		removals = append(removals, archive.Removal{Kind: r.Kind, Version: r.Version, Epoch: r.Epoch, Rows: ids})
 	}
 	return removals, nil
+}
+
+func (s *Scanner) largeRemoval(ctx context.Context, id table.ID, r *table.Record) (table.RowSet, error) {
+	w, except := &r.Writes[0], r.Change.Removal.Except
+	return s.removals.Load(ctx, fmt.Sprint(keyOf(&w.File), sha256.Sum256(except.Bytes())), func(ctx context.Context) (table.RowSet, error) {
+		data, err := s.fetchWrites(ctx, id, []*table.Write{w}, false)
+		if err != nil {
+			return table.RowSet{}, err
+		}
+		ids, err := table.ParseRowSet(data[0])
+		return ids.Without(except), err
+	})
 }
 
 // Removed returns the rows in a manifest's files and in the tail after it that a read of a
@@ -54,14 +62,19 @@ func (s *Scanner) Removed(ctx context.Context, snap *table.Snapshot, m *archive.
 	}
 	n := sort.Search(len(snap.Tail), func(i int) bool { return snap.Tail[i].Version > version })
 	removals, err := s.Removals(ctx, snap.ID, snap.Tail[:n])
-	if err != nil || len(removals) == 0 {
-		return sets, err
+	if err != nil {
+		return nil, err
 	}
-	var recent table.RowSetBuilder
+	// A union is a copy, so the large sets, which all reads share, stay as they are.
+	var small table.RowSetBuilder
 	for _, r := range removals {
-		recent.AddSet(r.Rows)
+		if r.Rows.Size() > table.MaxInlineRows {
+			sets = append(sets, r.Rows)
+		} else {
+			small.AddSet(r.Rows)
+		}
 	}
-	return append(sets, recent.Finish()), nil
+	return slices.DeleteFunc(append(sets, small.Finish()), table.RowSet.IsEmpty), nil
 }
 
 // again repeats a look at a table whose objects were replaced and deleted in the middle of it.
@@ -118,8 +131,9 @@ type Found struct {
 	Partial bool
 }
 
-// checkSizeEvery is after how many matches a search looks at the size of its result.
-const checkSizeEvery = 8 << 10
+// checkSizeEvery is after how many matches a search looks at the size of its result. Each look
+// walks the whole result, and so many matches add only half a megabyte to it.
+const checkSizeEvery = 256 << 10
 
 // Find returns the ids of the newest version's rows that match the conditions which where gives
 // for that version's root. It does not read a file whose bounds show that all its rows match.

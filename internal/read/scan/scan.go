@@ -59,11 +59,12 @@ type Scanner struct {
 	// damaged. It must not block.
 	OnLostIndex func(id table.ID, object string)
 
-	catalog Catalog
-	archive Archive
-	fetcher *fetcher
-	peers   PeerCache
-	spare   *semaphore.Weighted // see ahead
+	catalog  Catalog
+	archive  Archive
+	fetcher  *fetcher
+	peers    PeerCache
+	removals *archive.SharedSets // the large ones in tails
+	spare    *semaphore.Weighted // see ahead
 	// See room.go.
 	fetched, decoded, compacted, footers, wide *limit.Limit
 	// compactionCores is half of the cores, so that writes do not queue behind compactions.
@@ -78,6 +79,7 @@ func New(c Config) *Scanner {
 		archive:         c.Archive,
 		fetcher:         &fetcher{store: c.Store, cache: newCache(c.CacheBytes)},
 		peers:           c.Peers,
+		removals:        archive.NewSharedSets(),
 		spare:           semaphore.NewWeighted(spareBytes),
 		fetched:         newRoom(fetchedBytes),
 		decoded:         newRoom(decodedBytes),
