@@ -129,3 +129,8 @@
 | A pandas time of 00:30 in Berlin landed in a `timestamp` column as 22:30. So did the same frame saved as Parquet, and such a time in a column of objects whose first had no zone. | an independent check; then by reading | All are refused, as the same time in text always was. `TestArrowTypesConvertOnlyWithoutLoss`, `TestAZoneInParquetIsNotDropped`, `test_times_of_several_zones_in_one_column` |
 | `load` made `12345678901234567.89` a double, from CSV and NDJSON. It also rounded text that came with a Parquet file's floats, and numbers after the first 2 MiB of a pipe. | an independent check; then by reading | A column is a double only if each number reads back the same, and else a decimal or a string, or `load` stops. `TestInference`, `testLoadKeepsEveryValue` |
 | `load` said that a table had a file's rows already, after they had been deleted. | an independent check | It says only that the file was loaded before. `testLoadKeepsEveryValue` |
+| bug | found by | fix |
+| --- | --- | --- |
+| Deleting one of two depots whose batches alternate evicted a node, failed other tables' writes, and left lookups over 100 times slower. Checking a set of row ids was quadratic. | an independent check | A release of roaring whose check is linear. `TestDeletingOneOfTwoAlternatingDepotsDisturbsNoOne`, `TestCloseRunsCostNoMoreThanDistantOnes` |
+| A ping waited while the same peer's other messages were encoded, decoded and handled. | the same | [It no longer does](r3-1-row-sets-and-pings.md), though in a flood it still waits to be scheduled. `TestProbesPassHandlersThatHangAndWhatWaitsForThoseIsBounded`, `TestProbesPassAMessageThatIsBeingEncoded` |
+| Reads of a table with half of its 180 million rows deleted took a node to 1.8 GiB. | an independent check | Readers share the deleted ids, and list a row group's a page at a time. `TestReadersShareTheIDsOfDeletedRows` |

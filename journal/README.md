@@ -128,3 +128,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 
 - [Erasure down to the bytes on disk](r3-1-erasure.md): the bundled store's log, dropped columns, and files that outlast their epoch.
 - [Wrong or changed values](r3-1-values.md): a changelog that fails at a delete, when a number is a double, and a bug of PyIceberg's.
+
+## Round 3
+
+- [Sets of row ids, and what a ping waits for](r3-1-row-sets-and-pings.md): a quadratic check, probes that pass other messages, and one copy of the deleted ids for all readers.
