@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -37,5 +38,29 @@ func TestASetInUseIsNeverLoadedAgainAndOthersAreLetGo(t *testing.T) {
 	}
 	if load(1).IsEmpty() || loads != count+1 {
 		t.Error("a set that nothing uses was kept beyond the cache's bound")
+	}
+}
+
+func TestEachVersionOfALargeListHasItsOwnRows(t *testing.T) {
+	const versions, span = 7, 1 << 22 // each removal takes 512 KB
+	var removals []archive.Removal
+	for v := range table.RowID(versions) {
+		var b table.RowSetBuilder
+		for id := v * span; id < (v+1)*span; id += 16 {
+			b.Add(id)
+		}
+		removals = append(removals, archive.Removal{Kind: table.Delete, Version: uint64(v + 1), Rows: b.Finish()})
+	}
+	a, m := archive.New(new(store.Memory)), new(archive.Manifest)
+	if err := a.AddRemovals(t.Context(), m, new(archive.Hidden), removals, func() string { return "ids" }); err != nil {
+		t.Fatal(err)
+	}
+	var want table.RowSet
+	for _, r := range removals {
+		want = want.Or(r.Rows)
+		sets, err := a.RemovedAt(t.Context(), m, r.Version)
+		if got := sets.Within(0, versions*span); err != nil || got.Len() != want.Len() || !sets.Cover(want) {
+			t.Errorf("version %d has %d removed rows, want %d: %v", r.Version, got.Len(), want.Len(), err)
+		}
 	}
 }
