@@ -80,7 +80,7 @@ func (b *backendFlags) connect(ctx context.Context, config store.Config) (*catal
 	return client, bucket, nil
 }
 
-// checkFormat refuses the first release's catalog or store. A store that does not answer is
+// checkFormat refuses an earlier release's catalog or store. A store that does not answer is
 // no reason to refuse, because a backup must be possible without it.
 func checkFormat(ctx context.Context, c *catalog.Client, s store.Store) error {
 	if err := c.CheckFormat(ctx); err != nil {
@@ -88,7 +88,7 @@ func checkFormat(ctx context.Context, c *catalog.Client, s store.Store) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	if _, err := rollback.List(ctx, s); errors.Is(err, table.ErrOldFormat) {
+	if err := rollback.CheckStore(ctx, s); errors.Is(err, table.ErrOldFormat) {
 		return err
 	}
 	return nil

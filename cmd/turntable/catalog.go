@@ -52,6 +52,7 @@ func catalogCommand() *cobra.Command {
 	flags.StringVar(&cfg.Advertise, "advertise", "", "this member's entry in --members (default: --listen)")
 	flags.BoolVar(&cfg.Replace, "replace", false, "take the place of the member at this position in --members: discard --dir and copy from the others")
 	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote without hearing from the others first; loses writes if this disk is old")
+	flags.Int64Var(&cfg.Quota, "quota", etcd.DefaultQuota, "the most bytes that the database may take; give all members the same")
 	secret.registerMember(flags)
 	profiles.register(flags)
 	return cmd

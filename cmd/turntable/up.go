@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/local/demo"
+	"github.com/turntable-db/turntable/internal/local/etcd"
 	"github.com/turntable-db/turntable/internal/local/up"
 )
 
@@ -61,6 +62,7 @@ func upCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&cfg.Nodes, "nodes", 3, "database nodes")
 	flags.IntVar(&cfg.CatalogMembers, "catalog-members", 1, "1, 3 or 5; fixed on a directory's first run")
+	flags.Int64Var(&cfg.CatalogQuota, "catalog-quota", etcd.DefaultQuota, "the most bytes that the catalog's database may take")
 	flags.StringVar(&cfg.Dir, "dir", up.DefaultDir, "where all data goes, and one log file for each process")
 	flags.IntVar(&cfg.BasePort, "base-port", 7400, "the first node's HTTP port, and the first of the 1000 that may be used; 0 picks a free one")
 	flags.StringVar(&cfg.Turns, "turns", "", "how nodes take turns: classic or shared (default shared)")

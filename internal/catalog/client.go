@@ -16,6 +16,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/turntable-db/turntable/internal/sys/delay"
 	"github.com/turntable-db/turntable/internal/sys/lru"
@@ -60,7 +61,8 @@ type Client struct {
 	// tokenPage is a guess at the value of tokenPageKey.
 	tokenPage atomic.Uint64
 	// ids remembers which id each name led to. It is only a guess, which every read checks.
-	ids *lru.Cache[string, table.ID]
+	ids  *lru.Cache[string, table.ID]
+	room room
 }
 
 // Open returns a client without waiting for the catalog to answer.
@@ -73,6 +75,7 @@ func Open(c Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{config: c, router: r, ids: lru.New[string, table.ID](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes})}
+	client.room.creating = make(chan struct{}, maxCreations)
 	if c.Held {
 		client.Hold(errStarting)
 	}
@@ -104,6 +107,11 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	resp, err := c.router.current().kv.Txn(call, ifFormatKnown(req))
+	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+		// etcd may have applied the transaction all the same.
+		c.room.full.Store(true)
+		return nil, errFull
+	}
 	if err != nil {
 		if ctx.Err() == nil {
 			c.router.reconsider()
@@ -128,7 +136,8 @@ func (c *Client) retry(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse
 	deadline := time.Now().Add(readPatience)
 	for {
 		resp, err := c.txn(ctx, min(callTimeout, time.Until(deadline)), req)
-		if err == nil || ctx.Err() != nil || c.barriers.rewound.Load() != nil || errors.Is(err, errWrongPassword) || time.Until(deadline) < 2*retryPause {
+		if err == nil || ctx.Err() != nil || c.barriers.rewound.Load() != nil || errors.Is(err, errWrongPassword) || errors.Is(err, errFull) ||
+			time.Until(deadline) < 2*retryPause {
 			return resp, err
 		}
 		time.Sleep(retryPause)

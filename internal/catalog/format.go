@@ -15,7 +15,7 @@ import (
 
 func formatReachedKey(f table.Format) string { return formatReachedPrefix + string(number(uint64(f))) }
 
-// putFormatsReached leaves out FormatTagged, which no build lacks.
+// putFormatsReached leaves out FormatTagged, the first.
 func putFormatsReached(reached table.Format) (puts []*pb.RequestOp) {
 	for f := table.FormatTagged + 1; f <= reached; f++ {
 		puts = append(puts, put(formatReachedKey(f), nil))

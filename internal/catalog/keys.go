@@ -19,8 +19,11 @@ const (
 	// viewIDKey repeats the view's ID, so that a swap compares eight bytes and not the view.
 	viewIDKey  = Prefix + "view-id"
 	clusterKey = Prefix + "cluster"
-	// formatKey is written together with clusterKey. The first release's catalogs have none.
-	formatKey       = Prefix + "format"
+	// formatKey holds the oldest format of the build that wrote clusterKey, and never changes: the
+	// cluster's format is in the view. The first release's catalogs have none.
+	formatKey = Prefix + "format"
+	// groupsKey holds that build's table.Groups.
+	groupsKey       = Prefix + "groups"
 	epochKey        = Prefix + "epoch"
 	heartbeatPrefix = Prefix + "heartbeat/"
 	// requestKey is written by whoever wants fresh heartbeat records. Only its revision matters.
@@ -43,9 +46,6 @@ const (
 // formatReachedPrefix is followed by the number of a format: see format.go.
 const formatReachedPrefix = Prefix + "format-reached/"
 
-// format is the value of formatKey for good. The cluster's format is in the view.
-const format = uint64(table.FormatTagged)
-
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 
 // numberAtEnd reads the number that ends a key or makes up a value.
@@ -57,8 +57,6 @@ func numberAtEnd(b []byte) uint64 {
 }
 
 func groupKey(g table.Group) string { return groupPrefix + string(number(uint64(g))) }
-
-func rootKey(id table.ID) string { return rootPrefix + string(number(uint64(id))) }
 
 // versionKey sorts a table's records newest first, so that its head is a read with a limit of one.
 func versionKey(id table.ID, version uint64) string {

@@ -21,7 +21,7 @@ const (
 	// pageRecords bounds one request for a tail. etcd applies no swap while it copies a range,
 	// so a very long tail is read in pages, all at the revision of the first.
 	pageRecords = 2048
-	// pageRoots bounds one request for roots. That of a wide table takes up to 280 KB.
+	// pageRoots bounds the keys in one request for roots. The root of a wide table takes up to 280 KB.
 	pageRoots = 64
 	// maxOperations is within etcd's default limit on one transaction.
 	maxOperations = 126
@@ -60,7 +60,7 @@ func (c *Client) ReadID(ctx context.Context, id table.ID, after uint64) (table.S
 }
 
 func readTable(id table.ID, after uint64) []*pb.RequestOp {
-	operations := []*pb.RequestOp{get(epochKey), get(rootKey(id)), getRecords(id, NoTail, 0, 1)}
+	operations := []*pb.RequestOp{get(epochKey), getRoot(id), getRecords(id, NoTail, 0, 1)}
 	if after != NoTail {
 		operations = append(operations, getRecords(id, NoTail, after, pageRecords))
 	}
@@ -74,7 +74,7 @@ func (c *Client) finishRead(ctx context.Context, resp *pb.TxnResponse, id table.
 			return s, err
 		}
 	}
-	return decodeSnapshot(id, valueOf(resp, 0), valueOf(resp, 1), records, after)
+	return decodeSnapshot(id, valueOf(resp, 0), found(resp, 1), records, after)
 }
 
 // getRecords reads up to limit records, newest first, from version newest down to the one above after.
@@ -105,13 +105,10 @@ func (c *Client) allPages(ctx context.Context, resp *pb.TxnResponse, i int, id t
 func versionOf(record *mvccpb.KeyValue) uint64 { return ^numberAtEnd(record.Key) }
 
 // decodeSnapshot takes records newest first. The first must be the head's.
-func decodeSnapshot(id table.ID, epoch, root []byte, records []*mvccpb.KeyValue, after uint64) (s table.Snapshot, err error) {
-	if root == nil {
-		return s, fmt.Errorf("%w: it had the id %d", table.ErrNotFound, id)
-	}
+func decodeSnapshot(id table.ID, epoch []byte, root, records []*mvccpb.KeyValue, after uint64) (s table.Snapshot, err error) {
 	s = table.Snapshot{ID: id, Epoch: table.Epoch(numberAtEnd(epoch))}
-	if s.Root, err = table.Unmarshal(root, table.RootFromProto); err != nil {
-		return s, damaged(fmt.Sprint("table ", id), err)
+	if s.Root, err = decodeRoot(id, root); err != nil {
+		return s, err
 	}
 	last := max(after, s.Root.Through)
 	for i, kv := range records {
@@ -150,12 +147,20 @@ func (c *Client) roots(ctx context.Context, which *pb.RequestOp) ([]table.Snapsh
 	if err != nil {
 		return nil, err
 	}
-	all := make([]table.Snapshot, len(found(resp, 1)))
-	for i, kv := range found(resp, 1) {
-		all[i] = table.Snapshot{ID: table.ID(numberAtEnd(kv.Key)), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 0)))}
-		if all[i].Root, err = table.Unmarshal(kv.Value, table.RootFromProto); err != nil {
-			return nil, damaged(fmt.Sprint("table ", all[i].ID), err)
+	var all []table.Snapshot
+	for kvs := found(resp, 1); len(kvs) > 0; {
+		s := table.Snapshot{ID: tableOfRoot(kvs[0]), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 0)))}
+		keys := slices.IndexFunc(kvs, func(kv *mvccpb.KeyValue) bool { return tableOfRoot(kv) != s.ID })
+		if keys < 0 {
+			if resp.Responses[1].GetResponseRange().GetMore() {
+				break // The page may end between this root's keys, so the next one has it.
+			}
+			keys = len(kvs)
 		}
+		if s.Root, err = decodeRoot(s.ID, kvs[:keys]); err != nil {
+			return nil, err
+		}
+		all, kvs = append(all, s), kvs[keys:]
 	}
 	return all, nil
 }
@@ -192,14 +197,14 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns bool) ([
 	for chunk := range slices.Chunk(ids, maxOperations/2) {
 		operations := []*pb.RequestOp{get(epochKey)}
 		for _, id := range chunk {
-			operations = append(operations, get(rootKey(id)), getRecords(id, NoTail, 0, 1))
+			operations = append(operations, getRoot(id), getRecords(id, NoTail, 0, 1))
 		}
 		resp, err := c.do(ctx, operations...)
 		if err != nil {
 			return nil, err
 		}
 		for i, id := range chunk {
-			switch s, err := decodeSnapshot(id, valueOf(resp, 0), valueOf(resp, 1+2*i), found(resp, 2+2*i), NoTail); {
+			switch s, err := decodeSnapshot(id, valueOf(resp, 0), found(resp, 1+2*i), found(resp, 2+2*i), NoTail); {
 			case err == nil:
 				if !withColumns {
 					s.Root.Schema = nil
@@ -235,9 +240,9 @@ func (c *Client) AllTables(ctx context.Context) ([]table.Snapshot, error) {
 	}
 	var ids []table.ID
 	for _, kv := range found(resp, 0) {
-		ids = append(ids, table.ID(numberAtEnd(kv.Key)))
+		ids = append(ids, tableOfRoot(kv))
 	}
-	all, err := c.heads(ctx, ids, true)
+	all, err := c.heads(ctx, slices.Compact(ids), true)
 	all = slices.DeleteFunc(all, func(s table.Snapshot) bool { return s.Root.Erased })
 	slices.SortStableFunc(all, func(a, b table.Snapshot) int { return cmp.Compare(a.Root.Name, b.Root.Name) })
 	return all, err

@@ -63,7 +63,8 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 		puts = append(puts, put(settingPrefix+key, value))
 	}
 	puts = append(puts, put(viewKey, table.Marshal(all.View.Proto())), put(viewIDKey, number(all.View.ID)),
-		put(epochKey, number(uint64(all.Epoch))), put(formatKey, number(format)), put(clusterKey, []byte(all.Cluster)))
+		put(epochKey, number(uint64(all.Epoch))))
+	puts = append(puts, putIdentity(all.Cluster)...)
 
 	for len(puts) > 0 {
 		n, size := 1, len(puts[0].GetRequestPut().Value)

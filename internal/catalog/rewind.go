@@ -69,16 +69,16 @@ type State struct {
 }
 
 // State reads the catalog's state, even while other calls are barred. It fails with
-// table.ErrOldFormat if the catalog is the first release's, and with table.ErrUnsupportedFormat
-// if it is at a format that this build lacks.
+// table.ErrOldFormat if the catalog is too old to be upgraded, and with table.ErrUnsupportedFormat
+// if it is at a format that this build lacks, or has another number of groups.
 func (c *Client) State(ctx context.Context) (State, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
-		get(idBaseKey), get(idCounterKey), get(clusterKey), get(formatKey), get(epochKey), get(viewKey),
+		get(idBaseKey), get(idCounterKey), get(clusterKey), get(formatKey), get(epochKey), get(viewKey), get(groupsKey),
 	}})
 	if err != nil {
 		return State{}, err
 	}
-	if err := checkFormat(valueOf(resp, 2), valueOf(resp, 3)); err != nil {
+	if err := checkIdentity(valueOf(resp, 2), valueOf(resp, 3), valueOf(resp, 6)); err != nil {
 		return State{}, err
 	}
 	view, err := decodeView(valueOf(resp, 5))
@@ -105,9 +105,23 @@ func (c *Client) CheckFormat(ctx context.Context) error {
 	return err
 }
 
-func checkFormat(cluster, format []byte) error {
-	if cluster != nil && format == nil {
+// putIdentity says whose catalog this is, and how it is laid out. The cluster's id comes last.
+func putIdentity(cluster string) []*pb.RequestOp {
+	return []*pb.RequestOp{
+		put(formatKey, number(uint64(table.OldestFormat))), put(groupsKey, number(table.Groups)), put(clusterKey, []byte(cluster)),
+	}
+}
+
+// checkIdentity takes the values that putIdentity stored.
+func checkIdentity(cluster, format, groups []byte) error {
+	switch {
+	case cluster == nil:
+	case table.Format(numberAtEnd(format)) <= table.FormatTagged:
 		return fmt.Errorf("the catalog %w", table.ErrOldFormat)
+	case numberAtEnd(groups) != table.Groups:
+		// Two nodes would take the turns of different groups for one table, and could fork its history.
+		return fmt.Errorf("the cluster divides its tables into %d groups and this build into %d, so %w",
+			numberAtEnd(groups), table.Groups, table.ErrUnsupportedFormat)
 	}
 	return nil
 }
@@ -116,7 +130,7 @@ func checkFormat(cluster, format []byte) error {
 func (c *Client) Christen(ctx context.Context, cluster string) error {
 	_, err := c.send(ctx, callTimeout, &pb.TxnRequest{
 		Compare: []*pb.Compare{is(clusterKey, nil)},
-		Success: []*pb.RequestOp{put(clusterKey, []byte(cluster)), put(formatKey, number(format))},
+		Success: append(putFormatsReached(table.OldestFormat), putIdentity(cluster)...),
 	})
 	return err
 }

@@ -221,9 +221,3 @@ func (r *router) survey(ctx context.Context) bool {
 	}
 	return found
 }
-
-// Size returns how many bytes one member's database takes on disk.
-func (c *Client) Size(ctx context.Context) (int64, error) {
-	status, err := pb.NewMaintenanceClient(c.router.current().conn).Status(ctx, &pb.StatusRequest{})
-	return status.GetDbSize(), err
-}

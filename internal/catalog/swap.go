@@ -57,7 +57,7 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 	}
 	for _, v := range s.Versions {
 		if req.Success = append(req.Success, putRecord(v.Table, v.Record)); v.Root != nil {
-			req.Success = append(req.Success, putRoot(v.Table, v.Root))
+			req.Success = append(req.Success, putChangedRoot(v))
 			addNaming(req, v)
 		}
 	}
@@ -95,7 +95,7 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 	below := func(t table.TailAfter) uint64 { return max(t.Version, 1) - 1 }
 	operations := []*pb.RequestOp{get(groupKey(g)), get(epochKey)}
 	for _, t := range tables {
-		operations = append(operations, get(rootKey(t.Table)), getRecords(t.Table, NoTail, below(t), pageRecords))
+		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t), pageRecords))
 	}
 	resp, err := c.do(ctx, operations...)
 	if err != nil {
@@ -112,7 +112,7 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 		var s table.Snapshot
 		records, err := c.allPages(ctx, resp, 3+2*i, t.Table, below(t))
 		if err == nil {
-			s, err = decodeSnapshot(t.Table, valueOf(resp, 1), valueOf(resp, 2+2*i), records, t.Version)
+			s, err = decodeSnapshot(t.Table, valueOf(resp, 1), found(resp, 2+2*i), records, t.Version)
 		}
 		if errors.Is(err, table.ErrNotFound) {
 			s = table.Forgotten(t.Table, table.Epoch(numberAtEnd(valueOf(resp, 1))))

@@ -14,6 +14,15 @@ import (
 // Create makes a table at version 0. One that exists with other columns is table.ErrExists.
 // The name must be canonical.
 func (c *Client) Create(ctx context.Context, name string, columns table.Schema) (created bool, err error) {
+	select {
+	case c.room.creating <- struct{}{}:
+		defer func() { <-c.room.creating }()
+	case <-ctx.Done():
+		return false, fmt.Errorf("%w: too many tables are being created at once", table.ErrBusy)
+	}
+	if err := c.CheckRoom(ctx); err != nil {
+		return false, c.checkExisting(ctx, name, columns, err)
+	}
 	absent := []*pb.Compare{is(namePrefix+name, nil)}
 	resp, err := c.retry(ctx, &pb.TxnRequest{
 		Compare: absent,
@@ -40,14 +49,19 @@ func (c *Client) Create(ctx context.Context, name string, columns table.Schema) 
 			return err == nil, err
 		}
 	}
+	return false, c.checkExisting(ctx, name, columns, table.ErrStale)
+}
+
+// checkExisting returns nil if the table exists with these columns, and ifAbsent if there is none.
+func (c *Client) checkExisting(ctx context.Context, name string, columns table.Schema, ifAbsent error) error {
 	existing, err := c.Read(ctx, name, NoTail)
 	if errors.Is(err, table.ErrNotFound) {
-		return false, table.ErrStale
+		return ifAbsent
 	}
 	if err == nil && !slices.EqualFunc(existing.Root.Schema, columns, table.Column.Same) {
 		err = fmt.Errorf("table %s %w", name, table.ErrExists)
 	}
-	return false, err
+	return err
 }
 
 // putTable stores a table's root, and the name and namespace that lead to it.
@@ -56,10 +70,6 @@ func putTable(id table.ID, root *table.Root) []*pb.RequestOp {
 		return []*pb.RequestOp{putRoot(id, root)}
 	}
 	return append(putName(id, root.Name), putRoot(id, root))
-}
-
-func putRoot(id table.ID, root *table.Root) *pb.RequestOp {
-	return put(rootKey(id), table.Marshal(root.Proto()))
 }
 
 func putRecord(id table.ID, r *table.Record) *pb.RequestOp {

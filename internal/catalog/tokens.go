@@ -152,8 +152,11 @@ func (c *Client) recordsFrom(ctx context.Context, part *pb.RangeResponse) iter.S
 }
 
 // PutToken stores a new token's record. Unless asker is zero, that token must exist at the very
-// moment of the change. After an error the outcome is unknown.
+// moment of the change. After an error other than table.ErrNoRoom the outcome is unknown.
 func (c *Client) PutToken(ctx context.Context, asker, token TokenID, record []byte) (TokenOutcome, error) {
+	if err := c.CheckRoom(ctx); err != nil {
+		return 0, err
+	}
 	return c.changeToken(ctx, asker, token.Name, nil, func(page uint64) []*pb.RequestOp {
 		place := fmt.Sprintf("%s/%016d/%s", pageName(page), time.Now().UnixMicro(), token.Name)
 		return []*pb.RequestOp{put(tokenRecordPrefix+place, record), put(tokenNamePrefix+token.Name, []byte(token.Hash+place))}

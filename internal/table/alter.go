@@ -18,6 +18,11 @@ var alterationNames = [...]string{
 // Alters reports whether k is an alteration.
 func (k Kind) Alters() bool { return RenameColumn <= k && k <= EraseTable }
 
+// KeepsColumns reports whether a change of kind k is sure to leave the table's columns as they are.
+func (k Kind) KeepsColumns() bool {
+	return slices.Contains([]Kind{Checkpoint, SetRetention, RenameTable, DropTable, UndropTable, EraseTable}, k)
+}
+
 // Alteration is the part of a Change that only alterations have. It holds enough to undo them.
 type Alteration struct {
 	// Was is the column as it was before a RenameColumn, WidenColumn or DropColumn.

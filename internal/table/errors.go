@@ -20,6 +20,8 @@ var (
 	ErrSuperseded = errors.New("another checkpoint landed first")
 	// ErrExpired: retention has trimmed that version from the history; ask for a later one.
 	ErrExpired = errors.New("the version has expired")
+	// ErrNoRoom: the catalog takes no more tables, columns or tokens; an operator must make room.
+	ErrNoRoom = errors.New("the catalog keeps the rest of its space for writes")
 	// ErrBusy: the node is overloaded; wait, or try another.
 	ErrBusy = errors.New("the node is overloaded")
 	// ErrUnavailable: the node is draining or has no quorum; try another.
@@ -40,8 +42,8 @@ func (invalidError) Unwrap() error   { return ErrInvalid }
 // Invalidf returns an ErrInvalid whose text is meant for the person who sent the request.
 func Invalidf(format string, args ...any) error { return invalidError(fmt.Sprintf(format, args...)) }
 
-// ErrOldFormat means that a directory, catalog, bucket or backup is the first release's, which
-// this one cannot read. Its text continues a sentence that names the thing.
+// ErrOldFormat means that a directory, catalog, bucket or backup is of a release from which there
+// is no upgrade. Its text continues a sentence that names the thing.
 var ErrOldFormat = errors.New("is in the stored format of an earlier release, and has been left as it was. " +
 	"To move the data, run that release on it and save each table with `turntable read`. Then start this release " +
 	"on an empty directory (or an empty catalog and bucket), and use `turntable create` and `turntable load`. " +

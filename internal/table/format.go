@@ -15,17 +15,19 @@ import (
 //  3. Write it only if view.Format.Allows the constant.
 type Format uint32
 
-// The formats. The first release had none, and is refused with ErrOldFormat.
+// The formats. The first release had none. It and FormatTagged are refused with ErrOldFormat.
 const (
 	// FormatTagged gave ids to tables, columns and rows, and tags to every stored form.
 	FormatTagged Format = 2 + iota
+	// FormatShortRoots stores a root without its columns when they stay, and the number of groups.
+	FormatShortRoots
 )
 
 // OldestFormat is the lowest that this build can run at.
-const OldestFormat = FormatTagged
+const OldestFormat = FormatShortRoots
 
 // NewestFormat returns the highest that this build can run at.
-func NewestFormat() Format { return FormatTagged + rehearsedFormats }
+func NewestFormat() Format { return FormatShortRoots + rehearsedFormats }
 
 // Allows reports whether a cluster at format f may use what came with feature.
 func (f Format) Allows(feature Format) bool { return f >= feature }
@@ -39,6 +41,8 @@ func (f Format) Check(what string) error {
 	case f > NewestFormat():
 		return fmt.Errorf("%s has been upgraded beyond format %d, so %w. Run a newer release; docs/upgrading.md says more",
 			what, NewestFormat(), ErrUnsupportedFormat)
+	case f <= FormatTagged: // no release upgrades from it
+		return fmt.Errorf("%s %w", what, ErrOldFormat)
 	case f < OldestFormat:
 		return fmt.Errorf("%s is at format %d, so %w. First finish the upgrade to format %d with the release before this one",
 			what, f, ErrUnsupportedFormat, OldestFormat)

@@ -112,6 +112,9 @@ func (s *Service) Ready() error {
 	if err := s.config.Catalog.Barred(); err != nil {
 		return err
 	}
+	if err := s.config.Catalog.Full(); err != nil {
+		return err
+	}
 	if err := s.standing.Load().refusal(); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package operating
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -11,18 +13,19 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
-// firstRelease is what the build of commit 3bdab03 stored for one table with one row: the folders
-// in its directory, every key of its catalog, every object of its bucket, and its backup.
-type firstRelease struct {
+// oldRelease is what an earlier build stored for one table with one row: the folders and the format
+// file in its directory, every key of its catalog, every object of its bucket, and its backup.
+type oldRelease struct {
 	Dirs    []string
+	Format  string
 	Catalog []struct{ Key, Value []byte }
 	Store   map[string][]byte
 	Backup  []byte
@@ -30,18 +33,32 @@ type firstRelease struct {
 
 const howToMove = "is in the stored format of an earlier release, and has been left as it was. To move the data"
 
-func readFirstRelease(t *testing.T) (old firstRelease) {
-	content, err := os.ReadFile("testdata/first-release.json")
-	must(t, err)
-	must(t, json.Unmarshal(content, &old))
-	return old
+// forOldReleases runs test with the data of commit 3bdab03, which had no format, and of e278847.
+func forOldReleases(t *testing.T, test func(*testing.T, oldRelease)) {
+	for _, name := range []string{"first-release", "format-2"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			content, err := os.ReadFile("testdata/" + name + ".json")
+			must(t, err)
+			var old oldRelease
+			must(t, json.Unmarshal(content, &old))
+			test(t, old)
+		})
+	}
 }
 
 func TestAnOldDirectoryOrBackupIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
-	old, dir, file := readFirstRelease(t), t.TempDir(), filepath.Join(t.TempDir(), "backup")
+	forOldReleases(t, refusesDirectoryAndBackup)
+}
+
+func refusesDirectoryAndBackup(t *testing.T, old oldRelease) {
+	dir, file := t.TempDir(), filepath.Join(t.TempDir(), "backup")
 	for _, name := range old.Dirs {
 		must(t, os.Mkdir(filepath.Join(dir, name), 0o700))
+	}
+	if old.Format != "" {
+		must(t, os.WriteFile(filepath.Join(dir, "format"), []byte(old.Format), 0o600))
 	}
 	listing := func() (all []string) {
 		must(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
@@ -66,17 +83,16 @@ func TestAnOldDirectoryOrBackupIsRefusedUntouched(t *testing.T) {
 
 func TestAnOldCatalogOrBucketIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
-	old := readFirstRelease(t)
+	forOldReleases(t, refusesCatalogAndBucket)
+}
+
+func refusesCatalogAndBucket(t *testing.T, old oldRelease) {
 	for _, part := range []string{"catalog", "store"} {
 		t.Run(part, func(t *testing.T) {
 			t.Parallel()
 			c := cluster.Start(t, up.Config{WithoutNodes: true})
 			info := c.Info()
-			conn, err := grpc.NewClient("passthrough:///"+strings.TrimPrefix(info.Catalog.Endpoints[0], "https://"),
-				grpc.WithTransportCredentials(credentials.NewTLS(c.Trust().ClientTLS())))
-			must(t, err)
-			defer conn.Close()
-			etcd := pb.NewKVClient(conn)
+			etcd := etcdOf(t, c)
 			bucket, err := store.Open(t.Context(), store.Config{URL: info.Store.Endpoint, AccessKey: info.Store.AccessKey, SecretKey: info.Store.SecretKey})
 			must(t, err)
 			defer bucket.Close()
@@ -111,5 +127,28 @@ func TestAnOldCatalogOrBucketIsRefusedUntouched(t *testing.T) {
 				t.Errorf("there was %s, and there is %s", before, after)
 			}
 		})
+	}
+}
+
+// The catalog here is that of a cluster whose nodes were built with two groups.
+func TestANodeWithAnotherNumberOfGroupsIsRefused(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, up.Config{Nodes: 1})
+	c.Terminate("node-1")
+	etcd, key := etcdOf(t, c), []byte(catalog.Prefix+"groups")
+	changed, err := etcd.Put(t.Context(), &pb.PutRequest{Key: key, Value: binary.BigEndian.AppendUint64(nil, 2), PrevKv: true})
+	must(t, err)
+	if stored := changed.PrevKv.GetValue(); !bytes.Equal(stored, binary.BigEndian.AppendUint64(nil, table.Groups)) {
+		t.Fatalf("the number of groups was stored as %v", stored)
+	}
+	node := c.Part("node-1")
+	out, err := turntable(t, node.Env, node.Argv[1:]...)
+	if err == nil || !strings.Contains(out, fmt.Sprint("into 2 groups and this build into ", table.Groups)) {
+		t.Errorf("the node ended with %v:\n%s", err, out)
+	}
+	after, err := etcd.Range(t.Context(), &pb.RangeRequest{Key: key})
+	must(t, err)
+	if after.Header.Revision != changed.Header.Revision {
+		t.Error("the node wrote to the catalog")
 	}
 }

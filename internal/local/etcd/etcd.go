@@ -6,6 +6,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,9 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 )
 
+// DefaultQuota is the largest that etcd recommends.
+const DefaultQuota = 8 << 30
+
 // Config describes one member.
 type Config struct {
 	Dir string
@@ -45,8 +49,10 @@ type Config struct {
 	Replace bool
 	// TrustDisk votes with the disk as it is. If it is old, committed writes can be lost.
 	TrustDisk bool
-	Trust     *trust.Trust
-	Log       *slog.Logger
+	// Quota is how many bytes the database may take, by default DefaultQuota.
+	Quota int64
+	Trust *trust.Trust
+	Log   *slog.Logger
 }
 
 // Member is a running member.
@@ -116,6 +122,9 @@ func (m *Member) resolve() error {
 	if m.self = slices.Index(c.Members, c.Advertise); m.self < 0 {
 		return fmt.Errorf("%s is not among --members: say which of them this is with --advertise", c.Advertise)
 	}
+	if c.Quota < 0 {
+		return errors.New("--quota cannot be negative")
+	}
 	if c.Replace && (len(c.Members) == 1 || c.TrustDisk) {
 		return errors.New("--replace needs other members to copy from, and excludes --trust-disk")
 	}
@@ -181,7 +190,7 @@ func (m *Member) run(from origin) error {
 	// At 15,000 transactions a second etcd's defaults would snapshot every 0.7 s, and send
 	// the whole database to a follower that is a third of a second behind.
 	c.SnapshotCount, c.SnapshotCatchUpEntries = 50_000, 50_000
-	c.QuotaBackendBytes = 8 << 30
+	c.QuotaBackendBytes = cmp.Or(m.cfg.Quota, DefaultQuota)
 	// Nodes compact at every epoch. This is for when they don't.
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"
 	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Second, 2*time.Second

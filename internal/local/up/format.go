@@ -10,17 +10,20 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// The format file is written before any data. The first release wrote none, so its directories
-// can be refused without starting their catalog or their store, which would write to them.
+// The format file is written before any data. By it the directories of earlier releases are refused
+// without starting their catalog or their store, which would write to them. The first release wrote none.
 const (
 	formatFile = "format"
-	format     = "2\n"
+	format     = "3\n"
+	oldFormat  = "2\n"
 )
 
 // CheckFormat reports why this release cannot use dir, which need not exist. It changes nothing.
 func CheckFormat(dir string) error {
 	found, err := os.ReadFile(filepath.Join(dir, formatFile))
 	switch {
+	case string(found) == oldFormat:
+		return fmt.Errorf("the directory %s %w", dir, table.ErrOldFormat)
 	case err == nil && string(found) != format:
 		return fmt.Errorf("the directory %s has format %q, which this release does not know: upgrade Turntable", dir, found)
 	case !errors.Is(err, fs.ErrNotExist):

@@ -23,9 +23,10 @@ type Config struct {
 	Binary         string // the turntable command; by default the running one
 	StoreBinary    string // by default Binary
 	Dir            string
-	Nodes          int // by default 3
-	CatalogMembers int // by default as many as Dir has, or 1
-	BasePort       int // by default any that is free
+	Nodes          int   // by default 3
+	CatalogMembers int   // by default as many as Dir has, or 1
+	CatalogQuota   int64 // in bytes; by default the bundled catalog's
+	BasePort       int   // by default any that is free
 	Turns          string
 	StoreLatency   time.Duration
 	StoreProfile   string
@@ -245,9 +246,12 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 	for i := range c.Nodes {
 		add(RoleNode, partName(RoleNode, i), scheme, nodeOffset+i, slices.Concat(forNodes, c.NodeEnv), c.nodeArgs(i, info)...)
 	}
+	catalogArgs := []string{"--members", strings.Join(c.catalogAddresses(), ",")}
+	if c.CatalogQuota != 0 {
+		catalogArgs = append(catalogArgs, fmt.Sprint("--quota=", c.CatalogQuota))
+	}
 	for i := range c.CatalogMembers {
-		add(RoleCatalog, partName(RoleCatalog, i), "https", catalogOffset+2*i, forCatalog,
-			"--members", strings.Join(c.catalogAddresses(), ","))
+		add(RoleCatalog, partName(RoleCatalog, i), "https", catalogOffset+2*i, forCatalog, catalogArgs...)
 	}
 	storeArgs := latencyArgs("--latency", c.StoreLatency)
 	if c.StoreProfile != "" {

@@ -39,6 +39,9 @@ func Parse(file []byte) (*Backup, error) {
 		return nil, errors.New("the backup is damaged or cut off")
 	}
 	b, err := table.Unmarshal(file[len(magic):end], fromProto)
+	if errors.Is(err, table.ErrOldFormat) {
+		return nil, fmt.Errorf("the backup %w", table.ErrOldFormat)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the backup: %w", err)
 	}

@@ -38,6 +38,7 @@ func TestARestoreNeverGivesAnIDAgain(t *testing.T) {
 		if tc.object != 0 {
 			must(t, w.store.Put(t.Context(), table.NewObjectKey(tc.object, "data", 1, "parquet"), nil))
 		}
+		must(t, rollback.LeaveFormat(t.Context(), w.store, table.NewestFormat()))
 		must(t, rollback.Leave(t.Context(), w.store, rollback.Marker{Cluster: "c", LastTable: tc.marker}))
 		must(t, c.Overwrite(t.Context(), catalog.Contents{Cluster: "c", LastTable: tc.catalog}))
 
@@ -57,6 +58,7 @@ func TestARestoreNeverGivesAnIDAgain(t *testing.T) {
 
 func TestTwoRestoredTablesOfOneNameAreBothKept(t *testing.T) {
 	w, c := newWorld(t), openCatalog(t)
+	must(t, rollback.LeaveFormat(t.Context(), w.store, table.NewestFormat()))
 	must(t, rollback.Leave(t.Context(), w.store, rollback.Marker{Cluster: "c"}))
 	b := &Backup{Cluster: "c", Tables: []table.Snapshot{
 		*w.saved(6),

@@ -15,10 +15,8 @@ import (
 // formats/N says that the cluster has reached N.
 const formatPrefix = "formats/"
 
-func leaveFormat(ctx context.Context, s store.Store, f table.Format) error {
-	if f == table.FormatTagged {
-		return nil // a store without a note is at this one
-	}
+// LeaveFormat notes in the store that the cluster has reached format f.
+func LeaveFormat(ctx context.Context, s store.Store, f table.Format) error {
 	return s.Put(ctx, fmt.Sprint(formatPrefix, f), nil)
 }
 
@@ -39,18 +37,31 @@ func RaiseFormat(ctx context.Context, c Proposer, s store.Store, next member.Vie
 	}
 	// Either request may fail. The proposal's note then stays, and StoreFormat errs on the safe side.
 	if now.Format >= next.Format {
-		_ = leaveFormat(ctx, s, next.Format)
+		_ = LeaveFormat(ctx, s, next.Format)
 	} else if now.ID >= next.ID {
 		_ = s.Delete(ctx, []string{proposal})
 	}
 	return taken, nil
 }
 
+// CheckStore fails with table.ErrOldFormat if the store is of a release from which there is no upgrade.
+func CheckStore(ctx context.Context, s store.Store) error {
+	// A cluster notes its format before it leaves a marker, so the markers are listed first.
+	if markers, err := List(ctx, s); err != nil || len(markers) == 0 {
+		return err
+	}
+	f, err := StoreFormat(ctx, s, member.View{})
+	if err == nil && f <= table.FormatTagged {
+		return f.Check("the store")
+	}
+	return err
+}
+
 // StoreFormat returns the highest format that the store's objects may be in. known is a view that
 // the cluster has had, or the zero View. Formats only rise, so it refutes any proposal of a higher
 // format that it has overtaken.
 func StoreFormat(ctx context.Context, s store.Store, known member.View) (table.Format, error) {
-	highest := table.FormatTagged
+	highest := table.FormatTagged // which left no note
 	for o, err := range s.List(ctx, formatPrefix, "") {
 		if err != nil {
 			return 0, err

@@ -90,6 +90,11 @@ func (g *Guard) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if before.Cluster == "" { // otherwise the catalog has said which format the cluster is at
+		if err := CheckStore(ctx, g.Store); err != nil {
+			return err
+		}
+	}
 	pack, err := PackAbove(ctx, g.Store, before.Position)
 	if err != nil {
 		return err
@@ -110,7 +115,7 @@ func (g *Guard) admit(ctx context.Context) error {
 	}
 	g.cluster = state.Cluster
 	if !state.Joined { // a new cluster starts at the format of its first member
-		if err := leaveFormat(ctx, g.Store, table.NewestFormat()); err != nil {
+		if err := LeaveFormat(ctx, g.Store, table.NewestFormat()); err != nil {
 			return err
 		}
 	}

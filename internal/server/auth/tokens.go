@@ -156,8 +156,10 @@ func (k *Keyring) change(ctx context.Context, by string, nameRefused error, appl
 		asker = catalog.TokenID{Name: holder.Name, Hash: hexOf(hash(by))}
 	}
 	switch outcome, err := apply(asker); {
+	case errors.Is(err, table.ErrNoRoom):
+		return err
 	case err != nil:
-		return fmt.Errorf("%w: the catalog did not answer, so list the tokens to see", table.ErrOutcomeUnknown)
+		return fmt.Errorf("%w, so list the tokens to see: %w", table.ErrOutcomeUnknown, err)
 	case outcome == catalog.TokenNameRefused:
 		return nameRefused
 	case outcome == catalog.TokenAskerRevoked:

@@ -58,6 +58,12 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 		} else if err != nil {
 			return snap, err
 		}
+		// New columns take room in the catalog, and so does a new name, whose namespace stays for good.
+		if !change.Kind.KeepsColumns() || root.Name != snap.Root.Name {
+			if err := h.Catalog.CheckRoom(r.Context()); err != nil {
+				return snap, err
+			}
+		}
 		var oldest table.Epoch
 		if change.Kind == table.DropTable {
 			oldest = change.Epoch // so that it lands in about the epoch that it records, or not at all

@@ -49,6 +49,7 @@ type Catalog interface {
 	Tables(ctx context.Context) ([]table.Snapshot, error)
 	DroppedTables(ctx context.Context) ([]table.Snapshot, error)
 	FreeAt(ctx context.Context, name string) (revision int64, err error)
+	CheckRoom(ctx context.Context) error
 	follow.Catalog
 }
 

@@ -656,7 +656,7 @@ components:
           type: string
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
-             method_not_allowed, table_exists, column_exists, column_not_found, table_altered,
+             method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
              body_too_large, unsupported_media_type,
              key_reused, version_expired, token_not_found, token_exists, overloaded, unavailable, outcome_unknown]
         detail: {type: string}

@@ -44,6 +44,7 @@ var problemKinds = []problemKind{
 	{errIncomplete, http.StatusBadRequest, "incomplete_body", "send it again"},
 	{auth.ErrUnauthenticated, http.StatusUnauthorized, "unauthorized", "send the header Authorization: Bearer TOKEN"},
 	{auth.ErrForbidden, http.StatusForbidden, "forbidden", ""},
+	{table.ErrNoRoom, http.StatusForbidden, "catalog_full", "if that lasts, raise its quota, or drop tables and wait until they are erased"},
 	{table.ErrNotFound, http.StatusNotFound, "table_not_found", "create it with PUT /v1/tables/{table}"},
 	{table.ErrExpired, http.StatusGone, "version_expired", ""},
 	{auth.ErrNoSuchToken, http.StatusNotFound, "token_not_found", ""},

@@ -174,6 +174,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.writes.Run)
 	n.background.Go(n.tendCatalog)
+	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })

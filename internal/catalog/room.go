@@ -1,0 +1,181 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// When its file reaches the quota, etcd raises an alarm and refuses every put, so nothing can be
+// committed and no node can join. The file never shrinks by itself, and the alarm outlives a restart.
+// So what clients can pile up is refused early, and the nodes clear an alarm that is raised anyway.
+
+const (
+	// growthShare of the quota may be in use before tables, columns and tokens are refused.
+	// The rest is for the tables' tails, and for etcd's history of the last few seconds.
+	growthShare = 0.5
+	// clearShare is what every member's file must be within for the alarm to be cleared.
+	clearShare = 0.9
+	// assumedQuota is etcd's default. Releases before 3.6 do not report theirs.
+	assumedQuota = 2 << 30
+	// maxCreations bounds what one node can add between a look at the size and its effect on it.
+	maxCreations = 8
+
+	roomInterval = time.Second
+	// reclaimTimeout is enough to copy a database of 8 GiB.
+	reclaimTimeout = 5 * time.Minute
+)
+
+var errFull = fmt.Errorf("%w: the catalog is full, and takes no writes. The nodes free what they can; if that is not enough, "+
+	"restart the catalog with a larger quota", table.ErrUnavailable)
+
+// room is what a client knows about the catalog's space.
+type room struct {
+	last     atomic.Pointer[pb.StatusResponse]
+	full     atomic.Bool
+	creating chan struct{}
+}
+
+func quotaOf(s *pb.StatusResponse) int64 { return cmp.Or(s.GetDbSizeQuota(), assumedQuota) }
+
+func (e *endpoint) status(ctx context.Context) (*pb.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	return pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{})
+}
+
+// Size returns how many bytes one member's database takes on disk.
+func (c *Client) Size(ctx context.Context) (int64, error) {
+	status, err := c.measure(ctx)
+	return status.GetDbSize(), err
+}
+
+func (c *Client) measure(ctx context.Context) (*pb.StatusResponse, error) {
+	status, err := c.router.current().status(ctx)
+	if err == nil {
+		c.room.last.Store(status)
+	}
+	return status, err
+}
+
+// QuotaUsed returns the share of its quota that the catalog had in use when it was last asked.
+func (c *Client) QuotaUsed() float64 {
+	last := c.room.last.Load()
+	return float64(last.GetDbSizeInUse()) / float64(quotaOf(last))
+}
+
+// CheckRoom returns table.ErrNoRoom if the catalog should take no more tables, columns or tokens.
+func (c *Client) CheckRoom(ctx context.Context) error {
+	_, _ = c.measure(ctx) // Without an answer the last one stands.
+	if used := c.QuotaUsed(); used > growthShare {
+		return fmt.Errorf("%w: %.0f%% of its quota of %d MiB is in use, dropped tables included",
+			table.ErrNoRoom, 100*used, quotaOf(c.room.last.Load())>>20)
+	}
+	return nil
+}
+
+// Full returns an error while the catalog is known to refuse every put. It needs WatchRoom to be running.
+func (c *Client) Full() error {
+	if c.room.full.Load() {
+		return errFull
+	}
+	return nil
+}
+
+// WatchRoom follows the catalog's size until ctx ends, and reclaims space whenever it is full.
+// Every node does so, since after a restart none can become a member and be given the job.
+// Unless compact is set, etcd's history is left alone.
+func (c *Client) WatchRoom(ctx context.Context, compact bool, log *slog.Logger) {
+	var logged string
+	for ctx.Err() == nil {
+		if status, err := c.measure(ctx); err == nil {
+			full := slices.ContainsFunc(status.Errors, func(e string) bool { return strings.Contains(e, pb.AlarmType_NOSPACE.String()) })
+			c.room.full.Store(full)
+			if !full {
+				logged = ""
+			} else if err := c.reclaim(ctx, compact); err == nil {
+				c.room.full.Store(false)
+				log.Warn("the catalog was full, and has room again")
+			} else if err.Error() != logged {
+				logged = err.Error()
+				log.Error("the catalog is full", "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(roomInterval/2 + rand.N(roomInterval)): // so that nodes seldom reclaim at once
+		}
+	}
+}
+
+// reclaim drops etcd's history, shrinks each member's file, and clears the alarm. Every step is
+// safe at any time and from any number of nodes. If a member that was away still has too large a
+// file, it raises the alarm again.
+func (c *Client) reclaim(ctx context.Context, compact bool) error {
+	ctx, cancel := context.WithTimeout(ctx, reclaimTimeout)
+	defer cancel()
+	if _, err := c.do(ctx, get(epochKey)); err != nil { // for the newest revision
+		return err
+	}
+	if compact {
+		_ = c.Compact(ctx, c.Revision()) // It fails if another node was first.
+	}
+	for _, url := range c.config.Endpoints {
+		if err := c.shrink(ctx, url); err != nil {
+			c.recount(ctx)
+			return fmt.Errorf("member %s: %w", url, err)
+		}
+	}
+	raised, err := c.alarm(ctx, pb.AlarmRequest_GET, 0)
+	for _, a := range raised.GetAlarms() {
+		if err == nil && a.Alarm == pb.AlarmType_NOSPACE {
+			_, err = c.alarm(ctx, pb.AlarmRequest_DEACTIVATE, a.MemberID)
+		}
+	}
+	return err
+}
+
+func (c *Client) alarm(ctx context.Context, action pb.AlarmRequest_AlarmAction, member uint64) (*pb.AlarmResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := &pb.AlarmRequest{Action: action, MemberID: member, Alarm: pb.AlarmType_NOSPACE}
+	return pb.NewMaintenanceClient(c.router.current().conn).Alarm(ctx, request)
+}
+
+// recount makes the members notice what has been freed. They count a page as in use until they
+// write again, and all that can be written to a full etcd is an alarm. One that is left behind
+// here is cleared with the real one.
+func (c *Client) recount(ctx context.Context) {
+	const noMember = 1
+	_, _ = c.alarm(ctx, pb.AlarmRequest_ACTIVATE, noMember)
+	_, _ = c.alarm(ctx, pb.AlarmRequest_DEACTIVATE, noMember)
+}
+
+// shrink brings one member's file within clearShare of its quota, unless the member is away.
+func (c *Client) shrink(ctx context.Context, url string) error {
+	e, err := c.router.dial(url)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = e.conn.Close() }()
+	status, _ := e.status(ctx) // nil if it is away, or another node is shrinking it
+	switch limit := int64(clearShare * float64(quotaOf(status))); {
+	case status.GetDbSize() <= limit:
+		return nil
+	case status.DbSizeInUse > limit:
+		return errors.New("nearly all of its quota is in use")
+	}
+	_, err = pb.NewMaintenanceClient(e.conn).Defragment(ctx, &pb.DefragmentRequest{})
+	return err
+}
