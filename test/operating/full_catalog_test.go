@@ -138,7 +138,7 @@ func TestCreatingAndDroppingCannotFillTheCatalog(t *testing.T) {
 		}
 		// What adds nothing still works.
 		d.expect(t, http.StatusOK, http.MethodPut, "/v1/tables/scans", columns)
-		d.expect(t, http.StatusNoContent, http.MethodDelete, "/v1/tokens/old", "")
+		d.expect(t, http.StatusOK, http.MethodDelete, "/v1/tokens/old", "")
 		d.expect(t, http.StatusNoContent, http.MethodDelete, "/v1/tables/kept", "")
 		d.expect(t, http.StatusOK, http.MethodPost, "/v1/tables/kept/undrop", "")
 		stop()
@@ -170,13 +170,16 @@ func TestChangingColumnsCannotFillTheCatalog(t *testing.T) {
 }
 
 // fillEtcd stands for whatever else can fill a catalog, such as another user of the same etcd.
+// It also takes whatever the nodes free, until they have found nothing more for a while.
 func fillEtcd(t *testing.T, etcd pb.KVClient) {
-	for i := 0; ; i++ {
+	for i, lastPut := 0, time.Now(); time.Since(lastPut) < refuseWithin; i++ {
 		_, err := etcd.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "ballast/", i), Value: make([]byte, 256<<10)})
 		if errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) {
-			return
+			time.Sleep(50 * time.Millisecond)
+			continue
 		}
 		must(t, err)
+		lastPut = time.Now()
 	}
 }
 
