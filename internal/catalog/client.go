@@ -108,9 +108,7 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	resp, err := c.router.current().kv.Txn(call, ifFormatKnown(req))
 	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
-		// etcd may have applied the transaction all the same.
-		c.room.full.Store(true)
-		return nil, errFull
+		return nil, errFull // etcd may have applied the transaction all the same
 	}
 	if err != nil {
 		if ctx.Err() == nil {
