@@ -134,3 +134,7 @@
 | Deleting one of two depots whose batches alternate evicted a node, failed other tables' writes, and left lookups over 100 times slower. Checking a set of row ids was quadratic. | an independent check | A release of roaring whose check is linear. `TestDeletingOneOfTwoAlternatingDepotsDisturbsNoOne`, `TestCloseRunsCostNoMoreThanDistantOnes` |
 | A ping waited while the same peer's other messages were encoded, decoded and handled. | the same | [It no longer does](r3-1-row-sets-and-pings.md), though in a flood it still waits to be scheduled. `TestProbesPassHandlersThatHangAndWhatWaitsForThoseIsBounded`, `TestProbesPassAMessageThatIsBeingEncoded` |
 | Reads of a table with half of its 180 million rows deleted took a node to 1.8 GiB. | an independent check | Readers share the deleted ids, and list a row group's a page at a time. `TestReadersShareTheIDsOfDeletedRows` |
+| Creating and dropping a wide table in a loop filled the catalog, and so did renaming one of its columns. All writes then failed with "cannot reach the catalog", even after a restart. | an independent check; the renames by reproducing it | [Growth is refused early, and nodes clear etcd's alarm.](r3-1-full-catalog.md) `TestCreatingAndDroppingCannotFillTheCatalog`, `TestChangingColumnsCannotFillTheCatalog`, `TestAFullCatalogIsNamedAndRecoversByItself`, `TestAFullCatalogRecoversAfterARestart` |
+| Every checkpoint and every drop wrote the table's columns to the catalog again, up to 273 KB. | an independent check | A root has a second key without the columns. `TestACheckpointOrADropDoesNotWriteTheColumns` |
+| A build with two groups joined a cluster with four, and stalled writes for 16 s. | an independent check | The catalog stores the number. `TestANodeWithAnotherNumberOfGroupsIsRefused` |
+| Listing the tables held the columns of all dropped tables in memory: 850 MB for 1,972 wide ones. | measuring the fix for a full catalog | A listing keeps only the columns that it shows. `TestEveryReadPutsARootTogetherRightly` |

@@ -132,3 +132,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 ## Round 3
 
 - [Sets of row ids, and what a ping waits for](r3-1-row-sets-and-pings.md): a quadratic check, probes that pass other messages, and one copy of the deleted ids for all readers.
+
+## Round 3
+
+- [A full catalog](r3-1-full-catalog.md): what is refused and when, clearing etcd's alarm, and roots without their columns.

@@ -189,10 +189,13 @@ func (c *Client) Names(ctx context.Context) ([]string, error) {
 // Heads returns these tables without their tails or their columns, leaving out any that does
 // not exist. Each is read atomically, but not all at the same moment.
 func (c *Client) Heads(ctx context.Context, ids []table.ID) ([]table.Snapshot, error) {
-	return c.heads(ctx, ids, false)
+	return c.heads(ctx, ids, noColumns)
 }
 
-func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns bool) ([]table.Snapshot, error) {
+func noColumns(*table.Root) bool { return false }
+
+// heads lets go of unwanted columns as it reads, because all tables' columns may not fit into memory.
+func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
 	all := make([]table.Snapshot, 0, len(ids))
 	for chunk := range slices.Chunk(ids, maxOperations/2) {
 		operations := []*pb.RequestOp{get(epochKey)}
@@ -206,7 +209,7 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns bool) ([
 		for i, id := range chunk {
 			switch s, err := decodeSnapshot(id, valueOf(resp, 0), found(resp, 1+2*i), found(resp, 2+2*i), NoTail); {
 			case err == nil:
-				if !withColumns {
+				if !withColumns(&s.Root) {
 					s.Root.Schema = nil
 				}
 				all = append(all, s)
@@ -220,18 +223,22 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns bool) ([
 
 // Tables returns every table that is not dropped, without tails, in order of name.
 func (c *Client) Tables(ctx context.Context) ([]table.Snapshot, error) {
-	all, err := c.AllTables(ctx)
+	all, err := c.list(ctx, func(r *table.Root) bool { return r.Dropped == 0 })
 	return slices.DeleteFunc(all, func(s table.Snapshot) bool { return s.Root.Dropped != 0 }), err
 }
 
 // DroppedTables is Tables for those that can still be brought back. Several may have had one name.
 func (c *Client) DroppedTables(ctx context.Context) ([]table.Snapshot, error) {
-	all, err := c.AllTables(ctx)
+	all, err := c.list(ctx, func(r *table.Root) bool { return r.Dropped != 0 })
 	return slices.DeleteFunc(all, func(s table.Snapshot) bool { return s.Root.Dropped == 0 }), err
 }
 
-// AllTables is Tables and DroppedTables together.
+// AllTables is Tables and DroppedTables together, without their columns.
 func (c *Client) AllTables(ctx context.Context) ([]table.Snapshot, error) {
+	return c.list(ctx, noColumns)
+}
+
+func (c *Client) list(ctx context.Context, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
 	keys := getAll(rootPrefix)
 	keys.GetRequestRange().KeysOnly = true
 	resp, err := c.do(ctx, keys)
@@ -242,7 +249,7 @@ func (c *Client) AllTables(ctx context.Context) ([]table.Snapshot, error) {
 	for _, kv := range found(resp, 0) {
 		ids = append(ids, tableOfRoot(kv))
 	}
-	all, err := c.heads(ctx, slices.Compact(ids), true)
+	all, err := c.heads(ctx, slices.Compact(ids), withColumns)
 	all = slices.DeleteFunc(all, func(s table.Snapshot) bool { return s.Root.Erased })
 	slices.SortStableFunc(all, func(a, b table.Snapshot) int { return cmp.Compare(a.Root.Name, b.Root.Name) })
 	return all, err

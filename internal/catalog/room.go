@@ -22,9 +22,6 @@ import (
 // So what clients can pile up is refused early, and the nodes clear an alarm that is raised anyway.
 
 const (
-	// growthShare of the quota may be in use before tables, columns and tokens are refused.
-	// The rest is for the tables' tails, and for etcd's history of the last few seconds.
-	growthShare = 0.5
 	// clearShare is what every member's file must be within for the alarm to be cleared.
 	clearShare = 0.9
 	// assumedQuota is etcd's default. Releases before 3.6 do not report theirs.
@@ -69,18 +66,24 @@ func (c *Client) measure(ctx context.Context) (*pb.StatusResponse, error) {
 	return status, err
 }
 
-// QuotaUsed returns the share of its quota that the catalog had in use when it was last asked.
-func (c *Client) QuotaUsed() float64 {
+// growthLimit is how many bytes may be in use before tables, columns and tokens are refused. At least
+// half of the quota is left for the tables' tails and for etcd's recent history. A large quota is mostly
+// left, because 512 MiB of columns already take several times as much of etcd's and the nodes' memory.
+func growthLimit(quota int64) int64 { return min(quota/2, max(quota/16, 512<<20)) }
+
+// RoomUsed returns the share of growthLimit that the catalog had in use when it was last asked.
+func (c *Client) RoomUsed() float64 {
 	last := c.room.last.Load()
-	return float64(last.GetDbSizeInUse()) / float64(quotaOf(last))
+	return float64(last.GetDbSizeInUse()) / float64(growthLimit(quotaOf(last)))
 }
 
 // CheckRoom returns table.ErrNoRoom if the catalog should take no more tables, columns or tokens.
 func (c *Client) CheckRoom(ctx context.Context) error {
 	_, _ = c.measure(ctx) // Without an answer the last one stands.
-	if used := c.QuotaUsed(); used > growthShare {
-		return fmt.Errorf("%w: %.0f%% of its quota of %d MiB is in use, dropped tables included",
-			table.ErrNoRoom, 100*used, quotaOf(c.room.last.Load())>>20)
+	last := c.room.last.Load()
+	if used, quota := last.GetDbSizeInUse(), quotaOf(last); used > growthLimit(quota) {
+		return fmt.Errorf("%w: it holds %d MiB, dropped tables included, and takes tables, columns and tokens only up to %d MiB of its quota of %d MiB",
+			table.ErrNoRoom, used>>20, growthLimit(quota)>>20, quota>>20)
 	}
 	return nil
 }

@@ -121,6 +121,9 @@ func TestEveryReadPutsARootTogetherRightly(t *testing.T) {
 	listed, err := c.Tables(ctx)
 	must(t, err)
 	add("Tables", listed...)
+	if all, err := c.AllTables(ctx); err != nil || len(all) != len(listed) || all[0].Root.Schema != nil {
+		t.Errorf("AllTables, which should leave the columns out, found %d tables: %v", len(all), err)
+	}
 	for how, all := range reads {
 		if len(all) != len(c.tables) {
 			t.Fatalf("%s found %d tables", how, len(all))

@@ -57,8 +57,8 @@ func newMetrics(n *Node) *metrics {
 		func() float64 { return float64(n.writes.Status().View.Format) })
 	gauge("turntable_newest_format", "The highest format version that this node's release has.",
 		func() float64 { return float64(n.me.NewestFormat) })
-	gauge("turntable_catalog_quota_used_ratio", "The share of its quota that the catalog uses. Above 0.5 it takes no new tables, columns or tokens.",
-		func() float64 { return n.catalog.QuotaUsed() })
+	gauge("turntable_catalog_room_used_ratio", "The catalog's size, as a share of that above which it takes no new tables, columns or tokens.",
+		func() float64 { return n.catalog.RoomUsed() })
 	gauge("turntable_peer_cache_bytes", "Memory that holds the newest rows of the tables that this node owns.",
 		func() float64 { return float64(n.peerCache.Bytes()) })
 	return m
