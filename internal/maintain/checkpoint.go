@@ -36,8 +36,8 @@ func (m *Maintainer) namer(snap *table.Snapshot, folder, extension string) func(
 type outcome struct {
 	snap     table.Snapshot // as read before, without its tail
 	manifest *archive.Manifest
-	hidden   archive.Hidden // the manifest's
-	behind   bool           // the tail was too long for one checkpoint
+	hidden   [len(table.Contents)]archive.Hidden // the manifest's
+	behind   bool                                // the tail was too long for one checkpoint
 }
 
 // checkpoint archives a table's tail and brings in the results of compactions, in one version.
@@ -60,19 +60,29 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	next, changed := base.Clone(), !settled(&snap)
 	var applied []*compaction
 	for _, c := range results {
-		if c.apply(next) {
+		if c.apply(next.Of(c.content)) {
 			applied, changed = append(applied, c), true
 		}
 	}
-	if !changed && base.Removed.Erasing.Since != 0 {
-		// A round of erasure was left half done. Unless it can end now, there is nothing to commit,
-		// but files or lookup indexes to write.
-		if hidden, err := m.Archive.Hidden(ctx, base); err != nil || !hidden.Erasing.IsEmpty() || m.awaitsIndexes(base, snap.Epoch) {
-			snap.Tail = nil
-			return &outcome{snap: snap, manifest: base, hidden: hidden}, err
+	done, halfDone := &outcome{snap: snap, manifest: base}, false
+	done.snap.Tail = nil
+	for _, content := range table.Contents {
+		switch of := base.Of(content); {
+		case changed:
+		case of.Removed.Erasing.Since == 0:
+			changed = m.erasureDue(of.Removed.Since(), snap.Epoch)
+		default:
+			// A round of erasure was left half done. Unless it can end now, there is nothing to commit,
+			// but files or lookup indexes to write.
+			if done.hidden[content], err = m.Archive.Hidden(ctx, of); err != nil {
+				return nil, err
+			}
+			changed, halfDone = done.hidden[content].Erasing.IsEmpty() && !m.awaitsIndexes(of, snap.Epoch), true
 		}
 	}
-	if !changed && base.Removed.Erasing.Since == 0 && !m.erasureDue(base.Removed.Since(), snap.Epoch) {
+	if !changed && halfDone {
+		return done, nil
+	} else if !changed {
 		return nil, nil
 	}
 	if len(snap.Tail) == 0 || snap.Tail[0].Version != base.Through+1 {
@@ -84,9 +94,11 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		return nil, err
 	}
 	forget(next, snap.Epoch)
-	hidden, err := m.advanceErasure(ctx, &snap, snap.Tail[:taken], next, applied)
-	if err != nil {
-		return nil, err
+	for _, content := range table.Contents {
+		of := snap.Of(content)
+		if done.hidden[content], err = m.advanceErasure(ctx, &of, of.Tail[:taken], next, content, applied); err != nil {
+			return nil, err
+		}
 	}
 	next.TrimHistory()
 	manifestKey := m.namer(&snap, manifestFolder, "manifest")
@@ -100,7 +112,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		return nil, err
 	}
 
-	change := table.Change{Kind: table.Checkpoint, Base: snap.Root.Manifest, Manifest: key, Through: next.Through, Unerased: next.Removed.Since()}
+	change := table.Change{Kind: table.Checkpoint, Base: snap.Root.Manifest, Manifest: key, Through: next.Through, Unerased: next.Unerased()}
 	if _, err := m.Node.Change(ctx, id, change, oldestNew(base, next, key)); err != nil {
 		return nil, err
 	}
@@ -111,9 +123,8 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	// If this fails, the next checkpoint or the garbage collector trims instead.
 	m.note("trim", id, m.Catalog.Trim(ctx, id, next.Through))
 
-	behind := taken < len(snap.Tail)
-	snap.Tail = nil
-	return &outcome{snap, next, hidden, behind}, nil
+	done.manifest, done.behind = next, taken < len(snap.Tail)
+	return done, nil
 }
 
 // archiveTail uploads the files of the first taken records, side by side, and adds them to
@@ -134,11 +145,23 @@ func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, part
 			return err
 		})
 	}
+	// Rejects are few, so each part's would make a very small file.
+	var rejects []table.DataFile
+	if count := snap.Tail[taken-1].Rejects.Received - next.Head.Rejects.Received; count > 0 {
+		group.Go(func() error {
+			of := snap.Of(table.OfRejects)
+			f, err := m.compactRows(ctx, &of, nil, of.Tail[:taken], count)
+			rejects = append(rejects, f)
+			return err
+		})
+	}
 	addition := archive.NewAddition(snap.Tail[:taken])
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	next.Extend(snap, taken, files, addition)
+	of := next.Of(table.OfRejects)
+	of.Files = append(of.Files, rejects...)
 	return nil
 }
 

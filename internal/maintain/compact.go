@@ -67,10 +67,17 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	if t.small.state != idle {
 		return // Their inputs are still in the manifest. The checkpoint that replaces them plans again.
 	}
-	small, large := m.Limits.compactionsHiding(done.manifest, &done.hidden, t.large.through)
+	var small, large []*compaction
+	for _, content := range table.Contents {
+		moreSmall, moreLarge := m.Limits.compactionsHiding(done.manifest.Of(content), &done.hidden[content], t.large.through)
+		for _, c := range slices.Concat(moreSmall, moreLarge) {
+			c.content = content
+		}
+		small, large = append(small, moreSmall...), append(large, moreLarge...)
+	}
 	var through uint64
 	for _, c := range large {
-		through = max(through, done.manifest.Files[c.to-1].Last)
+		through = max(through, c.base.Files[c.to-1].Last)
 	}
 	now := time.Now()
 	if small != nil && !t.small.backoff.until.After(now) {
@@ -92,7 +99,7 @@ func (m *Maintainer) runLane(ctx context.Context, t *tableState, l *lane, snap *
 		uploads.Go(func() {
 			if errs[i] = slots.Acquire(ctx, 1); errs[i] == nil {
 				defer slots.Release(1)
-				errs[i] = m.compact(ctx, snap, c)
+				errs[i] = m.compact(ctx, new(snap.Of(c.content)), c)
 			}
 		})
 	}

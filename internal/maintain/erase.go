@@ -58,11 +58,12 @@ func (m *Maintainer) erasureDue(since, now table.Epoch) bool {
 	return since != 0 && now >= since+m.eraseAfter()
 }
 
-// advanceErasure brings next up to date with the removals in the records that it has just
+// advanceErasure brings one content of a manifest up to date with the removals in the records that it has just
 // archived, and with the rows that compactions have left out.
-func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, archived []table.Record, next *archive.Manifest,
-	applied []*compaction,
+func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, archived []table.Record, whole *archive.Manifest,
+	content table.Content, applied []*compaction,
 ) (h archive.Hidden, err error) {
+	next := whole.Of(content)
 	r := &next.Removed
 	if r.Since() == 0 && !slices.ContainsFunc(archived, func(r table.Record) bool { return r.Removed() > 0 }) {
 		return h, nil
@@ -89,7 +90,7 @@ func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, a
 	dropFiles(next, &h)
 	if r.Erasing.Since != 0 && h.Erasing.IsEmpty() && !m.awaitsIndexes(next, snap.Epoch) {
 		next.DropIndexes(archive.Indexed.Stale)
-		if err := m.Archive.EndErasure(ctx, next); err != nil {
+		if err := m.Archive.EndErasure(ctx, whole, content); err != nil {
 			return h, err
 		}
 	}

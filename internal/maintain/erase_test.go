@@ -82,7 +82,7 @@ func (a *aging) remove(kind table.Kind) {
 	if kind == table.Expire {
 		first, end = 0, first/3
 	}
-	found, err := a.Find(a.t.Context(), "t", func(*table.Root) ([]string, error) {
+	found, err := a.Find(a.t.Context(), "t", table.OfRows, func(*table.Root) ([]string, error) {
 		return []string{fmt.Sprint("id.ge.", first), fmt.Sprint("id.lt.", end)}, nil
 	})
 	a.check(err)
@@ -133,7 +133,7 @@ func (a *aging) maintain() {
 	}
 	done, err := a.m.checkpoint(ctx, a.snap.ID, offered)
 	if a.check(err); done != nil && len(a.results) < 8 {
-		small, large := a.m.Limits.compactionsHiding(done.manifest, &done.hidden, 0)
+		small, large := a.m.Limits.compactionsHiding(done.manifest, &done.hidden[table.OfRows], 0)
 		for _, c := range slices.Concat(small, large) {
 			a.check(a.m.compact(ctx, &done.snap, c))
 			a.results = append(a.results, c)

@@ -126,7 +126,7 @@ func (m *Maintainer) startIndexing(ctx context.Context, t *tableState, done *out
 	if m.Indexer == nil || t.indexes.state != idle || t.indexes.backoff.until.After(time.Now()) {
 		return
 	}
-	purge := done.manifest.Removed.Erasing.Since != 0 && done.hidden.Erasing.IsEmpty()
+	purge := done.manifest.Removed.Erasing.Since != 0 && done.hidden[table.OfRows].Erasing.IsEmpty()
 	if batch := m.Limits.indexings(done.manifest, purge); batch != nil {
 		t.indexes.state = running
 		m.jobs.Go(func() { m.runLane(ctx, t, &t.indexes, &done.snap, batch, m.indexSlots) })

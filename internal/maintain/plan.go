@@ -147,7 +147,8 @@ func (l *Limits) finalFiles(files []table.DataFile) int {
 
 // compaction combines some neighbours into one: files, or else segments of one series.
 type compaction struct {
-	base *archive.Manifest
+	content table.Content
+	base    *archive.Manifest // of that content
 	window
 	index   *indexing // if set, it is all that there is to this compaction
 	ofFiles bool

@@ -132,7 +132,7 @@ func RootFromProto(p *pb.Root) (Root, error) {
 // among the last few there: writes that share a pack come close together.
 func (w *Write) FillProto(p *pb.Write, objects *[]string) {
 	p.NameKind, p.Key, p.Sequence, p.Digest = uint32(w.Name.Kind), []byte(w.Name.Key), w.Name.Sequence, w.Digest
-	p.Origin, p.Serial, p.Rows = uint64(w.Attempt.Origin), w.Attempt.Serial, w.Rows
+	p.Origin, p.Serial, p.Rows, p.Rejects = uint64(w.Attempt.Origin), w.Attempt.Serial, w.Rows, w.Rejects
 	p.Offset, p.Length, p.Checksum, p.DataSize = w.File.Offset, w.File.Length, w.File.Checksum, w.DataSize
 	if w.File.Object == "" {
 		return
@@ -149,12 +149,12 @@ func (w *Write) FillProto(p *pb.Write, objects *[]string) {
 
 // WriteFromProto is the inverse of Write.FillProto.
 func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
-	if p == nil || p.NameKind > uint32(ByStream) || int(p.Object) > len(objects) || min(p.Rows, p.Offset, p.Length, p.DataSize) < 0 {
+	if p == nil || p.NameKind > uint32(ByStream) || int(p.Object) > len(objects) || min(p.Rows, p.Rejects, p.Offset, p.Length, p.DataSize) < 0 {
 		return Write{}, ErrMalformed
 	}
 	w := Write{
 		Name:   Name{Kind: NameKind(p.NameKind), Key: string(p.Key), Sequence: p.Sequence},
-		Digest: p.Digest, Attempt: Attempt{Origin: Incarnation(p.Origin), Serial: p.Serial}, Rows: p.Rows,
+		Digest: p.Digest, Attempt: Attempt{Origin: Incarnation(p.Origin), Serial: p.Serial}, Rows: p.Rows, Rejects: p.Rejects,
 		File: File{Offset: p.Offset, Length: p.Length, Checksum: p.Checksum}, DataSize: p.DataSize,
 	}
 	if p.Object > 0 {
@@ -231,6 +231,7 @@ func (r *Record) Proto() *pb.Record {
 	p := &pb.Record{
 		Version: r.Version, Time: r.Time, Ticket: r.Ticket.Proto(), Node: r.Node, Epoch: uint64(r.Epoch),
 		FirstRow: int64(r.FirstRow), TableRows: r.TableRows, Writes: make([]*pb.Write, len(r.Writes)), Change: r.Change.Proto(),
+		RejectsReceived: r.Rejects.Received, RejectsHeld: r.Rejects.Held,
 	}
 	writes := make([]pb.Write, len(r.Writes))
 	for i := range r.Writes {
@@ -249,12 +250,13 @@ const rehearsalField = "\xc0\x3e\x01"
 
 // RecordFromProto is the inverse of Record.Proto.
 func RecordFromProto(p *pb.Record) (r Record, err error) {
-	if p == nil || min(p.FirstRow, p.TableRows) < 0 {
+	if p == nil || min(p.FirstRow, p.TableRows, p.RejectsReceived, p.RejectsHeld) < 0 {
 		return r, ErrMalformed
 	}
 	r = Record{
 		Version: p.Version, Time: p.Time, Node: p.Node, Epoch: Epoch(p.Epoch),
 		FirstRow: RowID(p.FirstRow), TableRows: p.TableRows, Writes: make([]Write, len(p.Writes)),
+		Rejects: RejectCounts{Received: p.RejectsReceived, Held: p.RejectsHeld},
 	}
 	r.Rehearsed = NewestFormat() >= FormatRehearsal && string(p.ProtoReflect().GetUnknown()) == rehearsalField
 	if err := CheckKnown(p); err != nil && !r.Rehearsed {

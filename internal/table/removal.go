@@ -20,6 +20,7 @@ const (
 //
 // No row is in two landed removals of a table. The holder sees to that, and so the counts are exact.
 type Removal struct {
+	Content Content
 	// Rows are the ids. If Large is set, a record has them in its write's File instead, together
 	// with those in Except, which other removals took first. An entry on its way to the holder
 	// always has Rows.
@@ -66,8 +67,11 @@ func (r Retention) check(s Schema) error {
 }
 
 // Removed returns how many rows r takes out of its table.
-func (r *Record) Removed() int64 {
-	if r.Change.Removal == nil {
+func (r *Record) Removed() int64 { return r.RemovedOf(OfRows) }
+
+// RemovedOf is Removed for any content.
+func (r *Record) RemovedOf(c Content) int64 {
+	if r.Change.Removal == nil || r.Change.Removal.Content != c {
 		return 0
 	}
 	return r.Change.Removal.Count
@@ -87,7 +91,7 @@ func retentionFromProto(p *pb.Retention) Retention {
 func (r *Removal) proto() *pb.Removal {
 	return &pb.Removal{
 		Rows: r.Rows.Bytes(), Except: r.Except.Bytes(), Large: r.Large, Count: r.Count, Seen: r.Seen,
-		Marker: r.Marker, Predicate: r.Predicate, Rule: r.Rule.proto(), Due: r.Due,
+		Marker: r.Marker, Predicate: r.Predicate, Rule: r.Rule.proto(), Due: r.Due, OfRejects: r.Content == OfRejects,
 	}
 }
 
@@ -98,6 +102,9 @@ func removalFromProto(p *pb.Removal) (r *Removal, err error) {
 	r = &Removal{
 		Large: p.GetLarge(), Count: p.GetCount(), Seen: p.GetSeen(),
 		Marker: p.GetMarker(), Predicate: p.GetPredicate(), Rule: retentionFromProto(p.GetRule()), Due: p.GetDue(),
+	}
+	if p.GetOfRejects() {
+		r.Content = OfRejects
 	}
 	if r.Rows, err = ParseRowSet(p.GetRows()); err != nil {
 		return nil, err

@@ -106,6 +106,7 @@ type Record struct {
 	// FirstRow is the id of its first row, and TableRows how many rows the table has after it.
 	FirstRow  RowID
 	TableRows int64
+	Rejects   RejectCounts // after it
 	// Writes are in the order that their rows are read. A version that is no Append has
 	// exactly one, without rows, so that it too lands exactly once. See Removal for its file.
 	Writes []Write
@@ -140,6 +141,7 @@ type Head struct {
 	Time    int64
 	Rows    int64
 	NextRow RowID
+	Rejects RejectCounts
 }
 
 // Rows returns how many rows r adds.
@@ -154,11 +156,13 @@ func (r *Record) Rows() (n int64) {
 func (r *Record) Follow(h Head) {
 	r.Version, r.Time = h.Version+1, max(r.Time, h.Time)
 	r.FirstRow, r.TableRows = h.NextRow, h.Rows+r.Rows()-r.Removed()
+	added := r.rejected()
+	r.Rejects = RejectCounts{Received: h.Rejects.Received + added, Held: h.Rejects.Held + added - r.RemovedOf(OfRejects)}
 }
 
 // Head returns the table's head once r has landed.
 func (r *Record) Head() Head {
-	return Head{Version: r.Version, Ticket: r.Ticket, Time: r.Time, Rows: r.TableRows, NextRow: r.FirstRow + RowID(r.Rows())}
+	return Head{Version: r.Version, Ticket: r.Ticket, Time: r.Time, Rows: r.TableRows, NextRow: r.FirstRow + RowID(r.Rows()), Rejects: r.Rejects}
 }
 
 // Root is the part of a table that appends leave alone.

@@ -77,6 +77,7 @@ type Write struct {
 	Digest  uint64 // Digest of the request's body
 	Attempt Attempt
 	Rows    int64
+	Rejects int64 // in the same File, and not among its Rows
 	File    File
 	// DataSize is the total length of its strings, or zero if that is too small to matter to Weight.
 	DataSize int64

@@ -73,7 +73,7 @@ func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.ID,
 		return Write{}, err
 	}
 	file, err := parse(known.id, known.schema)
-	if errors.Is(err, table.ErrInvalid) {
+	if errors.Is(err, table.ErrInvalid) || file.Rejects > 0 {
 		// Another node may have changed the columns, so only the catalog can say that a row is wrong.
 		newest, refreshErr := c.refresh(ctx, name)
 		if refreshErr != nil {

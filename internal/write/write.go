@@ -62,6 +62,8 @@ type Service struct {
 	started time.Time
 	metrics *metrics
 
+	reportRejects func(w *Write, version uint64)
+
 	limiter    admission.Limiter
 	searches   *limit.Limit
 	schemas    *Schemas
@@ -91,6 +93,7 @@ func New(ctx context.Context, c Config) *Service {
 	s.searches = limit.New(maxSearches, searchQueueWait, fmt.Errorf("%w: it is searching histories for other producers", table.ErrBusy))
 	s.uploads = newUploads(s)
 	s.metrics = newMetrics(s)
+	s.reportRejects = newRejectsReport(&s.config)
 	mesh.Handle(c.Mesh, mesh.Uploads, s.uploads.receive)
 	mesh.Handle(c.Mesh, mesh.Commits, s.receive)
 	mesh.Handle(c.Mesh, mesh.Schemas, s.onNotice)
@@ -158,7 +161,7 @@ type Write struct {
 }
 
 // Prepare finds the table with a canonical name, and has parse make rows for its columns.
-// It may call parse again with newer columns, if that has failed with table.ErrInvalid. If
+// It may call parse again with newer columns, if that has made rejects or failed with table.ErrInvalid. If
 // parse fails, the Write still says which table it was for.
 func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (Write, error) {
 	return s.schemas.Prepare(ctx, name, func(id table.ID, schema table.Schema) (rows.File, error) {
@@ -198,7 +201,7 @@ func (s *Service) Append(w Write) (table.Receipt, error) {
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
 		Resumes: w.Resumes, Skips: w.Skips,
 		Write: table.Write{
-			Name: w.Name, Digest: w.Digest, Rows: w.Rows, DataSize: w.DataSize,
+			Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize,
 			File: table.File{Length: int64(len(w.Bytes)), Checksum: table.Checksum(w.Bytes)},
 		},
 	}}
@@ -208,6 +211,9 @@ func (s *Service) Append(w Write) (table.Receipt, error) {
 	if err == nil {
 		s.limiter.Finished(time.Since(began))
 		s.metrics.wrote(receipt, w.Rows, began, a.uploaded)
+		if w.Rejects > 0 && !receipt.Duplicate {
+			s.reportRejects(&w, receipt.Version)
+		}
 	}
 	return receipt, err
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func (n *node) delete(t *testing.T, w *world, where ...string) {
-	found, err := n.scanner.Find(t.Context(), name, func(*table.Root) ([]string, error) { return where, nil })
+	found, err := n.scanner.Find(t.Context(), name, table.OfRows, func(*table.Root) ([]string, error) { return where, nil })
 	must(t, err)
 	if found.Rows.IsEmpty() {
 		t.Fatal("no row matches", where)

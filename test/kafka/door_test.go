@@ -138,14 +138,14 @@ func (c client) newID() int64 {
 	return id
 }
 
-// bad, as a value, does not fit the column.
+// bad, as the last value, is cut short. That fails its batch, which no record that is whole does.
 const bad = -1
 
 func batch(id int64, epoch int16, sequence int32, values ...int) producer.Batch {
 	b := producer.Batch{Topic: "t", ID: id, Epoch: epoch, Sequence: sequence, Time: time.Now()}
 	for _, n := range values {
 		if b.Values = append(b.Values, fmt.Appendf(nil, `{"n":%d}`, n)); n == bad {
-			b.Values[len(b.Values)-1] = []byte(`{"n":"bad"}`)
+			b.Compress = func(records []byte) ([]byte, int16) { return records[:len(records)-1], 0 }
 		}
 	}
 	return b

@@ -54,7 +54,7 @@ func TestABadBatchAmongFiveFailsAloneAndTheLaterOnesLandOnceRenumbered(t *testin
 	c := s.connect(0)
 	id, began := c.newID(), time.Now()
 	c.send(batch(id, 0, 0, 0), batch(id, 0, 1, 1), batch(id, 0, 2, 2, bad), batch(id, 0, 4, 4), batch(id, 0, 5, 5))
-	if message := *c.expect(ok, ok, invalid).ErrorMessage; !strings.Contains(message, `line 2: column "n"`) {
+	if message := *c.expect(ok, ok, invalid).ErrorMessage; !strings.Contains(message, "record 2 of the batch") {
 		t.Errorf("the error is %q", message)
 	}
 	c.expect(retry, retry)

@@ -17,6 +17,10 @@ func (m *Manifest) proto() *pb.Manifest {
 		Format: format, Table: uint64(m.Table), Root: root.Proto(), Added: m.Added, Chunk: m.chunk,
 		Head: &pb.Manifest_Head{Version: h.Version, Ticket: h.Ticket.Proto(), Time: h.Time, Rows: h.Rows, NextRow: int64(h.NextRow)},
 	}
+	p.Head.RejectsReceived, p.Head.RejectsHeld = h.Rejects.Received, h.Rejects.Held
+	if m.rejects != nil {
+		p.Rejects = m.rejects.proto()
+	}
 	for _, f := range m.Former {
 		p.Former = append(p.Former, &pb.Manifest_Former{Until: f.Until, Column: table.Schema{f.Column}.Proto()[0]})
 	}
@@ -58,6 +62,12 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 		Table: table.ID(p.Table), Through: root.Through, Name: root.Name, Schema: root.Schema, LastField: root.LastField,
 		Head:  table.Head{Version: h.GetVersion(), Time: h.GetTime(), Rows: h.GetRows(), NextRow: table.RowID(h.GetNextRow())},
 		Added: p.Added, chunk: p.Chunk,
+	}
+	m.Head.Rejects = table.RejectCounts{Received: h.GetRejectsReceived(), Held: h.GetRejectsHeld()}
+	if p.Rejects != nil {
+		if m.rejects, err = manifestFromProto(p.Rejects); err != nil {
+			return nil, err
+		}
 	}
 	m.Generation, m.Dropped = root.Generation, root.Dropped
 	for _, f := range p.Former {

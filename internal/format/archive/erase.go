@@ -130,8 +130,8 @@ func (a *Archive) BeginErasure(ctx context.Context, m *Manifest, h *Hidden) erro
 //
 // Earlier manifests have the bounds of the files that held those rows, and one is kept for as long
 // as any segment that shares its object. So those segments move into m's own object.
-func (a *Archive) EndErasure(ctx context.Context, m *Manifest) error {
-	m.Removed.Erasing.Since = 0
+func (a *Archive) EndErasure(ctx context.Context, m *Manifest, c table.Content) error {
+	m.Of(c).Removed.Erasing.Since = 0
 	var moving []*Segment
 	for _, segments := range m.Segments {
 		for i := range segments {
@@ -179,11 +179,13 @@ func (a *Archive) readSegment(ctx context.Context, p *Segment) ([]byte, error) {
 }
 
 // TrimHistory drops the oldest segments of the history, if an expiry came after them, all their
-// rows have gone, and none of their keys is still remembered.
+// rows and rejects have gone, and none of their keys is still remembered.
 func (m *Manifest) TrimHistory() {
-	before := m.Removed.ExpiredAt
-	if len(m.Files) > 0 {
-		before = min(before, m.Files[0].First)
+	before := max(m.Removed.ExpiredAt, m.Of(table.OfRejects).Removed.ExpiredAt)
+	for _, c := range table.Contents {
+		if files := m.Of(c).Files; len(files) > 0 {
+			before = min(before, files[0].First)
+		}
 	}
 	if keys := m.Segments[Keys]; len(keys) > 0 {
 		before = min(before, keys[0].First)

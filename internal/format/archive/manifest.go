@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -34,6 +35,9 @@ type Manifest struct {
 	// Trimmed is the last version that retention has dropped from the history, or 0.
 	Trimmed uint64
 
+	// rejects has the Head, Files and Removed of the table's rejects. It is nil until there has been one.
+	rejects *Manifest
+
 	// unsaved is the bytes of the segments that have no Object yet.
 	unsaved []byte
 
@@ -60,7 +64,27 @@ func (m *Manifest) Clone() *Manifest {
 	for s := range c.Segments {
 		c.Segments[s] = slices.Clone(m.Segments[s])
 	}
+	if m.rejects != nil {
+		c.rejects = m.rejects.Clone()
+	}
 	return &c
+}
+
+// Of returns the part of m that lists the files and the removed rows of one content.
+func (m *Manifest) Of(c table.Content) *Manifest {
+	switch {
+	case c == table.OfRows:
+		return m
+	case m.rejects == nil:
+		return &Manifest{Head: m.Head.Of(c)}
+	}
+	return m.rejects
+}
+
+// Unerased returns what Root.Unerased is under m.
+func (m *Manifest) Unerased() table.Epoch {
+	rows, rejects := m.Removed.Since(), m.Of(table.OfRejects).Removed.Since()
+	return min(cmp.Or(rows, rejects), cmp.Or(rejects, rows))
 }
 
 // Root returns the table's root as of Through, given the key that m is stored under.
@@ -68,7 +92,7 @@ func (m *Manifest) Root(key string) table.Root {
 	return table.Root{
 		Name: m.Name, Schema: m.Schema, LastField: m.LastField, Manifest: key, Through: m.Through,
 		Generation: m.Generation, Dropped: m.Dropped,
-		Retention: m.Retention, Unerased: m.Removed.Since(),
+		Retention: m.Retention, Unerased: m.Unerased(),
 	}
 }
 
@@ -76,6 +100,10 @@ func (m *Manifest) Root(key string) table.Root {
 // of them. The new segments cannot be read until Save has uploaded them.
 func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFile, addition Addition) {
 	m.Table, m.Head = snap.ID, snap.Tail[taken-1].Head()
+	if m.Head.Rejects.Received > 0 {
+		m.rejects = m.Of(table.OfRejects)
+		m.rejects.Head = m.Head.Of(table.OfRejects)
+	}
 	root := snap.Root.Before(snap.Tail[taken:])
 	m.Name, m.Schema, m.LastField, m.Through = root.Name, root.Schema, root.LastField, m.Head.Version
 	m.Generation, m.Dropped = root.Generation, root.Dropped
@@ -134,6 +162,9 @@ func (m *Manifest) Objects() iter.Seq[string] {
 				}
 			}
 		}
+		if m.rejects != nil {
+			m.rejects.Objects()(yield)
+		}
 	}
 }
 
@@ -168,6 +199,9 @@ func (m *Manifest) prepend(chunk *Manifest) {
 func (m *Manifest) weight() int {
 	const perEntry, perColumn = 200, 80
 	n := perEntry + perColumn*len(m.Schema)
+	if m.rejects != nil {
+		n += m.rejects.weight()
+	}
 	for _, list := range m.Removed.lists() {
 		n += perEntry + 3*len(list.data)
 	}

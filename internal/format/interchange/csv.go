@@ -105,22 +105,29 @@ func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.Fil
 	for i := range header {
 		names[i] = string(header[i].Value)
 	}
-	b := rows.NewBuilder(schema)
-	columns, err := positions(b, schema, names, options)
-	if err != nil {
-		return rows.File{}, fmt.Errorf("line 1: %w", err)
+	b := rows.NewBuilder(schema, options...)
+	columns, badHeader := positions(b, schema, names, options)
+	if badHeader != nil && !b.Diverts() {
+		return rows.File{}, fmt.Errorf("line 1: %w", badHeader)
 	}
 	for {
+		start := reader.rest
 		record, err := reader.Next()
 		switch {
 		case errors.Is(err, io.EOF):
 			return b.File()
 		case err != nil:
 			return rows.File{}, err
-		case len(record) == 1 && record[0].Null && len(columns) > 1:
+		case len(record) == 1 && record[0].Null && len(names) > 1:
 			continue // a blank line
 		}
-		if err := addRecord(b, schema, columns, record); err != nil {
+		if err = badHeader; err == nil {
+			err = addRecord(b, schema, columns, record)
+		}
+		if err != nil {
+			err = b.Reject(rows.TrimLineEnd(start[:len(start)-len(reader.rest)]), err)
+		}
+		if err != nil {
 			return rows.File{}, fmt.Errorf("line %d: %w", reader.Line, err)
 		}
 	}

@@ -41,6 +41,7 @@ type Manifest struct {
 	Removed       *Removed           `protobuf:"bytes,16,opt,name=removed,proto3" json:"removed,omitempty"`
 	Trimmed       uint64             `protobuf:"varint,17,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	LookupIndexes []*LookupIndex     `protobuf:"bytes,30,rep,name=lookup_indexes,json=lookupIndexes,proto3" json:"lookup_indexes,omitempty"` // of its own files and of its chunk's
+	Rejects       *Manifest          `protobuf:"bytes,31,opt,name=rejects,proto3" json:"rejects,omitempty"`                                  // with only files and removed rows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +170,13 @@ func (x *Manifest) GetTrimmed() uint64 {
 func (x *Manifest) GetLookupIndexes() []*LookupIndex {
 	if x != nil {
 		return x.LookupIndexes
+	}
+	return nil
+}
+
+func (x *Manifest) GetRejects() *Manifest {
+	if x != nil {
+		return x.Rejects
 	}
 	return nil
 }
@@ -931,14 +939,16 @@ func (x *Manifest_Former) GetColumn() *Column {
 }
 
 type Manifest_Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Ticket        *Ticket                `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Rows          int64                  `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
-	NextRow       int64                  `protobuf:"varint,5,opt,name=next_row,json=nextRow,proto3" json:"next_row,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Version         uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Ticket          *Ticket                `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Time            int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Rows            int64                  `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	NextRow         int64                  `protobuf:"varint,5,opt,name=next_row,json=nextRow,proto3" json:"next_row,omitempty"`
+	RejectsReceived int64                  `protobuf:"varint,6,opt,name=rejects_received,json=rejectsReceived,proto3" json:"rejects_received,omitempty"`
+	RejectsHeld     int64                  `protobuf:"varint,7,opt,name=rejects_held,json=rejectsHeld,proto3" json:"rejects_held,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Manifest_Head) Reset() {
@@ -1002,6 +1012,20 @@ func (x *Manifest_Head) GetRows() int64 {
 func (x *Manifest_Head) GetNextRow() int64 {
 	if x != nil {
 		return x.NextRow
+	}
+	return 0
+}
+
+func (x *Manifest_Head) GetRejectsReceived() int64 {
+	if x != nil {
+		return x.RejectsReceived
+	}
+	return 0
+}
+
+func (x *Manifest_Head) GetRejectsHeld() int64 {
+	if x != nil {
+		return x.RejectsHeld
 	}
 	return 0
 }
@@ -1078,7 +1102,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\x81\x06\n" +
+	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\xfe\x06\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12#\n" +
@@ -1094,16 +1118,19 @@ const file_archive_proto_rawDesc = "" +
 	"\x06former\x18\x14 \x03(\v2\x1a.turntable.Manifest.FormerR\x06former\x12,\n" +
 	"\aremoved\x18\x10 \x01(\v2\x12.turntable.RemovedR\aremoved\x12\x18\n" +
 	"\atrimmed\x18\x11 \x01(\x04R\atrimmed\x12=\n" +
-	"\x0elookup_indexes\x18\x1e \x03(\v2\x16.turntable.LookupIndexR\rlookupIndexes\x1aI\n" +
+	"\x0elookup_indexes\x18\x1e \x03(\v2\x16.turntable.LookupIndexR\rlookupIndexes\x12-\n" +
+	"\arejects\x18\x1f \x01(\v2\x13.turntable.ManifestR\arejects\x1aI\n" +
 	"\x06Former\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x04R\x05until\x12)\n" +
-	"\x06column\x18\x02 \x01(\v2\x11.turntable.ColumnR\x06column\x1a\x8e\x01\n" +
+	"\x06column\x18\x02 \x01(\v2\x11.turntable.ColumnR\x06column\x1a\xdc\x01\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x06ticket\x18\x02 \x01(\v2\x11.turntable.TicketR\x06ticket\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x03R\x04rows\x12\x19\n" +
-	"\bnext_row\x18\x05 \x01(\x03R\anextRow\"\xfa\x04\n" +
+	"\bnext_row\x18\x05 \x01(\x03R\anextRow\x12)\n" +
+	"\x10rejects_received\x18\x06 \x01(\x03R\x0frejectsReceived\x12!\n" +
+	"\frejects_held\x18\a \x01(\x03R\vrejectsHeld\"\xfa\x04\n" +
 	"\bDataFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
@@ -1219,18 +1246,19 @@ var file_archive_proto_depIdxs = []int32{
 	9,  // 6: turntable.Manifest.former:type_name -> turntable.Manifest.Former
 	6,  // 7: turntable.Manifest.removed:type_name -> turntable.Removed
 	2,  // 8: turntable.Manifest.lookup_indexes:type_name -> turntable.LookupIndex
-	11, // 9: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
-	13, // 10: turntable.HistoryBlock.records:type_name -> turntable.Record
-	7,  // 11: turntable.Removed.deleted:type_name -> turntable.RowList
-	7,  // 12: turntable.Removed.expired:type_name -> turntable.RowList
-	7,  // 13: turntable.Removed.erasing:type_name -> turntable.RowList
-	14, // 14: turntable.Manifest.Former.column:type_name -> turntable.Column
-	15, // 15: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	0,  // 9: turntable.Manifest.rejects:type_name -> turntable.Manifest
+	11, // 10: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
+	13, // 11: turntable.HistoryBlock.records:type_name -> turntable.Record
+	7,  // 12: turntable.Removed.deleted:type_name -> turntable.RowList
+	7,  // 13: turntable.Removed.expired:type_name -> turntable.RowList
+	7,  // 14: turntable.Removed.erasing:type_name -> turntable.RowList
+	14, // 15: turntable.Manifest.Former.column:type_name -> turntable.Column
+	15, // 16: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

@@ -375,6 +375,7 @@ type Removal struct {
 	Predicate     uint64                 `protobuf:"fixed64,7,opt,name=predicate,proto3" json:"predicate,omitempty"`
 	Rule          *Retention             `protobuf:"bytes,8,opt,name=rule,proto3" json:"rule,omitempty"`
 	Due           int64                  `protobuf:"varint,9,opt,name=due,proto3" json:"due,omitempty"`
+	OfRejects     bool                   `protobuf:"varint,20,opt,name=of_rejects,json=ofRejects,proto3" json:"of_rejects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +473,13 @@ func (x *Removal) GetDue() int64 {
 	return 0
 }
 
+func (x *Removal) GetOfRejects() bool {
+	if x != nil {
+		return x.OfRejects
+	}
+	return false
+}
+
 type Write struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	NameKind uint32                 `protobuf:"varint,1,opt,name=name_kind,json=nameKind,proto3" json:"name_kind,omitempty"`
@@ -489,6 +497,7 @@ type Write struct {
 	Checksum uint32 `protobuf:"fixed32,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The total length of its strings, if that is large. It only guides maintenance.
 	DataSize      int64 `protobuf:"varint,15,opt,name=data_size,json=dataSize,proto3" json:"data_size,omitempty"`
+	Rejects       int64 `protobuf:"varint,14,opt,name=rejects,proto3" json:"rejects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +612,13 @@ func (x *Write) GetChecksum() uint32 {
 func (x *Write) GetDataSize() int64 {
 	if x != nil {
 		return x.DataSize
+	}
+	return 0
+}
+
+func (x *Write) GetRejects() int64 {
+	if x != nil {
+		return x.Rejects
 	}
 	return 0
 }
@@ -859,19 +875,21 @@ func (*Change_UndropTable) isChange_Kind() {}
 func (*Change_EraseTable) isChange_Kind() {}
 
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Ticket        *Ticket                `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Node          string                 `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FirstRow      int64                  `protobuf:"varint,6,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
-	TableRows     int64                  `protobuf:"varint,7,opt,name=table_rows,json=tableRows,proto3" json:"table_rows,omitempty"`
-	Objects       []string               `protobuf:"bytes,8,rep,name=objects,proto3" json:"objects,omitempty"`
-	Writes        []*Write               `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
-	Change        *Change                `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Version         uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Time            int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Ticket          *Ticket                `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Node            string                 `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Epoch           uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FirstRow        int64                  `protobuf:"varint,6,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	TableRows       int64                  `protobuf:"varint,7,opt,name=table_rows,json=tableRows,proto3" json:"table_rows,omitempty"`
+	Objects         []string               `protobuf:"bytes,8,rep,name=objects,proto3" json:"objects,omitempty"`
+	Writes          []*Write               `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
+	Change          *Change                `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"`
+	RejectsReceived int64                  `protobuf:"varint,14,opt,name=rejects_received,json=rejectsReceived,proto3" json:"rejects_received,omitempty"`
+	RejectsHeld     int64                  `protobuf:"varint,15,opt,name=rejects_held,json=rejectsHeld,proto3" json:"rejects_held,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -972,6 +990,20 @@ func (x *Record) GetChange() *Change {
 		return x.Change
 	}
 	return nil
+}
+
+func (x *Record) GetRejectsReceived() int64 {
+	if x != nil {
+		return x.RejectsReceived
+	}
+	return 0
+}
+
+func (x *Record) GetRejectsHeld() int64 {
+	if x != nil {
+		return x.RejectsHeld
+	}
+	return 0
 }
 
 type Change_Alteration struct {
@@ -1158,7 +1190,7 @@ const file_table_proto_rawDesc = "" +
 	"\bunerased\x18\r \x01(\x04R\bunerased\"5\n" +
 	"\tRetention\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\x05R\x05field\x12\x12\n" +
-	"\x04keep\x18\x02 \x01(\x03R\x04keep\"\xe7\x01\n" +
+	"\x04keep\x18\x02 \x01(\x03R\x04keep\"\x86\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x16\n" +
 	"\x06except\x18\x02 \x01(\fR\x06except\x12\x14\n" +
@@ -1168,7 +1200,9 @@ const file_table_proto_rawDesc = "" +
 	"\x06marker\x18\x06 \x01(\tR\x06marker\x12\x1c\n" +
 	"\tpredicate\x18\a \x01(\x06R\tpredicate\x12(\n" +
 	"\x04rule\x18\b \x01(\v2\x14.turntable.RetentionR\x04rule\x12\x10\n" +
-	"\x03due\x18\t \x01(\x03R\x03due\"\xaf\x02\n" +
+	"\x03due\x18\t \x01(\x03R\x03due\x12\x1d\n" +
+	"\n" +
+	"of_rejects\x18\x14 \x01(\bR\tofRejects\"\xc9\x02\n" +
 	"\x05Write\x12\x1b\n" +
 	"\tname_kind\x18\x01 \x01(\rR\bnameKind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1182,7 +1216,8 @@ const file_table_proto_rawDesc = "" +
 	"\x06length\x18\n" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
-	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\"\xbd\b\n" +
+	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xbd\b\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1220,7 +1255,7 @@ const file_table_proto_rawDesc = "" +
 	"\bmanifest\x18\x02 \x01(\tR\bmanifest\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1a\n" +
 	"\bunerased\x18\x04 \x01(\x04R\bunerasedB\x06\n" +
-	"\x04kind\"\xbe\x02\n" +
+	"\x04kind\"\x8c\x03\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
@@ -1233,7 +1268,9 @@ const file_table_proto_rawDesc = "" +
 	"\aobjects\x18\b \x03(\tR\aobjects\x12(\n" +
 	"\x06writes\x18\t \x03(\v2\x10.turntable.WriteR\x06writes\x12)\n" +
 	"\x06change\x18\n" +
-	" \x01(\v2\x11.turntable.ChangeR\x06changeJ\x06\b\xe8\a\x10\xe9\aB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	" \x01(\v2\x11.turntable.ChangeR\x06change\x12)\n" +
+	"\x10rejects_received\x18\x0e \x01(\x03R\x0frejectsReceived\x12!\n" +
+	"\frejects_held\x18\x0f \x01(\x03R\vrejectsHeldJ\x06\b\xe8\a\x10\xe9\aB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_table_proto_rawDescOnce sync.Once

@@ -103,6 +103,16 @@ func (v *Vector) addNull() {
 	}
 }
 
+// truncate drops all but the first so many rows.
+func (v *Vector) truncate(rows int) {
+	v.nulls = v.nulls[:rows]
+	if hasBytes(v.Type) {
+		v.data, v.offsets = v.data[:v.offsets[rows]], v.offsets[:rows+1]
+	} else {
+		v.nums = v.nums[:rows]
+	}
+}
+
 // padTo adds nulls until v has so many rows.
 func (v *Vector) padTo(rows int) {
 	if n := rows - v.Len(); n > 0 {

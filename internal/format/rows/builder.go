@@ -14,6 +14,8 @@ import (
 type File struct {
 	Bytes []byte
 	Rows  int64
+	// Rejects counts the bad rows that Divert has kept. They follow the rows, with the columns of table.RejectSchema.
+	Rejects int64
 	// DataSize is the total length of its strings, or zero below minDataSize.
 	DataSize int64
 	// Dropped says that IgnoreUnknown left something out. The file is then right only if the schema
@@ -58,11 +60,13 @@ const smallWorkspace = 512 << 10
 
 // Builder makes the file of one write, a row at a time. Give a row's values in any order,
 // leave out its nulls, and call EndRow. Errors are table.ErrInvalid and name the column.
-// A Builder is spent after an error, and after File.
+// A Builder is spent after an error that Reject has not dealt with, and after File.
 type Builder struct {
 	*workspace
 	rows, data int64
 	dropped    bool
+	diversion  Option
+	rejects    *Builder // nil until there is one
 	// A full block is encoded by another goroutine while the next is being filled. That has the
 	// encoder, the output and full to itself, until encoding is done.
 	full     Batch
@@ -70,11 +74,17 @@ type Builder struct {
 }
 
 // NewBuilder starts a file with the columns of s.
-func NewBuilder(s table.Schema) *Builder {
+func NewBuilder(s table.Schema, options ...Option) *Builder {
 	w := workspaces.Get().(*workspace)
 	w.batch.reset(s)
 	w.output = append(w.output[:0], compactFormat)
-	return &Builder{workspace: w}
+	b := &Builder{workspace: w}
+	for _, o := range options {
+		if o.divert {
+			b.diversion = o
+		}
+	}
+	return b
 }
 
 // Text gives a column a value of any type, as JSON spells it but without quotes or escapes.
@@ -131,13 +141,13 @@ func (b *Builder) EndRow() error {
 	batch.Rows++
 	b.rows++
 	if b.rows > maxRows {
-		return table.Invalidf("a write may hold %d rows: split it", maxRows)
+		return overLimit{table.Invalidf("a write may hold %d rows: split it", maxRows)}
 	}
 	if b.rows*int64(len(batch.Columns)) > maxValues {
-		return table.Invalidf("a write may hold %d values, nulls included: split it", maxValues)
+		return overLimit{table.Invalidf("a write may hold %d values, nulls included: split it", maxValues)}
 	}
 	if data > maxBlockData {
-		return table.Invalidf("a row may hold %d bytes", maxBlockData-blockSize)
+		return overLimit{table.Invalidf("a row may hold %d bytes", maxBlockData-blockSize)}
 	}
 	if batch.Rows*len(batch.Columns)*valueSize+data >= blockSize {
 		b.endBlock(false)
@@ -163,7 +173,7 @@ func (b *Builder) endBlock(last bool) {
 
 // File returns the rows.
 func (b *Builder) File() (File, error) {
-	if b.rows == 0 {
+	if b.rows == 0 && b.rejects == nil {
 		return File{}, table.Invalidf("a write needs at least one row")
 	}
 	if slices.ContainsFunc(b.batch.Schema, func(c table.Column) bool { return c.ID == 0 }) {
@@ -174,8 +184,13 @@ func (b *Builder) File() (File, error) {
 		b.endBlock(true)
 	}
 	b.encoding.Wait()
+	var rejects File
+	if b.rejects != nil {
+		rejects, _ = b.rejects.File() // It has rows, and its columns have ids.
+		b.output, b.data, small = append(b.output, rejects.Bytes[1:]...), b.data+rejects.DataSize, small && len(rejects.Bytes) <= smallWorkspace
+	}
 	// A copy has no spare capacity, which caches and queues would hold without counting it.
-	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Dropped: b.dropped}
+	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, Dropped: b.dropped}
 	if b.data >= minDataSize {
 		f.DataSize = b.data
 	}

@@ -17,6 +17,7 @@ import (
 // A block is the most that must be in memory at once. It leaves out the columns in which it has
 // no value. dataSize is the total length of a column's strings, so the header tells how much memory
 // the rows will take, and a reader can pass over a column whose type and encoding it does not know.
+// The rows' blocks are followed by those of the write's rejects, which have other field ids.
 // See integers.go and strings.go for the values. There is no checksum: the version record has one.
 const compactFormat = 1
 

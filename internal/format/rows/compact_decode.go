@@ -10,7 +10,7 @@ import (
 // Decode returns all rows of one write's file. Columns of s that it lacks are null.
 func Decode(s table.Schema, file []byte) (*Batch, error) {
 	b := NewBatch(s)
-	err := eachBlock(file, func(d *decoder, from *block) error { return d.appendBlock(b, from, nil) })
+	err := eachBlock(file, s, func(d *decoder, from *block) error { return d.appendBlock(b, from, nil) })
 	for c := range b.Columns {
 		b.Columns[c].padTo(b.Rows)
 	}
@@ -20,7 +20,7 @@ func Decode(s table.Schema, file []byte) (*Batch, error) {
 // Count decodes one write's file as Decode does, but only counts its rows, and so needs little memory.
 func Count(s table.Schema, file []byte) (rows int64, err error) {
 	b := NewBatch(s)
-	err = eachBlock(file, func(d *decoder, from *block) error {
+	err = eachBlock(file, s, func(d *decoder, from *block) error {
 		b.reset(s)
 		b.trim(OrdinaryBytes)
 		rows += int64(from.rows)
@@ -29,9 +29,9 @@ func Count(s table.Schema, file []byte) (rows int64, err error) {
 	return rows, err
 }
 
-// eachBlock shows visit the header of each block of one write's file, so that it can find
+// eachBlock shows visit the header of each block of one write's file that has rows of s, so that it can find
 // room for the rows before it has them decoded.
-func eachBlock(file []byte, visit func(*decoder, *block) error) error {
+func eachBlock(file []byte, s table.Schema, visit func(*decoder, *block) error) error {
 	if len(file) < 2 || file[0] != compactFormat {
 		return malformed("a write's rows are not in format %d; another version of Turntable may have written them", compactFormat)
 	}
@@ -40,11 +40,12 @@ func eachBlock(file []byte, visit func(*decoder, *block) error) error {
 	in := input{rest: file[1:]}
 	for rows := 0; len(in.rest) > 0; {
 		err := d.block.read(&in)
-		if rows += d.block.rows; err == nil && rows > maxRows {
-			err = malformed("a write of over %d rows", maxRows)
-		}
-		if err == nil {
-			err = visit(d, &d.block)
+		if err == nil && d.block.isOf(s) {
+			if rows += d.block.rows; rows > maxRows {
+				err = malformed("a write of over %d rows", maxRows)
+			} else {
+				err = visit(d, &d.block)
+			}
 		}
 		clear(d.block.columns) // or an idle decoder would keep the file in memory
 		if err != nil {

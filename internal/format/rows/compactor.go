@@ -109,7 +109,7 @@ func (m *Compactor) fit(rows int) error {
 
 // AddFile adds the rows of one write.
 func (m *Compactor) AddFile(version uint64, file []byte) error {
-	return eachBlock(file, func(d *decoder, from *block) error {
+	return eachBlock(file, m.out.schema, func(d *decoder, from *block) error {
 		m.incoming = append(m.incoming[:0], m.versions())
 		next := 0
 		for i := range from.columns {

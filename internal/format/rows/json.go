@@ -1,25 +1,20 @@
 package rows
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Option changes how a body is parsed.
-type Option uint8
-
-// IgnoreUnknown drops the fields that are no column, instead of refusing them. See File.Dropped.
-const IgnoreUnknown Option = 1
-
 // FromJSON makes the file of one write from a body that is one JSON object, or an array of
 // them. A bad row is a table.ErrInvalid that names its column, and its item if it is in an array.
 func FromJSON(s table.Schema, body []byte, options ...Option) (File, error) {
-	p := parser{out: NewBuilder(s), schema: s, rest: body, unit: "body", ignore: slices.Contains(options, IgnoreUnknown)}
-	read := p.object
+	p := newParser(s, "body", options)
+	p.rest = body
+	read := p.item
 	if p.take('[') {
 		read = p.items
 	}
@@ -38,11 +33,30 @@ func (p *parser) items() error {
 		if item > 1 && !p.take(',') {
 			return p.expected(fmt.Sprintf("a comma or a closing bracket after item %d", item-1))
 		}
-		if err := p.object(); err != nil {
+		if err := p.item(); err != nil {
 			return fmt.Errorf("item %d: %w", item, err)
 		}
 	}
 	return nil
+}
+
+// item reads one row. If that is bad, only JSON's own grammar can say where it ends.
+func (p *parser) item() error {
+	start := p.rest
+	err := p.fields()
+	if err == nil {
+		err = p.out.EndRow()
+	}
+	if err == nil || !p.out.Diverts() {
+		return err
+	}
+	var record json.RawMessage
+	decoder := json.NewDecoder(bytes.NewReader(start))
+	if decoder.Decode(&record) != nil {
+		return err
+	}
+	p.rest = start[decoder.InputOffset():]
+	return p.out.Reject(record, err)
 }
 
 // skipValue passes over any JSON value, and reports whether there was one. It only finds where

@@ -20,11 +20,15 @@ import (
 // Rows are flat, so the grammar is small enough to read here without allocating.
 // encoding/json would also let invalid UTF-8 and repeated keys through.
 func FromNDJSON(s table.Schema, body []byte, options ...Option) (File, error) {
-	p := parser{out: NewBuilder(s), schema: s, unit: "line", ignore: slices.Contains(options, IgnoreUnknown)}
+	p := newParser(s, "line", options)
 	line := 0
-	for p.rest = range bytes.Lines(body) {
+	for text := range bytes.Lines(body) {
 		line++
-		if err := p.row(); err != nil {
+		p.rest = text
+		if p.skipSpace(); len(p.rest) == 0 {
+			continue
+		}
+		if err := p.row(TrimLineEnd(text)); err != nil {
 			return File{}, fmt.Errorf("line %d: %w", line, err)
 		}
 	}
@@ -36,25 +40,41 @@ type parser struct {
 	schema    table.Schema
 	positions map[string]int // made when a key first comes out of order
 	rest      []byte         // of the current unit
-	unit      string         // "line" or "body"
+	unit      string         // "line", "record" or "body"
 	ignore    bool           // IgnoreUnknown
 	unescaped []byte
 }
 
-func (p *parser) row() error {
-	if p.skipSpace(); len(p.rest) == 0 {
-		return nil
+func newParser(s table.Schema, unit string, options []Option) parser {
+	return parser{out: NewBuilder(s, options...), schema: s, unit: unit, ignore: slices.Contains(options, IgnoreUnknown)}
+}
+
+// TrimLineEnd returns a line without its "\n" or "\r\n".
+func TrimLineEnd(line []byte) []byte {
+	if n := len(line); n > 0 && line[n-1] == '\n' {
+		return bytes.TrimSuffix(line[:n-1], []byte("\r"))
 	}
-	if err := p.object(); err != nil {
-		return err
+	return line
+}
+
+// row takes a unit that must be one object and nothing else.
+func (p *parser) row(unit []byte) error {
+	p.rest = unit
+	err := p.fields()
+	if p.skipSpace(); err == nil && len(p.rest) > 0 {
+		err = p.expected("the end of the " + p.unit)
 	}
-	if p.skipSpace(); len(p.rest) > 0 {
-		return p.expected("the end of the line")
+	if err == nil {
+		err = p.out.EndRow()
+	}
+	if err != nil {
+		return p.out.Reject(unit, err)
 	}
 	return nil
 }
 
-func (p *parser) object() error {
+// fields reads an object into the row that is being built.
+func (p *parser) fields() error {
 	if !p.take('{') {
 		return p.expected("a JSON object")
 	}
@@ -78,7 +98,7 @@ func (p *parser) object() error {
 		}
 		guess = column + 1
 	}
-	return p.out.EndRow()
+	return nil
 }
 
 const noColumn = -1

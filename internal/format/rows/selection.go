@@ -319,7 +319,7 @@ func (r *Reader) FromFiles(places []Place, files [][]byte, each func(*Batch) err
 	defer func() { release() }()
 	for i, file := range files {
 		next := places[i].FirstRow
-		err := eachBlock(file, func(d *decoder, from *block) error {
+		err := eachBlock(file, r.source, func(d *decoder, from *block) error {
 			size, first := from.size(), next
 			next += table.RowID(from.rows)
 			if err := r.Reserve.replace(&release, 2*size); err != nil { // a long value is in both r.in and r.out

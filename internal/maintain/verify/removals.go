@@ -10,8 +10,18 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// rowLedger follows which rows a table has, by their ids, from the history and from the files.
+// rowLedger follows which rows, or which rejects, a table has, by their ids, from the history and from the files.
 type rowLedger struct {
+	head     table.Head
+	manifest *archive.Manifest
+	// erased says that the files may lack some rows of their versions.
+	erased bool
+	// inFile is how many rows the history has for each file, and file is how far it has got.
+	inFile []int64
+	file   int
+
+	// hasIDs is false if the ids of the stored or the removed rows could not be read.
+	hasIDs bool
 	// stored is the rows in the data files and the tail, and live those of them that reads show.
 	stored, live table.RowSet
 	// removed is the rows that the history names. That leaves out large removals that are archived.
@@ -21,8 +31,13 @@ type rowLedger struct {
 	exact bool
 }
 
-// openLedger reads the ids of the stored and the removed rows. It returns nil if it cannot.
-func (c *checker) openLedger(ctx context.Context, m *archive.Manifest) *rowLedger {
+// openLedger reads the ids of the stored and the removed rows.
+func (c *checker) openLedger(ctx context.Context, whole *archive.Manifest, content table.Content) *rowLedger {
+	snap, m := c.snap.Of(content), whole.Of(content)
+	l := &rowLedger{
+		head: snap.Head, manifest: m, erased: m.Removed.Erased > 0 || m.Removed.ExpiredAt > 0,
+		inFile: make([]int64, len(m.Files)), exact: whole.Trimmed == 0,
+	}
 	scanner := scan.New(scan.Config{Store: c.store, Archive: c.archive})
 	var stored table.RowSetBuilder
 	var end table.RowID
@@ -31,7 +46,7 @@ func (c *checker) openLedger(ctx context.Context, m *archive.Manifest) *rowLedge
 		ids, err := scanner.RowIDs(ctx, f)
 		if err != nil {
 			c.problemf("%v", err)
-			return nil
+			return l
 		}
 		if f.FirstRow < end {
 			c.problemf("%s: starts at row id %d, but the file before it ends at %d", f.Object, f.FirstRow, end-1)
@@ -39,26 +54,26 @@ func (c *checker) openLedger(ctx context.Context, m *archive.Manifest) *rowLedge
 		stored.AddSet(ids)
 		end = f.EndRow()
 	}
-	stored.AddRange(m.Head.NextRow, c.snap.Head.NextRow)
-	l := &rowLedger{stored: stored.Finish(), exact: m.Trimmed == 0}
+	stored.AddRange(m.Head.NextRow, snap.Head.NextRow)
+	l.stored = stored.Finish()
 
-	sets, err := scanner.Removed(ctx, &c.snap, m, c.snap.Head.Version)
+	sets, err := scanner.Removed(ctx, &snap, m, snap.Head.Version)
 	if err != nil {
 		// checkTail has told a lost pack from one that was archived and deleted meanwhile.
-		if _, archived := c.archive.RemovedAt(ctx, m, m.Through); archived != nil || !errors.Is(err, store.ErrNotFound) {
+		if _, archived := c.archive.RemovedAt(ctx, m, whole.Through); archived != nil || !errors.Is(err, store.ErrNotFound) {
 			c.problemf("%v", err)
 		}
-		return nil
+		return l
 	}
-	l.live = l.stored
+	l.live, l.hasIDs = l.stored, true
 	for _, removed := range sets {
 		if n := removed.Without(l.live).Len(); n > 0 {
 			c.problemf("%d rows are listed as removed twice, or are in no file", n)
 		}
 		l.live = l.live.Without(removed)
 	}
-	if l.live.Len() != c.snap.Head.Rows {
-		c.problemf("the head counts %d rows, but reads would show %d", c.snap.Head.Rows, l.live.Len())
+	if l.live.Len() != snap.Head.Rows {
+		c.problemf("the head counts %d rows, but reads would show %d", snap.Head.Rows, l.live.Len())
 	}
 	return l
 }
@@ -66,7 +81,7 @@ func (c *checker) openLedger(ctx context.Context, m *archive.Manifest) *rowLedge
 // checkRemoval checks that the rows which a version removed are out of sight.
 func (c *checker) checkRemoval(l *rowLedger, r *table.Record) {
 	d := r.Change.Removal
-	if l == nil || d == nil {
+	if !l.hasIDs || d == nil || d.Content != table.OfRows {
 		return
 	}
 	if n := d.Rows.And(l.live).Len(); n > 0 {
@@ -78,27 +93,47 @@ func (c *checker) checkRemoval(l *rowLedger, r *table.Record) {
 
 // closeLedger checks that each row was removed once, and that none is missing without cause.
 func (c *checker) closeLedger(l *rowLedger) {
-	if l == nil {
+	for i, f := range l.manifest.Files {
+		if f.Rows != l.inFile[i] && (!l.erased || l.hasIDs) {
+			c.problemf("%s: is listed with %d rows, but versions %d to %d have %d", f.Object, f.Rows, f.First, f.Last, l.inFile[i])
+		}
+	}
+	if !l.hasIDs {
 		return
 	}
 	removed := l.removed.Finish()
 	if removed.Len() != l.named {
 		c.problemf("%d rows were removed by more than one version", l.named-removed.Len())
 	}
-	if lost := table.RowRange(0, c.snap.Head.NextRow).Without(l.live).Without(removed); l.exact && !lost.IsEmpty() {
+	if lost := l.head.NextRow.Earlier().Without(l.live).Without(removed); l.exact && !lost.IsEmpty() {
 		c.problemf("%d rows, the first with id %d, are missing although no version removed them", lost.Len(), lost.At(0))
 	}
 }
 
-// checkPlace checks that those of a version's rows that have not been erased are in the first of
-// files, and counts them.
-func (c *checker) checkPlace(files []table.DataFile, r *table.Record, stored table.RowSet, inFile []int64) {
-	first, end := stored.Bounds()
-	switch {
-	case stored.IsEmpty():
-	case len(files) == 0 || files[0].First > r.Version || first < files[0].FirstRow || end > files[0].EndRow():
-		c.problemf("version %d: its rows are not in the data file that is listed for it", r.Version)
-	default:
-		inFile[0] += stored.Len()
+// checkPlace checks that those of an archived version's rows that have not been erased are in the
+// file that is listed for it, and counts them. It must be given the versions in order.
+func (c *checker) checkPlace(l *rowLedger, r *table.Record) {
+	files, first, end, count := l.manifest.Files, r.FirstRow, r.Head().NextRow, r.Rows()
+	if count > 0 && l.erased {
+		stored := l.stored.Within(first, end)
+		first, end = stored.Bounds()
+		count = stored.Len()
 	}
+	if count == 0 {
+		return
+	}
+	for l.file < len(files) && files[l.file].Last < r.Version {
+		l.file++
+	}
+	if l.file == len(files) || files[l.file].First > r.Version {
+		c.problemf("version %d: no data file holds its rows", r.Version)
+		return
+	}
+	switch f := &files[l.file]; {
+	case !l.erased && l.inFile[l.file] == 0 && f.FirstRow != first:
+		c.problemf("%s: is listed as starting at row id %d, but version %d starts at %d", f.Object, f.FirstRow, r.Version, first)
+	case l.erased && (first < f.FirstRow || end > f.EndRow()):
+		c.problemf("version %d: its rows are not in the data file that is listed for it", r.Version)
+	}
+	l.inFile[l.file] += count
 }

@@ -169,15 +169,19 @@ func (c *checker) checkWrite(ctx context.Context, w *table.Write) error {
 	if table.Checksum(b) != w.File.Checksum {
 		return fmt.Errorf("%s: wrong checksum in the %d bytes from %d", w.File.Object, w.File.Length, w.File.Offset)
 	}
-	if w.Rows == 0 {
+	if w.Rows+w.Rejects == 0 {
 		return nil // it has the ids of a removal, which openLedger reads
 	}
 	count, err := rows.Count(c.snap.Root.Schema, b)
-	if err != nil {
+	rejects, rejectsErr := rows.Count(table.RejectSchema, b)
+	if err := cmp.Or(err, rejectsErr); err != nil {
 		return fmt.Errorf("%s: %w", w.File.Object, err)
 	}
 	if count != w.Rows {
 		return fmt.Errorf("%s: holds %d rows of it, not %d", w.File.Object, count, w.Rows)
+	}
+	if rejects != w.Rejects {
+		return fmt.Errorf("%s: holds %d rejects of it, not %d", w.File.Object, rejects, w.Rejects)
 	}
 	return nil
 }
@@ -195,20 +199,26 @@ func (c *checker) checkChain(ctx context.Context, m *archive.Manifest) {
 		manifest   string
 		generation uint64
 		trimmed    = m.Trimmed > 0 // and so the generation is not known yet
-		file       int
-		inFile     = make([]int64, len(m.Files))
-		erased     = m.Removed.Erased > 0 || m.Removed.ExpiredAt > 0
+		ledgers    [len(table.Contents)]*rowLedger
 	)
-	ledger := c.openLedger(ctx, m)
+	for _, content := range table.Contents {
+		ledgers[content] = c.openLedger(ctx, m, content)
+	}
 	for r, err := range c.archive.History(ctx, c.snap, m.Trimmed) {
 		if err != nil {
 			c.problemf("%v", err)
 			return
 		}
-		if m.Trimmed == 0 || r.Version > m.Trimmed+1 {
-			c.checkFollows(&r, head)
+		for _, content := range table.Contents {
+			of := r.Of(content)
+			if m.Trimmed == 0 || r.Version > m.Trimmed+1 {
+				c.checkFollows(&of, head.Of(content))
+			}
+			c.checkRemoval(ledgers[content], &of)
+			if r.Version <= m.Through {
+				c.checkPlace(ledgers[content], &of)
+			}
 		}
-		c.checkRemoval(ledger, &r)
 		if head = r.Head(); r.Version == m.Through && m.Head != head {
 			c.problemf("%s: has the head %+v, but the history leads to %+v", c.snap.Root.Manifest, m.Head, head)
 		}
@@ -229,38 +239,14 @@ func (c *checker) checkChain(ctx context.Context, m *archive.Manifest) {
 		if r.Version <= m.Through && r.Kind != table.Checkpoint {
 			c.checkRemembered(ctx, &r)
 		}
-		added := r.Rows()
-		if added == 0 || r.Version > m.Through {
-			continue
-		}
-		for file < len(m.Files) && m.Files[file].Last < r.Version {
-			file++
-		}
-		if erased {
-			if ledger != nil {
-				c.checkPlace(m.Files[file:], &r, ledger.stored.Within(r.FirstRow, r.Head().NextRow), inFile[file:])
-			}
-			continue
-		}
-		if file < len(m.Files) && m.Files[file].First <= r.Version {
-			if f := &m.Files[file]; inFile[file] == 0 && f.FirstRow != r.FirstRow {
-				c.problemf("%s: is listed as starting at row id %d, but version %d starts at %d", f.Object, f.FirstRow, r.Version, r.FirstRow)
-			}
-			inFile[file] += added
-		} else {
-			c.problemf("version %d: no data file holds its rows", r.Version)
-		}
-	}
-	for i, f := range m.Files {
-		if f.Rows != inFile[i] && (!erased || ledger != nil) {
-			c.problemf("%s: is listed with %d rows, but versions %d to %d have %d", f.Object, f.Rows, f.First, f.Last, inFile[i])
-		}
 	}
 	if root := &c.snap.Root; root.Generation != generation && !trimmed || root.Name != c.report.Table || root.Dropped != 0 {
 		c.problemf("the name leads to the table %q, of generation %d and dropped in epoch %d, whose history has %d alterations",
 			root.Name, root.Generation, root.Dropped, generation)
 	}
-	c.closeLedger(ledger)
+	for _, l := range ledgers {
+		c.closeLedger(l)
+	}
 	if head != c.snap.Head {
 		c.problemf("the head is %+v, but the history leads to %+v", c.snap.Head, head)
 	}
@@ -311,9 +297,12 @@ func (c *checker) checkObjects(ctx context.Context, m *archive.Manifest) {
 	}
 	// The newest come first: they are the ones that a compaction will replace.
 	scanner := scan.New(scan.Config{Store: c.store})
-	for _, f := range slices.Backward(m.Files) {
-		c.report.DataFiles, c.report.Bytes = c.report.DataFiles+1, c.report.Bytes+f.Size
-		check(func() error { return scanner.Verify(ctx, c.snap.Root.Schema, f) })
+	for _, content := range table.Contents {
+		schema := c.snap.Of(content).Root.Schema
+		for _, f := range slices.Backward(m.Of(content).Files) {
+			c.report.DataFiles, c.report.Bytes = c.report.DataFiles+1, c.report.Bytes+f.Size
+			check(func() error { return scanner.Verify(ctx, schema, f) })
+		}
 	}
 	for _, x := range slices.Backward(archive.LookupIndexes(m.Files)) {
 		check(func() error { return scanner.VerifyIndex(ctx, m.Files, x) })

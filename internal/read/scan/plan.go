@@ -224,7 +224,7 @@ func (p *plan) writes(yield func(rows.Place, *table.Write) bool) {
 		}
 		place := rows.Place{Version: r.Version, FirstRow: r.FirstRow}
 		for j := range r.Writes {
-			if !yield(place, &r.Writes[j]) {
+			if r.Writes[j].Rows > 0 && !yield(place, &r.Writes[j]) {
 				return
 			}
 			place.FirstRow += table.RowID(r.Writes[j].Rows)

@@ -64,6 +64,7 @@ func (c *cursor) run(ctx context.Context) error {
 		if relocating != nil {
 			return relocating
 		}
+		src = src.of(c.source.content)
 		if GenerationOf(&src.Snapshot) != c.Generation {
 			return ErrAltered // The files that are left may lack a column that has been dropped.
 		}
@@ -74,7 +75,7 @@ func (c *cursor) run(ctx context.Context) error {
 		if c.found == nil && src.manifest.Removed.MayLack(&c.source.manifest.Removed, c.removedBy, c.next) {
 			return errErased
 		}
-		c.source, c.skip = src, append(slices.Clip(c.removed), table.RowRange(0, c.next))
+		c.source, c.skip = src, append(slices.Clip(c.removed), c.next.Earlier())
 	}
 }
 

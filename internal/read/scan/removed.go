@@ -110,6 +110,7 @@ func (s *Scanner) idsIn(ctx context.Context, files []table.DataFile, wanted func
 // Found is some rows that a table had at a version.
 type Found struct {
 	Table      table.ID
+	Content    table.Content
 	Generation uint64 // under which the conditions were read
 	Version    uint64
 	Epoch      table.Epoch
@@ -123,9 +124,9 @@ const checkSizeEvery = 8 << 10
 
 // Find returns the ids of the newest version's rows that match the conditions which where gives
 // for that version's root. It does not read a file whose bounds show that all its rows match.
-func (s *Scanner) Find(ctx context.Context, name string, where func(*table.Root) ([]string, error)) (Found, error) {
+func (s *Scanner) Find(ctx context.Context, name string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
 	return again(func() (Found, error) {
-		r, err := s.start(ctx, name, Query{Limit: -1})
+		r, err := s.start(ctx, name, Query{Content: content, Limit: -1})
 		if err != nil {
 			return Found{}, err
 		}
@@ -141,7 +142,7 @@ func (s *Scanner) Find(ctx context.Context, name string, where func(*table.Root)
 }
 
 func (r *Result) find(ctx context.Context) (Found, error) {
-	found := Found{Table: r.source.ID, Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
+	found := Found{Table: r.source.ID, Content: r.source.content, Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
 	whole, err := r.scanner.idsIn(ctx, r.source.manifest.Files, r.selection.MatchesFile)
 	if err != nil {
 		return found, err
@@ -177,6 +178,7 @@ func (s *Scanner) Refresh(ctx context.Context, name string, old Found) (Found, e
 		if err != nil {
 			return found, err
 		}
+		src = src.of(old.Content)
 		removed, err := s.Removed(ctx, &src.Snapshot, src.manifest, src.Head.Version)
 		if err != nil {
 			return found, err

@@ -91,6 +91,7 @@ func New(c Config) *Scanner {
 
 // Query is what a read asks for.
 type Query struct {
+	Content table.Content
 	Version *uint64  // nil for the newest
 	After   uint64   // only rows of later versions
 	Where   []string // COLUMN.OP.VALUE; all must hold
@@ -124,6 +125,7 @@ type Result struct {
 // source is where one look at the catalog found a table's rows.
 type source struct {
 	table.Snapshot
+	content   table.Content     // which is in the place of the rows, here and in the manifest
 	manifest  *archive.Manifest // empty if the read needs none of the archived versions
 	previewed *previewed
 }
@@ -146,6 +148,12 @@ func (s *Scanner) locate(ctx context.Context, name string, after uint64) (src so
 		}
 	}
 	return src, unavailable(err)
+}
+
+// of returns src, as locate has found it, with c in the place of the rows.
+func (src source) of(c table.Content) source {
+	src.Snapshot, src.manifest, src.content = src.Of(c), src.manifest.Of(c), c
+	return src
 }
 
 // relocate is locate for a table that a read has already found. Its name may have passed to
@@ -231,6 +239,7 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 	if err != nil {
 		return nil, err
 	}
+	src = src.of(q.Content)
 	r := &Result{Version: src.Head.Version, scanner: s, window: readWindow, source: src, after: q.After, left: q.Limit}
 	r.Generation = GenerationOf(&src.Snapshot)
 	if err := r.Generation.Check(q.Generation); err != nil {

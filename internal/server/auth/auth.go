@@ -2,6 +2,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"errors"
 	"fmt"
@@ -68,6 +69,12 @@ type Identity struct {
 	Name     string
 	Producer string // that the token is bound to, if any
 }
+
+// FirstTokenName stands for the token that is derived from the secret.
+const FirstTokenName = "first"
+
+// TokenName returns the name by which people know the holder's token.
+func (id Identity) TokenName() string { return cmp.Or(id.Name, FirstTokenName) }
 
 // Scope returns the name under which this holder's write is known to the table, or refuses it.
 // A bound token can neither use up nor find out any name but those of its own producer.

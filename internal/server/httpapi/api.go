@@ -59,7 +59,7 @@ type Scanner interface {
 
 // Remover deletes rows.
 type Remover interface {
-	Delete(ctx context.Context, tbl string, where []string, name table.Name, mayCommit func() error) (remove.Result, error)
+	Delete(ctx context.Context, tbl string, content table.Content, where []string, name table.Name, mayCommit func() error) (remove.Result, error)
 }
 
 // Archive reads a table's history, wherever each part of it is kept.

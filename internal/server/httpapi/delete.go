@@ -12,11 +12,20 @@ type deleteReceipt struct {
 	Table     string `json:"table"`
 	Version   uint64 `json:"version"`
 	Rows      int64  `json:"rows"`
+	Rejects   int64  `json:"rejects"` // that the table holds afterwards
 	Duplicate bool   `json:"duplicate"`
 }
 
-// deleteRows must keep the conditions out of logs: they are what someone wants erased.
 func (h *handler) deleteRows(w http.ResponseWriter, r *http.Request) error {
+	return h.delete(w, r, table.OfRows)
+}
+
+func (h *handler) deleteRejects(w http.ResponseWriter, r *http.Request) error {
+	return h.delete(w, r, table.OfRejects)
+}
+
+// delete must keep the conditions out of logs: they are what someone wants erased.
+func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.Content) error {
 	tbl, err := tableName(r)
 	if err != nil {
 		return err
@@ -39,11 +48,15 @@ func (h *handler) deleteRows(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer release()
+	where := p.values["where"]
+	if content == table.OfRejects {
+		where = rejectConditions(where)
+	}
 	// The token may be revoked during a long search.
-	result, err := h.Remover.Delete(r.Context(), tbl, p.values["where"], name, func() error { return h.open.stillValid(bearer(r)) })
+	result, err := h.Remover.Delete(r.Context(), tbl, content, where, name, func() error { return h.open.stillValid(bearer(r)) })
 	if err != nil {
 		return err
 	}
-	sendJSON(w, http.StatusOK, jsonType, deleteReceipt{tbl, result.Version, result.Rows, result.Duplicate})
+	sendJSON(w, http.StatusOK, jsonType, deleteReceipt{tbl, result.Version, result.Rows, result.Rejects, result.Duplicate})
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -38,12 +39,12 @@ type form struct {
 	parse   parser
 	rows    func(body []byte) int64 // at least as many as parse will make
 
-	ignoresUnknown bool
+	ignoresUnknown, diverts bool
 }
 
 func (h *handler) formOf(r *http.Request) (f form, err error) {
 	header := r.Header
-	options, err := parseOptions(r)
+	options, err := h.parseOptions(r, &f)
 	if err != nil {
 		return f, err
 	}
@@ -56,7 +57,7 @@ func (h *handler) formOf(r *http.Request) (f form, err error) {
 	default:
 		return f, fmt.Errorf("%w: Content-Encoding may be gzip or zstd", errMediaType)
 	}
-	f.rows, f.ignoresUnknown = countLines, len(options) > 0
+	f.rows = countLines
 	mediaType, _, _ := strings.Cut(header.Get("Content-Type"), ";")
 	switch strings.ToLower(strings.TrimSpace(mediaType)) {
 	case ndjsonType, "":
@@ -73,6 +74,9 @@ func (h *handler) formOf(r *http.Request) (f form, err error) {
 			return interchange.FromCSV(s, b, options...)
 		}
 	case arrowType:
+		if f.diverts {
+			return f, table.Invalidf("bad_rows=divert is for NDJSON, JSON and CSV: a row of Arrow has no bytes of its own to keep")
+		}
 		f.rows = interchange.ArrowRows
 		f.parse = func(ctx context.Context, s table.Schema, b []byte) (rows.File, error) {
 			return h.parseArrow(ctx, s, b, options)
@@ -84,19 +88,28 @@ func (h *handler) formOf(r *http.Request) (f form, err error) {
 	return f, nil
 }
 
-// parseOptions reads a write's one parameter. Others pass, since a misspelt one only makes the write stricter.
-func parseOptions(r *http.Request) ([]rows.Option, error) {
+// parseOptions reads a write's two parameters into f. Others pass, since a misspelt one only makes the write stricter.
+func (h *handler) parseOptions(r *http.Request, f *form) (options []rows.Option, err error) {
 	if r.URL.RawQuery == "" {
 		return nil, nil
 	}
-	switch given := strings.Join(r.URL.Query()["unknown"], ","); given {
-	case "", "refuse":
-		return nil, nil
-	case "ignore":
-		return []rows.Option{rows.IgnoreUnknown}, nil
-	default:
-		return nil, table.Invalidf("unknown must be ignore or refuse, not %.40q", given)
+	query := r.URL.Query()
+	relaxed := func(name, word string) bool {
+		given := strings.Join(query[name], ",")
+		if given != "" && given != "refuse" && given != word {
+			err = table.Invalidf("%s must be %s or refuse, not %.40q", name, word, given)
+		}
+		return given == word
 	}
+	f.ignoresUnknown, f.diverts = relaxed("unknown", "ignore"), relaxed("bad_rows", "divert")
+	if f.ignoresUnknown {
+		options = append(options, rows.IgnoreUnknown)
+	}
+	if err != nil || !f.diverts {
+		return options, err
+	}
+	sender, err := h.Auth.Identify(bearer(r))
+	return append(options, rows.Divert(sender.TokenName(), time.Now())), err
 }
 
 func (h *handler) parseArrow(ctx context.Context, schema table.Schema, body []byte, options []rows.Option) (rows.File, error) {

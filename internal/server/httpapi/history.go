@@ -25,11 +25,14 @@ type versionLine struct {
 	OldName string        `json:"old_name,omitempty"`
 	Removed *int64        `json:"removed,omitempty"` // by a delete or an expiry
 	Key     string        `json:"key,omitempty"`     // of a delete
+
+	RemovedRejects int64 `json:"removed_rejects,omitempty"`
 }
 
 type writeEntry struct {
-	Key  string `json:"key"`
-	Rows int64  `json:"rows"`
+	Key      string `json:"key"`
+	Rows     int64  `json:"rows"`
+	Rejected int64  `json:"rejected,omitempty"`
 }
 
 func lineOf(record table.Record) versionLine {
@@ -41,11 +44,13 @@ func lineOf(record table.Record) versionLine {
 		Ticket:  record.Ticket.String(),
 		Node:    record.Node,
 		Writes:  []writeEntry{},
+
+		RemovedRejects: record.RemovedOf(table.OfRejects),
 	}
 	switch record.Kind {
 	case table.Append:
 		for _, write := range record.Writes {
-			line.Writes = append(line.Writes, writeEntry{Key: write.Name.String(), Rows: write.Rows})
+			line.Writes = append(line.Writes, writeEntry{Key: write.Name.String(), Rows: write.Rows, Rejected: write.Rejects})
 		}
 	case table.AddColumn:
 		line.Column = &record.Change.Column

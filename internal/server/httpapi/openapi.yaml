@@ -240,6 +240,10 @@ paths:
           in: query
           description: What becomes of a field that is no column. With ignore it is dropped.
           schema: {type: string, enum: [refuse, ignore], default: refuse}
+        - name: bad_rows
+          in: query
+          description: What becomes of a bad row. With divert it is kept as a reject, and the others land. Not for Arrow.
+          schema: {type: string, enum: [refuse, divert], default: refuse}
         - name: Content-Encoding
           in: header
           schema: {type: string, enum: [identity, gzip, zstd]}
@@ -364,6 +368,61 @@ paths:
         "410": *refused
         "429": *later
         "503": *later
+
+  /v1/tables/{table}/rejects:
+    parameters: *table
+    get:
+      operationId: readRejects
+      summary: Stream the records that were acknowledged but could not be rows
+      parameters:
+        - *after
+        - name: where
+          in: query
+          description: &whereRejects FIELD.OP.VALUE, as for rows, on version, token or received_at. All must hold.
+          schema: {type: array, items: {type: string}}
+        - *limit
+      responses:
+        "200":
+          description: The rejects, oldest first.
+          headers: *versioned
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/Reject"}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "409": *refused
+        "429": *later
+        "503": *later
+    delete:
+      operationId: deleteRejects
+      summary: Delete the rejects that match, in one version (admin)
+      description: It works as a delete of rows does, and their bytes are erased in the same way.
+      parameters:
+        - name: where
+          in: query
+          required: true
+          description: *whereRejects
+          schema: {type: array, minItems: 1, items: {type: string}}
+        - name: Idempotency-Key
+          in: header
+          description: Remembered for at least 15 minutes.
+          schema: *name
+      responses:
+        "200":
+          description: The delete is durable. rows counts the rejects that this version removed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "422": *refused
+        "429": *later
+        "503": *later
+        "504": *unknown
 
   /v1/tables/{table}/versions:
     parameters: *table
@@ -587,7 +646,18 @@ components:
         table: {type: string}
         version: *count
         rows: *count
+        rejected: {type: integer, format: int64, description: "Of a write with bad_rows=divert: the rows that became rejects."}
+        rejects: {type: integer, format: int64, description: "Of a delete: how many rejects the table held after it."}
         duplicate: {type: boolean, description: "An earlier attempt had landed, in this version."}
+    Reject:
+      type: object
+      required: [version, token, received_at, error, record]
+      properties:
+        version: *count
+        token: {type: string, description: The name of the token that sent it.}
+        received_at: {type: string, format: date-time}
+        error: {type: string}
+        record: {description: "The bytes as sent, in base64, without the line's end. Null for a Kafka tombstone."}
     Version:
       type: object
       required: [version, parent, kind, time, ticket, node, writes]
@@ -607,6 +677,8 @@ components:
             properties:
               key: {type: string}
               rows: *count
+              rejected: *count
+        removed_rejects: *count
         column: {$ref: "#/components/schemas/Column"}
         was: {$ref: "#/components/schemas/Column"}
         name: {type: string}

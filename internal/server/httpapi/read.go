@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"context"
 	"net/http"
 	"strings"
 
@@ -43,6 +44,10 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set("Vary", "Accept")
+	return h.sendRows(ctx, w, s, mediaType, result)
+}
+
+func (h *handler) sendRows(ctx context.Context, w http.ResponseWriter, s *stream, mediaType string, result *scan.Result) error {
 	w.Header().Set(generationHeader, result.Generation.String())
 	s.describe(mediaType, result.Version)
 	return h.send(ctx, s, func(out *bufio.Writer) error {

@@ -33,6 +33,8 @@ func (h *handler) routes() []route {
 		{http.MethodPost, "/v1/tables/{table}/rows", auth.Append, h.write},
 		{http.MethodGet, "/v1/tables/{table}/rows", auth.Read, h.read},
 		{http.MethodDelete, "/v1/tables/{table}/rows", auth.Admin, h.deleteRows},
+		{http.MethodGet, "/v1/tables/{table}/rejects", auth.Read, h.readRejects},
+		{http.MethodDelete, "/v1/tables/{table}/rejects", auth.Admin, h.deleteRejects},
 		{http.MethodGet, "/v1/tables/{table}/versions", auth.Read, h.history},
 		{http.MethodPut, "/v1/tables/{table}", auth.Admin, h.createTable},
 		{http.MethodPost, "/v1/tables/{table}/columns", auth.Admin, h.addColumn},

@@ -67,7 +67,7 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		case acceptedFor != 0 && prepared.Table != 0 && prepared.Table != acceptedFor:
 			return table.ErrStale
 		case errors.Is(err, table.ErrInvalid) && prepared.Generation > 0 && name != (table.Name{}):
-			return h.recall(w, r, prepared, err)
+			return h.recall(w, r, form, prepared, err)
 		case err != nil:
 			return err
 		}
@@ -79,8 +79,11 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 			return err
 		}
 		receipt, err := h.Writes.Append(prepared)
+		if err == nil && receipt.Duplicate && form.diverts {
+			return h.sendRepeat(w, r, form, prepared, receipt.Version) // Other rows may have been bad then.
+		}
 		if err == nil {
-			sendReceipt(w, tbl, receipt, prepared.Rows)
+			sendReceipt(w, tbl, receipt, form, prepared.File)
 			return nil
 		}
 		if acceptedFor = prepared.Table; parses == 0 || !errors.Is(err, table.ErrStale) {
@@ -113,12 +116,16 @@ func (d *pendingDigest) wait() uint64 {
 
 // recall answers a named write whose rows do not fit an altered table. They may have fitted
 // when it was first sent, and then it is a duplicate.
-func (h *handler) recall(w http.ResponseWriter, r *http.Request, repeat write.Write, misfit error) error {
+func (h *handler) recall(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, misfit error) error {
 	version, err := h.Writes.Recall(repeat)
 	if err != nil || version == 0 {
 		return cmp.Or(err, misfit)
 	}
-	// Only the history knows how many rows it had.
+	return h.sendRepeat(w, r, form, repeat, version)
+}
+
+// sendRepeat answers with the counts of a write's first landing, which only the history knows.
+func (h *handler) sendRepeat(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, version uint64) error {
 	release, err := h.reads.Take(r.Context(), 1)
 	if err != nil {
 		return err
@@ -128,7 +135,6 @@ func (h *handler) recall(w http.ResponseWriter, r *http.Request, repeat write.Wr
 	if err != nil || snap.ID != repeat.Table {
 		return cmp.Or(err, table.ErrStale)
 	}
-	var count int64
 	for record, err := range h.Archive.History(r.Context(), snap, version-1) {
 		if errors.Is(err, table.ErrExpired) {
 			break // It has landed all the same, and none of its rows is left.
@@ -136,11 +142,11 @@ func (h *handler) recall(w http.ResponseWriter, r *http.Request, repeat write.Wr
 			return err
 		}
 		if i := slices.IndexFunc(record.Writes, func(w table.Write) bool { return w.Name == repeat.Name }); i >= 0 {
-			count = record.Writes[i].Rows
+			repeat.Rows, repeat.Rejects = record.Writes[i].Rows, record.Writes[i].Rejects
 		}
 		break
 	}
-	sendReceipt(w, repeat.TableName, table.Receipt{Version: version, Duplicate: true}, count)
+	sendReceipt(w, repeat.TableName, table.Receipt{Version: version, Duplicate: true}, form, repeat.File)
 	return nil
 }
 
@@ -218,11 +224,14 @@ func checkPrintable(header, value string) error {
 var jsonHeader = []string{jsonType}
 
 // sendReceipt spells the JSON by hand, which is safe because a table's name needs no escaping.
-func sendReceipt(w http.ResponseWriter, tbl string, receipt table.Receipt, rowCount int64) {
+func sendReceipt(w http.ResponseWriter, tbl string, receipt table.Receipt, form form, landed rows.File) {
 	b := append(make([]byte, 0, 80+len(tbl)), `{"table":"`...)
 	b = append(b, tbl...)
 	b = strconv.AppendUint(append(b, `","version":`...), receipt.Version, 10)
-	b = strconv.AppendInt(append(b, `,"rows":`...), rowCount, 10)
+	b = strconv.AppendInt(append(b, `,"rows":`...), landed.Rows, 10)
+	if form.diverts || landed.Rejects > 0 {
+		b = strconv.AppendInt(append(b, `,"rejected":`...), landed.Rejects, 10)
+	}
 	b = strconv.AppendBool(append(b, `,"duplicate":`...), receipt.Duplicate)
 	w.Header()["Content-Type"] = jsonHeader
 	_, _ = w.Write(append(b, "}\n"...)) // a client that has gone will ask again

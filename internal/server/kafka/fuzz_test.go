@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"io"
 	"net"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -131,7 +129,7 @@ func FuzzConnection(f *testing.F) {
 }
 
 // FuzzRecords starts behind the checksum, which FuzzConnection seldom gets past. Whatever is
-// accepted must have the values that kmsg finds, and make one row of each.
+// accepted must have the values that kmsg finds, and make one row or reject of each.
 func FuzzRecords(f *testing.F) {
 	records := sample(-1, 0).Encode()[61:]
 	f.Add(records, uint8(uncompressed), uint8(2))
@@ -146,21 +144,20 @@ func FuzzRecords(f *testing.F) {
 				t.Fatalf("it came to %d bytes", len(records))
 			}
 		}
-		lines, linesErr := toLines(bytes.Clone(records), int32(count))
-		if err != nil || linesErr != nil {
+		values, valuesErr := toValues(bytes.Clone(records), int32(count))
+		if err != nil || valuesErr != nil {
 			return
 		}
-		if file, err := rows.FromNDJSON(schema, lines); err == nil && file.Rows != int64(count) {
-			t.Fatalf("%d records made %d rows", count, file.Rows)
+		if file, err := rows.FromRecords(schema, eachValue(values), rows.Divert("t", time.Now())); err != nil && count > 0 || file.Rows+file.Rejects != int64(count) {
+			t.Fatalf("%d records made %d rows and %d rejects: %v", count, file.Rows, file.Rejects, err)
 		}
-		for line := range bytes.Lines(lines) {
+		for value := range eachValue(values) {
 			length, n := binary.Varint(records)
 			var record kmsg.Record
 			_ = record.ReadFrom(records[:n+int(length)]) // It may fail in the headers, which come after the value.
 			records = records[n+int(length):]
-			var compact bytes.Buffer
-			if json.Compact(&compact, record.Value); string(line) != strings.Trim(string(record.Value), " \t\r\n")+"\n" && string(line) != compact.String()+"\n" {
-				t.Fatalf("the value %q became %q", record.Value, line)
+			if !bytes.Equal(value, record.Value) || (value == nil) != (record.Value == nil) {
+				t.Fatalf("the value %q became %q", record.Value, value)
 			}
 		}
 	})

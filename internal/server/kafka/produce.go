@@ -2,8 +2,6 @@ package kafka
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -181,15 +179,21 @@ func (a *admitted) release() {
 	a.undo = nil
 }
 
-// prepare sets the table and the digest even if the rows do not fit the table's columns.
+// prepare sets the table and the digest even if the batch has more values than a write may.
 func (c *conn) prepare(name string, records *kmsg.RecordBatch, share *admitted) (write.Write, error) {
 	body, err := c.expand(records, share)
 	if err == nil {
-		body, err = toLines(body, records.NumRecords)
+		body, err = toValues(body, records.NumRecords)
 	}
 	if err != nil {
 		return write.Write{}, err
 	}
+	sender, err := c.Auth.Identify(c.token)
+	if err != nil {
+		return write.Write{}, err
+	}
+	// A batch that failed for a bad record would make its producer lose or double good ones.
+	divert := rows.Divert(sender.TokenName(), time.Now())
 	w, err := c.Writes.Prepare(c.ctx, name, func(schema table.Schema) (rows.File, error) {
 		if sparse := bodies.IsSparse(int64(records.NumRecords), len(schema), len(body)); sparse || len(body) > largeBatch {
 			places := c.large
@@ -203,11 +207,8 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, share *admitted) 
 			defer release()
 			defer tuning.Busy()()
 		}
-		return rows.FromNDJSON(schema, body)
+		return rows.FromRecords(schema, eachValue(body), divert)
 	})
-	if errors.Is(err, table.ErrInvalid) {
-		err = fmt.Errorf("the batch was not written; counting each record as a line, %w", err)
-	}
 	// Of the values alone, since a producer may compress a batch differently when it sends it again.
 	w.Digest = table.Digest(body)
 	return w, err

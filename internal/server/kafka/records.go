@@ -2,10 +2,10 @@ package kafka
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
@@ -133,34 +133,35 @@ func readInto(buffer []byte, r io.Reader) ([]byte, error) {
 	}
 }
 
-// toLines turns count records into one line each, in place. Keys, headers and timestamps are dropped.
+// toValues turns count records into their values, each after its length, in place. Keys, headers and
+// timestamps are dropped.
 //
 // It walks the records itself because kmsg.Record makes a struct of 40 bytes for a header that may
 // have taken two. FuzzRecords holds it against kmsg.
-func toLines(records []byte, count int32) ([]byte, error) {
-	all, lines := kbin.Reader{Src: records}, records[:0]
+func toValues(records []byte, count int32) ([]byte, error) {
+	all, values := kbin.Reader{Src: records}, records[:0]
 	for i := range count {
 		r := kbin.Reader{Src: all.Span(int(all.Varint()))}
 		r.Int8()    // attributes
 		r.Varlong() // timestamp
 		r.Varint()  // offset
 		r.VarintBytes()
-		value := bytes.Trim(r.VarintBytes(), " \t\r\n")
+		value := r.VarintBytes()
 		if !r.Ok() {
 			return nil, table.Invalidf("record %d of the batch is cut off", i+1)
 		}
-		if bytes.IndexByte(value, '\n') >= 0 {
-			var compact bytes.Buffer
-			_ = json.Compact(&compact, value) // which leaves nothing if that is no JSON
-			value = compact.Bytes()
-		}
-		if len(value) == 0 {
-			return nil, table.Invalidf("record %d of the batch: its value must be a JSON object", i+1)
-		}
-		lines = append(append(lines, value...), '\n') // shorter than the record, so it overwrites no later one
+		values = kbin.AppendVarintBytes(values, value) // shorter than the record, so it overwrites no later one
 	}
 	if len(all.Src) > 0 {
 		return nil, table.Invalidf("the batch has more records than it says")
 	}
-	return lines, nil
+	return values, nil
+}
+
+// eachValue yields what toValues has kept. A tombstone's value is nil.
+func eachValue(values []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for r := (kbin.Reader{Src: values}); len(r.Src) > 0 && yield(r.VarintBytes()); {
+		}
+	}
 }

@@ -93,7 +93,7 @@ func (v *vetting) judgeRemoval(t *tableState, w *waiting) (outcome Outcome, wait
 		w.doubted = true // Its sender may have seen a newer head than ours.
 		t.distrust()
 		return 0, true
-	case asked.Seen > t.head.Version || end > t.head.NextRow || asked.Large != (w.Write.File.Length > 0):
+	case asked.Seen > t.head.Version || end > t.head.Of(asked.Content).NextRow || asked.Large != (w.Write.File.Length > 0):
 		return Invalid, false
 	case asked.Due > v.m.now.Wall:
 		return 0, true // Rows expire only when the holder's clock agrees with the sender's.

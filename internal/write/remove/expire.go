@@ -1,6 +1,7 @@
 package remove
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -10,14 +11,24 @@ import (
 
 var errNoRule = errors.New("the table has no retention rule")
 
-// Expire removes the rows that are too old at the time now by a table's retention rule, and
+// Expire removes the rows and the rejects that are too old at the time now by a table's retention rule, and
 // returns whether there were any. It makes no version otherwise.
-func (r *Remover) Expire(ctx context.Context, tableName string, now time.Time) (expired bool, err error) {
+func (r *Remover) Expire(ctx context.Context, tableName string, now time.Time) (bool, error) {
+	rows, rowsErr := r.expire(ctx, tableName, table.OfRows, now)
+	rejects, rejectsErr := r.expire(ctx, tableName, table.OfRejects, now)
+	return rows || rejects, cmp.Or(rowsErr, rejectsErr)
+}
+
+func (r *Remover) expire(ctx context.Context, tableName string, content table.Content, now time.Time) (expired bool, err error) {
 	for {
 		removal := table.Removal{Due: now.UnixMicro()}
-		found, err := r.Scanner.Find(ctx, tableName, func(root *table.Root) ([]string, error) {
+		found, err := r.Scanner.Find(ctx, tableName, content, func(root *table.Root) ([]string, error) {
 			i := root.Schema.Field(root.Retention.Field)
-			if removal.Rule = root.Retention; i < 0 {
+			if content == table.OfRejects {
+				i = table.RejectReceivedAt
+			}
+			removal.Rule = root.Retention
+			if removal.Rule.IsZero() || i < 0 {
 				return nil, errNoRule
 			}
 			return []string{olderThan(root.Schema[i], now.Add(-root.Retention.Keep))}, nil

@@ -28,7 +28,7 @@ import (
 
 // Scanner is what removing needs of *scan.Scanner.
 type Scanner interface {
-	Find(ctx context.Context, name string, where func(*table.Root) ([]string, error)) (scan.Found, error)
+	Find(ctx context.Context, name string, content table.Content, where func(*table.Root) ([]string, error)) (scan.Found, error)
 	Refresh(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 }
 
@@ -82,14 +82,17 @@ const (
 type Result struct {
 	table.Receipt
 	Rows int64
+	// Rejects is how many the table held after that version.
+	Rejects int64
 }
 
 var errTooMany = table.Invalidf("the conditions match more scattered rows than one version can name, which is about a million; " +
 	"add a condition, such as a range of time, and delete them in several steps")
 
-// Delete removes the rows that match all the conditions, in one version. If name is not zero, a
+// Delete removes the rows, or the rejects, that match all the conditions, in one version. If name is not zero, a
 // repeat gets the first answer. mayCommit is asked once the search is over.
-func (r *Remover) Delete(ctx context.Context, tableName string, where []string, name table.Name, mayCommit func() error) (Result, error) {
+func (r *Remover) Delete(ctx context.Context, tableName string, content table.Content, where []string, name table.Name, mayCommit func() error,
+) (Result, error) {
 	if len(where) == 0 {
 		return Result{}, table.Invalidf("a delete needs at least one where=COLUMN.OP.VALUE")
 	}
@@ -99,7 +102,7 @@ func (r *Remover) Delete(ctx context.Context, tableName string, where []string, 
 	// If the table is altered meanwhile, the conditions may mean something else, and are read again.
 	var first table.ID
 	for range maxAttempts {
-		found, err := r.Scanner.Find(ctx, tableName, func(*table.Root) ([]string, error) { return where, nil })
+		found, err := r.Scanner.Find(ctx, tableName, content, func(*table.Root) ([]string, error) { return where, nil })
 		switch {
 		case errors.Is(err, scan.ErrAltered):
 			continue
@@ -135,7 +138,7 @@ func (r *Remover) deleteFound(ctx context.Context, tableName string, found scan.
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
 	defer cancel()
-	var landed *table.Removal
+	var landed table.Record
 	if err == nil {
 		if landed, err = r.landed(ctx, found.Table, receipt.Version); err != nil {
 			err = fmt.Errorf("%w: it has landed, but its record could not be read: %w", table.ErrOutcomeUnknown, err)
@@ -144,16 +147,16 @@ func (r *Remover) deleteFound(ctx context.Context, tableName string, found scan.
 	if errors.Is(err, table.ErrOutcomeUnknown) {
 		return Result{}, err
 	}
-	if receipt.Duplicate = err == nil && landed.Marker != removal.Marker; err != nil || receipt.Duplicate {
+	if receipt.Duplicate = err == nil && landed.Change.Removal.Marker != removal.Marker; err != nil || receipt.Duplicate {
 		_ = r.Store.Delete(ctx, []string{removal.Marker}) // if it stays, a restore may warn without cause
 	}
 	if receipt.Duplicate {
-		err = r.checkRepeat(ctx, landed, where, found.Rows)
+		err = r.checkRepeat(ctx, landed.Change.Removal, where, found)
 	}
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{receipt, landed.Count}, nil
+	return Result{receipt, landed.Change.Removal.Count, landed.Rejects.Held}, nil
 }
 
 // commit lands a removal of those of the rows found that are still there.
@@ -168,7 +171,7 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 	}
 	defer r.sending.Release(weight)
 	for attempt := 1; ; attempt++ {
-		removal.Rows, removal.Seen = found.Rows, found.Version
+		removal.Content, removal.Rows, removal.Seen = found.Content, found.Rows, found.Version
 		receipt, err := r.Writes.Remove(found.Table, found.Generation, name, kind, removal)
 		if attempt == 1 && !errors.Is(err, write.ErrOutdated) || err == nil || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrStale) {
 			return receipt, err
@@ -183,29 +186,32 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 	}
 }
 
-// landed returns what a version removed.
-func (r *Remover) landed(ctx context.Context, id table.ID, version uint64) (*table.Removal, error) {
+// landed returns the record of a delete.
+func (r *Remover) landed(ctx context.Context, id table.ID, version uint64) (table.Record, error) {
 	snap, err := r.Catalog.ReadID(ctx, id, version-1)
 	if err != nil {
-		return nil, err
+		return table.Record{}, err
 	}
 	for record, err := range r.Archive.History(ctx, snap, version-1) {
 		if err != nil || record.Kind == table.Delete {
-			return record.Change.Removal, err
+			return record, err
 		}
 		break
 	}
-	return nil, fmt.Errorf("%w: version %d is no delete", table.ErrMalformed, version)
+	return table.Record{}, fmt.Errorf("%w: version %d is no delete", table.ErrMalformed, version)
 }
 
 // checkRepeat fails if a delete that landed had other conditions.
-func (r *Remover) checkRepeat(ctx context.Context, first *table.Removal, where []string, matches table.RowSet) error {
+func (r *Remover) checkRepeat(ctx context.Context, first *table.Removal, where []string, matches scan.Found) error {
+	if first.Content != matches.Content {
+		return table.ErrNameReused
+	}
 	key, err := r.Store.Get(ctx, first.Marker, 0, -1)
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		// The marker outlives the time for which a key must be remembered, but an idle table
 		// remembers longer. The first answer will do only if it is true that no such row is left.
-		if matches.IsEmpty() {
+		if matches.Rows.IsEmpty() {
 			return nil
 		}
 		return fmt.Errorf("%w, or too long ago to compare the two", table.ErrNameReused)

@@ -1,0 +1,75 @@
+package rows
+
+import (
+	"errors"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Option changes how a body is parsed.
+type Option struct {
+	ignoreUnknown bool
+
+	divert     bool
+	token      string
+	receivedAt int64
+}
+
+// IgnoreUnknown drops the fields that are no column, instead of refusing them. See File.Dropped.
+var IgnoreUnknown = Option{ignoreUnknown: true}
+
+// Divert keeps each bad row as a reject, instead of refusing the write. token is the name of the sender's.
+func Divert(token string, receivedAt time.Time) Option {
+	return Option{divert: true, token: token, receivedAt: receivedAt.UnixMicro()}
+}
+
+// overLimit is an error of a whole write, which no row is to blame for.
+type overLimit struct{ error }
+
+func (e overLimit) Unwrap() error { return e.error }
+
+// Diverts reports whether b was made with Divert.
+func (b *Builder) Diverts() bool { return b.diversion.divert }
+
+// Reject gives up the row that is being built, because of cause. If b diverts, it keeps the row's
+// bytes as a reject, and can go on. Otherwise it returns cause. A nil record is kept as a null.
+func (b *Builder) Reject(record []byte, cause error) error {
+	if !b.Diverts() || errors.As(cause, new(overLimit)) {
+		return cause
+	}
+	for i := range b.batch.Columns {
+		b.batch.Columns[i].truncate(b.batch.Rows)
+	}
+	if b.rejects == nil {
+		b.rejects = NewBuilder(table.RejectSchema)
+	}
+	columns := b.rejects.batch.Columns
+	columns[table.RejectToken].addBytes([]byte(b.diversion.token))
+	columns[table.RejectReceivedAt].addInt(b.diversion.receivedAt)
+	columns[table.RejectError].addBytes([]byte(strings.ToValidUTF8(cause.Error(), "\uFFFD")))
+	if record != nil {
+		columns[table.RejectRecord].addBytes(record)
+	}
+	return b.rejects.EndRow()
+}
+
+// isOf reports whether a block has rows of s. A write's rejects are in blocks of their own.
+func (b *block) isOf(s table.Schema) bool {
+	hasRejects := len(b.columns) > 0 && b.columns[0].id >= table.FirstRejectField
+	wantsRejects := len(s) > 0 && s[0].ID == table.FirstRejectField
+	return hasRejects == wantsRejects
+}
+
+// FromRecords makes the file of one write from records that are each one JSON object.
+func FromRecords(s table.Schema, records iter.Seq[[]byte], options ...Option) (File, error) {
+	p := newParser(s, "record", options)
+	for record := range records {
+		if err := p.row(record); err != nil {
+			return File{}, err
+		}
+	}
+	return p.out.File()
+}

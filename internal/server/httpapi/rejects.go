@@ -1,0 +1,55 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// rejectVersion is what clients call the table.VersionColumn of a reject.
+const rejectVersion = "version"
+
+var rejectsParameters = []string{"after", "where", "limit"}
+
+func (h *handler) readRejects(w http.ResponseWriter, r *http.Request) error {
+	name, err := tableName(r)
+	if err != nil {
+		return err
+	}
+	p := parseParameters(r, rejectsParameters...)
+	q := scanQuery(p)
+	if p.err != nil {
+		return p.err
+	}
+	q.Content, q.Where, q.Generation = table.OfRejects, rejectConditions(q.Where), r.Header.Get(generationHeader)
+	q.Columns = []string{table.VersionColumn}
+	for _, c := range table.RejectSchema {
+		q.Columns = append(q.Columns, c.Name)
+	}
+	ctx, s := newStream(w, r)
+	release, err := h.reads.Take(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	result, err := h.Scanner.Open(ctx, name, q)
+	if err != nil {
+		return err
+	}
+	result.Schema = slices.Clone(result.Schema)
+	result.Schema[0].Name = rejectVersion
+	return h.sendRows(ctx, w, s, ndjsonType, result)
+}
+
+// rejectConditions spells a client's conditions on rejects as the scanner takes them.
+func rejectConditions(where []string) (conditions []string) {
+	for _, text := range where {
+		if rest, ok := strings.CutPrefix(text, rejectVersion+"."); ok {
+			text = table.VersionColumn + "." + rest
+		}
+		conditions = append(conditions, text)
+	}
+	return conditions
+}
