@@ -41,6 +41,8 @@ type Receipt struct {
 	Table   string `json:"table"`
 	Version uint64 `json:"version"`
 	Rows    int64  `json:"rows"`
+	// Rejects is set by a delete, which does not search them: it is how many the table holds.
+	Rejects int64 `json:"rejects,omitempty"`
 	// Duplicate means that an earlier attempt had landed already, in Version.
 	Duplicate bool `json:"duplicate"`
 }

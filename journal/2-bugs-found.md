@@ -105,3 +105,9 @@
 | When deletes and writes together needed more than `--put-budget`, two or three uploaders each ran up an overdraft, and the excess was reported too low. | 10,000 seeds of the simulator with deletes: 1926, 3261, 4888 and six more | A node that exhausts its overdraft reports that too. Several overdrafts of which none is exhausted would still go unreported. |
 | On a catalog that took about 500 ms, a table's changes took turns with its writes, and one waited for more than 15 s. | the same: seeds 432, 1582 and 5706 with alterations | A swap holds a table's writes and then one change. Changes of one table still land one to a swap. |
 | A wrong password for the catalog was retried for 4 s, and could then be reported as a timeout. | `TestOwnEtcdWithAPassword`, on a busy machine | It is not retried. |
+
+## Round 3
+
+| what went wrong | found by | the fix, and its test |
+| --- | --- | --- |
+| One bad record failed its whole Kafka batch. Producers then lost the good records with it, doubled others, or failed every later send, and no node logged anything. | an independent check with real producers | The record is [kept as a reject](r3-1-rejects.md), counted and logged. `TestBadRecordsAreKeptOnceAndFailNoBatch` |

@@ -121,3 +121,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Deletes, erasure and retention](r2-6-deletes.md): exact counts without retries, a digest that can be shredded, and where values hide.
 - [A table of real age](r2-6-old-tables.md): one index over many files, and why Iceberg still has one manifest.
 - [Dropping and renaming tables and columns](r2-6-drop-and-rename.md): generations, a condition that must stay false, and duplicates from a dropped table.
+
+## Round 3
+
+- [Rejects](r3-1-rejects.md): a second table inside the first, which shares its versions and all its code.

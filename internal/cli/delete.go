@@ -37,6 +37,9 @@ func (s *Session) Delete(ctx context.Context, name string, filters []string, con
 	}
 	return s.show(receipt, func() error {
 		_, err := fmt.Fprintf(s.Out, "Deleted %s from %s, in version %d.\n", count(receipt.Rows, "row"), receipt.Table, receipt.Version)
+		if err == nil && receipt.Rejects > 0 {
+			_, err = fmt.Fprintf(s.Out, "It also holds %s, which a delete of rows does not search.\n", count(receipt.Rejects, "reject"))
+		}
 		return err
 	})
 }

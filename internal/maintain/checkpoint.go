@@ -131,37 +131,31 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 // next with the records' history and names.
 func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, parts []part, taken int, next *archive.Manifest) error {
 	group, ctx := errgroup.WithContext(ctx)
-	parts = slices.DeleteFunc(parts, func(c part) bool { return c.rows == 0 })
 	group.SetLimit(m.Limits.atOnce(parts))
-	files := make([]table.DataFile, len(parts))
-	for i, c := range parts {
-		group.Go(func() (err error) {
-			weight := min(max(c.bytes, m.partBudget/maxPartsAtOnce), m.partBudget)
-			if err := m.partBytes.Acquire(ctx, weight); err != nil {
+	var files [len(table.Contents)][]table.DataFile
+	for _, content := range table.Contents {
+		parts := slices.DeleteFunc(slices.Clone(parts), func(c part) bool { return c.counts[content] == 0 })
+		files[content] = make([]table.DataFile, len(parts))
+		for i, c := range parts {
+			group.Go(func() (err error) {
+				weight := min(max(c.bytes, m.partBudget/maxPartsAtOnce), m.partBudget)
+				if err := m.partBytes.Acquire(ctx, weight); err != nil {
+					return err
+				}
+				defer m.partBytes.Release(weight)
+				of := table.Snapshot{ID: snap.ID, Root: snap.Root, Tail: c.records, Epoch: snap.Epoch}.Of(content)
+				files[content][i], err = m.compactRows(ctx, &of, nil, of.Tail, c.counts[content])
 				return err
-			}
-			defer m.partBytes.Release(weight)
-			files[i], err = m.compactRows(ctx, snap, nil, c.records, c.rows)
-			return err
-		})
-	}
-	// Rejects are few, so each part's would make a very small file.
-	var rejects []table.DataFile
-	if count := snap.Tail[taken-1].Rejects.Received - next.Head.Rejects.Received; count > 0 {
-		group.Go(func() error {
-			of := snap.Of(table.OfRejects)
-			f, err := m.compactRows(ctx, &of, nil, of.Tail[:taken], count)
-			rejects = append(rejects, f)
-			return err
-		})
+			})
+		}
 	}
 	addition := archive.NewAddition(snap.Tail[:taken])
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	next.Extend(snap, taken, files, addition)
-	of := next.Of(table.OfRejects)
-	of.Files = append(of.Files, rejects...)
+	next.Extend(snap, taken, files[table.OfRows], addition)
+	rejects := next.Of(table.OfRejects)
+	rejects.Files = append(rejects.Files, files[table.OfRejects]...)
 	return nil
 }
 

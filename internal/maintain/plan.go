@@ -63,11 +63,12 @@ var DefaultLimits = Limits{
 	GraceEpochs: archive.GraceEpochs, PackGraceEpochs: PackGraceEpochs,
 }
 
-// part is a stretch of a tail that becomes one file, if it has any rows.
+// part is a stretch of a tail that becomes one file for each content of which it has any.
 type part struct {
-	records     []table.Record
-	rows, bytes int64
-	weight      int64 // see table.Write.Weight
+	records []table.Record
+	counts  [len(table.Contents)]int64
+	bytes   int64
+	weight  int64 // see table.Write.Weight
 }
 
 // slow reports whether c was cut for its footer, and so takes long for its bytes.
@@ -92,7 +93,9 @@ func (l *Limits) parts(tail []table.Record, columns int) (parts []part, taken in
 		start := taken
 		for writes := 0; taken < len(tail) && writes < l.PartWrites && c.weight < l.PartBytes; taken++ {
 			for _, w := range tail[taken].Writes {
-				writes, c.rows, c.bytes, c.weight = writes+1, c.rows+w.Rows, c.bytes+w.File.Length, c.weight+w.Weight(columns)
+				writes, c.bytes, c.weight = writes+1, c.bytes+w.File.Length, c.weight+w.Weight(columns)
+				c.counts[table.OfRows] += w.Rows
+				c.counts[table.OfRejects] += w.Rejects
 			}
 		}
 		c.records = tail[start:taken]

@@ -36,7 +36,7 @@ func (f *DataFile) Weight() int64 { return max(f.Size, 32*f.Footer.Length) }
 // Weight is the write's stored size, or more if it fills many row groups of a table of so many columns.
 // That comes to about a kilobyte for each entry that it adds to a footer.
 func (w *Write) Weight(columns int) int64 {
-	return max(w.File.Length, int64(columns)*(w.Rows+w.DataSize/3000)/2)
+	return max(w.File.Length, (int64(columns)*(w.Rows+w.DataSize/3000)+int64(len(RejectSchema))*w.Rejects)/2)
 }
 
 // EndRow returns the id after that of f's last row.

@@ -53,17 +53,16 @@ def test_a_producer_without_idempotence_keeps_its_order(cluster, client):
 
 @each_client
 @pytest.mark.parametrize("idempotence", ["true", "false"])
-def test_bad_records_fail_their_batches_and_no_others(cluster, client, idempotence):
+def test_bad_records_become_rejects_and_fail_no_batch(cluster, client, idempotence):
     table = cluster.create()
     p = client(cluster, table, {"batch.size": 500, "enable.idempotence": idempotence})
     bad = {0, 700, 730, 1501}
     for i in range(2000):
         p.send_row(i % 2, i in bad)
     until("all is answered", lambda: len(p.answers) == p.sent, 15)  # no batch waits out its 20 s for one that has failed
-    errors = check(cluster, table, p)
-    assert bad <= errors.keys() and len(errors) < 100
-    assert all("InvalidRecord" in e or "INVALID_RECORD" in e for e in errors.values())
-    assert client is Librdkafka or 'column "n"' in errors[700]  # librdkafka does not pass the text on
+    assert not any([p.answers.pop(n) for n in bad]) and not check(cluster, table, p)
+    rejects = cluster.call("GET", f"/v1/tables/{table}/rejects")
+    assert len(rejects) == len(bad) and all('column "n"' in r["error"] for r in rejects)
 
 
 def test_exactly_once_and_in_order_through_a_kill_and_a_pause(tmp_path):

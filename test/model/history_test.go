@@ -19,8 +19,8 @@ type historyLine struct {
 }
 
 type historyWrite struct {
-	Key  string
-	Rows int
+	Key            string
+	Rows, Rejected int
 }
 
 func (r *run) history(node, parameters string) (lines []historyLine) {

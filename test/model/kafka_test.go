@@ -21,6 +21,8 @@ func (r *run) produce() {
 		b.Values = append(b.Values, r.random.NDJSON(columns, rows[i:i+1]))
 		size += len(b.Values[i]) + 16
 	}
+	w := &write{rows: byID[:len(b.Values)]}
+	b.Values, w.rejects = r.spoil(b.Values, "")
 	codec := data.Pick(r.random, kgo.NoCompression(), kgo.GzipCompression(), kgo.SnappyCompression(), kgo.Lz4Compression(), kgo.ZstdCompression())
 	if compressor, _ := kgo.DefaultCompressor(codec); compressor != nil {
 		b.Compress = func(records []byte) ([]byte, int16) {
@@ -54,6 +56,7 @@ func (r *run) produce() {
 	if len(line.Writes) != 1 || versions[0] != line.Version || versions[len(versions)-1] != line.Version {
 		r.Fatalf("a batch was acknowledged in versions %v, and made %+v", versions, line)
 	}
-	r.appended(&write{key: line.Writes[0].Key, rows: byID[:len(b.Values)], version: line.Version})
+	w.key, w.version = line.Writes[0].Key, line.Version
+	r.appended(w)
 	r.reached.add("Kafka batches", 1)
 }

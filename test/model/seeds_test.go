@@ -90,7 +90,7 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 	}
 	// The test must not go on passing once it no longer gets as far as these.
 	for _, event := range []string{"await a checkpoint", "data files", "writes that shared a version", "reads with rows", "Kafka batches", "bounds", "widened columns",
-		"deletes with rows", "position deletes", "erasures", "expiries"} {
+		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects"} {
 		if reached.counts[event] == 0 {
 			t.Errorf("no seed reached %q", event)
 		}
@@ -124,6 +124,9 @@ type run struct {
 	firstColumns, lastID int      // how many columns it began with, and has ever had
 	oldNames             []string // that columns have had, and none has now
 
+	spoiler *data.Random // see rejects_test.go
+	rejects []reject     // that the table holds
+
 	writes    int // how many have been named
 	valueRoom int // how many more values may be written, which bounds the run's time
 	longBytes int // of long values in each write
@@ -133,6 +136,9 @@ func newRun(t *testing.T, s *site, seed uint64, reached *tally) *run {
 	r := &run{T: t, site: s, random: data.NewRandom(seed), table: fmt.Sprint("seed_", seed), reached: reached}
 	r.valueRoom = data.Pick(r.random, 1000, 1000, 20_000, 20_000, 60_000, 60_000, 150_000, 150_000)
 	r.longBytes = data.Pick(r.random, 0, 0, 2000, 100_000)
+	if seed%4 >= 2 {
+		r.spoiler = new(data.NewRandom(^seed))
+	}
 	// A few runs fill row groups, which takes some megabytes.
 	if r.random.OneIn(40) {
 		r.valueRoom = 1_500_000
@@ -179,6 +185,7 @@ func (r *run) play() {
 func (r *run) step(op operation) {
 	r.note("%s", op.name)
 	op.do(r)
+	r.tendRejects()
 	r.reached.add(op.name, 1)
 }
 

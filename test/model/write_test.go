@@ -54,7 +54,8 @@ type write struct {
 	request
 	key     string
 	rows    []data.Row // by column id
-	version uint64     // once it has landed
+	rejects [][]byte
+	version uint64 // once it has landed
 }
 
 // drawRows draws up to most rows for some of the columns. The second result has them by column id.
@@ -106,9 +107,9 @@ func (r *run) withUnknownColumn(columns []data.Column, rows []data.Row) ([]data.
 
 func (r *run) newWrite(columns []data.Column, rows, byID []data.Row) *write {
 	r.writes++
-	path := "/rows"
+	path := "/rows?"
 	if r.random.OneIn(4) {
-		path += "?unknown=ignore"
+		path += "unknown=ignore"
 		columns, rows = r.withUnknownColumn(columns, rows)
 	}
 	w := &write{request: r.request("POST", r.path(path)), key: fmt.Sprint("w", r.writes)}
@@ -124,6 +125,12 @@ func (r *run) newWrite(columns []data.Column, rows, byID []data.Row) *write {
 		rows = rows[:len(rows)/2]
 	}
 	w.rows = byID[:len(rows)]
+	if format == ndjsonType && len(w.body) < maxBody/2 {
+		lines, bad := r.spoil(slices.Collect(bytes.Lines(w.body)), "\n")
+		if bad != nil {
+			w.path, w.body, w.rejects = w.path+"&bad_rows=divert", slices.Concat(lines...), bad
+		}
+	}
 	r.note("%s: %d rows as %s, %d bytes", w.key, len(rows), format, len(w.body))
 
 	switch r.random.IntN(8) {
@@ -163,7 +170,10 @@ func (r *run) appended(writes ...*write) {
 	}
 	var rows []row
 	for _, w := range writes {
-		c.history.Writes = append(c.history.Writes, historyWrite{w.key, len(w.rows)})
+		c.history.Writes = append(c.history.Writes, historyWrite{w.key, len(w.rows), len(w.rejects)})
+		for _, record := range w.rejects {
+			r.rejects = append(r.rejects, reject{c.version, record})
+		}
 		for _, values := range w.rows {
 			rows = append(rows, row{c.version, values})
 		}

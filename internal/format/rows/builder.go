@@ -140,17 +140,29 @@ func (b *Builder) EndRow() error {
 	}
 	batch.Rows++
 	b.rows++
-	if b.rows > maxRows {
-		return overLimit{table.Invalidf("a write may hold %d rows: split it", maxRows)}
-	}
-	if b.rows*int64(len(batch.Columns)) > maxValues {
-		return overLimit{table.Invalidf("a write may hold %d values, nulls included: split it", maxValues)}
+	if err := b.checkCount(); err != nil {
+		return err
 	}
 	if data > maxBlockData {
 		return overLimit{table.Invalidf("a row may hold %d bytes", maxBlockData-blockSize)}
 	}
 	if batch.Rows*len(batch.Columns)*valueSize+data >= blockSize {
 		b.endBlock(false)
+	}
+	return nil
+}
+
+// checkCount counts a reject as a row, since it has cost as much to get there.
+func (b *Builder) checkCount() error {
+	count := b.rows
+	if b.rejects != nil {
+		count += b.rejects.rows
+	}
+	if count > maxRows {
+		return overLimit{table.Invalidf("a write may hold %d rows: split it", maxRows)}
+	}
+	if count*int64(len(b.batch.Columns)) > maxValues {
+		return overLimit{table.Invalidf("a write may hold %d values, nulls included: split it", maxValues)}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"strings"
@@ -53,7 +54,7 @@ func (b *Builder) Reject(record []byte, cause error) error {
 	if record != nil {
 		columns[table.RejectRecord].addBytes(record)
 	}
-	return b.rejects.EndRow()
+	return cmp.Or(b.rejects.EndRow(), b.checkCount())
 }
 
 // isOf reports whether a block has rows of s. A write's rejects are in blocks of their own.
