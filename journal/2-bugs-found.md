@@ -108,6 +108,6 @@
 
 ## Round 3
 
-| what went wrong | found by | the fix, and its test |
+| bug | layer that found it | fix |
 | --- | --- | --- |
 | One bad record failed its whole Kafka batch. Producers then lost the good records with it, doubled others, or failed every later send, and no node logged anything. | an independent check with real producers | The record is [kept as a reject](r3-1-rejects.md), counted and logged. `TestBadRecordsAreKeptOnceAndFailNoBatch` |

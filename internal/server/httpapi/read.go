@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks"}
@@ -33,7 +35,10 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	if follow {
 		return h.follow(ctx, s, name, q, marks)
 	}
+	return h.sendRows(ctx, w, s, name, q, mediaType)
+}
 
+func (h *handler) sendRows(ctx context.Context, w http.ResponseWriter, s *stream, name string, q scan.Query, mediaType string) error {
 	release, err := h.reads.Take(ctx, 1)
 	if err != nil {
 		return err
@@ -43,11 +48,11 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if q.Content == table.OfRejects {
+		result.Schema = slices.Clone(result.Schema)
+		result.Schema[0].Name = rejectVersion
+	}
 	w.Header().Set("Vary", "Accept")
-	return h.sendRows(ctx, w, s, mediaType, result)
-}
-
-func (h *handler) sendRows(ctx context.Context, w http.ResponseWriter, s *stream, mediaType string, result *scan.Result) error {
 	w.Header().Set(generationHeader, result.Generation.String())
 	s.describe(mediaType, result.Version)
 	return h.send(ctx, s, func(out *bufio.Writer) error {

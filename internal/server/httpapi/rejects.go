@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -29,18 +28,7 @@ func (h *handler) readRejects(w http.ResponseWriter, r *http.Request) error {
 		q.Columns = append(q.Columns, c.Name)
 	}
 	ctx, s := newStream(w, r)
-	release, err := h.reads.Take(ctx, 1)
-	if err != nil {
-		return err
-	}
-	defer release()
-	result, err := h.Scanner.Open(ctx, name, q)
-	if err != nil {
-		return err
-	}
-	result.Schema = slices.Clone(result.Schema)
-	result.Schema[0].Name = rejectVersion
-	return h.sendRows(ctx, w, s, ndjsonType, result)
+	return h.sendRows(ctx, w, s, name, q, ndjsonType)
 }
 
 // rejectConditions spells a client's conditions on rejects as the scanner takes them.
