@@ -60,7 +60,9 @@ def test_bad_records_become_rejects_and_fail_no_batch(cluster, client, idempoten
     for i in range(2000):
         p.send_row(i % 2, i in bad)
     until("all is answered", lambda: len(p.answers) == p.sent, 15)  # no batch waits out its 20 s for one that has failed
-    assert not any([p.answers.pop(n) for n in bad]) and not check(cluster, table, p)
+    assert not any(p.answers.values())
+    p.answers |= dict.fromkeys(bad, "no row")
+    check(cluster, table, p)
     rejects = cluster.call("GET", f"/v1/tables/{table}/rejects")
     assert len(rejects) == len(bad) and all('column "n"' in r["error"] for r in rejects)
 

@@ -39,6 +39,7 @@ type world struct {
 	snap     table.Snapshot
 	manifest *archive.Manifest
 	objects  int
+	options  []rows.Option // for its writes
 }
 
 const scansID table.ID = 7
@@ -105,9 +106,9 @@ func (w *world) write(t tester, bodies ...string) {
 	r, key := table.Record{Kind: table.Append}, w.newKey()
 	var pack []byte
 	for _, body := range bodies {
-		f, err := rows.FromNDJSON(w.snap.Root.Schema, []byte(body))
+		f, err := rows.FromNDJSON(w.snap.Root.Schema, []byte(body), w.options...)
 		must(t, err)
-		r.Writes = append(r.Writes, table.Write{Rows: f.Rows, Attempt: table.Attempt{Origin: table.Incarnation(w.objects), Serial: uint64(len(r.Writes))}, File: table.File{
+		r.Writes = append(r.Writes, table.Write{Rows: f.Rows, Rejects: f.Rejects, Attempt: table.Attempt{Origin: table.Incarnation(w.objects), Serial: uint64(len(r.Writes))}, File: table.File{
 			Object: key, Offset: int64(len(pack)), Length: int64(len(f.Bytes)), Checksum: table.Checksum(f.Bytes),
 		}})
 		pack = append(pack, f.Bytes...)
