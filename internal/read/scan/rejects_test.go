@@ -16,7 +16,7 @@ func TestAReadOfRejectsCarriesOnWhenItsPacksHaveGone(t *testing.T) {
 	w := newWorld(scans, scan.Config{})
 	w.options = []rows.Option{rows.Divert("depot", time.Now())}
 	// More parts than a read fetches ahead.
-	for v := range 8 {
+	for v := range 60 {
 		bodies := make([]string, 200)
 		for i := range bodies {
 			bodies[i] = lines(i, i+1) + parcel(v*200+i)
@@ -40,7 +40,7 @@ func TestAReadOfRejectsCarriesOnWhenItsPacksHaveGone(t *testing.T) {
 		w.manifest = next
 		w.checkpoint(t, 0, len(of.Tail))
 	})
-	if err != nil || got != want || strings.Count(got, "\n") != 8*200 {
+	if err != nil || got != want || strings.Count(got, "\n") != 60*200 {
 		t.Fatalf("read %d bytes of %d: %v", len(got), len(want), err)
 	}
 }
