@@ -138,3 +138,4 @@
 | Every checkpoint and every drop wrote the table's columns to the catalog again, up to 273 KB. | an independent check | A root has a second key without the columns. `TestACheckpointOrADropDoesNotWriteTheColumns` |
 | A build with two groups joined a cluster with four, and stalled writes for 16 s. | an independent check | The catalog stores the number. `TestANodeWithAnotherNumberOfGroupsIsRefused` |
 | Listing the tables held the columns of all dropped tables in memory: 850 MB for 1,972 wide ones. | measuring the fix for a full catalog | A listing keeps only the columns that it shows. `TestEveryReadPutsARootTogetherRightly` |
+| One bad record failed its whole Kafka batch. Producers then lost the good records with it, doubled others, or failed every later send, and no node logged anything. | an independent check with real producers | The record is [kept as a reject](r3-1-rejects.md), counted and logged. `TestBadRecordsAreKeptOnceAndFailNoBatch` |

@@ -136,3 +136,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 ## Round 3
 
 - [A full catalog](r3-1-full-catalog.md): what is refused and when, clearing etcd's alarm, and roots without their columns.
+
+## Round 3
+
+- [Rejects](r3-1-rejects.md): a second table inside the first, which shares its versions and all its code.

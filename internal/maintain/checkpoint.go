@@ -37,8 +37,8 @@ func (m *Maintainer) namer(snap *table.Snapshot, extra table.Epoch, folder, exte
 type outcome struct {
 	snap     table.Snapshot // as read before, without its tail
 	manifest *archive.Manifest
-	hidden   archive.Hidden // the manifest's
-	behind   bool           // the tail was too long for one checkpoint
+	hidden   [len(table.Contents)]archive.Hidden // the manifest's
+	behind   bool                                // the tail was too long for one checkpoint
 }
 
 // checkpoint archives a table's tail and brings in the results of compactions, in one version.
@@ -61,19 +61,29 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	next, changed := base.Clone(), !settled(&snap)
 	var applied []*compaction
 	for _, c := range results {
-		if c.apply(next) {
+		if c.apply(next.Of(c.content)) {
 			applied, changed = append(applied, c), true
 		}
 	}
-	if !changed && base.Removed.Erasing.Since != 0 {
-		// A round of erasure was left half done. Unless it can end now, there is nothing to commit,
-		// but files or lookup indexes to write.
-		if hidden, err := m.Archive.Hidden(ctx, base); err != nil || !rewritten(base, &hidden) || m.awaitsIndexes(base, snap.Epoch) {
-			snap.Tail = nil
-			return &outcome{snap: snap, manifest: base, hidden: hidden}, err
+	done, halfDone := &outcome{snap: snap, manifest: base}, false
+	done.snap.Tail = nil
+	for _, content := range table.Contents {
+		switch of := base.Of(content); {
+		case changed:
+		case of.Removed.Erasing.Since == 0:
+			changed = m.erasureDue(of.Removed.Since(), snap.Epoch)
+		default:
+			// A round of erasure was left half done. Unless it can end now, there is nothing to commit,
+			// but files or lookup indexes to write.
+			if done.hidden[content], err = m.Archive.Hidden(ctx, of); err != nil {
+				return nil, err
+			}
+			changed, halfDone = rewritten(of, &done.hidden[content]) && !m.awaitsIndexes(of, snap.Epoch), true
 		}
 	}
-	if !changed && base.Removed.Erasing.Since == 0 && !m.erasureDue(base.Removed.Since(), snap.Epoch) {
+	if !changed && halfDone {
+		return done, nil
+	} else if !changed {
 		return nil, nil
 	}
 	if len(snap.Tail) == 0 || snap.Tail[0].Version != base.Through+1 {
@@ -85,9 +95,11 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		return nil, err
 	}
 	forget(next, snap.Epoch)
-	hidden, err := m.advanceErasure(ctx, &snap, snap.Tail[:taken], next, applied)
-	if err != nil {
-		return nil, err
+	for _, content := range table.Contents {
+		of := snap.Of(content)
+		if done.hidden[content], err = m.advanceErasure(ctx, &of, of.Tail[:taken], next, content, applied); err != nil {
+			return nil, err
+		}
 	}
 	next.TrimHistory()
 	manifestKey := m.namer(&snap, 0, manifestFolder, "manifest")
@@ -101,7 +113,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		return nil, err
 	}
 
-	change := table.Change{Kind: table.Checkpoint, Base: snap.Root.Manifest, Manifest: key, Through: next.Through, Unerased: next.Removed.Since()}
+	change := table.Change{Kind: table.Checkpoint, Base: snap.Root.Manifest, Manifest: key, Through: next.Through, Unerased: next.Unerased()}
 	if _, err := m.Node.Change(ctx, id, change, oldestNew(base, next, key)); err != nil {
 		return nil, err
 	}
@@ -112,34 +124,39 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	// If this fails, the next checkpoint or the garbage collector trims instead.
 	m.note("trim", id, m.Catalog.Trim(ctx, id, next.Through))
 
-	behind := taken < len(snap.Tail)
-	snap.Tail = nil
-	return &outcome{snap, next, hidden, behind}, nil
+	done.manifest, done.behind = next, taken < len(snap.Tail)
+	return done, nil
 }
 
 // archiveTail uploads the files of the first taken records, side by side, and adds them to
 // next with the records' history and names.
 func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, extraLead table.Epoch, parts []part, taken int, next *archive.Manifest) error {
 	group, ctx := errgroup.WithContext(ctx)
-	parts = slices.DeleteFunc(parts, func(c part) bool { return c.rows == 0 })
 	group.SetLimit(m.Limits.atOnce(parts))
-	files := make([]table.DataFile, len(parts))
-	for i, c := range parts {
-		group.Go(func() (err error) {
-			weight := min(max(c.bytes, m.partBudget/maxPartsAtOnce), m.partBudget)
-			if err := m.partBytes.Acquire(ctx, weight); err != nil {
+	var files [len(table.Contents)][]table.DataFile
+	for _, content := range table.Contents {
+		parts := slices.DeleteFunc(slices.Clone(parts), func(c part) bool { return c.counts[content] == 0 })
+		files[content] = make([]table.DataFile, len(parts))
+		for i, c := range parts {
+			group.Go(func() (err error) {
+				weight := min(max(c.bytes, m.partBudget/maxPartsAtOnce), m.partBudget)
+				if err := m.partBytes.Acquire(ctx, weight); err != nil {
+					return err
+				}
+				defer m.partBytes.Release(weight)
+				of := table.Snapshot{ID: snap.ID, Root: snap.Root, Tail: c.records, Epoch: snap.Epoch}.Of(content)
+				files[content][i], err = m.compactRows(ctx, &of, extraLead, nil, of.Tail, c.counts[content])
 				return err
-			}
-			defer m.partBytes.Release(weight)
-			files[i], err = m.compactRows(ctx, snap, extraLead, nil, c.records, c.rows)
-			return err
-		})
+			})
+		}
 	}
 	addition := archive.NewAddition(snap.Tail[:taken])
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	next.Extend(snap, taken, files, addition)
+	next.Extend(snap, taken, files[table.OfRows], addition)
+	rejects := next.Of(table.OfRejects)
+	rejects.Files = append(rejects.Files, files[table.OfRejects]...)
 	return nil
 }
 

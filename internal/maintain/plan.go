@@ -64,11 +64,12 @@ var DefaultLimits = Limits{
 	GraceEpochs: archive.GraceEpochs, PackGraceEpochs: PackGraceEpochs,
 }
 
-// part is a stretch of a tail that becomes one file, if it has any rows.
+// part is a stretch of a tail that becomes one file for each content of which it has any.
 type part struct {
-	records     []table.Record
-	rows, bytes int64
-	weight      int64 // see table.Write.Weight
+	records []table.Record
+	counts  [len(table.Contents)]int64
+	bytes   int64
+	weight  int64 // see table.Write.Weight
 }
 
 // slow reports whether c was cut for its footer, and so takes long for its bytes.
@@ -93,7 +94,9 @@ func (l *Limits) parts(tail []table.Record, columns int) (parts []part, taken in
 		start := taken
 		for writes := 0; taken < len(tail) && writes < l.PartWrites && c.weight < l.PartBytes; taken++ {
 			for _, w := range tail[taken].Writes {
-				writes, c.rows, c.bytes, c.weight = writes+1, c.rows+w.Rows, c.bytes+w.File.Length, c.weight+w.Weight(columns)
+				writes, c.bytes, c.weight = writes+1, c.bytes+w.File.Length, c.weight+w.Weight(columns)
+				c.counts[table.OfRows] += w.Rows
+				c.counts[table.OfRejects] += w.Rejects
 			}
 		}
 		c.records = tail[start:taken]
@@ -148,7 +151,8 @@ func (l *Limits) finalFiles(files []table.DataFile) int {
 
 // compaction combines some neighbours into one: files, or else segments of one series.
 type compaction struct {
-	base *archive.Manifest
+	content table.Content
+	base    *archive.Manifest // of that content
 	window
 	index   *indexing // if set, it is all that there is to this compaction
 	ofFiles bool

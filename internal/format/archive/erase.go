@@ -149,8 +149,9 @@ func (m *Manifest) droppedColumns() []table.FieldID {
 //
 // Earlier manifests have the bounds of the files that held those rows, and one is kept for as long
 // as any segment that shares its object. So those segments move into m's own object.
-func (a *Archive) EndErasure(ctx context.Context, m *Manifest) error {
-	m.Removed.Erasing.Since, m.Removed.ErasingColumns = 0, nil
+func (a *Archive) EndErasure(ctx context.Context, m *Manifest, c table.Content) error {
+	removed := &m.Of(c).Removed
+	removed.Erasing.Since, removed.ErasingColumns = 0, nil
 	var moving []*Segment
 	for _, segments := range m.Segments {
 		for i := range segments {
@@ -198,11 +199,13 @@ func (a *Archive) readSegment(ctx context.Context, p *Segment) ([]byte, error) {
 }
 
 // TrimHistory drops the oldest segments of the history, if an expiry came after them, all their
-// rows have gone, and none of their keys is still remembered.
+// rows and rejects have gone, and none of their keys is still remembered.
 func (m *Manifest) TrimHistory() {
-	before := m.Removed.ExpiredAt
-	if len(m.Files) > 0 {
-		before = min(before, m.Files[0].First)
+	before := max(m.Removed.ExpiredAt, m.Of(table.OfRejects).Removed.ExpiredAt)
+	for _, c := range table.Contents {
+		if files := m.Of(c).Files; len(files) > 0 {
+			before = min(before, files[0].First)
+		}
 	}
 	if keys := m.Segments[Keys]; len(keys) > 0 {
 		before = min(before, keys[0].First)

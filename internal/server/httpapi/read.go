@@ -2,10 +2,13 @@ package httpapi
 
 import (
 	"bufio"
+	"context"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks"}
@@ -32,7 +35,10 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	if follow {
 		return h.follow(ctx, s, name, q, marks)
 	}
+	return h.sendRows(ctx, w, s, name, q, mediaType)
+}
 
+func (h *handler) sendRows(ctx context.Context, w http.ResponseWriter, s *stream, name string, q scan.Query, mediaType string) error {
 	release, err := h.reads.Take(ctx, 1)
 	if err != nil {
 		return err
@@ -41,6 +47,10 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	result, err := h.Scanner.Open(ctx, name, q)
 	if err != nil {
 		return err
+	}
+	if q.Content == table.OfRejects {
+		result.Schema = slices.Clone(result.Schema)
+		result.Schema[0].Name = rejectVersion
 	}
 	w.Header().Set("Vary", "Accept")
 	w.Header().Set(generationHeader, result.Generation.String())
