@@ -259,7 +259,7 @@ func (l *link) repeat(ctx context.Context, dice *rand.Rand) {
 			case err != nil:
 			case names.MayHold(w.Name) && got == table.Landing{Version: r.Version, Digest: w.Digest}:
 				l.counted["repeat"]++
-			case w.Name.Kind != table.ByProducer && l.epoch > r.Epoch+table.NameEpochs:
+			case w.Name.Kind.Expires() && l.epoch > r.Epoch+table.NameEpochs:
 				l.counted["forgotten name"]++
 			default:
 				l.breakf("a repeat of %v, from version %d in epoch %d, would land again", w.Name, r.Version, r.Epoch)

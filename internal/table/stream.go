@@ -10,17 +10,20 @@ import (
 // the Place of the write's first row. A write lands only where the stream's last one ended.
 //
 // For that the dedup index has one more entry for each stream, under the name that End returns.
-// Both kinds of entry are forgotten like keys, so a stream that is no longer used costs nothing.
+// Neither kind of entry is ever forgotten, so a repeat is recognized however late it comes.
+//
+// Places wrap around, so a long stream uses a name again. A write is therefore a repeat only if it
+// starts before the stream's end, and then of the newest landing of its name.
 
 // Place is a row's place in its stream. A sender that gives up on a write leaves a gap that
 // nothing can follow, so it starts a new generation, whose rows are numbered from 0 again.
 type Place uint64
 
-// rowNumbers is where row numbers wrap around, as Kafka's sequence numbers do.
-const rowNumbers = 1 << 31
+// Row numbers and generations wrap around where Kafka's sequence numbers and producer epochs do.
+const rowNumbers, generations = 1 << 31, 1 << 15
 
 // PlaceOf takes numbers that are not negative.
-func PlaceOf(generation, row int32) Place { return Place(generation)<<32 | Place(row) }
+func PlaceOf(generation, row int32) Place { return Place(generation%generations)<<32 | Place(row) }
 
 // Generation returns the first of PlaceOf's arguments.
 func (p Place) Generation() int32 { return int32(p >> 32) }
@@ -33,17 +36,17 @@ func (p Place) Plus(rows int64) Place {
 	return PlaceOf(p.Generation(), int32((int64(p.Row())+rows)%rowNumbers))
 }
 
-// Before reports whether p comes before q. Of two rows of one generation, it takes the way round that is shorter.
+// Before reports whether p comes before q. Since both numbers wrap around, it takes the shorter way round.
 func (p Place) Before(q Place) bool {
 	if p.Generation() != q.Generation() {
-		return p.Generation() < q.Generation()
+		return uint32(q.Generation()-p.Generation())%generations < generations/2
 	}
 	return p != q && (q-p)%rowNumbers < rowNumbers/2
 }
 
 // Follows reports whether a write that starts at p may come right after one that ended at end.
 func (p Place) Follows(end Place) bool {
-	return p == end || p.Row() == 0 && p.Generation() > end.Generation()
+	return p == end || p.Row() == 0 && p.Generation() != end.Generation() && !p.Before(end)
 }
 
 func (p Place) String() string {
@@ -59,7 +62,7 @@ func StreamName(stream string, first Place) Name {
 func (n Name) Place() Place { return Place(n.Sequence) }
 
 // End returns the name under which the dedup index keeps the end of n's stream.
-// It is the only kind of name that lands more than once, and its newest landing counts.
+// It lands with each of the stream's writes, and its newest landing counts.
 func (n Name) End() Name { return Name{Kind: ByStream, Key: n.Key, Sequence: math.MaxUint64} }
 
 // IsEnd reports whether n came from End.

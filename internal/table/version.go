@@ -39,7 +39,7 @@ const (
 	EpochLength = 30 * time.Second
 	// OpenEpochs is how many epochs are open at once, the current one included.
 	OpenEpochs = 3
-	// NameEpochs is for how many epochs after its landing any name but a ByProducer must be
+	// NameEpochs is for how many epochs after its landing a name that expires must be
 	// remembered: over 15 minutes, and longer than any copy of the write stays committable.
 	NameEpochs = 34
 )

@@ -19,9 +19,12 @@ const (
 	ByProducer
 	// ByNode is made up by the node for a write that came without a name.
 	ByNode
-	// ByStream is a stream and a place in it, remembered for NameEpochs. See stream.go.
+	// ByStream is a stream and a place in it, remembered for ever. See stream.go.
 	ByStream
 )
+
+// Expires reports whether the dedup index may forget such a name after NameEpochs.
+func (k NameKind) Expires() bool { return k != ByProducer && k != ByStream }
 
 // Name identifies a write within its table, across all attempts at it.
 type Name struct {

@@ -62,7 +62,7 @@ func (m *manifest) find(name table.Name) (table.Landing, bool) {
 	if !ok || l.Version > m.through {
 		return table.Landing{}, false
 	}
-	if name.Kind != table.ByProducer && m.epoch > m.history.records[l.Version-1].Epoch+table.NameEpochs {
+	if name.Kind.Expires() && m.epoch > m.history.records[l.Version-1].Epoch+table.NameEpochs {
 		return table.Landing{}, false
 	}
 	return l, true

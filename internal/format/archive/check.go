@@ -22,20 +22,18 @@ func (a *Archive) CheckRun(ctx context.Context, snap table.Snapshot, s Series, p
 	if err != nil {
 		return err
 	}
-	versions := make(map[hash]entry, len(entries))
+	left := make(map[entry]bool, len(entries))
 	for _, e := range entries {
-		if first, twice := versions[e.hash]; twice {
-			return fmt.Errorf("%s: one name landed in both version %d and version %d", p.Object, first.Version, e.Version)
-		}
-		versions[e.hash] = e
+		left[e] = true
 	}
+	landed := make(map[hash]uint64, len(entries))
 	ends := streamEnds{}
 	m, err := a.Manifest(ctx, snap.Root)
 	if err != nil {
 		return err
 	}
 	// A producer's names outlive the history.
-	maps.DeleteFunc(versions, func(_ hash, e entry) bool { return e.Version <= m.Trimmed })
+	maps.DeleteFunc(left, func(e entry, _ bool) bool { return e.Version <= m.Trimmed })
 	for record, err := range a.History(ctx, snap, max(p.First-1, m.Trimmed)) {
 		if err != nil {
 			return err
@@ -48,21 +46,26 @@ func (a *Archive) CheckRun(ctx context.Context, snap table.Snapshot, s Series, p
 				continue
 			}
 			e := entryOf(&record, &w)
-			if versions[e.hash] != e {
+			if first, twice := landed[e.hash]; twice && w.Name.Kind != table.ByStream { // whose places come round again
+				return fmt.Errorf("%s: one name landed in both version %d and version %d", p.Object, first, e.Version)
+			}
+			if !left[e] {
 				return fmt.Errorf("%s: lacks the name %q of version %d", p.Object, w.Name, record.Version)
 			}
-			delete(versions, e.hash)
+			delete(left, e)
+			landed[e.hash] = e.Version
 			ends.add(&record, &w)
 		}
 	}
 	for name, landing := range ends {
-		if versions[hashOf(name)].Landing != landing {
+		e := entry{hashOf(name), landing}
+		if !left[e] {
 			return fmt.Errorf("%s: lacks the end of stream %q in version %d", p.Object, name.Key, landing.Version)
 		}
-		delete(versions, hashOf(name))
+		delete(left, e)
 	}
-	if len(versions) > 0 {
-		return fmt.Errorf("%s: has %d names that the history has not", p.Object, len(versions))
+	if len(left) > 0 {
+		return fmt.Errorf("%s: has %d names that the history has not", p.Object, len(left))
 	}
 	return nil
 }

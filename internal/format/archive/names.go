@@ -125,6 +125,15 @@ func (r *run) covers(ctx context.Context, s span) (bool, error) {
 	return err == nil && block.hold(s), err
 }
 
+// filterHolds reports whether r's Bloom filter may hold a name, and loads what it needs for that.
+func (r *run) filterHolds(ctx context.Context, q *query) (bool, error) {
+	if r.Filter != nil {
+		return bloom(r.Filter).mayHold(&q.probes), nil
+	}
+	block, err := r.loadBloom(ctx, scale(q.hash.hi, len(r.bloom)))
+	return err == nil && block.mayHold(&q.probes), err
+}
+
 // MayHold is false only if no archived write has this name. It does no I/O, so it is also true
 // if a block that could tell is not loaded.
 func (n *Names) MayHold(name table.Name) bool {
@@ -168,13 +177,11 @@ func (n *Names) candidates(ctx context.Context, q *query) ([]*part, error) {
 	for i, p := range parts {
 		s := q.asSpan()
 		group.Go(func() (err error) {
-			may := true
+			var may bool
 			if p.chain != nil {
 				may, err = p.covers(ctx, s)
-			} else if p.Filter == nil {
-				var block bloom
-				block, err = p.loadBloom(ctx, scale(q.hash.hi, len(p.bloom)))
-				may = err == nil && block.mayHold(&q.probes)
+			} else {
+				may, err = p.filterHolds(ctx, q)
 			}
 			if !may {
 				parts[i] = nil
@@ -193,8 +200,8 @@ func (n *Names) Lookup(ctx context.Context, name table.Name) (table.Landing, boo
 	parts, failure := n.candidates(ctx, &q)
 	for _, p := range slices.Backward(parts) {
 		landing, ok, err := p.lookup(ctx, &q)
-		// A run that could not be read may have a newer end of the stream.
-		if ok && (failure == nil || !name.IsEnd()) {
+		// A run that could not be read may have a newer landing of a stream's name.
+		if ok && (failure == nil || name.Kind != table.ByStream) {
 			return landing, true, nil
 		}
 		if err != nil {
@@ -205,6 +212,9 @@ func (n *Names) Lookup(ctx context.Context, name table.Name) (table.Landing, boo
 }
 
 func (p *part) lookup(ctx context.Context, q *query) (table.Landing, bool, error) {
+	if q.name.Kind == table.ByStream && p.chain != nil {
+		return p.lookupNewest(ctx, q)
+	}
 	// Each run's spans cover those before it, so the name is in the first that covers it.
 	found := p.run
 	for low, high := 0, len(p.chain)-1; low < high; {
@@ -223,6 +233,18 @@ func (p *part) lookup(ctx context.Context, q *query) (table.Landing, bool, error
 	if err == nil && !ok && p.chain != nil {
 		// Spans are exact, and a wrong "no" would double the write.
 		err = found.failed(fmt.Errorf("%w: its spans list %s, but its bucket does not", ErrDamaged, q.name))
+	}
+	return landing, ok, err
+}
+
+// lookupNewest is for a stream's name, of which a chain's spans say only that the stream exists.
+// The name is nearly always recent, so the runs are asked one by one from the newest.
+func (p *part) lookupNewest(ctx context.Context, q *query) (landing table.Landing, ok bool, err error) {
+	for i := len(p.chain) - 1; i >= 0 && !ok && err == nil; i-- {
+		r := p.archive.run(p.table, &p.chain[i])
+		if ok, err = r.filterHolds(ctx, q); ok {
+			landing, ok, err = r.find(ctx, q.hash)
+		}
 	}
 	return landing, ok, err
 }

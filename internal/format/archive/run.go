@@ -14,7 +14,7 @@ import (
 //
 //   - buckets of names in the order of their hashes, so that a lookup knows which one to fetch;
 //   - the blocks of a Bloom filter of those names;
-//   - for Producers, blocks of spans, which say exactly which names have landed;
+//   - for Producers, blocks of spans, which say exactly which producers' names have landed, and which streams exist;
 //   - an index, with each bucket's length and each block's first span.
 //
 // The filter and the spans are its summaries. Where their blocks lie follows from the manifest alone.
@@ -26,10 +26,10 @@ const namesPerBucket = 256
 const maxChainSpans = 1 << 19
 
 func seriesOf(n table.Name) Series {
-	if n.Kind == table.ByProducer {
-		return Producers
+	if n.Kind.Expires() {
+		return Keys
 	}
-	return Keys
+	return Producers
 }
 
 type entry struct {

@@ -15,9 +15,9 @@ type Series int
 const (
 	// History is the history segments. They cover every archived version, without gaps.
 	History Series = iota
-	// Keys is the runs of all but ByProducer names. A run is dropped once all its names may be forgotten.
+	// Keys is the runs of the names that expire. A run is dropped once all its names may be forgotten.
 	Keys
-	// Producers is the runs of ByProducer names, which are kept for ever.
+	// Producers is the runs of producers' and streams' names, which are kept for ever.
 	Producers
 )
 

@@ -15,7 +15,11 @@ type span struct {
 	first, last uint64
 }
 
+// spanOf gives all of a stream's names one span, since their places leave gaps and come round again.
 func spanOf(n table.Name) span {
+	if n.Kind == table.ByStream {
+		n = n.End()
+	}
 	return span{hashOf(table.Name{Kind: n.Kind, Key: n.Key}), n.Sequence, n.Sequence}
 }
 

@@ -39,7 +39,7 @@ func NewAddition(records []table.Record) Addition {
 			ends.add(r, w)
 		}
 	}
-	entries[Keys] = ends.appendTo(entries[Keys])
+	entries[Producers] = ends.appendTo(entries[Producers])
 
 	var (
 		out      []byte

@@ -271,7 +271,7 @@ func (c *checker) checkFollows(r *table.Record, parent table.Head) {
 // checkRemembered checks that a holder would look up a repeat of each of r's writes.
 func (c *checker) checkRemembered(ctx context.Context, r *table.Record) {
 	for _, w := range r.Writes {
-		if c.indexUnread || w.Name.Kind != table.ByProducer && c.snap.Epoch > r.Epoch+table.NameEpochs {
+		if c.indexUnread || w.Name.Kind.Expires() && c.snap.Epoch > r.Epoch+table.NameEpochs {
 			continue
 		}
 		if listed, err := c.names.Lists(ctx, w.Name); err != nil {

@@ -152,9 +152,9 @@ type Entry struct {
 	LastField table.FieldID
 	// Inquiry marks a write that never lands, and only asks whether its name has.
 	Inquiry bool
-	// Resumes lets a stream's write land in any place, if the stream has been forgotten.
+	// Resumes lets a stream's write land in any place, if the table does not know the stream.
 	Resumes bool
-	// Skips lets it land beyond the end of a stream that is remembered, too.
+	// Skips lets it land beyond the end of a stream that the table knows, too.
 	Skips bool
 }
 

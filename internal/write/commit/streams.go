@@ -64,20 +64,16 @@ func (x *index) findEnd(name table.Name, a *archived) (landing table.Landing, kn
 	return a.found, known
 }
 
-// judgeOrder is judge for a stream's write that has not landed.
-func (v *vetting) judgeOrder(t *tableState, w *waiting) (outcome Outcome, wait bool) {
+// inOrder reports whether a stream's write may land next. judgeRepeat has found the stream's end,
+// and that the write does not start before it.
+func (v *vetting) inOrder(t *tableState, w *waiting) bool {
 	first := w.Write.Name.Place()
 	if end, chosen := v.ends[w.Write.Name.Key]; chosen {
-		return 0, !first.Follows(end) // No refusal can rest on a version that may not land.
+		return first.Follows(end)
 	}
-	landing, known := v.search(t, w, w.Write.Name.End(), &w.end)
-	switch {
-	case !known:
-		return 0, true
-	case landing.Version == 0:
-		return 0, first.Row() != 0 && !w.Resumes
-	case first.Before(landing.End()):
-		return NameReused, false // Other writes have taken its rows' places, or its generation is over.
+	end, _ := t.index.findEnd(w.Write.Name.End(), &w.end)
+	if end.Version == 0 {
+		return first.Row() == 0 || w.Resumes
 	}
-	return 0, !first.Follows(landing.End()) && !w.Skips
+	return first.Follows(end.End()) || w.Skips
 }

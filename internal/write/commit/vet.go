@@ -132,10 +132,8 @@ func (v *vetting) judge(t *tableState, w *waiting) (result Result, wait bool) {
 		// in the repair of an index that cannot be read.
 		w.own.notUpTo = max(w.own.notUpTo, t.index.olderRoot.Through)
 	}
-	if landing, known := v.search(t, w, write.Name, &w.own); !known {
-		return result, true
-	} else if landing.Version != 0 {
-		return verdict(write, landing), false
+	if result, wait = v.judgeRepeat(t, w); wait || result.Outcome != 0 {
+		return result, wait
 	}
 	result.Attempt = write.Attempt
 	switch {
@@ -172,8 +170,28 @@ func (v *vetting) judge(t *tableState, w *waiting) (result Result, wait bool) {
 		result.Outcome = Backlogged
 		return result, a == nil || a.state == exposed
 	case write.Name.Kind == table.ByStream:
-		result.Outcome, wait = v.judgeOrder(t, w)
-		return result, wait
+		return result, !v.inOrder(t, w)
+	}
+	return result, false
+}
+
+// judgeRepeat returns the result of an entry whose name is taken, or says that it must wait for a lookup.
+func (v *vetting) judgeRepeat(t *tableState, w *waiting) (result Result, wait bool) {
+	name := w.Write.Name
+	if name.Kind == table.ByStream {
+		end, known := v.search(t, w, name.End(), &w.end)
+		if !known || end.Version == 0 || !name.Place().Before(end.End()) {
+			return Result{}, !known
+		}
+		// Unless it has landed, other writes have taken its rows' places, or its generation is over.
+		result = Result{Attempt: w.Write.Attempt, Outcome: NameReused}
+	}
+	landing, known := v.search(t, w, name, &w.own)
+	switch {
+	case !known:
+		return Result{}, true
+	case landing.Version != 0:
+		return verdict(&w.Write, landing), false
 	}
 	return result, false
 }
