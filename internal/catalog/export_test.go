@@ -6,3 +6,5 @@ func UseTokenPages(changes int, revocations uint64) (restore func()) {
 	changesPerPage, revocationPages = changes, revocations
 	return func() { changesPerPage, revocationPages = oldChanges, oldRevocations }
 }
+
+const MaxFormer = maxFormer

@@ -128,15 +128,22 @@ func (s *Service) confirm(w *Write, a *attempt) (table.Receipt, error) {
 // Recall is for a named write whose rows the table no longer takes, because a column has been
 // renamed or dropped. It returns the version in which that write had landed, or 0. It writes nothing.
 func (s *Service) Recall(w Write) (uint64, error) {
+	version, err := s.inquire(w)
+	if errors.Is(err, table.ErrNameReused) {
+		return 0, nil
+	}
+	return version, err
+}
+
+func (s *Service) inquire(w Write) (uint64, error) {
 	a := &attempt{done: make(chan struct{}), entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, Inquiry: true,
 		Epoch: s.Epoch(), Write: table.Write{Name: w.Name, Digest: w.Digest},
 	}}
 	s.commit([]*attempt{a})
-	switch receipt, err := s.wait(a); {
-	case errors.Is(err, table.ErrStale), errors.Is(err, table.ErrNameReused):
+	receipt, err := s.wait(a)
+	if errors.Is(err, table.ErrStale) {
 		return 0, nil
-	default:
-		return receipt.Version, err
 	}
+	return receipt.Version, err
 }

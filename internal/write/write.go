@@ -25,7 +25,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
-	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 	"github.com/turntable-db/turntable/internal/write/commit"
@@ -65,7 +65,7 @@ type Service struct {
 	reportRejects func(w *Write, version uint64)
 
 	limiter    admission.Limiter
-	searches   *limit.Limit
+	formers    *lru.Cache[tenure, map[table.ID]table.Epoch]
 	schemas    *Schemas
 	notices    notices
 	uploads    *uploads
@@ -90,7 +90,7 @@ func New(ctx context.Context, c Config) *Service {
 	s.standing.Store(&standing{})
 	s.schemas = NewSchemas(ctx, c.Catalog)
 	s.limiter.Slack = upload.SlowestGap(c.PutBudget)
-	s.searches = limit.New(maxSearches, searchQueueWait, fmt.Errorf("%w: it is searching histories for other producers", table.ErrBusy))
+	s.formers = lru.New[tenure, map[table.ID]table.Epoch](lru.Config{Bytes: formerCacheBytes})
 	s.uploads = newUploads(s)
 	s.metrics = newMetrics(s)
 	s.reportRejects = newRejectsReport(&s.config)
@@ -152,10 +152,10 @@ type Write struct {
 	// Name is made up by the node if it is zero. Digest is the table.Digest of the body.
 	Name   table.Name
 	Digest uint64
-	// Resumes lets a stream's write land in any place, if the stream has been forgotten. The door
-	// must know that the write before it has landed, and that this one did not land long ago.
+	// Resumes lets a stream's write land in any place, if the table does not know the stream. The door
+	// must know that the write before it has been answered, and that this one is in no former table.
 	Resumes bool
-	// Skips lets it land beyond the end of a stream that is remembered, too. The door must know
+	// Skips lets it land beyond the end of a stream that the table knows, too. The door must know
 	// that the writes between have landed in another table, which had this one's name meanwhile.
 	Skips bool
 }
@@ -220,9 +220,14 @@ func (s *Service) Append(w Write) (table.Receipt, error) {
 
 // Change commits a version that is no append, and returns it. oldest is the epoch of the oldest
 // object that it brings in, or 0 if there is none.
-func (s *Service) Change(_ context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error) {
+func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error) {
 	if oldest == 0 {
 		oldest = s.Epoch()
+	}
+	if name := c.Releases(); name != "" {
+		if err := s.config.Catalog.NoteFormerTable(ctx, name, id, oldest); err != nil {
+			return 0, err
+		}
 	}
 	a := &attempt{entry: commit.Entry{Table: id, Change: c, Epoch: oldest}, done: make(chan struct{})}
 	s.commit([]*attempt{a})

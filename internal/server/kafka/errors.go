@@ -7,7 +7,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write"
 )
 
 // Errors that arise in the Kafka protocol itself.
@@ -46,7 +45,6 @@ var codes = []struct {
 	{auth.ErrForbidden, kerr.TopicAuthorizationFailed},
 	{auth.ErrUnauthenticated, kerr.TopicAuthorizationFailed},
 	{errForeignID, kerr.InvalidProducerIDMapping},
-	{write.ErrStreamExpired, kerr.InvalidProducerIDMapping},
 }
 
 // codeOf is the only place where an error becomes a code.

@@ -33,12 +33,12 @@ type fake struct {
 	serial   atomic.Uint64
 }
 
-func (*fake) Ready() error                                     { return nil }
-func (*fake) Epoch() table.Epoch                               { return 100 }
-func (*fake) Screen(string) error                              { return nil }
-func (*fake) Find(context.Context, string) (table.ID, error)   { return 1, nil }
-func (*fake) Tables(context.Context) ([]table.Snapshot, error) { return nil, nil }
-func (*fake) Append(write.Write) (table.Receipt, error)        { return table.Receipt{Version: 1}, nil }
+func (*fake) Ready() error                                   { return nil }
+func (*fake) Epoch() table.Epoch                             { return 100 }
+func (*fake) Screen(string) error                            { return nil }
+func (*fake) Find(context.Context, string) (table.ID, error) { return 1, nil }
+func (*fake) Names(context.Context) ([]string, error)        { return nil, nil }
+func (*fake) Append(write.Write) (table.Receipt, error)      { return table.Receipt{Version: 1}, nil }
 
 func (f *fake) NextSerial(context.Context) (uint64, table.Epoch, error) {
 	return f.serial.Add(1), 100, nil
@@ -54,13 +54,15 @@ func (*fake) Prepare(_ context.Context, _ string, parse func(table.Schema) (rows
 	return write.Write{Table: 1, File: file}, err
 }
 
-func (*fake) Landing(context.Context, table.ID, table.Name, table.Epoch) (table.Landing, error) {
-	return table.Landing{}, nil
+func (*fake) Landing(context.Context, write.Write, []table.ID) (uint64, error) { return 0, nil }
+
+func (*fake) FormerTables(context.Context, *write.Write, table.Epoch) ([]table.ID, error) {
+	return nil, nil
 }
 
 func newServer(f *fake) *Server {
 	return New(Config{
-		Writes: f, Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody, EpochLength: time.Second,
+		Writes: f, Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
 		Brokers: func() []member.Member { return []member.Member{{Incarnation: 1, Kafka: "host:1"}} },
 	})
 }

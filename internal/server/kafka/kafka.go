@@ -44,12 +44,13 @@ type Writes interface {
 	Admit(client string, bytes int64) (release func(), err error)
 	Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
-	Landing(ctx context.Context, id table.ID, name table.Name, since table.Epoch) (table.Landing, error)
+	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
+	Landing(ctx context.Context, w write.Write, former []table.ID) (version uint64, err error)
 }
 
 // Catalog is the part of the catalog that requests reach directly.
 type Catalog interface {
-	Tables(ctx context.Context) ([]table.Snapshot, error)
+	Names(ctx context.Context) ([]string, error)
 	NextSerial(ctx context.Context) (uint64, table.Epoch, error)
 }
 
@@ -63,11 +64,10 @@ type Config struct {
 	// Secret is the same on all nodes, and ties producer ids to tokens.
 	Secret []byte
 
-	TLS         *tls.Config // nil for plain text
-	MaxBody     int64       // of a batch, compressed or not
-	EpochLength time.Duration
-	Registerer  prometheus.Registerer // optional
-	Log         *slog.Logger          // optional
+	TLS        *tls.Config           // nil for plain text
+	MaxBody    int64                 // of a batch, compressed or not
+	Registerer prometheus.Registerer // optional
+	Log        *slog.Logger          // optional
 }
 
 const (
@@ -91,9 +91,10 @@ type Server struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
-	ids    producerIDs
-	frames *bodies.Budget
-	items  *bodies.Budget // see memory.go
+	ids     producerIDs
+	listing listing
+	frames  *bodies.Budget
+	items   *bodies.Budget // see memory.go
 	// Places for costly work, as many as the HTTP door has.
 	expanding, large, sparse *limit.Limit
 	batches                  *prometheus.CounterVec

@@ -7,6 +7,8 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -78,14 +80,14 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest) (names []str
 		}
 	}
 	wantsAll := q.Topics == nil || q.Version == 0 && len(q.Topics) == 0
-	if wantsAll && c.Auth.Authorize(c.token, auth.Read, "") == nil {
-		tables, err := c.Catalog.Tables(ctx)
+	if wantsAll && c.Auth.Authorize(c.token, right, "") == nil {
+		tables, err := c.listing.read(ctx, c.Catalog)
 		if err != nil {
 			return nil, err
 		}
 		for i := 0; i < len(tables) && len(names) < maxTopics; i++ {
-			if name := tables[i].Root.Name; c.Auth.Authorize(c.token, right, name) == nil {
-				names = append(names, name)
+			if c.Auth.Authorize(c.token, right, tables[i]) == nil {
+				names = append(names, tables[i])
 			}
 		}
 	}
@@ -94,6 +96,32 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest) (names []str
 		return nil, errLongRequest
 	}
 	return names, nil
+}
+
+// listing lets the clients that ask for all topics share a read of the catalog, since each kafka-go
+// producer asks every few seconds.
+type listing struct {
+	begun atomic.Uint64 // reads
+
+	mu     sync.Mutex
+	serial uint64 // of the read that gave names
+	names  []string
+}
+
+// read returns the tables' names from a read that began after the call did. The caller must not change them.
+func (l *listing) read(ctx context.Context, catalog Catalog) ([]string, error) {
+	arrived := l.begun.Load()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.serial <= arrived {
+		serial := l.begun.Add(1)
+		names, err := catalog.Names(ctx)
+		if err != nil {
+			return nil, err
+		}
+		l.serial, l.names = serial, names
+	}
+	return l.names, nil
 }
 
 // checkTopic returns an error code.

@@ -1,11 +1,11 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -24,14 +24,14 @@ import (
 // answers to all the earlier batches. This connection either gave those answers, or it asks for
 // the batch to be sent again: producers retry their oldest unanswered batch first.
 //
-// The dedup index forgets a stream that has been idle for table.NameEpochs. The stream's next batch
-// may resume it, on that same evidence that no earlier batch is still to come. But that batch may be a
-// very late retry. Unless its timestamps show it to be new, the table's history is searched for it.
+// A table knows a stream for ever, but a topic's name may pass to another table. A batch is then
+// looked for in the tables that had the name before. If it is in none, it may resume the stream in
+// the new table, on that same evidence that no earlier batch is still to come.
 
 const (
-	// recentEpochs is for how long a landing is surely in the dedup index, with room for a
-	// node's idea of the epoch to lag, for clocks to differ, and for the write to be under way.
-	recentEpochs = table.NameEpochs / 3
+	// A table may have lost the stream of an id that is so many epochs old: it may have been restored
+	// from a backup, or its predecessor erased. Younger ids wait for their missing batches.
+	oldID = table.NameEpochs / 3
 	// gapWait is how long a batch may hold up its connection's answers, if the one before it may be
 	// missing. The producer may need one of those answers before it sends that one.
 	gapWait = 2 * time.Second
@@ -50,26 +50,31 @@ type streamKey struct {
 
 // stream is what one connection has seen of a stream.
 type stream struct {
-	name  string
-	table table.ID // in which it was last known to have landed, or else that of its first batch
-	last  *batch
+	name string
+	last *batch
+	// newest is the last batch that this connection has landed as a new one.
+	newest atomic.Pointer[position]
 	// oldest is the last batch that came with no other before it, or that was asked for again.
 	oldest    table.Place
 	hasOldest bool
 }
 
+// position is where a batch is sent. A table gets a new generation whenever its name changes.
+type position struct {
+	table      table.ID
+	generation uint64
+	first      table.Place
+}
+
 // link is a batch's place among those of its stream on its connection.
 type link struct {
-	first, next table.Place
-	table       table.ID
+	position
+	next table.Place
 	// previous is the batch that ends where this one begins, if that came last. await clears it.
 	previous *batch
 	// leads: by the time it is answered, the producer has had answers to all earlier batches.
 	leads bool
-	// follows: previous was there, and so recently that the dedup index will still have its landing.
-	follows bool
-	came    time.Time
-	epoch   table.Epoch // when it came, or 0 if it may have landed long before
+	came  time.Time
 }
 
 // join links a batch to the one before it.
@@ -87,7 +92,7 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 		s = &stream{name: c.owner.stream(id, topic, partition)}
 		c.streams[key] = s
 	}
-	if b.epoch = c.Writes.Epoch(); id < 0 {
+	if id < 0 {
 		c.number(s, b, key)
 		b.next = b.first.Plus(int64(records.NumRecords))
 		return s, nil
@@ -105,7 +110,7 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 		}
 		return s, nil
 	}
-	b.previous, b.leads, b.follows = last, last.leads, last.epoch != 0 && b.epoch < last.epoch+recentEpochs
+	b.previous, b.leads = last, last.leads
 	if last.failed() {
 		return nil, errSendAgain // It would wait in vain, and hold up the answers behind it.
 	}
@@ -129,9 +134,9 @@ func (c *conn) forgetIdleStreams() {
 func (c *conn) number(s *stream, b *batch, key streamKey) {
 	b.leads = true
 	switch last := s.last; {
-	case last == nil || last.first.Generation() == math.MaxInt32:
+	case last == nil:
 		s.name = c.owner.stream(-rand.Int64(), key.topic, key.partition)
-	case last.told.Load() == unanswered && !last.failed() && b.epoch < last.epoch+recentEpochs:
+	case last.told.Load() == unanswered && !last.failed():
 		b.first, b.previous = last.next, last
 	case last.told.Load() == unanswered:
 		s.name = c.owner.stream(-rand.Int64(), key.topic, key.partition) // A new generation would fence those still on their way.
@@ -142,54 +147,47 @@ func (c *conn) number(s *stream, b *batch, key streamKey) {
 
 // vet decides about a batch with a producer id, whose preparation ended with err. It returns a
 // version if the batch is known to have landed, and may let w resume its stream.
-func (c *conn) vet(s *stream, b *batch, records *kmsg.RecordBatch, w *write.Write, err error) (uint64, error) {
-	if b.previous != nil && b.previous.told.Load() == acknowledged {
-		s.table = b.previous.table
-	}
-	if err != nil && !failsBatch(err) {
-		return 0, err
-	}
-	since := c.firstChance(records, b.epoch)
-	if b.table = w.Table; s.table == 0 {
-		s.table = w.Table
-	}
-	// A table that was dropped and made again knows nothing of the stream either.
-	forgotten := !b.follows && b.epoch >= issuedIn(records.ProducerID, b.epoch)+recentEpochs || w.Table != 0 && w.Table != s.table
-	if w.Resumes = forgotten && b.first.Row() != 0; w.Resumes || err != nil {
-		if !b.leads && (err != nil || b.previous == nil) {
-			s.oldest, s.hasOldest = b.first, true
-			return 0, errSendAgain
-		}
-		// One that is still under way will have brought the stream back, or else this one must not land.
-		w.Resumes = w.Resumes && (b.previous == nil || b.previous.told.Load() == acknowledged)
-		w.Skips = w.Resumes && w.Table != s.table // A table that has got its name back remembers an earlier end.
-	}
-	// A bad batch may have landed too, but only if the table has been altered since.
-	if err != nil && w.Generation == 0 || err == nil && (!forgotten || b.epoch < since+2*recentEpochs) {
-		return 0, err
-	}
-	landing, searchErr := c.Writes.Landing(c.ctx, w.Table, w.Name, since)
+func (c *conn) vet(s *stream, b *batch, id int64, w *write.Write, err error) (uint64, error) {
 	switch {
-	case searchErr != nil:
-		return 0, searchErr
-	case landing.Version == 0:
+	case err != nil && !failsBatch(err):
 		return 0, err
-	case landing.Digest != w.Digest:
-		return 0, errors.Join(err, table.ErrNameReused)
+	case err != nil && !b.leads:
+		return 0, s.askAgain(b)
+	case err != nil && w.Generation == 0:
+		return 0, err // It may have fitted once, and landed, but only if the table has been altered since.
 	}
-	b.epoch = 0
-	return landing.Version, nil
+	b.table, b.generation = w.Table, w.Generation
+	if at := s.newest.Load(); err == nil && at != nil && at.table == b.table && at.generation == b.generation && at.first.Before(b.first) {
+		return 0, nil // An earlier batch was new to this table, which has had the name ever since.
+	}
+	now := c.Writes.Epoch()
+	issued := issuedIn(id, now)
+	former, searchErr := c.Writes.FormerTables(c.ctx, w, issued)
+	if searchErr != nil {
+		return 0, searchErr
+	}
+	if err != nil || len(former) > 0 {
+		if version, searchErr := c.Writes.Landing(c.ctx, *w, former); version != 0 || searchErr != nil || err != nil {
+			b.table = 0 // It is not on its way to any.
+			return version, cmp.Or(searchErr, err)
+		}
+	}
+	if b.first.Row() == 0 || len(former) == 0 && (b.previous != nil || now < issued+oldID) {
+		return 0, nil
+	}
+	switch {
+	case b.previous == nil && b.leads, b.previous != nil && b.previous.told.Load() == acknowledged:
+		w.Resumes, w.Skips = true, len(former) > 0 // A table that has got its name back knows an earlier end.
+	case b.previous == nil || b.previous.table != b.table:
+		return 0, s.askAgain(b)
+	}
+	return 0, nil
 }
 
-// firstChance returns an epoch before which a batch cannot have landed. It trusts a timestamp to be
-// no later than the batch's first sending, give or take recentEpochs, unless it is plainly wrong.
-func (c *conn) firstChance(records *kmsg.RecordBatch, now table.Epoch) table.Epoch {
-	since := issuedIn(records.ProducerID, now)
-	// Epochs last at least EpochLength, so no more than this many have begun since.
-	if age := int64(time.Since(time.UnixMilli(records.MaxTimestamp)) / c.EpochLength); age > -recentEpochs {
-		since = max(since, now-min(table.Epoch(max(age, 0)+recentEpochs), now))
-	}
-	return since
+// askAgain has the producer repeat a batch, which it does only after its answers to the earlier ones.
+func (s *stream) askAgain(b *batch) error {
+	s.oldest, s.hasOldest = b.first, true
+	return errSendAgain
 }
 
 // failed reports whether the producer has been told of an error, or is sure to be.

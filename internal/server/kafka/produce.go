@@ -138,7 +138,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	w.Name = table.StreamName(s.name, b.first)
 	if records.ProducerID >= 0 {
 		var version uint64
-		if version, err = c.vet(s, b, &records, &w, err); version != 0 {
+		if version, err = c.vet(s, b, records.ProducerID, &w, err); version != 0 {
 			b.end(version, nil)
 			return nil
 		}
@@ -154,6 +154,9 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	go func() {
 		receipt, err := c.Writes.Append(w)
 		held.release()
+		if err == nil && !receipt.Duplicate {
+			s.newest.Store(&b.position)
+		}
 		b.end(receipt.Version, err)
 	}()
 	return nil

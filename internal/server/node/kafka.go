@@ -33,7 +33,7 @@ func (n *Node) serveKafka(l net.Listener) *kafka.Server {
 	server := kafka.New(kafka.Config{
 		Writes: n.writes, Catalog: n.catalog, Auth: n.keyring, Secret: c.Trust.ProducerKey(),
 		Brokers: func() []member.Member { return r.brokers(n.writes.Status().View) },
-		TLS:     c.TLS, MaxBody: c.MaxBody, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
+		TLS:     c.TLS, MaxBody: c.MaxBody, Registerer: n.metrics.registry, Log: n.log,
 	})
 	go server.Serve(l)
 	n.background.Go(func() {
