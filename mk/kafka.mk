@@ -1,17 +1,32 @@
-# Needs Python 3.10 or later, a JDK 17 or later, and Maven.
+# Needs Python 3.10 or later, a JDK 17 or later, Maven, Node.js with npm, and Debian's apt for rsyslog.
 KAFKA := .venv-kafka
 # Java's producer, and what it needs for logging and compression.
 KAFKA_JARS := org.apache.kafka:kafka-clients:4.1.0 org.slf4j:slf4j-api:1.7.36 org.slf4j:slf4j-nop:1.7.36 \
 	com.github.luben:zstd-jni:1.5.6-10 org.lz4:lz4-java:1.8.0 org.xerial.snappy:snappy-java:1.1.10.7
 CI_TARGETS += test-kafka
 
-.PHONY: test-kafka bench-kafka
+.PHONY: test-kafka bench-kafka compare-kafka
 
-test-kafka: build $(KAFKA)/Client.class ## Send to a real cluster with librdkafka and Java's producer
+test-kafka: build $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/rsyslog ## Send to a real cluster with six Kafka clients
 	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/pytest -q -p no:cacheprovider test/kafka $(KAFKA_FLAGS)
 
 bench-kafka: build $(KAFKA)/Client.class ## Measure one Java producer with default settings, at cloud latency
 	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/python test/kafka/measure.py
+
+compare-kafka: build $(KAFKA)/broker ## Count what librdkafka doubles under pauses, here and with Kafka itself
+	KAFKA_BROKER_CLASSPATH='$(KAFKA)/broker/*' $(KAFKA)/bin/python test/kafka/compare.py $(KAFKA_FLAGS)
+
+$(KAFKA)/broker: test/kafka/broker.xml $(KAFKA)/installed
+	mvn -q -B -f $< dependency:copy-dependencies -DoutputDirectory=$(CURDIR)/$@
+
+$(KAFKA)/bin/kafkago: $(wildcard test/kafka/kafkago/*) $(KAFKA)/installed
+	go -C test/kafka/kafkago build -o $(CURDIR)/$@ .
+
+# Debian's packages are only unpacked, since installing them would start a server.
+$(KAFKA)/rsyslog: $(KAFKA)/installed
+	$(APT_INSTALL) libestr0 libfastjson4 liblognorm5 librdkafka1
+	cd $(KAFKA) && apt-get download -qq rsyslog rsyslog-kafka && for deb in rsyslog*.deb; do dpkg -x $$deb unpacked || exit; done
+	rm $(KAFKA)/rsyslog*.deb && mv $(KAFKA)/unpacked $@ && touch $@
 
 $(KAFKA)/Client.class: test/kafka/Client.java $(KAFKA)/installed
 	javac -cp '$(KAFKA)/jars/*' -d $(KAFKA) $<
@@ -19,5 +34,6 @@ $(KAFKA)/Client.class: test/kafka/Client.java $(KAFKA)/installed
 $(KAFKA)/installed: test/kafka/requirements.txt mk/kafka.mk
 	python3 -m venv --clear $(KAFKA)
 	$(KAFKA)/bin/pip install -q -r $<
+	npm install --silent --no-save --prefix $(KAFKA) kafkajs@2.2.4
 	for jar in $(KAFKA_JARS); do mvn -q -B dependency:copy -Dartifact=$$jar -DoutputDirectory=$(KAFKA)/jars || exit; done
 	touch $@

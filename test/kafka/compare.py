@@ -1,0 +1,124 @@
+"""Counts what librdkafka doubles and loses while a server is paused, with Turntable and with Kafka itself.
+
+Doubling that Kafka shows too is the client's doing. Arguments, if any, name the cases to run.
+"""
+
+import collections
+import contextlib
+import json
+import os
+import pathlib
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+
+import confluent_kafka
+import confluent_kafka.admin
+from clients import Cluster, Librdkafka
+
+RECORDS, SECONDS, PAUSE, PAUSES_AT = 96_000, 36, 7, [3, 14, 25]
+LIMIT = 500_000  # of a batch, on both servers
+# Each case has the producer's settings, and whether some records are too large.
+CASES = {
+    "defaults": ({}, False),
+    "timeout": ({"message.timeout.ms": 5000}, False),
+    "timeout-gapless": ({"message.timeout.ms": 5000, "enable.gapless.guarantee": True}, False),
+    "no-timeout": ({"message.timeout.ms": 0, "socket.timeout.ms": 3000, "request.timeout.ms": 3000}, False),
+    "too-large": ({"socket.timeout.ms": 3000, "request.timeout.ms": 3000}, True),
+    "too-large-for-the-client": ({"socket.timeout.ms": 3000, "request.timeout.ms": 3000, "message.max.bytes": LIMIT}, True),
+}
+
+
+class Turntable(Cluster):
+    def __init__(self, directory):
+        super().__init__(directory, "--store-latency", "10ms", "--catalog-latency", "5ms", TURNTABLE_MAX_BODY=str(LIMIT))
+
+    def numbers(self, topic):
+        return [row["n"] for row in self.call("GET", f"/v1/tables/{topic}/rows")]
+
+
+class Kafka(contextlib.AbstractContextManager):
+    """The first broker is also the controller. Each partition has one replica."""
+
+    token = ""
+
+    def __init__(self, directory, brokers):
+        with contextlib.ExitStack() as stack:
+            controller, *self.ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(1 + brokers)]
+        java, self.brokers = ["java", "-Xmx1g", "-cp", os.environ["KAFKA_BROKER_CLASSPATH"]], []
+        for node, port in enumerate(self.ports):
+            path = pathlib.Path(directory) / f"{node}.properties"
+            path.write_text("\n".join(f"{k}={v}" for k, v in {
+                "node.id": node, "process.roles": "broker" if node else "broker,controller", "log.dirs": f"{directory}/{node}",
+                "listeners": f"PLAINTEXT://127.0.0.1:{port}" + ("" if node else f",CONTROLLER://127.0.0.1:{controller}"),
+                "controller.listener.names": "CONTROLLER", "controller.quorum.voters": f"0@127.0.0.1:{controller}", "message.max.bytes": LIMIT,
+            }.items()))
+            quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+            subprocess.run([*java, "kafka.tools.StorageTool", "format", "-t", "dHVybnRhYmxlLWthZmthcw", "-c", path], check=True, **quiet)
+            self.brokers.append(subprocess.Popen([*java, "kafka.Kafka", path], **quiet))
+
+    def __exit__(self, *_):
+        for broker in self.brokers:
+            broker.kill()
+            broker.wait()
+
+    def settings(self):
+        return {"bootstrap.servers": ",".join(f"127.0.0.1:{port}" for port in self.ports), "log_level": 0}
+
+    def signal(self, node, which):
+        self.brokers[min(node, len(self.brokers) - 1)].send_signal(which)
+
+    def create(self):
+        admin = confluent_kafka.admin.AdminClient(self.settings())
+        while len(admin.list_topics(timeout=60).brokers) < len(self.brokers):
+            time.sleep(0.5)
+        admin.create_topics([confluent_kafka.admin.NewTopic("t", 16, 1)])["t"].result()
+        return "t"
+
+    def numbers(self, topic):
+        consumer = confluent_kafka.Consumer(self.settings() | {"group.id": "g", "enable.auto.commit": False, "enable.partition.eof": True})
+        consumer.assign([confluent_kafka.TopicPartition(topic, partition, 0) for partition in range(16)])
+        numbers, ended = [], set()
+        while len(ended) < 16:
+            if (record := consumer.poll(60)).error():
+                ended.add(record.partition())
+            else:
+                numbers.append(json.loads(record.value())["n"])
+        return numbers
+
+
+def run(server, settings, too_large):
+    topic = server.create()
+    p, began = Librdkafka(server, topic, settings | {"log_level": 0}), time.monotonic()
+
+    def pause():
+        for at in PAUSES_AT:
+            time.sleep(max(began + at - time.monotonic(), 0))
+            server.signal(1, signal.SIGSTOP)
+            time.sleep(PAUSE)
+            server.signal(1, signal.SIGCONT)
+
+    pauser = threading.Thread(target=pause)
+    pauser.start()
+    for n in range(RECORDS):
+        time.sleep(max(began + n * SECONDS / RECORDS - time.monotonic(), 0))
+        try:
+            p.send(n % 16, json.dumps({"n": n}) + " " * (LIMIT * (too_large and n % 2003 == 2002)))
+        except confluent_kafka.KafkaException as refusal:
+            p.answers[n], p.sent = str(refusal), n + 1
+    pauser.join()
+    p.close()
+    landed = collections.Counter(server.numbers(topic))
+    failed = {n for n, error in p.answers.items() if error}
+    return (f"{sum(count > 1 for count in landed.values())} doubled, {len(p.answers.keys() - failed - landed.keys())} acknowledged but lost, "
+            f"{len(failed)} failed, of which {len(failed & landed.keys())} landed")
+
+
+for case in sys.argv[1:] or CASES:
+    for name, start in {"Turntable": Turntable, "one Kafka broker": lambda d: Kafka(d, 1), "three Kafka brokers": lambda d: Kafka(d, 3)}.items():
+        with tempfile.TemporaryDirectory() as directory, start(directory) as server:
+            print(f"{case}, {name}: {run(server, *CASES[case])}", flush=True)
