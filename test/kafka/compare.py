@@ -6,6 +6,7 @@ Doubling that Kafka shows too is the client's doing. Arguments, if any, name the
 import collections
 import contextlib
 import json
+import multiprocessing
 import os
 import pathlib
 import signal
@@ -26,6 +27,7 @@ LIMIT = 500_000  # of a batch, on both servers
 CASES = {
     "defaults": ({}, False),
     "timeout": ({"message.timeout.ms": 5000}, False),
+    "timeout-and-reconnects": ({"message.timeout.ms": 5000, "socket.timeout.ms": 3000, "request.timeout.ms": 3000}, False),
     "timeout-gapless": ({"message.timeout.ms": 5000, "enable.gapless.guarantee": True}, False),
     "no-timeout": ({"message.timeout.ms": 0, "socket.timeout.ms": 3000, "request.timeout.ms": 3000}, False),
     "too-large": ({"socket.timeout.ms": 3000, "request.timeout.ms": 3000}, True),
@@ -34,8 +36,10 @@ CASES = {
 
 
 class Turntable(Cluster):
-    def __init__(self, directory):
-        super().__init__(directory, "--store-latency", "10ms", "--catalog-latency", "5ms", TURNTABLE_MAX_BODY=str(LIMIT))
+    def __init__(self, directory, nodes, paused):
+        super().__init__(directory, "--nodes", str(nodes), "--store-latency", "10ms", "--catalog-latency", "5ms", TURNTABLE_MAX_BODY=str(LIMIT))
+        processes = json.loads((pathlib.Path(directory) / "cluster.json").read_text())["processes"]
+        self.paused = [p["pid"] for p in processes if p["role"] == paused][-1]
 
     def numbers(self, topic):
         return [row["n"] for row in self.call("GET", f"/v1/tables/{topic}/rows")]
@@ -60,6 +64,7 @@ class Kafka(contextlib.AbstractContextManager):
             quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
             subprocess.run([*java, "kafka.tools.StorageTool", "format", "-t", "dHVybnRhYmxlLWthZmthcw", "-c", path], check=True, **quiet)
             self.brokers.append(subprocess.Popen([*java, "kafka.Kafka", path], **quiet))
+        self.paused = self.brokers[-1].pid
 
     def __exit__(self, *_):
         for broker in self.brokers:
@@ -68,9 +73,6 @@ class Kafka(contextlib.AbstractContextManager):
 
     def settings(self):
         return {"bootstrap.servers": ",".join(f"127.0.0.1:{port}" for port in self.ports), "log_level": 0}
-
-    def signal(self, node, which):
-        self.brokers[min(node, len(self.brokers) - 1)].send_signal(which)
 
     def create(self):
         admin = confluent_kafka.admin.AdminClient(self.settings())
@@ -98,9 +100,9 @@ def run(server, settings, too_large):
     def pause():
         for at in PAUSES_AT:
             time.sleep(max(began + at - time.monotonic(), 0))
-            server.signal(1, signal.SIGSTOP)
+            os.kill(server.paused, signal.SIGSTOP)
             time.sleep(PAUSE)
-            server.signal(1, signal.SIGCONT)
+            os.kill(server.paused, signal.SIGCONT)
 
     pauser = threading.Thread(target=pause)
     pauser.start()
@@ -118,7 +120,20 @@ def run(server, settings, too_large):
             f"{len(failed)} failed, of which {len(failed & landed.keys())} landed")
 
 
-for case in sys.argv[1:] or CASES:
-    for name, start in {"Turntable": Turntable, "one Kafka broker": lambda d: Kafka(d, 1), "three Kafka brokers": lambda d: Kafka(d, 3)}.items():
-        with tempfile.TemporaryDirectory() as directory, start(directory) as server:
-            print(f"{case}, {name}: {run(server, *CASES[case])}", flush=True)
+SERVERS = {
+    "one node": (Turntable, 1, "node"), "one of three nodes": (Turntable, 3, "node"),
+    "the catalog": (Turntable, 3, "catalog"), "the store": (Turntable, 3, "store"),
+    "one Kafka broker": (Kafka, 1), "one of three Kafka brokers": (Kafka, 3),
+}
+
+
+def compare(case, name):
+    start, *arguments = SERVERS[name]
+    with tempfile.TemporaryDirectory() as directory, start(directory, *arguments) as server:
+        return f"{case}, pausing {name}: {run(server, *CASES[case])}"
+
+
+if __name__ == "__main__":
+    with multiprocessing.Pool(len(SERVERS)) as pool:
+        for case in sys.argv[1:] or CASES:
+            print(*pool.starmap(compare, [(case, name) for name in SERVERS]), sep="\n", flush=True)
