@@ -16,8 +16,9 @@ var (
 	ErrExists = errors.New("already exists in another shape")
 	// ErrNameReused: an earlier write had this name and another body; choose a new name.
 	ErrNameReused = errors.New("the write's name was already used for another body")
-	// ErrSuperseded: another checkpoint landed first; plan again from the new root.
-	ErrSuperseded = errors.New("another checkpoint landed first")
+	// ErrSuperseded: another checkpoint landed first, so plan again from the new root; or a later
+	// generation of a stream did.
+	ErrSuperseded = errors.New("another checkpoint, or a later generation of the stream, landed first")
 	// ErrExpired: retention has trimmed that version from the history; ask for a later one.
 	ErrExpired = errors.New("the version has expired")
 	// ErrBusy: the node is overloaded; wait, or try another.

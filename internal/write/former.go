@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -48,32 +49,30 @@ func (s *Service) FormerTables(ctx context.Context, w *Write, since table.Epoch)
 	return ids, nil
 }
 
-// Landing returns the version in which a stream's write has landed, in its table or in one of
-// the former ones, or else 0. It writes nothing. It fails with table.ErrNameReused if the stream
-// has passed the write's place without it.
-func (s *Service) Landing(ctx context.Context, w Write, former []table.ID) (uint64, error) {
-	tables := []tenure{{w.Table, w.Generation}}
-	for _, id := range former {
-		// The holder's copy of the table must be no older than this, or it might lack the write.
-		ctx, cancel := context.WithTimeout(ctx, catalogWait)
-		snap, err := s.config.Catalog.ReadID(ctx, id, catalog.NoTail)
+// Landing returns the version in which a stream's write has landed, in its table or in one of the
+// former ones, or else 0. It writes nothing. head is its table's version from before the search.
+// If the stream has passed the write's place without it, the error is the one that Append would give.
+func (s *Service) Landing(ctx context.Context, w Write, former []table.ID) (version, head uint64, passed error) {
+	for i, id := range append([]table.ID{w.Table}, former...) {
+		readCtx, cancel := context.WithTimeout(ctx, catalogWait)
+		snap, err := s.config.Catalog.ReadID(readCtx, id, catalog.NoTail)
 		cancel()
 		switch {
-		case err == nil && !snap.Root.Erased:
-			tables = append(tables, tenure{id, snap.Root.Generation})
-		case err != nil && !errors.Is(err, table.ErrNotFound):
-			return 0, err
+		case errors.Is(err, table.ErrNotFound) || snap.Root.Erased:
+			continue
+		case err != nil:
+			return 0, 0, err
+		case i == 0:
+			head = snap.Head.Version
 		}
-	}
-	var passed error
-	for _, t := range tables {
-		w.Table, w.Generation = t.id, t.generation
+		// The generation makes the holder's copy of the table new enough to have all that landed under that name.
+		w.Table, w.Generation = id, snap.Root.Generation
 		switch version, err := s.inquire(w); {
-		case errors.Is(err, table.ErrNameReused):
-			passed = err // unless it has landed in another of them
+		case errors.Is(err, table.ErrNameReused), errors.Is(err, table.ErrSuperseded):
+			passed = cmp.Or(passed, err) // unless it has landed in another of them
 		case version != 0 || err != nil:
-			return version, err
+			return version, head, err
 		}
 	}
-	return 0, passed
+	return 0, head, passed
 }

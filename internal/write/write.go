@@ -152,12 +152,9 @@ type Write struct {
 	// Name is made up by the node if it is zero. Digest is the table.Digest of the body.
 	Name   table.Name
 	Digest uint64
-	// Resumes lets a stream's write land in any place, if the table does not know the stream. The door
-	// must know that the write before it has been answered, and that this one is in no former table.
-	Resumes bool
-	// Skips lets it land beyond the end of a stream that the table knows, too. The door must know
-	// that the writes between have landed in another table, which had this one's name meanwhile.
-	Skips bool
+	// ResumesBefore is commit.Entry's. The door must know that the write is in no table, and that at
+	// some time after the version before this one, it was the oldest that its sender still waited for.
+	ResumesBefore uint64
 }
 
 // Prepare finds the table with a canonical name, and has parse make rows for its columns.
@@ -196,10 +193,11 @@ func (a *attempt) fail(err error) {
 // goes away does not stop it, so that a write holds its room until it has ended.
 //
 // After table.ErrStale the door may prepare the write again, but must not append it to another table.
+// With table.ErrSuperseded, the receipt has the version in which the write's stream ends.
 func (s *Service) Append(w Write) (table.Receipt, error) {
 	a := &attempt{rows: w.Bytes, done: make(chan struct{}), entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
-		Resumes: w.Resumes, Skips: w.Skips,
+		ResumesBefore: w.ResumesBefore,
 		Write: table.Write{
 			Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize,
 			File: table.File{Length: int64(len(w.Bytes)), Checksum: table.Checksum(w.Bytes)},

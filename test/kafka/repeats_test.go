@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/bench/producer"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -70,4 +71,31 @@ func (s site) restart() {
 	s.Terminate("node-1")
 	s.Restart("node-1")
 	s.AwaitReady(patience, "node-1")
+}
+
+// librdkafka's epoch rises by a thousand a second while its records time out, and wraps around at 32,768.
+func TestAProducerGoesOnWhereverItsEpochHasGotTo(t *testing.T) {
+	s := start(t, 2)
+	c := s.connect(0)
+	id := c.newID()
+	for i := range 3 {
+		c.send(batch(id, int16(i*16_000), 0, i)).expect(ok)
+	}
+	c.send(batch(id, 0, 0, 3)).expect(ok)
+	c.send(batch(id, 0, 1, 4)).expect(ok)
+
+	// This epoch seems to be over, and its first name is taken. Only a producer that wants the batch sends it again.
+	again := []producer.Batch{batch(id, 32_000, 0, 5), batch(id, 32_000, 1, 6)}
+	c.send(again...).expect(sendAgain, retry)
+	s.expectRows(0, 1, 2, 3, 4)
+	c.send(again[0]).expect(ok)
+	c.send(again[1]).expect(ok)
+	s.connect(1).send(again...).expect(ok, ok)
+
+	// The second sending is held up, and meanwhile the producer has given the batch other numbers.
+	late := batch(id, 31_000, 0, 7)
+	c.send(late).expect(sendAgain)
+	s.connect(1).send(batch(id, 32_001, 0, 7)).expect(ok)
+	c.send(late).expect(sendAgain)
+	s.expectRows(0, 1, 2, 3, 4, 5, 6, 7)
 }

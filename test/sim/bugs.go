@@ -83,7 +83,7 @@ func (b Bug) onReceive(to *incarnation, r commit.Received) commit.Received {
 		}
 	case b == Unordered:
 		for i := range m.Entries {
-			m.Entries[i].Resumes = true
+			m.Entries[i].ResumesBefore = 1
 		}
 	}
 	return r

@@ -280,7 +280,9 @@ func (t *attempt) entry(file table.File, epoch table.Epoch) commit.Entry {
 			e.Write.File.Length = 1
 		}
 	}
-	e.Resumes = w.before != nil && w.before.landed != nil
+	if w.before != nil && w.before.landed != nil {
+		e.ResumesBefore = 1
+	}
 	return e
 }
 

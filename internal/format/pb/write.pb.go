@@ -570,8 +570,7 @@ type CommitMessage_Entry struct {
 	Generation    uint64                 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	Inquiry       bool                   `protobuf:"varint,7,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
 	LastField     int32                  `protobuf:"varint,12,opt,name=last_field,json=lastField,proto3" json:"last_field,omitempty"`
-	Resumes       bool                   `protobuf:"varint,15,opt,name=resumes,proto3" json:"resumes,omitempty"`
-	Skips         bool                   `protobuf:"varint,16,opt,name=skips,proto3" json:"skips,omitempty"`
+	ResumesBefore uint64                 `protobuf:"varint,17,opt,name=resumes_before,json=resumesBefore,proto3" json:"resumes_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,18 +654,11 @@ func (x *CommitMessage_Entry) GetLastField() int32 {
 	return 0
 }
 
-func (x *CommitMessage_Entry) GetResumes() bool {
+func (x *CommitMessage_Entry) GetResumesBefore() uint64 {
 	if x != nil {
-		return x.Resumes
+		return x.ResumesBefore
 	}
-	return false
-}
-
-func (x *CommitMessage_Entry) GetSkips() bool {
-	if x != nil {
-		return x.Skips
-	}
-	return false
+	return 0
 }
 
 // The three lists have one item for each attempt of the receiver's.
@@ -823,7 +815,7 @@ const file_write_proto_rawDesc = "" +
 	"\x06object\x18\x05 \x01(\tR\x06object\x12\x18\n" +
 	"\aoffsets\x18\x06 \x03(\x03R\aoffsets\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x12\n" +
-	"\x04load\x18\b \x01(\x03R\x04load\"\xf6\t\n" +
+	"\x04load\x18\b \x01(\x03R\x04load\"\xf9\t\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -849,7 +841,7 @@ const file_write_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.turntable.CommitMessage.EntryR\aentries\x12\x1f\n" +
 	"\vholder_gone\x18\x03 \x01(\bR\n" +
-	"holderGone\x1a\x95\x02\n" +
+	"holderGone\x1a\x98\x02\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12&\n" +
 	"\x05write\x18\x02 \x01(\v2\x10.turntable.WriteR\x05write\x12)\n" +
@@ -860,9 +852,8 @@ const file_write_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\ainquiry\x18\a \x01(\bR\ainquiry\x12\x1d\n" +
 	"\n" +
-	"last_field\x18\f \x01(\x05R\tlastField\x12\x18\n" +
-	"\aresumes\x18\x0f \x01(\bR\aresumes\x12\x14\n" +
-	"\x05skips\x18\x10 \x01(\bR\x05skipsJ\x04\b\x05\x10\x06\x1a[\n" +
+	"last_field\x18\f \x01(\x05R\tlastField\x12%\n" +
+	"\x0eresumes_before\x18\x11 \x01(\x04R\rresumesBeforeJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1a[\n" +
 	"\aResults\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\x04R\aserials\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\rR\boutcomes\x12\x1a\n" +

@@ -39,6 +39,7 @@ var codes = []struct {
 
 	{table.ErrInvalid, kerr.InvalidRecord},
 	{table.ErrNameReused, kerr.InvalidRecord},
+	{table.ErrSuperseded, kerr.InvalidRecord},
 	{errTooLarge, kerr.RecordListTooLarge},
 	{errOldFormat, kerr.UnsupportedForMessageFormat},
 	{errAcks, kerr.InvalidRequiredAcks},
@@ -59,5 +60,6 @@ func codeOf(err error) *kerr.Error {
 
 // failsBatch reports whether err makes a producer give this batch up and go on with the next.
 func failsBatch(err error) bool {
-	return errors.Is(err, table.ErrInvalid) || errors.Is(err, table.ErrNameReused) || errors.Is(err, errTooLarge)
+	return errors.Is(err, table.ErrInvalid) || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrSuperseded) ||
+		errors.Is(err, errTooLarge)
 }

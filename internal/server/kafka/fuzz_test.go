@@ -54,7 +54,9 @@ func (*fake) Prepare(_ context.Context, _ string, parse func(table.Schema) (rows
 	return write.Write{Table: 1, File: file}, err
 }
 
-func (*fake) Landing(context.Context, write.Write, []table.ID) (uint64, error) { return 0, nil }
+func (*fake) Landing(context.Context, write.Write, []table.ID) (uint64, uint64, error) {
+	return 0, 0, nil
+}
 
 func (*fake) FormerTables(context.Context, *write.Write, table.Epoch) ([]table.ID, error) {
 	return nil, nil

@@ -45,7 +45,7 @@ type Writes interface {
 	Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
-	Landing(ctx context.Context, w write.Write, former []table.ID) (version uint64, err error)
+	Landing(ctx context.Context, w write.Write, former []table.ID) (version, head uint64, err error)
 }
 
 // Catalog is the part of the catalog that requests reach directly.

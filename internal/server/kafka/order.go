@@ -1,8 +1,8 @@
 package kafka
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -16,7 +16,7 @@ import (
 
 // A producer's batches for one partition are a stream (table/stream.go), and its epochs are the
 // stream's generations. The holder lands each batch once and in order, whichever nodes they came
-// through. This file deals with the two things that the holder cannot know.
+// through. This file deals with the three things that the holder cannot know.
 //
 // A producer that is told of a failed batch starts a new epoch, and renumbers all its unanswered
 // batches, so one of them that has landed would land again. Later ones cannot have landed, since
@@ -27,6 +27,10 @@ import (
 // A table knows a stream for ever, but a topic's name may pass to another table. A batch is then
 // looked for in the tables that had the name before. If it is in none, it may resume the stream in
 // the new table, on that same evidence that no earlier batch is still to come.
+//
+// librdkafka starts a thousand epochs a second while its records time out, and they wrap around. So a
+// batch whose epoch seems to be over may be one that the producer gave up long ago, or its newest.
+// The node asks for it again, which only a producer that still wants it will do.
 
 const (
 	// A table may have lost the stream of an id that is so many epochs old: it may have been restored
@@ -54,6 +58,8 @@ type stream struct {
 	last *batch
 	// newest is the last batch that this connection has landed as a new one.
 	newest atomic.Pointer[position]
+	// superseded is the last batch that was asked for again because its epoch seemed to be over.
+	superseded atomic.Pointer[batch]
 	// oldest is the last batch that came with no other before it, or that was asked for again.
 	oldest    table.Place
 	hasOldest bool
@@ -69,7 +75,8 @@ type position struct {
 // link is a batch's place among those of its stream on its connection.
 type link struct {
 	position
-	next table.Place
+	stream *stream
+	next   table.Place
 	// previous is the batch that ends where this one begins, if that came last. await clears it.
 	previous *batch
 	// leads: by the time it is answered, the producer has had answers to all earlier batches.
@@ -92,6 +99,7 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 		s = &stream{name: c.owner.stream(id, topic, partition)}
 		c.streams[key] = s
 	}
+	b.stream = s
 	if id < 0 {
 		c.number(s, b, key)
 		b.next = b.first.Plus(int64(records.NumRecords))
@@ -145,39 +153,38 @@ func (c *conn) number(s *stream, b *batch, key streamKey) {
 	}
 }
 
-// vet decides about a batch with a producer id, whose preparation ended with err. It returns a
-// version if the batch is known to have landed, and may let w resume its stream.
+// vet decides about a batch with a producer id, whose preparation ended with err. If the batch has
+// landed it returns the version, with no error. Otherwise it may let w resume its stream.
 func (c *conn) vet(s *stream, b *batch, id int64, w *write.Write, err error) (uint64, error) {
-	switch {
-	case err != nil && !failsBatch(err):
+	if err != nil {
+		if failsBatch(err) && !b.leads {
+			err = s.askAgain(b)
+		}
 		return 0, err
-	case err != nil && !b.leads:
-		return 0, s.askAgain(b)
-	case err != nil && w.Generation == 0:
-		return 0, err // It may have fitted once, and landed, but only if the table has been altered since.
 	}
 	b.table, b.generation = w.Table, w.Generation
-	if at := s.newest.Load(); err == nil && at != nil && at.table == b.table && at.generation == b.generation && at.first.Before(b.first) {
+	if asked := s.superseded.Load(); asked != nil && asked.position == b.position {
+		w.ResumesBefore = asked.version + 1
+	}
+	if at := s.newest.Load(); at != nil && at.table == b.table && at.generation == b.generation && at.first.Before(b.first) {
 		return 0, nil // An earlier batch was new to this table, which has had the name ever since.
 	}
 	now := c.Writes.Epoch()
 	issued := issuedIn(id, now)
-	former, searchErr := c.Writes.FormerTables(c.ctx, w, issued)
-	if searchErr != nil {
-		return 0, searchErr
-	}
-	if err != nil || len(former) > 0 {
-		if version, searchErr := c.Writes.Landing(c.ctx, *w, former); version != 0 || searchErr != nil || err != nil {
-			b.table = 0 // It is not on its way to any.
-			return version, cmp.Or(searchErr, err)
-		}
-	}
-	if b.first.Row() == 0 || len(former) == 0 && (b.previous != nil || now < issued+oldID) {
-		return 0, nil
+	former, err := c.Writes.FormerTables(c.ctx, w, issued)
+	var version, head uint64
+	if len(former) > 0 {
+		version, head, err = c.Writes.Landing(c.ctx, *w, former)
 	}
 	switch {
+	case version != 0:
+		b.table = 0 // It may be in any of them.
+		return version, nil
+	case err != nil && (w.ResumesBefore == 0 || !errors.Is(err, table.ErrSuperseded)):
+		return head, err
+	case b.first.Row() == 0, len(former) == 0 && (b.previous != nil || now < issued+oldID):
 	case b.previous == nil && b.leads, b.previous != nil && b.previous.told.Load() == acknowledged:
-		w.Resumes, w.Skips = true, len(former) > 0 // A table that has got its name back knows an earlier end.
+		w.ResumesBefore = head + 1 // A table that has got its name back knows an earlier end.
 	case b.previous == nil || b.previous.table != b.table:
 		return 0, s.askAgain(b)
 	}
@@ -227,7 +234,11 @@ func (b *batch) await(ctx context.Context, deadline time.Time) (version uint64, 
 		return version, nil
 	}
 	b.told.Store(refused)
-	if failsBatch(err) && b.next != b.first && (orphan || !b.leads) {
+	switch superseded := errors.Is(err, table.ErrSuperseded); {
+	case superseded && b.first.Row() == 0:
+		b.stream.superseded.Store(b)
+		err = errSendAgain
+	case superseded && !first, failsBatch(err) && b.next != b.first && (orphan || !b.leads):
 		err = errSendAgain
 	}
 	return 0, err

@@ -139,7 +139,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	if records.ProducerID >= 0 {
 		var version uint64
 		if version, err = c.vet(s, b, records.ProducerID, &w, err); version != 0 {
-			b.end(version, nil)
+			b.end(version, err)
 			return nil
 		}
 	}

@@ -152,10 +152,9 @@ type Entry struct {
 	LastField table.FieldID
 	// Inquiry marks a write that never lands, and only asks whether its name has.
 	Inquiry bool
-	// Resumes lets a stream's write land in any place, if the table does not know the stream.
-	Resumes bool
-	// Skips lets it land beyond the end of a stream that the table knows, too.
-	Skips bool
+	// ResumesBefore lets a stream's write land in any place, if the stream has had no write in this
+	// version or a later one. So 0 never allows that, and 1 only for a stream that the table does not know.
+	ResumesBefore uint64
 }
 
 // Outcome is how an attempt ended. All but Landed, Unknown and Outdated mean that it will never land.
@@ -168,7 +167,7 @@ const (
 	NameReused         // a write with this name and another body landed, or its stream has passed its place
 	NotWritten
 	Unknown
-	Superseded   // a checkpoint whose base is no longer the table's manifest
+	Superseded   // a checkpoint whose base is no longer the table's manifest, or a stream's write whose generation is over
 	ColumnExists // an added column whose name is taken
 	Invalid      // a change that no root could take
 	Backlogged   // the table's checkpoints are too far behind

@@ -19,7 +19,7 @@ func sampleEnvelopes() (samples []Envelope) {
 		sampleEntry(table.Attempt{Origin: 2, Serial: 3})
 	write.Write.File = table.File{Object: "packs/00000001/a", Offset: 3, Length: 4, Checksum: 5}
 	checkpoint.Change = table.Change{Kind: table.Checkpoint, Manifest: "m"}
-	ordered.Write.Name, ordered.Resumes, ordered.Skips = table.StreamName("depot", 2), true, true
+	ordered.Write.Name, ordered.ResumesBefore = table.StreamName("depot", 2), 1
 	record := &table.Record{Version: 1, Kind: table.Append, Ticket: theirs, Writes: []table.Write{write.Write}, Change: write.Change}
 	for _, m := range []Message{
 		{Kind: Claim, Ticket: theirs},

@@ -105,7 +105,7 @@ func (m *Message) forwardProto() *pb.CommitMessage_Forward {
 	for i := range m.Entries {
 		e, entry := &m.Entries[i], &parts[i].entry
 		entry.Table, entry.Write, entry.Change = uint64(e.Table), &parts[i].write, e.Change.Proto()
-		entry.Epoch, entry.Resumes, entry.Skips, p.Entries[i] = uint64(e.Epoch), e.Resumes, e.Skips, entry
+		entry.Epoch, entry.ResumesBefore, p.Entries[i] = uint64(e.Epoch), e.ResumesBefore, entry
 		entry.Generation, entry.LastField, entry.Inquiry = e.Generation, int32(e.LastField), e.Inquiry
 		e.Write.FillProto(entry.Write, &p.Objects)
 	}
@@ -167,7 +167,7 @@ func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 	m.Entries, m.HolderGone = make([]Entry, len(p.Entries)), p.HolderGone
 	for i, entry := range p.Entries {
 		e := &m.Entries[i]
-		e.Table, e.Epoch, e.Resumes, e.Skips = table.ID(entry.Table), table.Epoch(entry.Epoch), entry.Resumes, entry.Skips
+		e.Table, e.Epoch, e.ResumesBefore = table.ID(entry.Table), table.Epoch(entry.Epoch), entry.ResumesBefore
 		e.Generation, e.LastField, e.Inquiry = entry.Generation, table.FieldID(entry.LastField), entry.Inquiry
 		if e.Write, err = table.WriteFromProto(entry.Write, p.Objects); err != nil {
 			return err

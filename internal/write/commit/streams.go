@@ -72,8 +72,5 @@ func (v *vetting) inOrder(t *tableState, w *waiting) bool {
 		return first.Follows(end)
 	}
 	end, _ := t.index.findEnd(w.Write.Name.End(), &w.end)
-	if end.Version == 0 {
-		return first.Row() == 0 || w.Resumes
-	}
-	return first.Follows(end.End()) || w.Skips
+	return end.Version < w.ResumesBefore || first.Follows(end.End()) || end.Version == 0 && first.Row() == 0
 }

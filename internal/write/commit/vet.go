@@ -180,18 +180,21 @@ func (v *vetting) judgeRepeat(t *tableState, w *waiting) (result Result, wait bo
 	name := w.Write.Name
 	if name.Kind == table.ByStream {
 		end, known := v.search(t, w, name.End(), &w.end)
-		if !known || end.Version == 0 || !name.Place().Before(end.End()) {
+		if !known || end.Version < max(w.ResumesBefore, 1) || !name.Place().Before(end.End()) {
 			return Result{}, !known
 		}
 		// Unless it has landed, other writes have taken its rows' places, or its generation is over.
 		result = Result{Attempt: w.Write.Attempt, Outcome: NameReused}
+		if name.Place().Generation() != end.End().Generation() {
+			result.Outcome, result.Version = Superseded, end.Version
+		}
 	}
 	landing, known := v.search(t, w, name, &w.own)
-	switch {
-	case !known:
+	if !known {
 		return Result{}, true
-	case landing.Version != 0:
-		return verdict(&w.Write, landing), false
+	}
+	if found := verdict(&w.Write, landing); landing.Version != 0 && (found.Outcome != NameReused || result.Outcome == 0) {
+		return found, false
 	}
 	return result, false
 }
