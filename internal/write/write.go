@@ -25,7 +25,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
-	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 	"github.com/turntable-db/turntable/internal/write/commit"
@@ -65,7 +65,7 @@ type Service struct {
 	reportRejects func(w *Write, version uint64)
 
 	limiter    admission.Limiter
-	searches   *limit.Limit
+	formers    *lru.Cache[tenure, map[table.ID]table.Epoch]
 	schemas    *Schemas
 	notices    notices
 	uploads    *uploads
@@ -90,7 +90,7 @@ func New(ctx context.Context, c Config) *Service {
 	s.standing.Store(&standing{})
 	s.schemas = NewSchemas(ctx, c.Catalog)
 	s.limiter.Slack = upload.SlowestGap(c.PutBudget)
-	s.searches = limit.New(maxSearches, searchQueueWait, fmt.Errorf("%w: it is searching histories for other producers", table.ErrBusy))
+	s.formers = lru.New[tenure, map[table.ID]table.Epoch](lru.Config{Bytes: formerCacheBytes})
 	s.uploads = newUploads(s)
 	s.metrics = newMetrics(s)
 	s.reportRejects = newRejectsReport(&s.config)
@@ -155,12 +155,9 @@ type Write struct {
 	// Name is made up by the node if it is zero. Digest is the table.Digest of the body.
 	Name   table.Name
 	Digest uint64
-	// Resumes lets a stream's write land in any place, if the stream has been forgotten. The door
-	// must know that the write before it has landed, and that this one did not land long ago.
-	Resumes bool
-	// Skips lets it land beyond the end of a stream that is remembered, too. The door must know
-	// that the writes between have landed in another table, which had this one's name meanwhile.
-	Skips bool
+	// ResumesBefore is commit.Entry's. The door must know that the write is in no table, and that at
+	// some time after the version before this one, it was the oldest that its sender still waited for.
+	ResumesBefore uint64
 }
 
 // Prepare finds the table with a canonical name, and has parse make rows for its columns.
@@ -199,10 +196,11 @@ func (a *attempt) fail(err error) {
 // goes away does not stop it, so that a write holds its room until it has ended.
 //
 // After table.ErrStale the door may prepare the write again, but must not append it to another table.
+// With table.ErrSuperseded, the receipt has the version in which the write's stream ends.
 func (s *Service) Append(w Write) (table.Receipt, error) {
 	a := &attempt{rows: w.Bytes, done: make(chan struct{}), entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
-		Resumes: w.Resumes, Skips: w.Skips,
+		ResumesBefore: w.ResumesBefore,
 		Write: table.Write{
 			Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize,
 			File: table.File{Length: int64(len(w.Bytes)), Checksum: table.Checksum(w.Bytes)},
@@ -223,9 +221,14 @@ func (s *Service) Append(w Write) (table.Receipt, error) {
 
 // Change commits a version that is no append, and returns it. oldest is the epoch of the oldest
 // object that it brings in, or 0 if there is none.
-func (s *Service) Change(_ context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error) {
+func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error) {
 	if oldest == 0 {
 		oldest = s.Epoch()
+	}
+	if name := c.Releases(); name != "" {
+		if err := s.config.Catalog.NoteFormerTable(ctx, name, id, oldest); err != nil {
+			return 0, err
+		}
 	}
 	a := &attempt{entry: commit.Entry{Table: id, Change: c, Epoch: oldest}, done: make(chan struct{})}
 	s.commit([]*attempt{a})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write"
 )
 
 // Errors that arise in the Kafka protocol itself.
@@ -40,13 +39,13 @@ var codes = []struct {
 
 	{table.ErrInvalid, kerr.InvalidRecord},
 	{table.ErrNameReused, kerr.InvalidRecord},
+	{table.ErrSuperseded, kerr.InvalidRecord},
 	{errTooLarge, kerr.RecordListTooLarge},
 	{errOldFormat, kerr.UnsupportedForMessageFormat},
 	{errAcks, kerr.InvalidRequiredAcks},
 	{auth.ErrForbidden, kerr.TopicAuthorizationFailed},
 	{auth.ErrUnauthenticated, kerr.TopicAuthorizationFailed},
 	{errForeignID, kerr.InvalidProducerIDMapping},
-	{write.ErrStreamExpired, kerr.InvalidProducerIDMapping},
 }
 
 // codeOf is the only place where an error becomes a code.
@@ -61,5 +60,6 @@ func codeOf(err error) *kerr.Error {
 
 // failsBatch reports whether err makes a producer give this batch up and go on with the next.
 func failsBatch(err error) bool {
-	return errors.Is(err, table.ErrInvalid) || errors.Is(err, table.ErrNameReused) || errors.Is(err, errTooLarge)
+	return errors.Is(err, table.ErrInvalid) || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrSuperseded) ||
+		errors.Is(err, errTooLarge)
 }
