@@ -30,12 +30,11 @@ test: ## Run the tests; RACE=true adds the race detector, to the started process
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable-under-test \
 		go test -race=$(RACE) -count=1 -p $(TEST_PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -timeout 40m $(TEST_FLAGS) ./...
 
-# Under the detector internal/maintain has only one thread, a node's memory cannot be measured,
-# and a tail at its bound takes longer to load than peers wait.
+# Under the detector internal/maintain has only one thread, and a node's memory cannot be measured.
 test-without-race: build ## Run the tests that the race detector weakens
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./internal/maintain ./test/memory
-	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./test/operating ./test/removal ./test/storefaults \
-		-run '^(TestUnfinishedRequestsRefuseNoOneElse|TestStalledReadersGiveWay|TestAStuckTableIsBoundedAndTakesNoOtherDown|TestDeletingOneOfTwoAlternating.*)$$'
+	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./test/operating ./test/removal \
+		-run '^(TestUnfinishedRequestsRefuseNoOneElse|TestStalledReadersGiveWay|TestDeletingOneOfTwoAlternating.*)$$'
 
 lint: bin/golangci-lint ## Check the code's format and style
 	nice bin/golangci-lint run

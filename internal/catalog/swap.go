@@ -78,12 +78,12 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 	return refusal, head, err
 }
 
-// TrialSwap sends a swap of the group's head that is certain to be refused. It takes the way
+// TrialSwap sends a swap that is certain to be refused. It takes the way
 // that real swaps take, through etcd's log too, and so shows that they can get an answer.
-func (c *Client) TrialSwap(ctx context.Context, g table.Group) error {
+func (c *Client) TrialSwap(ctx context.Context) error {
 	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
 		Compare: []*pb.Compare{is(viewIDKey, number(0))}, // views count from 1
-		Success: []*pb.RequestOp{put(groupKey(g), nil)},
+		Success: []*pb.RequestOp{put(groupKey(0), nil)},
 	})
 	return err
 }

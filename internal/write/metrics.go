@@ -1,16 +1,26 @@
 package write
 
 import (
+	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+// logEvery spaces out the log's lines about what can go on happening.
+const logEvery = 10 * time.Second
+
 type metrics struct {
+	log                 *slog.Logger
+	ofBudget, ofRejects rate.Sometimes
+
+	rejects                       prometheus.Counter
 	writes, duplicates, rows      prometheus.Counter
 	swaps, versions, unknownSwaps prometheus.Counter
 	packs, delegated, overBudget  prometheus.Counter
@@ -28,6 +38,9 @@ func newMetrics(s *Service) *metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
 	m := &metrics{
+		log: s.config.Log, ofBudget: rate.Sometimes{Interval: logEvery}, ofRejects: rate.Sometimes{Interval: logEvery},
+
+		rejects:      counter("turntable_rejected_rows_total", "Bad rows that were kept as rejects, in the writes that landed through this node."),
 		writes:       counter("turntable_writes_total", "Writes that landed through this node."),
 		duplicates:   counter("turntable_duplicate_writes_total", "Repeats of writes that had landed before."),
 		rows:         counter("turntable_rows_total", "Rows in the writes that landed through this node."),
@@ -45,9 +58,9 @@ func newMetrics(s *Service) *metrics {
 		m.refusals.WithLabelValues(reason.String())
 	}
 
-	gauge("turntable_open_claims", "Claims that are waiting or deferred here.", func() int { return s.Health().OpenClaims })
+	gauge("turntable_open_claims", "Claims that are waiting or deferred here.", func() int { return s.Report().OpenClaims })
 	gauge("turntable_held_turns", "Groups of tables whose turn this node holds.", func() (held int) {
-		for _, t := range s.Turns() {
+		for _, t := range s.Report().Turns {
 			if !t.Held.IsZero() {
 				held++
 			}
@@ -75,17 +88,51 @@ func newMetrics(s *Service) *metrics {
 }
 
 // wrote counts a write that has just been answered.
-func (m *metrics) wrote(r table.Receipt, rows int64, began, uploaded time.Time) {
+func (m *metrics) wrote(w *Write, r table.Receipt, upload, commit time.Duration) {
+	m.upload.Observe(upload.Seconds())
+	m.commit.Observe(commit.Seconds())
+	m.total.Observe((upload + commit).Seconds())
 	if r.Duplicate {
 		m.duplicates.Inc()
-	} else {
-		m.writes.Inc()
-		m.rows.Add(float64(rows))
+		return
 	}
-	now := time.Now()
-	m.upload.Observe(uploaded.Sub(began).Seconds())
-	m.commit.Observe(now.Sub(uploaded).Seconds())
-	m.total.Observe(now.Sub(began).Seconds())
+	m.writes.Inc()
+	m.rows.Add(float64(w.Rows))
+	if w.Rejects > 0 {
+		// A Kafka producer is told nothing. The log has neither a record nor its error, since erasure cannot reach a log.
+		m.rejects.Add(float64(w.Rejects))
+		m.ofRejects.Do(func() {
+			m.log.Warn("a write had bad rows, which are kept as rejects", "table", w.TableName, "version", r.Version, "rejects", w.Rejects,
+				"see", "GET /v1/tables/"+w.TableName+"/rejects")
+		})
+	}
+}
+
+// uploaded counts a write whose rows are durable. process is in the keys of this node's packs.
+func (m *metrics) uploaded(f *table.File, process string) {
+	if !strings.Contains(f.Object, process) {
+		m.delegated.Inc()
+	}
+}
+
+func (m *metrics) swapped(s *table.Swap, refusal table.Refusal, err error, began time.Time) {
+	switch {
+	case err != nil:
+		m.unknownSwaps.Inc()
+	case refusal != table.NotRefused:
+		m.refusals.WithLabelValues(refusal.String()).Inc()
+	default:
+		m.swaps.Inc()
+		m.versions.Add(float64(len(s.Versions)))
+		m.swap.Observe(time.Since(began).Seconds())
+	}
+}
+
+func (m *metrics) overspent(requests float64) {
+	m.overBudget.Add(requests)
+	m.ofBudget.Do(func() {
+		m.log.Warn("the cluster is going over --put-budget, because its writes' bytes or its maintenance do not fit")
+	})
 }
 
 // Written returns how many writes have landed through this node, and how long its writes waited.

@@ -3,11 +3,13 @@ package write
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -19,6 +21,8 @@ const (
 	missesBeforeAll = 32
 	allAtMostEvery  = time.Minute
 
+	// readGap bounds what one table's bad rows cost the catalog, however fast they come.
+	readGap = 20 * time.Millisecond
 	// catalogWait leaves time to answer 503 within the 5 s that a cut-off node has.
 	catalogWait = 4 * time.Second
 )
@@ -30,12 +34,13 @@ type SchemaSource interface {
 }
 
 // Schemas is a cache that keeps the catalog off the write path. An entry may be out of date, but
-// a write that is parsed under it does not land then (see alter.go), and a write is refused only
-// after a look at the catalog. Absence is never cached, and a read of the catalog is never shared,
+// a write that is parsed under it does not land then (see notices.go), and a write is refused only
+// after a look at the catalog. Absence is never cached, and requests share only a read that began after they did,
 // so a table or a column acknowledged before a request began is always found by it.
 type Schemas struct {
 	ctx     context.Context
 	catalog SchemaSource
+	reads   limit.Fresh[string, knownTable]
 
 	mu      sync.RWMutex
 	known   map[string]knownTable
@@ -63,7 +68,7 @@ func (k knownTable) same(other knownTable) bool {
 
 // NewSchemas returns an empty cache, which may read in the background until ctx ends.
 func NewSchemas(ctx context.Context, source SchemaSource) *Schemas {
-	return &Schemas{ctx: ctx, catalog: source, known: map[string]knownTable{}}
+	return &Schemas{ctx: ctx, catalog: source, reads: limit.Fresh[string, knownTable]{Gap: readGap}, known: map[string]knownTable{}}
 }
 
 // Prepare is Service.Prepare, with the table's id passed to parse as well.
@@ -126,8 +131,16 @@ func (c *Schemas) refresh(ctx context.Context, name string) (knownTable, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
+	known, err := c.reads.Get(ctx, name, func() (knownTable, error) { return c.read(name) })
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
+	}
+	return known, err
+}
+
+func (c *Schemas) read(name string) (knownTable, error) {
 	forgotten := c.timesForgotten()
-	snap, err := c.catalog.Read(ctx, name, catalog.NoTail)
+	snap, err := c.catalog.Read(c.ctx, name, catalog.NoTail)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if errors.Is(err, table.ErrNotFound) {

@@ -1,49 +1,51 @@
 // Package write is the one service that every door calls to change a table.
 //
-// A write goes down through it and never back up: admission control (package admission), then
-// Prepare, which turns a body into rows, and Append, which has them uploaded (uploads.go and
-// package upload) and then committed (session.go and package commit, which uses package turn).
-//
-// Packages upload and commit are pure state machines. This one gives them their clock, their
-// sockets, the store and the catalog. Whoever has an event takes a machine's lock and runs it,
-// which saves a hop between goroutines for each message; nothing done under a lock blocks.
+// A write goes down through it and never back up. Prepare turns a body into rows, and Append hands
+// them to the state machine in package machine, which has them uploaded and then committed. This
+// package gives that machine its clock, its sockets, the store and the catalog (driver.go).
 package write
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
+	mathrand "math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
 // Config is what a Service stands on.
 type Config struct {
-	Name, Address string // the node's, and where its peers dial it
-	Turns         commit.Mode
-	TurnLength    time.Duration
-	PutBudget     float64 // see upload.Config
+	Commit commit.Config // without Self
+	Upload upload.Config
 
 	Catalog *catalog.Client
 	Store   store.Store
 	Archive *archive.Archive
 	Mesh    *mesh.Mesh
 
+	// Look reads the cluster-id object.
+	Look func(context.Context) error
 	// Requests returns how many PUT-priced requests the process has made, for any purpose.
 	Requests func() uint64
 	// Unread returns how long clients are queueing before the node even reads their requests.
@@ -62,67 +64,115 @@ type Service struct {
 	started time.Time
 	metrics *metrics
 
-	reportRejects func(w *Write, version uint64)
+	limiter admission.Limiter
+	schemas *Schemas
+	notices notices
+	formers *lru.Cache[tenure, map[table.ID]table.Epoch]
 
-	limiter    admission.Limiter
-	formers    *lru.Cache[tenure, map[table.ID]table.Epoch]
-	schemas    *Schemas
-	notices    notices
-	uploads    *uploads
-	lookups    lookups
-	prefetched prefetched
-	epoch      atomic.Uint64
-	draining   atomic.Bool
+	machine *machine.Machine // only Run touches it
+	events  chan machine.Event
+	ticked  chan *Report
+	process string // keeps this process's keys apart from all others
+	packs   atomic.Uint64
 
-	standing atomic.Pointer[standing]
-	// mu orders the changes of standing. It is taken before any machine's lock.
-	mu sync.Mutex
-	// sessions has the current one, and fenced ones that are still settling their writes.
-	sessions []*session
-	// early holds messages for an incarnation that peers know to be ours before we do.
-	early []commit.Envelope
+	// These show other goroutines what the machine was last told, and what it last said.
+	status   atomic.Pointer[member.Status]
+	epoch    atomic.Uint64
+	draining atomic.Bool
+	refusal  atomic.Pointer[error]
+	report   atomic.Pointer[Report]
 }
 
-// New returns a service that works until ctx ends. It refuses writes until SetStatus has made
-// the node a member, and Run has reached the store.
+// Report is the machine's state at a tick.
+type Report struct {
+	machine.Report
+	Turns []commit.Turn // empty while the node is no member
+}
+
+// New returns a service that works until ctx ends, once Run has been called. It refuses writes until
+// SetStatus has made the node a member, and it has reached the store.
 func New(ctx context.Context, c Config) *Service {
-	s := &Service{config: c, ctx: ctx, started: time.Now()}
-	s.standing.Store(&standing{})
-	s.schemas = NewSchemas(ctx, c.Catalog)
-	s.limiter.Slack = upload.SlowestGap(c.PutBudget)
-	s.formers = lru.New[tenure, map[table.ID]table.Epoch](lru.Config{Bytes: formerCacheBytes})
-	s.uploads = newUploads(s)
+	s := &Service{
+		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
+		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
+		events:  make(chan machine.Event, maxEvents), ticked: make(chan *Report, 1),
+		schemas: NewSchemas(ctx, c.Catalog),
+		formers: lru.New[tenure, map[table.ID]table.Epoch](lru.Config{Bytes: formerCacheBytes}),
+	}
+	s.status.Store(new(member.Status))
+	s.refusal.Store(new(s.machine.Ready()))
+	s.report.Store(new(Report))
+	s.limiter.Slack = upload.SlowestGap(c.Upload.Budget)
 	s.metrics = newMetrics(s)
-	s.reportRejects = newRejectsReport(&s.config)
-	mesh.Handle(c.Mesh, mesh.Uploads, s.uploads.receive)
-	mesh.Handle(c.Mesh, mesh.Commits, s.receive)
+	handle(s, mesh.Commits, func(_ string, p *pb.CommitMessage) (commit.Envelope, error) { return commit.EnvelopeFromProto(p) })
+	handle(s, mesh.Fitness, func(_ string, p *pb.FitnessMessage) (machine.Notice, error) { return machine.NoticeFromProto(p) })
+	handle(s, mesh.Uploads, func(from string, p *pb.UploadMessage) (upload.Received, error) {
+		message, err := upload.MessageFromProto(p)
+		return upload.Received{From: from, Message: message}, err
+	})
 	mesh.Handle(c.Mesh, mesh.Schemas, s.onNotice)
 	return s
 }
 
-var (
-	errDraining  = fmt.Errorf("%w: it is shutting down", table.ErrUnavailable)
-	errNotStored = fmt.Errorf("%w: neither it nor its peers could upload the rows to the store", table.ErrUnavailable)
-	errThrottled = fmt.Errorf("%w: the store is telling it to slow down", table.ErrBusy)
-	errBacklog   = fmt.Errorf("%w: this table's checkpoints are not keeping up with its writes, or its dedup index is being repaired", table.ErrBusy)
-)
-
 // Ready is nil while the node takes writes, and otherwise says why it does not.
 func (s *Service) Ready() error {
-	if s.draining.Load() {
-		return errDraining
-	}
-	if err := s.config.Catalog.Barred(); err != nil {
-		return err
-	}
-	if err := s.config.Catalog.Full(); err != nil {
-		return err
-	}
-	if err := s.standing.Load().refusal(); err != nil {
-		return err
-	}
-	return s.uploads.storeTrouble()
+	return cmp.Or(s.config.Catalog.Barred(), s.config.Catalog.Full(), *s.refusal.Load())
 }
+
+// Status returns what SetStatus was last given.
+func (s *Service) Status() *member.Status { return s.status.Load() }
+
+// SetStatus takes each change that package member reports, in order.
+func (s *Service) SetStatus(status member.Status) {
+	s.status.Store(&status)
+	s.post(machine.StatusChanged{Status: status})
+}
+
+// Epoch returns the cluster's epoch as last seen, or 0 before the first time.
+func (s *Service) Epoch() table.Epoch { return table.Epoch(s.epoch.Load()) }
+
+// SetEpoch takes an epoch that the catalog has shown.
+func (s *Service) SetEpoch(e table.Epoch) {
+	for old := s.Epoch(); old < e; old = s.Epoch() {
+		if s.epoch.CompareAndSwap(uint64(old), uint64(e)) {
+			s.post(machine.EpochSeen{Epoch: e})
+		}
+	}
+}
+
+// Position returns one that the catalog has reached.
+func (s *Service) Position() table.Position {
+	return table.Position{Epoch: s.Epoch(), Revision: s.config.Catalog.Revision()}
+}
+
+// Tick must be called every member.TickInterval, by one goroutine. It returns what package member needs to know.
+func (s *Service) Tick() member.Tick {
+	s.post(machine.Tick{Requests: s.config.Requests()})
+	select {
+	case r := <-s.ticked:
+		return r.Tick
+	case <-s.ctx.Done():
+		return member.Tick{}
+	}
+}
+
+// Report returns that of the last tick.
+func (s *Service) Report() *Report { return s.report.Load() }
+
+// Throttled says that the store has told this node to slow down.
+func (s *Service) Throttled() {
+	s.limiter.Throttled(time.Now())
+	s.post(machine.Throttled{})
+}
+
+// Drain makes the node refuse new writes, and leave its roles to others. Report says when that is done.
+func (s *Service) Drain() {
+	s.draining.Store(true)
+	s.post(machine.Drain{})
+}
+
+// Draining reports whether Drain has been called.
+func (s *Service) Draining() bool { return s.draining.Load() }
 
 // Screen says whether to take on a client's next write. A door calls it once for each, as soon as it
 // knows the client, since that is when refusing is cheapest. client is its token, or any other identity.
@@ -164,32 +214,12 @@ type Write struct {
 // It may call parse again with newer columns, if that has made rejects or failed with table.ErrInvalid. If
 // parse fails, the Write still says which table it was for.
 func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (Write, error) {
-	return s.schemas.Prepare(ctx, name, func(id table.ID, schema table.Schema) (rows.File, error) {
-		if session := s.standing.Load().session; session != nil && session.backlogged(id) {
-			return rows.File{}, errBacklog
-		}
+	return s.schemas.Prepare(ctx, name, func(_ table.ID, schema table.Schema) (rows.File, error) {
 		began := time.Now()
 		file, err := parse(schema)
 		s.metrics.parse.Observe(time.Since(began).Seconds())
 		return file, err
 	})
-}
-
-// attempt is one request on its way through this node.
-type attempt struct {
-	entry commit.Entry
-	rows  []byte
-
-	// These are set before done is closed.
-	uploaded time.Time
-	result   commit.Result
-	err      error
-	done     chan struct{}
-}
-
-func (a *attempt) fail(err error) {
-	a.err = err
-	close(a.done)
 }
 
 // Append is the main job: it returns once the rows are durable and in a version. A client that
@@ -198,41 +228,58 @@ func (a *attempt) fail(err error) {
 // After table.ErrStale the door may prepare the write again, but must not append it to another table.
 // With table.ErrSuperseded, the receipt has the version in which the write's stream ends.
 func (s *Service) Append(w Write) (table.Receipt, error) {
-	a := &attempt{rows: w.Bytes, done: make(chan struct{}), entry: commit.Entry{
+	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
 		ResumesBefore: w.ResumesBefore,
-		Write: table.Write{
-			Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize,
-			File: table.File{Length: int64(len(w.Bytes)), Checksum: table.Checksum(w.Bytes)},
-		},
+		Write:         table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
 	}}
-	began := time.Now()
-	s.uploads.submit(a) // which goes on with s.commit
-	receipt, err := s.confirm(&w, a)
+	began := time.Since(s.started)
+	receipt, err := s.submit(a)
 	if err == nil {
-		s.limiter.Finished(time.Since(began))
-		s.metrics.wrote(receipt, w.Rows, began, a.uploaded)
-		if w.Rejects > 0 && !receipt.Duplicate {
-			s.reportRejects(&w, receipt.Version)
-		}
+		ended := time.Since(s.started)
+		s.limiter.Finished(ended - began)
+		s.metrics.wrote(&w, receipt, a.Uploaded-began, ended-a.Uploaded)
+	} else if errors.Is(err, table.ErrStale) {
+		s.schemas.Forget(w.TableName)
 	}
 	return receipt, err
+}
+
+func fileOf(b []byte) table.File {
+	return table.File{Length: int64(len(b)), Checksum: table.Checksum(b)}
+}
+
+// Recall is for a named write whose rows the table no longer takes, because a column has been
+// renamed or dropped. It returns the version in which that write had landed, or 0. It writes nothing.
+func (s *Service) Recall(w Write) (uint64, error) {
+	version, err := s.inquire(w)
+	if errors.Is(err, table.ErrNameReused) {
+		return 0, nil
+	}
+	return version, err
+}
+
+func (s *Service) inquire(w Write) (uint64, error) {
+	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{
+		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, Inquiry: true,
+		Epoch: s.Epoch(), Write: table.Write{Name: w.Name, Digest: w.Digest},
+	}})
+	if errors.Is(err, table.ErrStale) {
+		return 0, nil
+	}
+	return receipt.Version, err
 }
 
 // Change commits a version that is no append, and returns it. oldest is the epoch of the oldest
 // object that it brings in, or 0 if there is none.
 func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error) {
-	if oldest == 0 {
-		oldest = s.Epoch()
-	}
+	oldest = cmp.Or(oldest, s.Epoch())
 	if name := c.Releases(); name != "" {
 		if err := s.config.Catalog.NoteFormerTable(ctx, name, id, oldest); err != nil {
 			return 0, err
 		}
 	}
-	a := &attempt{entry: commit.Entry{Table: id, Change: c, Epoch: oldest}, done: make(chan struct{})}
-	s.commit([]*attempt{a})
-	receipt, err := s.wait(a)
+	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: oldest}})
 	if err == nil && c.Kind.Alters() {
 		s.announce(id, &c, receipt.Version)
 	}
@@ -250,69 +297,43 @@ var removalDigest = table.Digest([]byte("a removal"))
 func (s *Service) Remove(id table.ID, generation uint64, name table.Name, kind table.Kind, removal table.Removal) (table.Receipt, error) {
 	ids := removal.Rows.Bytes()
 	removal.Count, removal.Large = removal.Rows.Len(), len(ids) > table.MaxInlineRows
-	a := &attempt{done: make(chan struct{}), entry: commit.Entry{
+	a := &machine.Attempt{Entry: commit.Entry{
 		Table: id, Change: table.Change{Kind: kind, Removal: &removal, Generation: generation}, Epoch: s.Epoch(),
 		Write: table.Write{Name: name, Digest: removalDigest},
 	}}
 	if removal.Large {
-		a.rows, a.entry.Write.File = ids, table.File{Length: int64(len(ids)), Checksum: table.Checksum(ids)}
-		s.uploads.submit(a)
-	} else {
-		s.commit([]*attempt{a})
+		a.Rows, a.Write.File = ids, fileOf(ids)
 	}
-	return s.wait(a)
+	return s.submit(a)
 }
 
-// commit starts to commit attempts whose objects are durable.
-func (s *Service) commit(attempts []*attempt) {
-	standing := s.standing.Load()
-	if err := standing.refusal(); err != nil {
-		for _, a := range attempts {
-			a.fail(err)
-		}
-		return
-	}
-	if copies := standing.session.submit(attempts); len(copies) > 0 {
-		s.config.Share(copies)
-	}
-}
-
-// wait also ends with the service. The ticks stop then, and with them every deadline.
-func (s *Service) wait(a *attempt) (table.Receipt, error) {
+// submit also ends with the service. The ticks stop then, and with them every deadline.
+func (s *Service) submit(a *machine.Attempt) (table.Receipt, error) {
+	done := make(chan struct{})
+	a.Caller = done
+	s.post(a)
 	select {
-	case <-a.done:
+	case <-done:
 	case <-s.ctx.Done():
 		return table.Receipt{}, fmt.Errorf("%w: the node has stopped: %w", table.ErrOutcomeUnknown, s.ctx.Err())
 	}
-	if a.err != nil {
-		return table.Receipt{}, a.err
+	if a.Err != nil {
+		return table.Receipt{}, a.Err
 	}
-	return table.Receipt{Version: a.result.Version, Duplicate: a.result.Outcome == commit.Duplicate}, errorOf(a.result.Outcome)
+	return table.Receipt{Version: a.Result.Version, Duplicate: a.Result.Outcome == commit.Duplicate}, errorOf[a.Result.Outcome]
 }
 
-func errorOf(o commit.Outcome) error {
-	switch o {
-	case commit.Landed, commit.Duplicate:
-		return nil
-	case commit.NameReused:
-		return table.ErrNameReused
-	case commit.NotWritten:
-		return fmt.Errorf("%w: it could not get the table's turn in time", table.ErrUnavailable)
-	case commit.Backlogged:
-		return errBacklog
-	case commit.Stale:
-		return table.ErrStale
-	case commit.Outdated:
-		return ErrOutdated
-	case commit.Superseded:
-		return table.ErrSuperseded
-	case commit.ColumnExists:
-		return fmt.Errorf("the column %w", table.ErrExists)
-	case commit.Invalid:
-		return table.Invalidf("the table cannot take this change: an added column must be optional, and among the first %d", table.MaxColumns)
-	default:
-		return fmt.Errorf("%w: the node heard no answer after the write had left it", table.ErrOutcomeUnknown)
-	}
+// errorOf has every outcome that an attempt can end with.
+var errorOf = [...]error{
+	commit.Landed:       nil,
+	commit.Duplicate:    nil,
+	commit.NameReused:   table.ErrNameReused,
+	commit.NotWritten:   fmt.Errorf("%w: it could not get the table's turn in time", table.ErrUnavailable),
+	commit.Unknown:      fmt.Errorf("%w: the node heard no answer after the write had left it", table.ErrOutcomeUnknown),
+	commit.Superseded:   table.ErrSuperseded,
+	commit.ColumnExists: fmt.Errorf("the column %w", table.ErrExists),
+	commit.Invalid:      table.Invalidf("the table cannot take this change: an added column must be optional, and among the first %d", table.MaxColumns),
+	commit.Backlogged:   fmt.Errorf("%w: this table's checkpoints are not keeping up with its writes", table.ErrBusy),
+	commit.Stale:        table.ErrStale,
+	commit.Outdated:     ErrOutdated,
 }
-
-func (s *Service) now() time.Duration { return time.Since(s.started) }

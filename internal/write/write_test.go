@@ -26,16 +26,19 @@ func TestAChangeEndsWhenTheServiceDoes(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	s := New(ctx, Config{
-		Address: "self", Turns: commit.Shared, Catalog: unreachable, Mesh: mesh.New(mesh.Config{}),
+		Commit: commit.Config{Mode: commit.Shared}, Catalog: unreachable, Mesh: mesh.New(mesh.Config{}),
+		Look: func(context.Context) error { return nil }, Requests: func() uint64 { return 0 }, Share: func([]table.Copy) {},
 		Registerer: prometheus.NewRegistry(), Log: slog.Default(),
 	})
+	go s.Run()
 	s.SetStatus(member.Status{Self: 1, View: member.View{ID: 1, Issued: 1, Members: []member.Member{{Incarnation: 1, Address: "self"}}}})
 	ended := make(chan error, 1)
 	go func() {
 		_, err := s.Change(ctx, 1, table.Change{Kind: table.Checkpoint, Manifest: "m"}, 1)
 		ended <- err
 	}()
-	for s.Health().Unanswered == 0 && len(ended) == 0 {
+	for s.Report().Unanswered == 0 && len(ended) == 0 {
+		s.Tick()
 		time.Sleep(time.Millisecond)
 	}
 	stop()
@@ -46,5 +49,21 @@ func TestAChangeEndsWhenTheServiceDoes(t *testing.T) {
 		}
 	case <-time.After(10 * time.Second):
 		t.Error("it is still waiting")
+	}
+}
+
+// Pings are not answered while a heartbeat's result is being taken in.
+func TestAHeartbeatWithNoNewEpochDoesNotWaitForTheMachines(t *testing.T) {
+	s := Service{ctx: t.Context()} // Its machine takes no event, as if it were far behind.
+	s.epoch.Store(3)
+	done := make(chan struct{})
+	go func() {
+		s.SetEpoch(3)
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(10 * time.Second):
+		t.Error("it waited")
 	}
 }

@@ -30,7 +30,7 @@ const (
 	TornLoad      Bug = "a load pairs old copies of its tables with a newer group head"
 	PartialSwap   Bug = "a swap that is passed on with the turn lacks a table"
 	LaggingLoad   Bug = "a fenced node settles its writes by a read from before its fence"
-	OriginsEpoch  Bug = "an entry has its origin's epoch and not its pack's"
+	OriginsEpoch  Bug = "an entry has the epoch of its arrival and not its pack's"
 	HopefulPut    Bug = "a PUT that failed counts as durable"
 	FirstOffset   Bug = "an uploader gives all of an origin's writes the same offset"
 	Unordered     Bug = "a forward loses the sequence number that must land first"
@@ -70,7 +70,7 @@ func (b Bug) onAnswer(r commit.Result) commit.Result {
 func (b Bug) onReceive(to *incarnation, r commit.Received) commit.Received {
 	switch m := &r.Message; {
 	case b == AnyAck && m.Kind == commit.Ack:
-		m.Ticket = to.Turn(m.Group).Last
+		m.Ticket = to.turn(m.Group).Last
 	case b == DeafToClaims && m.Kind == commit.Claim && to.Self == 1:
 		r.From = to.Self
 	case b == PartialSwap && m.Swap != nil:
@@ -80,6 +80,10 @@ func (b Bug) onReceive(to *incarnation, r commit.Received) commit.Received {
 			if d := m.Entries[i].Change.Removal; d != nil {
 				d.Seen++
 			}
+		}
+	case b == OriginsEpoch:
+		for i := range m.Entries {
+			m.Entries[i].Epoch = to.process.epoch
 		}
 	case b == Unordered:
 		for i := range m.Entries {
@@ -116,9 +120,6 @@ func (b Bug) onEntry(e commit.Entry, origin *process) commit.Entry {
 	}
 	if b == NewestGeneration && e.Change.Kind == table.Append {
 		e.Generation = origin.catalog.table(e.Table).root.Generation
-	}
-	if b == OriginsEpoch {
-		e.Epoch = origin.epoch
 	}
 	return e
 }

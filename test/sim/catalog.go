@@ -71,12 +71,8 @@ type history struct {
 	removed  table.RowSet
 
 	damage
-	damaged time.Duration // when it last had any
-	long    time.Duration // when its tail was last at the bound
-	unread  time.Duration // when a read of its archived names last failed
-	crowded time.Duration // when manyWaiting attempts at it were last without an answer
-	pending int           // how many are now
-	stall   time.Duration // the longest that an attempt at it has waited
+	long  time.Duration // when its tail was last at the bound
+	stall time.Duration // the longest that an attempt at it has waited
 }
 
 // damage is what is wrong with one table, for every node alike.

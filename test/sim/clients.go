@@ -8,6 +8,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
 )
 
 const (
@@ -51,7 +52,6 @@ type attempt struct {
 	generation uint64
 	lastField  table.FieldID // 0 unless it has dropped unknown fields
 	rows       []byte
-	taken      table.Epoch // as its origin knew it then
 	id         table.Attempt
 	object     *object
 	began      time.Duration
@@ -240,7 +240,6 @@ func (c *clients) send(w *write, p *process, otherBody bool) *attempt {
 	}
 	c.counts[Attempts]++
 	w.pending++
-	w.table.pending++
 	p.attempts = append(p.attempts, t)
 	if w.change.Kind == 0 {
 		t.rows = c.newRows()
@@ -267,12 +266,12 @@ func (c *clients) newRows() []byte {
 	return rows
 }
 
-// entry returns what there is to commit once an attempt's object is durable.
-func (t *attempt) entry(file table.File, epoch table.Epoch) commit.Entry {
+// entry returns what there is to commit, but for where its objects are.
+func (t *attempt) entry() commit.Entry {
 	w := t.write
-	e := commit.Entry{Table: w.table.id, Write: table.Write{Name: w.name, Digest: t.digest}, Change: w.change, Epoch: epoch}
+	e := commit.Entry{Table: w.table.id, Write: table.Write{Name: w.name, Digest: t.digest}, Change: w.change}
 	if w.change.Kind == 0 {
-		e.Change.Kind, e.Write.Rows, e.Write.File = table.Append, rowsInAWrite, file
+		e.Change.Kind, e.Write.Rows, e.Write.File = table.Append, rowsInAWrite, table.File{Length: int64(len(t.rows)), Checksum: table.Checksum(t.rows)}
 		e.Generation, e.LastField = t.generation, t.lastField
 	}
 	if t.removal != nil {
@@ -303,21 +302,24 @@ func (t *attempt) noteStall(now time.Duration) {
 	h.stall, table.stall = max(h.stall, t.waited(now)), max(table.stall, t.waited(now))
 }
 
-func (c *clients) onResult(r commit.Result) {
-	t := c.attempts[r.Attempt]
-	if t == nil || t.outcome != 0 {
-		c.violate(Protocol, "an answer to attempt %v, which awaits none", r.Attempt)
+func (c *clients) onCommitting(a *machine.Attempt) {
+	t := a.Caller.(*attempt)
+	if t.rows != nil {
+		t.object = c.store.objects[a.Write.File.Object]
 	}
-	c.answer(t, r)
+	t.id, c.attempts[a.Write.Attempt] = a.Write.Attempt, t
+	t.object.named++
 }
 
 func (c *clients) answer(t *attempt, r commit.Result) {
 	p, w := t.process, t.write
+	if t.outcome != 0 {
+		c.violate(Protocol, "an answer to attempt %v, which awaits none", t.id)
+	}
 	r = c.Bug.onAnswer(r)
 	c.watch.onAnswer(t, r)
 	t.outcome = r.Outcome
 	w.pending--
-	w.table.pending--
 	at := slices.Index(p.attempts, t)
 	p.attempts = slices.Delete(p.attempts, at, at+1)
 	t.noteStall(c.now)
@@ -356,6 +358,8 @@ func (c *clients) answer(t *attempt, r commit.Result) {
 		}
 		return
 	case commit.ColumnExists, commit.Invalid:
+	case commit.Blocked:
+		c.violate(Protocol, "attempt %v ends without an outcome", t.id)
 	}
 	c.settle(w)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
@@ -73,15 +74,10 @@ func (n *network) sendProbe(from *process, s member.Send) {
 }
 
 // sendMessage goes through the real encoding, so a field that it forgets is missed here too.
-func (n *network) sendMessage(from *incarnation, s commit.Send) {
-	peer, known := from.view.Find(s.To)
-	if !known {
-		return
-	}
+func (n *network) sendMessage(from *process, s machine.Send) {
 	n.counts[TurnMessages]++
-	envelope := commit.Envelope{To: s.To, Received: commit.Received{From: from.Self, Message: s.Message}}
-	frame := table.Marshal(envelope.Proto())
-	n.send(from.process, n.host(peer.Address), func(p *process) {
+	frame := table.Marshal(s.Proto())
+	n.send(from, n.host(s.Address), func(p *process) {
 		received, err := table.Unmarshal(frame, commit.EnvelopeFromProto)
 		if err != nil {
 			n.violate(Protocol, "%s cannot decode %+v: %v", p.host.name, s.Message, err)
@@ -98,8 +94,19 @@ func (n *network) sendUploadMessage(from *process, s upload.Send) {
 		if err != nil {
 			n.violate(Protocol, "%s cannot decode %s: %v", p.host.name, describe(s), err)
 		}
-		p.uploads.step(upload.Received{From: from.host.name, Message: n.Bug.onUploadMessage(message)})
+		p.step(upload.Received{From: from.host.name, Message: n.Bug.onUploadMessage(message)})
 	})
+}
+
+func (n *network) sendNotice(from *process, e machine.Notify) {
+	frame := table.Marshal(e.Proto())
+	for _, peer := range e.To {
+		n.counts[TurnMessages]++
+		n.send(from, n.host(peer.Address), func(p *process) {
+			notice, _ := table.Unmarshal(frame, machine.NoticeFromProto)
+			p.step(notice)
+		})
+	}
 }
 
 // incarnations is a set of them.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
@@ -25,6 +27,7 @@ type faults struct {
 	destroyed bool // nothing answers, not even to refuse a connection
 	noCatalog bool
 	noStore   bool
+	noReads   bool          // of the store, whose PUTs work
 	slowStore time.Duration // added to each request to the store
 	lag       time.Duration // how long whatever arrives waits for a CPU
 	hung      bool          // heartbeats reach the catalog, but commits' requests don't
@@ -33,26 +36,63 @@ type faults struct {
 
 func (f faults) losesSwaps() bool { return f.noCatalog || f.hung || f.swapsHang }
 
-// process stands in for packages node and write: it carries out the machines' effects.
+// process drives the machines that ship, as packages node and write do. It decides nothing.
 type process struct {
 	*world
 	host    *host
 	id      uint64
 	members *member.Machine
+	writes  *machine.Machine
 	status  member.Status
 	epoch   table.Epoch
 	skew    time.Duration // of its wall clock
 
-	uploads  uploads
-	current  *incarnation      // nil while no member
-	sessions []*incarnation    // the current one, and fenced ones that still owe answers
-	early    []commit.Envelope // for an incarnation that peers know to be ours before we do
-	attempts []*attempt        // taken, and not yet answered
+	timerAt      time.Duration
+	requests     uint64 // PUTs so far
+	incarnations []*incarnation
+	attempts     []*attempt // taken, and not yet answered
 
 	dead, paused, draining, leaving bool
 	drainStep                       time.Duration // when the drain, or the leaving, began
 	backlog                         []func()      // what arrived during a pause
 	minoritySince                   time.Duration // 0 unless it is in a minority
+}
+
+// incarnation is what the checks need to know of one, whatever its machine believes.
+type incarnation struct {
+	process *process
+	Self    table.Incarnation
+	swaps   [table.Groups]bool     // the groups with a swap that has had no definite answer
+	acks    map[claim]incarnations // as delivered by the network
+}
+
+type claim struct {
+	group  table.Group
+	ticket table.Ticket
+}
+
+func (p *process) incarnation(self table.Incarnation) *incarnation {
+	i := slices.IndexFunc(p.incarnations, func(c *incarnation) bool { return c.Self == self })
+	if i < 0 {
+		i = len(p.incarnations)
+		p.incarnations = append(p.incarnations, &incarnation{process: p, Self: self, acks: map[claim]incarnations{}})
+	}
+	return p.incarnations[i]
+}
+
+// step answers one of its calls.
+func (c *incarnation) step(event commit.Event) {
+	if e, ok := event.(commit.Swapped); ok && !e.Unknown {
+		c.swaps[e.Group] = false
+	}
+	c.process.step(machine.Returned{Session: c.Self, Event: event})
+}
+
+func (c *incarnation) turn(g table.Group) (t commit.Turn) {
+	if session := c.process.writes.Session(c.Self); session != nil {
+		t = session.Turn(g)
+	}
+	return t
 }
 
 func (w *world) addHost() *host {
@@ -70,10 +110,14 @@ func (w *world) host(name string) *host {
 }
 
 func (w *world) start(h *host, name string) {
-	p := &process{world: w, host: h, id: w.rand.Uint64()}
+	p := &process{world: w, host: h, id: w.rand.Uint64(), timerAt: upload.Never}
+	p.writes = machine.New(machine.Config{
+		Commit: commit.Config{Name: h.name, Mode: w.Mode, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
+		Upload: upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)},
+		Random: w.rand.Uint64(),
+	})
 	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name}, w.now)
 	h.process, h.destroyed = p, false
-	p.uploads.init(p)
 	var tick func()
 	tick = func() {
 		if !p.dead {
@@ -113,73 +157,135 @@ func (p *process) resume() {
 	p.backlog = nil
 }
 
-func (p *process) ready() bool { return p.status.HasQuorum() && !p.draining && !p.uploads.troubled }
+func (p *process) ready() bool { return p.writes.Ready() == nil }
 
-// take starts on a client's request.
+// take starts on a client's request. Maintenance stores what a change brings in on its own, without packs.
 func (p *process) take(t *attempt) {
+	a := &machine.Attempt{Entry: p.Bug.onEntry(t.entry(), p), Rows: t.rows, Caller: t}
 	switch {
+	case t.rows != nil:
+		p.step(a)
 	case !p.ready():
 		p.clients.answer(t, commit.Result{Outcome: commit.NotWritten})
-	case t.rows == nil:
-		p.uploads.putChange(t)
-	case p.current.Backlogged(t.write.table.id):
-		p.clients.answer(t, commit.Result{Outcome: commit.Backlogged})
 	default:
-		p.uploads.submit(t)
-	}
-}
-
-// commit starts to commit attempts whose objects are durable.
-func (p *process) commit(attempts []*attempt, entries []commit.Entry) {
-	if p.status.HasQuorum() {
-		p.current.submit(attempts, entries)
-		return
-	}
-	for _, t := range attempts {
-		p.clients.answer(t, commit.Result{Outcome: commit.NotWritten})
+		t.object = p.store.put(p, p.epoch, nil, func(key string) {
+			a.Epoch = t.object.epoch
+			if key == "" {
+				p.clients.answer(t, commit.Result{Outcome: commit.NotWritten})
+			} else {
+				p.step(a)
+			}
+		})
 	}
 }
 
 func (p *process) tick() {
-	p.tellFitness()
-	p.uploads.step(upload.Tick{Requests: p.uploads.requests})
-	var health commit.Health
-	p.sessions = slices.DeleteFunc(p.sessions, func(c *incarnation) bool {
-		if c.step(commit.Tick{}); c == p.current {
-			health = c.Health()
-			return false
-		}
-		return c.Health().Unanswered == 0
-	})
-	p.tellMember(member.Tick{Awaited: health.Awaited, Watched: health.Watched, Commits: member.CommitsThatAre(health.Slow, health.Stuck)})
-	if p.drainStep != 0 {
-		p.continueDrain(health)
-	}
-}
-
-func (p *process) tellFitness() {
-	p.uploads.step(upload.FitnessChanged{Fit: p.ready()})
-	if p.current != nil {
-		p.current.step(commit.FitnessChanged{Fit: !p.draining && !p.uploads.troubled && !p.uploads.probeLate, Reluctant: p.uploads.lookLate})
+	p.step(machine.Tick{Requests: p.requests})
+	report := p.writes.Report()
+	p.tellMember(report.Tick)
+	switch waited := p.now - p.drainStep; {
+	case p.drainStep == 0:
+	case p.leaving && (p.status.Self == 0 || waited > 2*time.Second):
+		p.kill()
+	case !p.leaving && (report.Drained || waited > machine.DrainWait):
+		p.leaving, p.drainStep = true, p.now
+		p.tellMember(member.Leave{})
 	}
 }
 
 func (p *process) drain() {
 	p.drainStep = p.now
-	p.tellFitness()
+	p.step(machine.Drain{})
 }
 
-// continueDrain waits for what a real node waits for, and as long.
-func (p *process) continueDrain(health commit.Health) {
-	switch waited := p.now - p.drainStep; {
-	case p.leaving:
-		if p.status.Self == 0 || waited > 2*time.Second {
-			p.kill()
-		}
-	case (health.Keeping == 0 || waited > time.Second) && len(p.attempts) == 0 && !p.uploads.Busy() || waited > 6*time.Second:
-		p.leaving, p.drainStep = true, p.now
-		p.tellMember(member.Leave{})
+func (p *process) step(event machine.Event) {
+	routine := false
+	switch event.(type) {
+	case machine.Tick, machine.Wake:
+		routine = true
 	}
+	if p.Trace != nil && !routine {
+		p.tracef("%s gets %s", p.host.name, describe(event))
+	}
+	// Carrying out an effect can give this process its next event at once.
+	effects := slices.Clone(p.writes.Step(commit.Now{Monotonic: p.now, Wall: (time.Hour + p.now + p.skew).Microseconds()}, event))
+	for _, effect := range effects {
+		if p.Trace != nil {
+			p.tracef("%s does %s", p.host.name, describe(effect))
+		}
+		p.carryOut(effect)
+	}
+	p.setTimer(event == machine.Wake{})
+	if p.status.Self != 0 && (!routine || len(effects) > 0) {
+		for g := range table.Group(table.Groups) {
+			p.watch.checkHolders(p.incarnation(p.status.Self), g)
+		}
+	}
+}
+
+func (p *process) carryOut(effect machine.Effect) {
+	switch e := effect.(type) {
+	case *machine.Attempt:
+		if e.Err != nil {
+			e.Result.Outcome = commit.NotWritten
+		}
+		p.clients.answer(e.Caller.(*attempt), e.Result)
+	case machine.Committing:
+		for _, a := range e.Attempts {
+			p.clients.onCommitting(a)
+		}
+	case machine.Send:
+		p.network.sendMessage(p, e)
+	case upload.Send:
+		p.network.sendUploadMessage(p, e)
+	case machine.Notify:
+		p.network.sendNotice(p, e)
+	case upload.OverBudget:
+		p.watch.overBudget += e.Requests
+	case machine.Put:
+		p.counts[Packs]++
+		p.store.newest = p.store.put(p, e.Epoch, bytes.Join(e.Parts, nil), func(key string) { p.step(upload.Stored{Pack: e.Pack, Object: key}) })
+		p.stage.happen(momentPut, p)
+	case machine.Probe:
+		p.store.probe(p, e)
+	case machine.Call:
+		p.call(p.incarnation(e.Session), e.Effect)
+	}
+}
+
+func (p *process) call(c *incarnation, request commit.Effect) {
+	switch e := request.(type) {
+	case commit.Load:
+		p.catalog.load(c, e)
+	case commit.Swap:
+		c.swaps[e.Group] = true
+		p.catalog.swap(c, e.Swap)
+	case commit.TrialSwap:
+		p.catalog.trialSwap(c)
+	case commit.LoadNames:
+		p.store.loadNames(c, e)
+	case commit.Lookup:
+		p.store.lookup(c, e)
+	}
+}
+
+func (p *process) setTimer(woken bool) {
+	next := p.writes.Next()
+	if woken && next <= p.now {
+		p.violate(Protocol, "%s asks to be woken for ever", p.host.name)
+	}
+	if next >= p.timerAt {
+		return
+	}
+	p.timerAt = next
+	p.after(max(next-p.now, 0), func() {
+		p.do(func() {
+			if p.timerAt == next {
+				p.timerAt = upload.Never
+				p.step(machine.Wake{})
+			}
+		})
+	})
 }
 
 func (p *process) tellMember(event member.Event) {
@@ -200,51 +306,22 @@ func (p *process) tellMember(event member.Event) {
 func (p *process) onStatus(s member.Status) {
 	p.tracef("%s is incarnation %d in view %d, isolated %v, no catalog %v",
 		p.host.name, s.Self, s.View.ID, s.Isolated, s.NoCatalog)
-	old := p.status
 	p.status = s
-	if p.current != nil && s.View.ID != old.View.ID {
-		p.current.setView(s.View)
-	}
-	if s.Self != old.Self {
-		if p.current = nil; s.Self != 0 {
-			p.current = newIncarnation(p)
-			p.sessions = append(p.sessions, p.current)
-			for _, e := range p.early {
-				p.current.deliver(e)
-			}
-		}
-		p.early = nil
-	}
-	if p.current != nil {
-		p.current.step(commit.QuorumChanged{HasQuorum: s.HasQuorum()})
-	}
-	if s.View.ID != old.View.ID {
-		addresses := make([]string, len(s.View.Members))
-		for i := range addresses {
-			addresses[i] = s.View.Members[i].Address
-		}
-		p.uploads.step(upload.MembersChanged{Addresses: addresses})
-	}
-	if !s.HasQuorum() {
-		p.uploads.step(upload.Abandon{})
-	}
-	p.tellFitness()
+	p.step(machine.StatusChanged{Status: s})
 }
 
 func (p *process) onEpoch(e table.Epoch) {
 	if e > p.epoch {
 		p.epoch = e
-		for _, c := range p.sessions {
-			c.step(commit.EpochSeen{Epoch: e})
-		}
+		p.step(machine.EpochSeen{Epoch: e})
 	}
 }
 
 func (p *process) receive(e commit.Envelope) {
-	if e.To > p.status.View.Issued {
-		p.early = append(p.early, e)
+	c := p.incarnation(e.To)
+	if key := (claim{e.Message.Group, e.Message.Ticket}); e.Message.Kind == commit.Ack {
+		c.acks[key] = c.acks[key].with(e.From)
 	}
-	if p.current != nil {
-		p.current.deliver(e)
-	}
+	e.Received = p.Bug.onReceive(c, e.Received)
+	p.step(e)
 }

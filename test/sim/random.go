@@ -53,9 +53,6 @@ func Draw(seed uint64) string {
 	default:
 		d.storm()
 	}
-	if d.sharedOnly {
-		return "turns shared 10s\n" + d.String()
-	}
 	return d.String()
 }
 
@@ -63,7 +60,6 @@ type drawing struct {
 	*rand.Rand
 	strings.Builder
 	nodes, tables int
-	sharedOnly    bool
 }
 
 func (d *drawing) say(format string, args ...any) { _, _ = fmt.Fprintf(d, format+"\n", args...) }
@@ -134,11 +130,7 @@ func (d *drawing) oneFault() {
 
 func (d *drawing) slowCatalog() {
 	if d.IntN(2) == 0 {
-		latency := d.time(100, 600)
-		d.say("slow catalog %v", latency)
-		// In classic turns a write may wait several times for every node's round trip to the catalog.
-		// If that is long, it takes over 15 s with no fault at all, and the bound would say nothing.
-		d.sharedOnly = d.sharedOnly || latency*time.Duration(d.nodes) > 2*time.Second
+		d.say("slow catalog %v", d.time(100, 600))
 	} else {
 		d.say("stutter catalog %v in %v", d.time(400, 1200), d.time(3000, 5000))
 	}

@@ -167,10 +167,10 @@ func (a *words) addTables() {
 	}
 }
 
-// offer has a node claim the first table's turn, as when a peer invites it to.
+// offer has a node claim the first table's turn, as when a peer takes it for the holder's successor.
 func (a *words) offer(p *process) {
-	peers := slices.DeleteFunc(p.current.view.Incarnations(), func(peer table.Incarnation) bool { return peer == p.current.Self })
-	p.current.step(commit.Received{From: peers[0], Message: commit.Message{Kind: commit.Invite}})
+	peers := slices.DeleteFunc(p.status.View.Incarnations(), func(peer table.Incarnation) bool { return peer == p.status.Self })
+	p.step(commit.Envelope{To: p.status.Self, Received: commit.Received{From: peers[0], Message: commit.Message{Kind: commit.Forward, HolderGone: true}}})
 }
 
 // invite waits until the node has that turn. In classic turns each claims for its own writes anyway.
@@ -179,7 +179,7 @@ func (a *words) invite(p *process) {
 		return
 	}
 	a.offer(p)
-	a.await(BoundedStall, p.host.name+" has the turn", func() bool { return !p.current.Turn(0).Held.IsZero() })
+	a.await(BoundedStall, p.host.name+" has the turn", func() bool { return !p.incarnation(p.status.Self).turn(0).Held.IsZero() })
 }
 
 // labelled returns the write with a label, which is new if the label is.
@@ -331,17 +331,17 @@ func (a *words) setChance(verb string) {
 
 func (a *words) cut() {
 	from, oneWay := a.hosts(), a.accept("->")
-	noCatalog, noStore := a.accept("catalog"), a.accept("store")
+	noCatalog, noStore, noReads := a.accept("catalog"), a.accept("store"), a.accept("reads")
 	var to []*host
 	switch {
-	case noCatalog || noStore:
+	case noCatalog || noStore || noReads:
 	case a.accept("others"):
 		to = without(a.world.hosts, from)
 	default:
 		to = a.hosts()
 	}
 	for _, f := range from {
-		f.noCatalog, f.noStore = f.noCatalog || noCatalog, f.noStore || noStore
+		f.noCatalog, f.noStore, f.noReads = f.noCatalog || noCatalog, f.noStore || noStore, f.noReads || noReads
 		for _, t := range to {
 			a.network.cut(f, t)
 			if !oneWay {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
 )
 
 // How long a node waits for the store.
@@ -89,15 +91,16 @@ func (s *store) draw(p *process, timeout time.Duration) (time.Duration, bool) {
 // call has done told, some time later, whether a request succeeded.
 func (s *store) call(p *process, timeout time.Duration, done func(ok bool)) {
 	delay, ok := s.draw(p, timeout)
+	ok = ok && !p.host.noReads
 	s.after(delay, func() { p.do(func() { done(ok) }) })
 }
 
 // put stores a new object, and has done told its key, or "" if the request failed.
 // A request that failed may still have stored it.
-func (s *store) put(p *process, body []byte, done func(key string)) *object {
-	o := &object{key: table.PackPrefixOf(p.epoch) + strconv.Itoa(len(s.objects)), epoch: p.epoch, by: p.host, bytes: body}
+func (s *store) put(p *process, epoch table.Epoch, body []byte, done func(key string)) *object {
+	o := &object{key: table.PackPrefixOf(epoch) + strconv.Itoa(len(s.objects)), epoch: epoch, by: p.host, bytes: body}
 	s.objects[o.key], s.uncollected = o, append(s.uncollected, o)
-	p.uploads.requests++
+	p.requests++
 	s.watch.onPut()
 	delay, ok := s.draw(p, uploadTimeout)
 	var end func()
@@ -116,6 +119,21 @@ func (s *store) put(p *process, body []byte, done func(key string)) *object {
 	return o
 }
 
+func (s *store) probe(p *process, e machine.Probe) {
+	done := func(ok bool) {
+		reply := machine.Probed{Probe: e}
+		if !ok {
+			reply.Err = errors.New("the probe failed")
+		}
+		p.step(reply)
+	}
+	if e.Write {
+		s.put(p, e.Epoch, nil, func(key string) { done(key != "") })
+	} else {
+		s.call(p, lookTimeout, done)
+	}
+}
+
 func (s *store) release() {
 	for _, end := range s.held {
 		s.after(s.around(s.latency), end)
@@ -129,12 +147,10 @@ func (s *store) loadNames(by *incarnation, e commit.LoadNames) {
 	t := s.catalog.table(e.Table)
 	// A manifest that has been replaced may have been deleted.
 	found := func() bool { return !t.noNames && (e.Root.Manifest == t.root.Manifest || s.chance(0.5)) }
-	by.process.uploads.read(found, func(ok bool) {
+	s.call(by.process, namesTimeout, func(ok bool) {
 		reply := commit.NamesLoaded{Table: e.Table, Root: e.Root}
-		if ok {
+		if ok && found() {
 			reply.Names = s.manifests[e.Root.Manifest]
-		} else {
-			t.unread = s.now
 		}
 		by.step(reply)
 	})
@@ -142,12 +158,10 @@ func (s *store) loadNames(by *incarnation, e commit.LoadNames) {
 
 func (s *store) lookup(by *incarnation, e commit.Lookup) {
 	s.counts[Lookups]++
-	by.process.uploads.read(func() bool { return !s.catalog.table(e.Table).noNames }, func(ok bool) {
-		reply := commit.LookedUp{Lookup: e, Failed: !ok}
-		if ok {
-			reply.Landing, reply.Found = e.In.(*manifest).find(e.Name)
-		} else {
-			s.catalog.table(e.Table).unread = s.now
+	s.call(by.process, namesTimeout, func(ok bool) {
+		reply := commit.LookedUp{Lookup: e, Failed: !ok || s.catalog.table(e.Table).noNames}
+		if !reply.Failed {
+			reply.Landing, _ = e.In.(*manifest).find(e.Name)
 		}
 		by.step(reply)
 	})

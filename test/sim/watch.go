@@ -10,6 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
@@ -17,9 +18,7 @@ import (
 const (
 	refusesWithin  = 5 * time.Second
 	recoversWithin = 15 * time.Second
-	// answersWithin is for an attempt that waits on its own table: an upload, and then commit's deadline.
-	answersWithin = recoversWithin + 20*time.Second
-	budgetWindow  = time.Minute
+	budgetWindow   = time.Minute
 )
 
 // Rule is a promise, or an invariant that the promises rest on.
@@ -71,7 +70,7 @@ type watch struct {
 
 func (w *watch) checkHolders(c *incarnation, id table.Group) {
 	g := &w.catalog.groups[id]
-	held := (c.swaps[id] || !c.Turn(id).Held.IsZero()) && w.catalog.alive(c.Self)
+	held := (c.swaps[id] || !c.turn(id).Held.IsZero()) && w.catalog.alive(c.Self)
 	g.holders = slices.DeleteFunc(g.holders, func(h *incarnation) bool { return h == c || !w.catalog.alive(h.Self) })
 	if held {
 		if g.holders = append(g.holders, c); len(g.holders) > 1 {
@@ -269,14 +268,8 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 	attempt.write.landed, attempt.write.landedAt, attempt.landedIn = attempt, w.now, r.Version
 }
 
-// manyWaiting writes must wait for an unreadable dedup index before it is a reason to refuse more.
-const manyWaiting = 32
-
 func (w *watch) onAnswer(t *attempt, r commit.Result) {
 	write, landed := t.write, t.write.landed
-	if write.table.pending >= manyWaiting {
-		write.table.crowded = w.now
-	}
 	switch r.Outcome {
 	case commit.Landed, commit.Duplicate:
 		if landed == nil || landed.landedIn != r.Version || landed.digest != t.digest {
@@ -295,9 +288,9 @@ func (w *watch) onAnswer(t *attempt, r commit.Result) {
 		return
 	case commit.Unknown, commit.Outdated:
 		return
-	case commit.NotWritten:
+	case commit.NotWritten, commit.Blocked:
 	case commit.Backlogged:
-		if long := max(write.table.long, min(write.table.unread, write.table.crowded)); long == 0 || w.now-max(long, w.disturbed) > recoversWithin {
+		if long := write.table.long; long == 0 || w.now-max(long, w.disturbed) > recoversWithin {
 			w.violate(TrueAnswers, "%s is refused, and the tail of %s is only %+v", write.name, write.table.name, write.table.tail())
 		}
 	case commit.Stale:
@@ -325,14 +318,12 @@ func (w *watch) onDisturbance() {
 
 // patrol checks the two time bounds.
 func (w *watch) patrol() {
-	w.after(commit.TickInterval, w.patrol)
+	w.after(member.TickInterval, w.patrol)
 	if w.foul() {
 		w.disturbed = w.now
 	}
 	for _, t := range w.catalog.tables {
-		if w.noteTail(t); t.damage != (damage{}) {
-			t.damaged = w.now
-		}
+		w.noteTail(t)
 	}
 	for _, h := range w.hosts {
 		p := h.process
@@ -349,14 +340,11 @@ func (w *watch) patrol() {
 }
 
 func (w *watch) checkWaits(p *process) {
-	for _, t := range p.attempts {
-		waited := w.now - max(t.began, w.disturbed)
-		if waited <= recoversWithin {
-			return
-		}
-		if waited > answersWithin || min(t.waited(w.now), w.now-t.write.table.damaged) > recoversWithin {
-			w.violate(BoundedStall, "%s has not answered attempt %v of %v, at %s", p.host.name, t.id, t.began, t.write.table.name)
-		}
+	if len(p.attempts) == 0 {
+		return
+	}
+	if t := p.attempts[0]; w.now-max(t.began, w.disturbed) > recoversWithin {
+		w.violate(BoundedStall, "%s has not answered attempt %v of %v, at %s", p.host.name, t.id, t.began, t.write.table.name)
 	}
 }
 
@@ -419,7 +407,7 @@ func (w *world) finish() {
 
 // await looks ten times a second.
 func (w *world) await(rule Rule, what string, holds func() bool) {
-	for end := w.now + recoversWithin; !holds(); w.runUntil(commit.TickInterval, nil) {
+	for end := w.now + recoversWithin; !holds(); w.runUntil(member.TickInterval, nil) {
 		if w.now >= end {
 			w.violate(rule, "after %v it is still not so that %s", recoversWithin, what)
 		}
@@ -441,7 +429,7 @@ func (w *world) whole() bool {
 func (w *world) idle() bool {
 	return w.clients.open == 0 && w.whole() && !slices.ContainsFunc(w.hosts, func(h *host) bool {
 		p := h.process
-		return p != nil && (len(p.attempts) > 0 || p.current.Health().OpenClaims > 0)
+		return p != nil && (len(p.attempts) > 0 || p.writes.Report().OpenClaims > 0)
 	})
 }
 
@@ -462,10 +450,20 @@ func describe(v any) string {
 			text += fmt.Sprintf(", %d at %d in epoch %d", s.ID, s.Head.Version, s.Epoch)
 		}
 		return text
-	case upload.Submit:
-		return fmt.Sprintf("Submit %d of %d bytes", e.ID, len(e.Rows))
-	case upload.Put:
+	case *machine.Attempt:
+		return fmt.Sprintf("Attempt %v of %v at %d, %d bytes: %+v %v", e.Write.Attempt, e.Write.Name, e.Table, len(e.Rows), e.Result, e.Err)
+	case machine.Committing:
+		return fmt.Sprintf("Committing %d", len(e.Attempts))
+	case machine.Put:
 		return fmt.Sprintf("Put %d with %d writes", e.Pack, len(e.Parts))
+	case machine.Call:
+		return fmt.Sprintf("for %d %s", e.Session, describe(e.Effect))
+	case machine.Returned:
+		return fmt.Sprintf("for %d %s", e.Session, describe(e.Event))
+	case machine.Notify:
+		v = e.Notice
+	case machine.StatusChanged:
+		return "its status"
 	case upload.Send:
 		e.Message.Rows = nil
 		v = e
@@ -480,10 +478,10 @@ func describe(v any) string {
 		v = e
 	case commit.NamesLoaded:
 		return fmt.Sprintf("NamesLoaded %d %s: %v", e.Table, e.Root.Manifest, e.Names != nil)
-	case commit.Send:
+	case machine.Send:
 		e.Message.Swap = nil
 		v = e
-	case commit.Received:
+	case commit.Envelope:
 		e.Message.Swap = nil
 		v = e
 	}

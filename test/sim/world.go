@@ -1,4 +1,4 @@
-// Package sim runs the membership, upload, turn and commit machines that ship, many nodes of them
+// Package sim runs the state machines that ship, many nodes of them
 // in one goroutine under virtual time, against a model of the network, the catalog and the
 // store. It watches the five promises after every step, then heals every fault and
 // demands progress.
@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
@@ -97,7 +98,7 @@ func newWorld(o Options) *world {
 	w.store = store{world: w, objects: map[string]*object{}, latency: w.between(time.Millisecond, 40*time.Millisecond)}
 	w.clients.world, w.watch.world = w, w
 	w.clients.attempts, w.maxTail = map[table.Attempt]*attempt{}, commit.DefaultMaxTail
-	w.after(commit.TickInterval, w.watch.patrol)
+	w.after(member.TickInterval, w.watch.patrol)
 	return w
 }
 

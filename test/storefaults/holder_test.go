@@ -87,7 +87,7 @@ func TestEachNodeNoticesThatItHasLostTheStore(t *testing.T) {
 	for _, name := range nodes {
 		r.AwaitReady(30*time.Second, nodes...)
 		proxies[name].set(answer(http.StatusServiceUnavailable))
-		cluster.Eventually(t, 15*time.Second, func() error {
+		cluster.Eventually(t, 2*time.Second, func() error {
 			a := r.Caller(name, history.StallLimit).Call("GET", "/readyz", "")
 			if a.Err != nil {
 				t.Fatal(a.Err)

@@ -42,9 +42,6 @@ func TestAStuckTableIsBoundedAndTakesNoOtherDown(t *testing.T) {
 		"many writes":   {bound.Writes/256 - 1, 256},
 	} {
 		t.Run(shape, func(t *testing.T) {
-			if shape == "many writes" && cluster.Race() {
-				t.Skip("the detector slows work on so many writes past the time for an eviction: see make test-without-race")
-			}
 			b := start(t, "TURNTABLE_EPOCH_LENGTH=3s").backstage()
 			id := b.read("notes", catalog.NoTail).ID
 			other := b.neighbour(id)

@@ -14,7 +14,8 @@ type (
 	Tick struct {
 		Awaited []table.Incarnation // peers that writes are waiting for, in order
 		Watched []table.Incarnation // peers that owe an answer for which no write waits yet
-		Commits Commits
+		// CatalogWait is for how long this node's oldest swap or load has gone unanswered.
+		CatalogWait time.Duration
 	}
 	// Received is a peer's ping or pong.
 	Received struct {
@@ -47,29 +48,6 @@ func (ViewSeen) event()      {}
 func (HeartbeatDone) event() {}
 func (Proposed) event()      {}
 func (Leave) event()         {}
-
-// Commits is how this node's own swaps and loads are doing.
-type Commits uint8
-
-const (
-	// Moving means that none has waited for as long as a tick.
-	Moving Commits = iota
-	// Slow means that one has, which may be the catalog's usual pace.
-	Slow
-	// Stuck means that one has waited longer than a working catalog ever takes.
-	Stuck
-)
-
-// CommitsThatAre returns the worse of two reports.
-func CommitsThatAre(slow, stuck bool) Commits {
-	switch {
-	case stuck:
-		return Stuck
-	case slow:
-		return Slow
-	}
-	return Moving
-}
 
 // Effect is something that the node must do. Heartbeat and Propose get exactly one answer each.
 type Effect interface{ effect() }
@@ -109,6 +87,8 @@ type Status struct {
 	View View
 	// Isolated and NoCatalog each mean that writes must be refused.
 	Isolated, NoCatalog bool
+	// Slow means that it is clearly slower than its peers, and should leave every role to them.
+	Slow bool
 }
 
 // HasQuorum reports whether the node is a member that reaches most of its peers and the catalog.

@@ -37,7 +37,9 @@ type heartbeats struct {
 	writeUntil time.Duration
 }
 
-func (m *Machine) stuck() bool { return m.commits == Stuck || m.now-m.catalog.answered > stuckAfter }
+func (m *Machine) stuck() bool {
+	return m.commitsWait >= StuckAfter || m.now-m.catalog.answered > stuckAfter
+}
 
 func (m *Machine) catalogIsWell() bool {
 	return m.age(m.catalog.prompt) >= recoveryTakes && m.age(m.catalog.unanswered) <= slowHeartbeat
@@ -47,10 +49,10 @@ func (m *Machine) catalogIsWell() bool {
 // this node, or one that it waits for.
 func (m *Machine) heartbeatIfDue() {
 	c, period := &m.catalog, heartbeatEvery
-	if m.commits != Moving || m.anyPeer(func(p *peer) bool { return p.awaited || p.trouble.stuck != never }) {
+	if m.commitsWait >= TickInterval || m.anyPeer(func(p *peer) bool { return p.awaited || p.trouble.stuck != never }) {
 		c.writeUntil = m.now + keepWritingFor
 	}
-	if m.commits != Moving || m.anyPeer(func(p *peer) bool { return m.mayHaveLostCatalog(p) && p.trouble.overtaken == never }) {
+	if m.commitsWait >= TickInterval || m.anyPeer(func(p *peer) bool { return m.mayHaveLostCatalog(p) && p.trouble.overtaken == never }) {
 		period = TickInterval
 	}
 	if m.due(c.sent, period) {

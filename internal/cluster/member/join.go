@@ -31,7 +31,7 @@ func (m *Machine) onFenced() {
 		j.probation = 0
 	}
 	switch {
-	case m.commits == Stuck && m.age(m.catalog.flowing) >= stuckAfter:
+	case m.commitsWait >= StuckAfter && m.age(m.catalog.flowing) >= stuckAfter:
 		j.probation = maxProbation
 	case m.now-m.woke < justWoken:
 		j.probation = 0

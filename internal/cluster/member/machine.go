@@ -20,6 +20,9 @@ import (
 // TickInterval is how often the machine needs a Tick.
 const TickInterval = 100 * time.Millisecond
 
+// StuckAfter is longer than a working catalog ever takes for a swap or a load.
+const StuckAfter = 1500 * time.Millisecond
+
 const (
 	// A gap between events means that this process did not run, and that the silence it measured
 	// was its own. A short one restarts the count for quick verdicts, and a long one every count.
@@ -83,10 +86,11 @@ type Machine struct {
 	isolated time.Duration // since when it has had no quorum of its peers, or never
 	shrunk   time.Duration // when the view last lost a member
 
-	commits  Commits
-	catalog  heartbeats
-	proposal request
-	join     admission
+	// commitsWait is the CatalogWait of the last tick.
+	commitsWait time.Duration
+	catalog     heartbeats
+	proposal    request
+	join        admission
 }
 
 // New returns a machine that will join as me, which has no incarnation yet.
@@ -133,7 +137,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 }
 
 func (m *Machine) onTick(t Tick) {
-	m.commits = t.Commits
+	m.commitsWait = t.CatalogWait
 	for _, p := range m.peers {
 		_, p.awaited = slices.BinarySearch(t.Awaited, p.Incarnation)
 	}

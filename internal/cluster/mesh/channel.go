@@ -15,17 +15,20 @@ const (
 	Uploads
 	Cache
 	Schemas
-	Refusals
+	Fitness
 	channels
 )
+
+// Message is a pointer to a generated type.
+type Message[M any] interface {
+	*M
+	proto.Message
+}
 
 // Handle gives the messages of one channel to handle, which may keep them. It is called
 // concurrently. While it runs, the same peer's other messages wait, except its probes. All
 // handlers must be set before Serve.
-func Handle[M any, P interface {
-	*M
-	proto.Message
-}](m *Mesh, c Channel, handle func(from string, message P) error) {
+func Handle[M any, P Message[M]](m *Mesh, c Channel, handle func(from string, message P) error) {
 	m.handlers[c] = func(from string, b []byte) error {
 		message := P(new(M))
 		if err := proto.Unmarshal(b, message); err != nil {

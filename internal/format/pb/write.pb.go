@@ -136,9 +136,7 @@ type CommitMessage struct {
 	//	*CommitMessage_Ack_
 	//	*CommitMessage_Forward_
 	//	*CommitMessage_Results_
-	//	*CommitMessage_Invite_
 	//	*CommitMessage_Backlog_
-	//	*CommitMessage_Hint_
 	Kind          isCommitMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -238,28 +236,10 @@ func (x *CommitMessage) GetResults() *CommitMessage_Results {
 	return nil
 }
 
-func (x *CommitMessage) GetInvite() *CommitMessage_Invite {
-	if x != nil {
-		if x, ok := x.Kind.(*CommitMessage_Invite_); ok {
-			return x.Invite
-		}
-	}
-	return nil
-}
-
 func (x *CommitMessage) GetBacklog() *CommitMessage_Backlog {
 	if x != nil {
 		if x, ok := x.Kind.(*CommitMessage_Backlog_); ok {
 			return x.Backlog
-		}
-	}
-	return nil
-}
-
-func (x *CommitMessage) GetHint() *CommitMessage_Hint {
-	if x != nil {
-		if x, ok := x.Kind.(*CommitMessage_Hint_); ok {
-			return x.Hint
 		}
 	}
 	return nil
@@ -285,16 +265,8 @@ type CommitMessage_Results_ struct {
 	Results *CommitMessage_Results `protobuf:"bytes,7,opt,name=results,proto3,oneof"`
 }
 
-type CommitMessage_Invite_ struct {
-	Invite *CommitMessage_Invite `protobuf:"bytes,8,opt,name=invite,proto3,oneof"`
-}
-
 type CommitMessage_Backlog_ struct {
 	Backlog *CommitMessage_Backlog `protobuf:"bytes,9,opt,name=backlog,proto3,oneof"`
-}
-
-type CommitMessage_Hint_ struct {
-	Hint *CommitMessage_Hint `protobuf:"bytes,10,opt,name=hint,proto3,oneof"`
 }
 
 func (*CommitMessage_Claim) isCommitMessage_Kind() {}
@@ -305,11 +277,60 @@ func (*CommitMessage_Forward_) isCommitMessage_Kind() {}
 
 func (*CommitMessage_Results_) isCommitMessage_Kind() {}
 
-func (*CommitMessage_Invite_) isCommitMessage_Kind() {}
-
 func (*CommitMessage_Backlog_) isCommitMessage_Kind() {}
 
-func (*CommitMessage_Hint_) isCommitMessage_Kind() {}
+// FitnessMessage is repeated to every member while the sender is not fit for any role.
+type FitnessMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Fitness       uint32                 `protobuf:"varint,2,opt,name=fitness,proto3" json:"fitness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FitnessMessage) Reset() {
+	*x = FitnessMessage{}
+	mi := &file_write_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FitnessMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FitnessMessage) ProtoMessage() {}
+
+func (x *FitnessMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_write_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FitnessMessage.ProtoReflect.Descriptor instead.
+func (*FitnessMessage) Descriptor() ([]byte, []int) {
+	return file_write_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FitnessMessage) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *FitnessMessage) GetFitness() uint32 {
+	if x != nil {
+		return x.Fitness
+	}
+	return 0
+}
 
 // SchemaMessage tells a node to forget what it has cached under a table's name, or says that it has.
 type SchemaMessage struct {
@@ -323,7 +344,7 @@ type SchemaMessage struct {
 
 func (x *SchemaMessage) Reset() {
 	*x = SchemaMessage{}
-	mi := &file_write_proto_msgTypes[2]
+	mi := &file_write_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +356,7 @@ func (x *SchemaMessage) String() string {
 func (*SchemaMessage) ProtoMessage() {}
 
 func (x *SchemaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_write_proto_msgTypes[2]
+	mi := &file_write_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +369,7 @@ func (x *SchemaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaMessage.ProtoReflect.Descriptor instead.
 func (*SchemaMessage) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{2}
+	return file_write_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SchemaMessage) GetName() string {
@@ -370,58 +391,6 @@ func (x *SchemaMessage) GetDone() bool {
 		return x.Done
 	}
 	return false
-}
-
-type CommitMessage_Hint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	Manifest      string                 `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommitMessage_Hint) Reset() {
-	*x = CommitMessage_Hint{}
-	mi := &file_write_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommitMessage_Hint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommitMessage_Hint) ProtoMessage() {}
-
-func (x *CommitMessage_Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_write_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommitMessage_Hint.ProtoReflect.Descriptor instead.
-func (*CommitMessage_Hint) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 0}
-}
-
-func (x *CommitMessage_Hint) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *CommitMessage_Hint) GetManifest() string {
-	if x != nil {
-		return x.Manifest
-	}
-	return ""
 }
 
 type CommitMessage_Ack struct {
@@ -463,7 +432,7 @@ func (x *CommitMessage_Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMessage_Ack.ProtoReflect.Descriptor instead.
 func (*CommitMessage_Ack) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 1}
+	return file_write_proto_rawDescGZIP(), []int{1, 0}
 }
 
 func (x *CommitMessage_Ack) GetTicket() *Ticket {
@@ -537,7 +506,7 @@ func (x *CommitMessage_Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMessage_Forward.ProtoReflect.Descriptor instead.
 func (*CommitMessage_Forward) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 2}
+	return file_write_proto_rawDescGZIP(), []int{1, 1}
 }
 
 func (x *CommitMessage_Forward) GetObjects() []string {
@@ -602,7 +571,7 @@ func (x *CommitMessage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMessage_Entry.ProtoReflect.Descriptor instead.
 func (*CommitMessage_Entry) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 3}
+	return file_write_proto_rawDescGZIP(), []int{1, 2}
 }
 
 func (x *CommitMessage_Entry) GetTable() uint64 {
@@ -698,7 +667,7 @@ func (x *CommitMessage_Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMessage_Results.ProtoReflect.Descriptor instead.
 func (*CommitMessage_Results) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 4}
+	return file_write_proto_rawDescGZIP(), []int{1, 3}
 }
 
 func (x *CommitMessage_Results) GetSerials() []uint64 {
@@ -722,42 +691,6 @@ func (x *CommitMessage_Results) GetVersions() []uint64 {
 	return nil
 }
 
-type CommitMessage_Invite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommitMessage_Invite) Reset() {
-	*x = CommitMessage_Invite{}
-	mi := &file_write_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommitMessage_Invite) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommitMessage_Invite) ProtoMessage() {}
-
-func (x *CommitMessage_Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_write_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommitMessage_Invite.ProtoReflect.Descriptor instead.
-func (*CommitMessage_Invite) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 5}
-}
-
 type CommitMessage_Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []uint64               `protobuf:"varint,1,rep,packed,name=tables,proto3" json:"tables,omitempty"`
@@ -767,7 +700,7 @@ type CommitMessage_Backlog struct {
 
 func (x *CommitMessage_Backlog) Reset() {
 	*x = CommitMessage_Backlog{}
-	mi := &file_write_proto_msgTypes[9]
+	mi := &file_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +712,7 @@ func (x *CommitMessage_Backlog) String() string {
 func (*CommitMessage_Backlog) ProtoMessage() {}
 
 func (x *CommitMessage_Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_write_proto_msgTypes[9]
+	mi := &file_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +725,7 @@ func (x *CommitMessage_Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMessage_Backlog.ProtoReflect.Descriptor instead.
 func (*CommitMessage_Backlog) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 6}
+	return file_write_proto_rawDescGZIP(), []int{1, 4}
 }
 
 func (x *CommitMessage_Backlog) GetTables() []uint64 {
@@ -815,7 +748,7 @@ const file_write_proto_rawDesc = "" +
 	"\x06object\x18\x05 \x01(\tR\x06object\x12\x18\n" +
 	"\aoffsets\x18\x06 \x03(\x03R\aoffsets\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x12\n" +
-	"\x04load\x18\b \x01(\x03R\x04load\"\xf9\t\n" +
+	"\x04load\x18\b \x01(\x03R\x04load\"\xd1\b\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -823,14 +756,8 @@ const file_write_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\v2\x11.turntable.TicketH\x00R\x05claim\x120\n" +
 	"\x03ack\x18\x05 \x01(\v2\x1c.turntable.CommitMessage.AckH\x00R\x03ack\x12<\n" +
 	"\aforward\x18\x06 \x01(\v2 .turntable.CommitMessage.ForwardH\x00R\aforward\x12<\n" +
-	"\aresults\x18\a \x01(\v2 .turntable.CommitMessage.ResultsH\x00R\aresults\x129\n" +
-	"\x06invite\x18\b \x01(\v2\x1f.turntable.CommitMessage.InviteH\x00R\x06invite\x12<\n" +
-	"\abacklog\x18\t \x01(\v2 .turntable.CommitMessage.BacklogH\x00R\abacklog\x123\n" +
-	"\x04hint\x18\n" +
-	" \x01(\v2\x1d.turntable.CommitMessage.HintH\x00R\x04hint\x1a8\n" +
-	"\x04Hint\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
-	"\bmanifest\x18\x02 \x01(\tR\bmanifest\x1a\xbf\x01\n" +
+	"\aresults\x18\a \x01(\v2 .turntable.CommitMessage.ResultsH\x00R\aresults\x12<\n" +
+	"\abacklog\x18\t \x01(\v2 .turntable.CommitMessage.BacklogH\x00R\abacklog\x1a\xbf\x01\n" +
 	"\x03Ack\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.turntable.TicketR\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
@@ -857,11 +784,14 @@ const file_write_proto_rawDesc = "" +
 	"\aResults\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\x04R\aserials\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\rR\boutcomes\x12\x1a\n" +
-	"\bversions\x18\x03 \x03(\x04R\bversions\x1a\b\n" +
-	"\x06Invite\x1a!\n" +
+	"\bversions\x18\x03 \x03(\x04R\bversions\x1a!\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\x04R\x06tablesB\x06\n" +
-	"\x04kind\"O\n" +
+	"\x04kindJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\x10\v\">\n" +
+	"\x0eFitnessMessage\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
+	"\afitness\x18\x02 \x01(\rR\afitness\"O\n" +
 	"\rSchemaMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -879,43 +809,40 @@ func file_write_proto_rawDescGZIP() []byte {
 	return file_write_proto_rawDescData
 }
 
-var file_write_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_write_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_write_proto_goTypes = []any{
 	(*UploadMessage)(nil),         // 0: turntable.UploadMessage
 	(*CommitMessage)(nil),         // 1: turntable.CommitMessage
-	(*SchemaMessage)(nil),         // 2: turntable.SchemaMessage
-	(*CommitMessage_Hint)(nil),    // 3: turntable.CommitMessage.Hint
+	(*FitnessMessage)(nil),        // 2: turntable.FitnessMessage
+	(*SchemaMessage)(nil),         // 3: turntable.SchemaMessage
 	(*CommitMessage_Ack)(nil),     // 4: turntable.CommitMessage.Ack
 	(*CommitMessage_Forward)(nil), // 5: turntable.CommitMessage.Forward
 	(*CommitMessage_Entry)(nil),   // 6: turntable.CommitMessage.Entry
 	(*CommitMessage_Results)(nil), // 7: turntable.CommitMessage.Results
-	(*CommitMessage_Invite)(nil),  // 8: turntable.CommitMessage.Invite
-	(*CommitMessage_Backlog)(nil), // 9: turntable.CommitMessage.Backlog
-	(*Ticket)(nil),                // 10: turntable.Ticket
-	(*GroupHead)(nil),             // 11: turntable.GroupHead
-	(*Record)(nil),                // 12: turntable.Record
-	(*Write)(nil),                 // 13: turntable.Write
-	(*Change)(nil),                // 14: turntable.Change
+	(*CommitMessage_Backlog)(nil), // 8: turntable.CommitMessage.Backlog
+	(*Ticket)(nil),                // 9: turntable.Ticket
+	(*GroupHead)(nil),             // 10: turntable.GroupHead
+	(*Record)(nil),                // 11: turntable.Record
+	(*Write)(nil),                 // 12: turntable.Write
+	(*Change)(nil),                // 13: turntable.Change
 }
 var file_write_proto_depIdxs = []int32{
-	10, // 0: turntable.CommitMessage.claim:type_name -> turntable.Ticket
+	9,  // 0: turntable.CommitMessage.claim:type_name -> turntable.Ticket
 	4,  // 1: turntable.CommitMessage.ack:type_name -> turntable.CommitMessage.Ack
 	5,  // 2: turntable.CommitMessage.forward:type_name -> turntable.CommitMessage.Forward
 	7,  // 3: turntable.CommitMessage.results:type_name -> turntable.CommitMessage.Results
-	8,  // 4: turntable.CommitMessage.invite:type_name -> turntable.CommitMessage.Invite
-	9,  // 5: turntable.CommitMessage.backlog:type_name -> turntable.CommitMessage.Backlog
-	3,  // 6: turntable.CommitMessage.hint:type_name -> turntable.CommitMessage.Hint
-	10, // 7: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
-	11, // 8: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
-	12, // 9: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
-	6,  // 10: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
-	13, // 11: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
-	14, // 12: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 4: turntable.CommitMessage.backlog:type_name -> turntable.CommitMessage.Backlog
+	9,  // 5: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
+	10, // 6: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
+	11, // 7: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
+	6,  // 8: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
+	12, // 9: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
+	13, // 10: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_write_proto_init() }
@@ -929,9 +856,7 @@ func file_write_proto_init() {
 		(*CommitMessage_Ack_)(nil),
 		(*CommitMessage_Forward_)(nil),
 		(*CommitMessage_Results_)(nil),
-		(*CommitMessage_Invite_)(nil),
 		(*CommitMessage_Backlog_)(nil),
-		(*CommitMessage_Hint_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -939,7 +864,7 @@ func file_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_write_proto_rawDesc), len(file_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

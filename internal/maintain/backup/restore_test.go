@@ -81,6 +81,7 @@ func TestTwoRestoredTablesOfOneNameAreBothKept(t *testing.T) {
 
 func TestARestoreDoesWithoutALookupIndexButNamesATableWithoutItsData(t *testing.T) {
 	w, c := newWorld(t), openCatalog(t)
+	must(t, rollback.LeaveFormat(t.Context(), w.store, table.NewestFormat()))
 	must(t, rollback.Leave(t.Context(), w.store, rollback.Marker{Cluster: "c", LastTable: scans}))
 	saved, data, index := w.saved(6), w.newKey("parquet")(), &table.LookupIndex{Object: w.newKey("filters")(), Files: 1, Stripes: 1, StripeSize: 32}
 	m := &archive.Manifest{}

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -20,10 +18,9 @@ import (
 const (
 	// interval bounds how much a rewind can lose unnoticed, if every node is killed with it.
 	// One node then makes a listing and a PUT, so the cluster pays for one such request a second.
-	interval     = 2 * time.Second
-	lookInterval = time.Second
-	retryPause   = 100 * time.Millisecond
-	timeout      = 10 * time.Second
+	interval   = 2 * time.Second
+	retryPause = 100 * time.Millisecond
+	timeout    = 10 * time.Second
 	// keep is how many markers pile up before the older ones are deleted.
 	keep = 100
 )
@@ -43,12 +40,7 @@ type Guard struct {
 	Keeps func() bool
 	// Position returns the highest that the node has seen.
 	Position func() table.Position
-	// OnUnreachable, if set, is told whenever the look at the cluster-id object, which comes
-	// every second, fails for any reason but that the object is gone.
-	OnUnreachable func(error)
-	// OnLook, if set, is called as each such look begins, and its result when the store has answered.
-	OnLook func() (ended func())
-	Log    *slog.Logger
+	Log      *slog.Logger
 
 	cluster string
 }
@@ -132,27 +124,20 @@ func (g *Guard) ClusterIDKey() string { return g.clusterID().key() }
 
 func (g *Guard) clusterID() Marker { return Marker{Cluster: g.cluster} }
 
-// checkClusterID holds the catalog's client while the store says that the cluster-id object is
-// gone. It reports whether the object is known to be there.
-func (g *Guard) checkClusterID(ctx context.Context) bool {
+// Look reads the cluster-id object, and holds the catalog's client while the store says that it is gone.
+// A node must call it every second or so, once Admit has succeeded.
+func (g *Guard) Look(ctx context.Context) error {
 	look, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if g.OnLook != nil {
-		defer g.OnLook()()
-	}
 	_, err := g.Store.Get(look, g.ClusterIDKey(), 0, -1)
 	switch {
 	case err == nil:
 		g.Catalog.Release()
-	case !errors.Is(err, store.ErrNotFound):
-		if g.OnUnreachable != nil && ctx.Err() == nil {
-			g.OnUnreachable(err)
-		}
-	case g.Catalog.Barred() == nil:
+	case errors.Is(err, store.ErrNotFound) && g.Catalog.Barred() == nil:
 		g.Log.Error("refusing all reads and writes", "error", errNoClusterID)
 		g.Catalog.Hold(errNoClusterID)
 	}
-	return err == nil
+	return err
 }
 
 // compare reads the store first and the catalog second, so a healthy catalog is never behind.
@@ -191,20 +176,17 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Marker, cat
 // Run follows Admit. It leaves markers until ctx ends or the catalog is found rewound,
 // and then a last one.
 func (g *Guard) Run(ctx context.Context) {
-	ticker := time.NewTicker(lookInterval)
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	var tending errgroup.Group // beside the looks, which a hanging listing must not hold up
-	tending.SetLimit(1)
-	for ticks := 1; !isVerdict(g.Catalog.Barred()) && ctx.Err() == nil; ticks++ {
+	for !isVerdict(g.Catalog.Barred()) && ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
-			if g.checkClusterID(ctx) && ticks%int(interval/lookInterval) == 0 && g.Keeps() {
-				tending.TryGo(func() error { g.tend(ctx); return nil })
+			if g.Keeps() && g.Look(ctx) == nil {
+				g.tend(ctx)
 			}
 		}
 	}
-	_ = tending.Wait() // always nil
 	if err := g.Catalog.Barred(); errors.Is(err, table.ErrUnsupportedFormat) {
 		return // the store is no longer this build's to write to
 	} else if isVerdict(err) {
@@ -212,7 +194,7 @@ func (g *Guard) Run(ctx context.Context) {
 	}
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
-	if !g.checkClusterID(last) {
+	if g.Look(last) != nil {
 		return // a marker would make the wrong store look like the right one
 	}
 	if err := Leave(last, g.Store, Marker{Position: g.Position(), Cluster: g.cluster}); err != nil {

@@ -170,19 +170,20 @@ func await(t *testing.T, what string, done func() bool) {
 func TestAnUnreachableStoreIsReportedAndAnEmptyOneHoldsTheCatalog(t *testing.T) {
 	t.Parallel()
 	bucket := &metered{Store: &store.Memory{}}
-	var reports atomic.Int64
-	g := &rollback.Guard{Store: bucket, Keeps: func() bool { return false }, OnUnreachable: func(error) { reports.Add(1) }}
+	g := &rollback.Guard{Store: bucket, Keeps: func() bool { return false }}
 	run(t, etcdtest.Start(t), g)
 
 	bucket.getErr.Store(&store.ErrNotFound)
-	await(t, "the hold", func() bool { return g.Catalog.Barred() != nil })
-	bucket.getErr.Store(nil)
-	await(t, "the release", func() bool { return g.Catalog.Barred() == nil })
-	if reports.Load() != 0 {
-		t.Error("a store that answered was called unreachable")
+	if g.Look(t.Context()) == nil || g.Catalog.Barred() == nil {
+		t.Error("the catalog is not held")
 	}
+	bucket.getErr.Store(nil)
+	must(t, g.Look(t.Context()))
+	must(t, g.Catalog.Barred())
 	bucket.getErr.Store(&io.ErrClosedPipe)
-	await(t, "a second report", func() bool { return reports.Load() >= 2 })
+	if err := g.Look(t.Context()); !errors.Is(err, io.ErrClosedPipe) {
+		t.Errorf("an unreachable store gives %v", err)
+	}
 	must(t, g.Catalog.Barred())
 }
 

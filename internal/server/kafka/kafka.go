@@ -92,14 +92,13 @@ type Server struct {
 	stop context.CancelFunc
 
 	ids     producerIDs
-	listing listing
+	listing limit.Fresh[struct{}, []string]
 	frames  *bodies.Budget
 	items   *bodies.Budget // see memory.go
 	// Places for costly work, as many as the HTTP door has.
 	expanding, large, sparse *limit.Limit
 	batches                  *prometheus.CounterVec
 
-	used       atomic.Bool
 	remembered atomic.Int64 // streams, by all connections
 
 	// These are lower than their constants if the limit on open files is low.
@@ -170,9 +169,6 @@ func (s *Server) connections() int {
 	return len(s.conns)
 }
 
-// InUse reports whether any client has ever signed in.
-func (s *Server) InUse() bool { return s.used.Load() }
-
 func (s *Server) open(raw net.Conn) *conn {
 	c := newConn(s, raw)
 	s.mu.Lock()
@@ -189,7 +185,6 @@ func (s *Server) trust(c *conn, token string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c.token = token
-	s.used.Store(true)
 	s.strangers.Remove(c.stranger)
 	if s.signedIn == s.signedInLimit {
 		most := s.byToken[token]

@@ -7,8 +7,6 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"sync"
-	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -81,7 +79,8 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest) (names []str
 	}
 	wantsAll := q.Topics == nil || q.Version == 0 && len(q.Topics) == 0
 	if wantsAll && c.Auth.Authorize(c.token, right, "") == nil {
-		tables, err := c.listing.read(ctx, c.Catalog)
+		// Each kafka-go producer asks every few seconds.
+		tables, err := c.listing.Get(ctx, struct{}{}, func() ([]string, error) { return c.Catalog.Names(context.WithoutCancel(ctx)) })
 		if err != nil {
 			return nil, err
 		}
@@ -96,32 +95,6 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest) (names []str
 		return nil, errLongRequest
 	}
 	return names, nil
-}
-
-// listing lets the clients that ask for all topics share a read of the catalog, since each kafka-go
-// producer asks every few seconds.
-type listing struct {
-	begun atomic.Uint64 // reads
-
-	mu     sync.Mutex
-	serial uint64 // of the read that gave names
-	names  []string
-}
-
-// read returns the tables' names from a read that began after the call did. The caller must not change them.
-func (l *listing) read(ctx context.Context, catalog Catalog) ([]string, error) {
-	arrived := l.begun.Load()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.serial <= arrived {
-		serial := l.begun.Add(1)
-		names, err := catalog.Names(ctx)
-		if err != nil {
-			return nil, err
-		}
-		l.serial, l.names = serial, names
-	}
-	return l.names, nil
 }
 
 // checkTopic returns an error code.

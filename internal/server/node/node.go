@@ -37,7 +37,9 @@ import (
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/remove"
+	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
 // Config is everything that a node is told. It learns of its peers from the catalog.
@@ -84,6 +86,7 @@ type Node struct {
 	bucket     *store.S3
 	mesh       *mesh.Mesh
 	archive    *archive.Archive
+	guard      *rollback.Guard
 	liveness   *liveness
 	writes     *write.Service
 	peerCache  *peercache.Cache
@@ -133,20 +136,17 @@ func Run(ctx context.Context, c Config) error {
 	if producers != nil {
 		defer n.serveKafka(paced.Beside(producers)).Close()
 	}
+	n.background.Go(n.writes.Run)
 	n.mesh.Serve(peers)
 	failed := make(chan error, 2)
 	n.background.Go(func() {
-		guard := &rollback.Guard{
-			Catalog: n.catalog, Store: n.bucket, Keeps: n.ownsClusterJobs, Position: n.writes.Position,
-			OnUnreachable: n.writes.DoubtStore, OnLook: n.writes.WatchLook, Log: n.log,
-		}
-		if err := guard.Admit(life); err != nil {
+		if err := n.guard.Admit(life); err != nil {
 			failed <- err
 			return
 		}
-		n.bucket.Require(guard.ClusterIDKey())
+		n.bucket.Require(n.guard.ClusterIDKey())
 		n.start()
-		guard.Run(life)
+		n.guard.Run(life)
 		if err := n.catalog.Barred(); errors.Is(err, table.ErrUnsupportedFormat) {
 			failed <- err // the others finished an upgrade while this node was out of the view
 		}
@@ -172,7 +172,6 @@ func Run(ctx context.Context, c Config) error {
 func (n *Node) start() {
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
-	n.background.Go(n.writes.Run)
 	n.background.Go(n.tendCatalog)
 	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
@@ -211,9 +210,13 @@ func (n *Node) connect(clients *admission.Listener) (err error) {
 	n.liveness = newLiveness(n)
 	reader := store.Hedge(n.bucket)
 	n.archive = archive.New(reader)
+	n.guard = &rollback.Guard{
+		Catalog: n.catalog, Store: n.bucket, Keeps: n.ownsClusterJobs, Position: func() table.Position { return n.writes.Position() }, Log: n.log,
+	}
 	n.writes = write.New(n.ctx, write.Config{
-		Name: n.me.Name, Address: n.me.Address, Turns: c.Turns, TurnLength: c.TurnLength, PutBudget: c.PutBudget,
-		Catalog: n.catalog, Store: n.bucket, Archive: n.archive, Mesh: n.mesh,
+		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, TurnLength: c.TurnLength},
+		Upload:  upload.Config{Self: n.me.Address, Budget: c.PutBudget},
+		Catalog: n.catalog, Store: n.bucket, Archive: n.archive, Mesh: n.mesh, Look: n.guard.Look,
 		Requests: n.metrics.putPriced.Load, Unread: clients.Wait, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
 		Registerer: n.metrics.registry, Log: n.log,
 	})
@@ -263,13 +266,8 @@ func (n *Node) cluster(ctx context.Context) (httpapi.Cluster, error) {
 	return cluster, nil
 }
 
-// How long each step of a drain may take.
-const (
-	passTurnsWait    = time.Second // in vain if every node is draining
-	finishWritesWait = 5 * time.Second
-	leaveWait        = 2 * time.Second
-	finishReadsWait  = time.Second
-)
+// A node that has drained waits so long to be out of the view, and then for its readers.
+const leaveWait, finishReadsWait = 2 * time.Second, time.Second
 
 // drain leaves without making anyone wait: it refuses new writes, passes its turns on,
 // finishes the writes that it has, and takes itself out of the view before it stops
@@ -277,8 +275,7 @@ const (
 func (n *Node) drain(server *http.Server) {
 	n.log.Info("draining")
 	n.writes.Drain()
-	waitUntil(passTurnsWait, func() bool { return n.writes.Health().Keeping == 0 })
-	waitUntil(finishWritesWait, n.writes.Finished)
+	waitUntil(machine.DrainWait, func() bool { return n.writes.Report().Drained || n.writes.Status().View.ID == 0 })
 	n.liveness.step(member.Leave{})
 	waitUntil(leaveWait, func() bool { return n.writes.Status().Self == 0 })
 	ctx, cancel := context.WithTimeout(n.ctx, finishReadsWait)

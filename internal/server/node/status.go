@@ -35,7 +35,7 @@ func (n *Node) report() console.Report {
 		below = b.GetCumulativeCount()
 	}
 	r.Waits[len(r.Waits)-1].Count += waits.GetSampleCount() - below // those off the scale
-	for _, t := range n.writes.Turns() {
+	for _, t := range n.writes.Report().Turns {
 		r.Turns = append(r.Turns, console.Turn{Group: t.Group, Held: t.Held, Deferred: t.Deferred, Queued: t.Queued})
 	}
 	return r

@@ -31,7 +31,7 @@ func loadedWith(l Load, head table.GroupHead, s table.Snapshot) Loaded {
 func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 	for tail, want := range map[int]bool{DefaultMaxTail.Writes - 2: false, DefaultMaxTail.Writes - 1: true} {
 		var now Now
-		view := ViewChanged{ID: 1, Members: []table.Incarnation{1, 2}, Issued: 2}
+		view := ViewChanged{ID: 1, Members: []table.Incarnation{1, 2}}
 		holder, writer := New(Config{Self: 1, Mode: Shared}), New(Config{Self: 2, Mode: Shared})
 		holder.Step(now, view)
 		writer.Step(now, view)

@@ -10,7 +10,7 @@ import (
 // so an epoch that it hears of later says nothing about which writes never will.
 func TestAWriteIsDeniedOnlyByAnEpochThatWasReadWithTheCopy(t *testing.T) {
 	m := New(Config{Self: 1, Mode: Shared})
-	m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1}, Issued: 1})
+	m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1}})
 	load := effectOf[Load](t, m.Step(Now{}, Submit{[]Entry{sampleEntry(table.Attempt{Origin: 1, Serial: 1})}}))
 	first := effectOf[Swap](t, m.Step(Now{}, loadedWith(load, table.GroupHead{}, table.Snapshot{Root: scansRoot})))
 	m.Step(Now{}, Swapped{})

@@ -16,7 +16,7 @@ type Now struct {
 type Event interface{ event() }
 
 type (
-	// Tick comes every TickInterval.
+	// Tick comes every member.TickInterval.
 	Tick struct{}
 	// Submit asks for durable writes, or changes, to be committed. Each gets one Result.
 	// Their serial numbers must rise, from one Submit to the next as well.
@@ -30,15 +30,12 @@ type (
 	ViewChanged struct {
 		ID      uint64
 		Members []table.Incarnation // in order
-		Issued  table.Incarnation   // the highest given out so far
 		Format  table.Format
 	}
 	// QuorumChanged says whether the node reaches most of its peers, and the catalog.
 	QuorumChanged struct{ HasQuorum bool }
-	// FitnessChanged says whether the node should hold turns. It should not if it is about
-	// to leave, or has lost the store, where the tables' dedup indexes are.
-	// One that is Reluctant, because the store is slow, keeps its turns but declines invitations.
-	FitnessChanged struct{ Fit, Reluctant bool }
+	// FitnessChanged names the members that should hold no turn, which may include this node.
+	FitnessChanged struct{ Unfit []table.Incarnation }
 	// EpochSeen brings the cluster's epoch.
 	EpochSeen struct{ Epoch table.Epoch }
 	// Loaded answers Load, which it repeats.
@@ -57,9 +54,9 @@ type (
 	}
 	// LookedUp answers Lookup, which it repeats.
 	LookedUp struct {
-		Lookup        Lookup
-		Landing       table.Landing
-		Found, Failed bool
+		Lookup  Lookup
+		Landing table.Landing // its Version is 0 if there is none
+		Failed  bool
 	}
 	// Swapped answers Swap.
 	Swapped struct {
@@ -98,7 +95,7 @@ type (
 	// Load reads a group's head and some of its tables from the catalog, atomically.
 	Load struct {
 		Group  table.Group
-		View   uint64 // in which it began
+		Stamp  uint64 // see copies.checked
 		Tables []table.TailAfter
 		Whole  bool // however long their tails are
 	}
@@ -108,11 +105,6 @@ type (
 		Root  table.Root
 		// Urgent: writes wait for it. Otherwise an older one still serves.
 		Urgent bool
-	}
-	// Prefetch fetches the dedup index of a table that this node may take over. It gets no answer.
-	Prefetch struct {
-		Table    table.ID
-		Manifest string
 	}
 	// Lookup searches the archived names for one that their summary may hold.
 	Lookup struct {
@@ -125,7 +117,7 @@ type (
 	// Swap sends a swap to the catalog.
 	Swap struct{ *table.Swap }
 	// TrialSwap sends a swap that can only be refused; see trial.go.
-	TrialSwap struct{ Group table.Group }
+	TrialSwap struct{}
 	// Answer ends some of the attempts that were submitted.
 	Answer struct{ Results []Result }
 )
@@ -133,7 +125,6 @@ type (
 func (Send) effect()      {}
 func (Load) effect()      {}
 func (LoadNames) effect() {}
-func (Prefetch) effect()  {}
 func (Lookup) effect()    {}
 func (Swap) effect()      {}
 func (TrialSwap) effect() {}
@@ -157,6 +148,13 @@ type Entry struct {
 	ResumesBefore uint64
 }
 
+// lengthensTail reports whether a table whose tail is too long must do without the entry.
+func (e *Entry) lengthensTail() bool {
+	return e.Change.Kind == table.Append && !e.Inquiry || e.Change.Removal != nil
+}
+
+func (e *Entry) namesTable() bool { return e.Change.Name != "" || e.Change.Releases() != "" }
+
 // Outcome is how an attempt ended. All but Landed, Unknown and Outdated mean that it will never land.
 type Outcome uint8
 
@@ -176,6 +174,8 @@ const (
 	// Its origin works that out, and tries again under the same name: another holder that was
 	// sent the same entry may know more, and land it.
 	Outdated
+	// Blocked is no outcome yet. It tells the origin that the entry waits for its own table.
+	Blocked
 	outcomes
 )
 

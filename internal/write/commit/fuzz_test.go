@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/pb/pbtest"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -26,7 +27,6 @@ func sampleEnvelopes() (samples []Envelope) {
 		{Kind: Ack, Ticket: ours, Sequence: 1, Swap: &table.Swap{Ticket: theirs, Versions: []table.Version{{Table: scans, Record: record}}}},
 		{Kind: Forward, Entries: []Entry{write, checkpoint, ordered}, HolderGone: true},
 		{Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Landed, Version: 1}}},
-		{Kind: Invite, Group: 3},
 		{Kind: Backlog, Tables: []table.ID{scans}},
 	} {
 		samples = append(samples, Envelope{1, Received{2, m}})
@@ -56,17 +56,17 @@ func FuzzMachine(f *testing.F) {
 			return
 		}
 		m := New(Config{Self: 1, Mode: map[bool]Mode{true: Classic, false: Shared}[classic], TurnLength: time.Second})
-		m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1, 2}, Issued: 2})
+		m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1, 2}})
 		var replies []Event
 		for i, step := range steps {
 			event := []Event{
 				Received{2, a.Message}, Received{2, b.Message}, Submit{[]Entry{sampleEntry(table.Attempt{Origin: 1, Serial: uint64(i)})}}, nil,
-				Tick{}, ViewChanged{ID: 2, Members: []table.Incarnation{1}, Issued: 2}, ViewChanged{ID: 3, Issued: 2}, FitnessChanged{},
+				Tick{}, ViewChanged{ID: 2, Members: []table.Incarnation{1}}, ViewChanged{ID: 3}, FitnessChanged{[]table.Incarnation{2}},
 			}[step%8]
 			if event == nil && len(replies) > 0 {
 				event, replies = replies[0], replies[1:]
 			}
-			for _, effect := range m.Step(Now{Monotonic: time.Duration(i) * TickInterval}, event) {
+			for _, effect := range m.Step(Now{Monotonic: time.Duration(i) * member.TickInterval}, event) {
 				if reply := replyTo(effect); reply != nil {
 					replies = append(replies, reply)
 				}

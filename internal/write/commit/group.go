@@ -2,129 +2,293 @@ package commit
 
 import (
 	"slices"
-	"time"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write/turn"
 )
 
-// group is one group of tables as this node sees it. Each handler records what happened and
-// calls advance, which alone decides what to do next.
-type group struct {
-	m  *Machine
-	id table.Group
+// In shared turns, everyone forwards their writes to whoever is at the end of the line. Every claim
+// is broadcast, so all nodes come to agree on who that is, with no message to say so and none to turn
+// a write away. A node that sees a higher ticket simply forwards all its unanswered writes again, and
+// one that is no longer last drops what it was sent. A write may so reach two holders; the later finds
+// its name in the dedup index. If the end of the line has died, they forward to its successor, which claims.
 
-	turns  // turns.go
-	origin // origin.go
-	states // state.go
-	queue  // queue.go
-	swap   // swap.go
+// maxMessageWrites bounds a forward, and the swap that travels with an acknowledgment.
+const maxMessageWrites = 512
+
+// group connects the parts of one group of tables. Each handler records what has happened and
+// calls advance, which alone decides what to do next. holder.go has the handlers for swaps.
+type group struct {
+	*env
+	id    table.Group
+	roles *roles
+
+	outbox  outbox
+	turns   turns
+	queue   queue
+	lookups lookups
+	copies  copies
+	backlog backlog
+	holder
 }
 
-func (g *group) init(m *Machine, id table.Group) {
-	g.m, g.id = m, id
-	g.line, g.holder = turn.NewLine(m.Self), m.Self
-	g.tables, g.unsure = map[table.ID]*tableState{}, true
-	g.queued = map[table.Attempt]*waiting{}
+func newGroup(e *env, id table.Group, r *roles, t *trial) group {
+	return group{
+		env: e, id: id, roles: r,
+		outbox:  outbox{env: e, to: e.Self},
+		turns:   turns{env: e, Line: &r.lines[id], trial: t},
+		queue:   newQueue(),
+		lookups: lookups{env: e, tables: map[table.ID]*tableLookups{}},
+		copies:  copies{env: e, group: id, tables: map[table.ID]*tableCopy{}},
+		holder:  holder{names: map[table.Name]bool{}},
+	}
+}
+
+func (g *group) onSubmitted(attempts []*attempt) {
+	if !g.follow() {
+		g.forward(attempts, g.outbox.to)
+	}
+	g.advance()
+}
+
+// follow points this node's writes at the end of the line, or else at the successor. If
+// that is a change, it forwards them all again, and says so.
+func (g *group) follow() (moved bool) {
+	if g.Mode == Classic {
+		return false
+	}
+	to := g.roles.holder(g.id)
+	vacant := to == 0
+	switch {
+	case vacant && g.outbox.open > 0:
+		to = g.roles.successor(g.id)
+	case !vacant && to != g.Self && g.turns.overtaking == nil && len(g.queue.entries) > 0:
+		g.queue.cancelUpTo(g.now)
+	}
+	if moved = g.outbox.direct(to, vacant); moved {
+		g.forward(g.outbox.attempts, to)
+	}
+	return moved
+}
+
+func (g *group) forward(attempts []*attempt, to table.Incarnation) {
+	entries := g.outbox.send(attempts, to)
+	if to == g.Self {
+		g.enqueue(to, entries)
+		return
+	}
+	// The successor may not have heard of the claim or the death that we have, and would drop
+	// these. A node that has only just joined has heard of nothing, and gives the holder time.
+	last := g.turns.Last()
+	gone := last.Incarnation != to && (!last.IsZero() || g.since(g.outbox.moved) >= resendAfter)
+	for chunk := range slices.Chunk(entries, maxMessageWrites) {
+		g.send(to, Message{Kind: Forward, Entries: chunk, HolderGone: gone})
+	}
 }
 
 func (g *group) receive(from table.Incarnation, msg *Message) {
 	switch msg.Kind {
 	case Claim:
-		if msg.Ticket.Incarnation == from {
-			g.tell(g.line.OnClaim(msg.Ticket), nil)
-			g.m.advanceAll()
-		}
-		return
+		g.onClaim(from, msg.Ticket)
 	case Ack:
-		if s := msg.Swap; s != nil && g.sent == nil && s.Parent == g.head {
+		if s := msg.Swap; s != nil && g.flight == nil && s.Parent == g.copies.head {
 			g.apply(s)
 		}
-		g.known = max(g.known, msg.Sequence)
-		g.tell(g.line.OnAck(from, msg.Ticket), nil)
+		g.copies.known = max(g.copies.known, msg.Sequence)
+		g.turns.tell(g.turns.OnAck(from, msg.Ticket))
 	case Forward:
-		if msg.HolderGone && g.m.Mode == Shared {
-			g.takeOver()
+		if msg.HolderGone {
+			g.turns.takeOver()
 		}
-		g.onForward(from, msg.Entries)
+		if needsLoad := g.enqueue(from, msg.Entries); g.flight != nil && !needsLoad && !msg.HolderGone {
+			return // This is most messages, and the swap's answer is what they wait for.
+		}
 	case Results:
-		g.onResults(from, msg.Results)
-	case Invite:
-		if !g.m.unfit && !g.m.reluctant && g.m.Mode == Shared {
-			g.takeOver()
-		}
-	case Hint:
-		g.m.emit(Prefetch{Table: msg.Tables[0], Manifest: msg.Manifest})
-		return
+		g.outbox.hear(from, msg.Results)
 	case Backlog:
-		g.onBacklog(msg.Tables)
+		if !g.turns.holding() { // The holder knows better.
+			g.backlog = backlog{msg.Tables, g.now}
+		}
+	}
+	g.advance()
+}
+
+func (g *group) onClaim(from table.Incarnation, ticket table.Ticket) {
+	if ticket.Incarnation != from {
+		return
+	}
+	renewal := g.roles.holder(g.id) == from && g.turns.Last().Less(ticket)
+	g.turns.tell(g.turns.OnClaim(ticket))
+	if renewal && g.roles.balances(from) {
+		g.turns.takeOver()
+	}
+}
+
+func (g *group) relieve() {
+	if g.membership == active && g.roles.relieves(g.id) {
+		g.turns.takeOver()
 	}
 	g.advance()
 }
 
 func (g *group) onView(joined, gone []table.Incarnation) {
-	if _, held := g.line.Held(); !held && len(gone) > 0 {
-		g.unsure = true // the last holder may be among them, and will never say how far it got
+	if !g.turns.holding() && len(gone) > 0 {
+		g.copies.doubt() // The last holder may be among them, and will never say how far it got.
 	}
-	g.tell(g.line.OnView(joined, gone), nil)
-	if len(joined) > 0 && len(g.backlogged) > 0 && g.announces() {
-		g.announceBacklogs()
+	g.turns.tell(g.turns.OnView(joined, gone))
+	if len(joined) > 0 && len(g.backlog.tables) > 0 {
+		g.announce()
 	}
 }
 
-// onFenced turns the group to settling. Fenced, none of our attempts can land any more, so a
-// load from now on shows for certain which of them did.
+// onFenced turns the group to settling. None of our attempts can land any more, so a copy that is
+// checked from now on shows for certain which of them did.
 func (g *group) onFenced() {
-	g.turns, g.swap = turns{line: turn.NewLine(g.m.Self), holder: g.m.Self}, swap{}
-	g.dropQueue()
-	clear(g.queued)
-	for _, a := range slices.Clone(g.mine) {
-		switch a.state {
-		case exposed:
-			g.enqueue(&a.Entry)
-		case unexposed:
-			g.answer(Result{Attempt: a.Write.Attempt, Outcome: NotWritten})
-		case answered:
-		}
+	g.turns.Reset()
+	g.flight, g.copies.swapping, g.turns.overtaking = nil, false, nil
+	for _, w := range g.queue.entries {
+		g.queue.drop(w)
 	}
-	for _, t := range g.tables {
-		t.distrust()
-	}
+	g.outbox.giveUp()
+	g.outbox.direct(g.Self, false)
+	g.forward(g.outbox.attempts, g.Self)
 	g.advance()
 }
 
 func (g *group) tick() {
-	if g.swapState == unanswered {
+	if g.flight != nil && g.flight.state == timedOut {
 		g.sendSwap()
 	}
-	if g.m.since(g.resent) >= resendAfter {
-		g.resent = g.m.now.Monotonic
-		g.tell(g.line.Resend(), nil)
+	g.turns.tick()
+	for _, id := range g.outbox.giveUp() {
+		g.queue.cancel(id)
 	}
-	g.giveUpOverdue()
 	g.chase()
-	g.expireQueue()
-	g.tendTables()
-	g.advance()
+	g.queue.tick(g.now)
+	for _, q := range g.queue.order {
+		g.copies.get(q.id) // This keeps the copy.
+	}
+	g.tickBacklog()
+	g.copies.tick(g.turns.Claims() > 0, len(g.queue.entries) > 0)
+	g.relieve()
+}
+
+// chase repeats forwards that may have been lost, and in the end takes the turn instead.
+func (g *group) chase() {
+	if g.outbox.ignored() {
+		g.turns.takeOver()
+		g.follow()
+	}
+	overdue := g.outbox.overdue()
+	g.forward(overdue, g.outbox.to)
+	// A classic line takes a round trip to the catalog for each node in it, which can be more than
+	// the promised wait. So writes that have waited long are given to the nodes that are ahead.
+	if g.Mode == Classic && g.membership == active {
+		overdue = slices.DeleteFunc(overdue, func(a *attempt) bool { return a.blocked || g.since(a.began) < patience })
+		for _, ahead := range g.turns.Missing() {
+			g.forward(overdue, ahead)
+		}
+	}
 }
 
 // advance does whatever the group's state now calls for.
 func (g *group) advance() {
 	switch {
-	case g.m.standing == fenced:
-		g.load()
-		versions := g.vet()
-		assert(len(versions) == 0, "a fenced node swaps nothing")
-	case g.m.Mode == Classic:
+	case g.membership == fenced:
+		d := g.choose()
+		assert(len(d.versions) == 0, "a fenced node swaps nothing")
+		g.load(d.unchecked)
+	case g.Mode == Classic:
 		g.advanceClassic()
 	default:
 		g.advanceShared()
 	}
+	g.tellLine()
+}
+
+// advanceClassic claims whenever this node has writes, and keeps a turn only until it has
+// swapped once, or has found that all its writes wait for something else.
+func (g *group) advanceClassic() {
+	if g.needsTurn() {
+		g.turns.enter()
+	}
+	g.serve()
+	if g.flight == nil && (g.membership != active || !g.needsTurn()) {
+		g.turns.release()
+	}
+}
+
+func (g *group) needsTurn() bool {
+	return slices.ContainsFunc(g.queue.order, func(q *tableQueue) bool {
+		t := g.copies.get(q.id)
+		return q.size > 0 && len(q.ready) > 0 && g.now >= t.restUntil && (t.index.complete() || !t.loadingNames)
+	})
+}
+
+func (g *group) advanceShared() {
+	g.turns.resume()
+	g.follow()
+	if g.flight == nil && len(g.turns.Deferred()) > 0 {
+		g.turns.release()
+	}
+	if len(g.queue.entries) > 0 && g.turns.Claims() == 0 {
+		g.turns.enter()
+		g.follow()
+	}
+	g.serve()
+}
+
+// tellLine sends the line's messages. An acknowledgment says how far the group has got, so that the
+// next holder knows whether it is up to date without asking the catalog.
+func (g *group) tellLine() {
+	for _, s := range g.turns.unsent {
+		msg := Message{Kind: Claim, Ticket: s.Ticket}
+		if s.Ack {
+			msg.Kind, msg.Sequence, msg.Swap = Ack, g.copies.known, g.landed
+		}
+		g.send(s.To, msg)
+	}
+	g.turns.unsent, g.landed = g.turns.unsent[:0], nil
 }
 
 func (g *group) send(to table.Incarnation, msg Message) {
 	msg.Group = g.id
-	g.m.emit(Send{To: to, Message: msg})
+	g.emit(Send{To: to, Message: msg})
 }
 
-func (g *group) now() time.Duration { return g.m.now.Monotonic }
+// announces reports whether this node speaks for the group: it holds the turn, or will.
+func (g *group) announces() bool {
+	return g.membership == active && (g.turns.holding() || g.turns.Claims() > 0 && g.turns.last())
+}
+
+func (g *group) announce() {
+	if g.announces() {
+		g.backlog.announced = g.now
+		for _, p := range g.peers {
+			g.send(p, Message{Kind: Backlog, Tables: g.backlog.tables})
+		}
+	}
+}
+
+// checkBacklog says at once when a table's backlog has begun or ended.
+func (g *group) checkBacklog(t *tableCopy) {
+	if g.announces() && g.copies.current(t) && g.backlog.set(t.id, t.tailReaches(g.MaxTail)) {
+		g.announce()
+	}
+}
+
+func (g *group) tickBacklog() {
+	g.backlog.lapse(g.now)
+	switch {
+	case len(g.backlog.tables) == 0:
+	case g.announces():
+		for _, id := range g.backlog.tables {
+			g.checkBacklog(g.copies.get(id))
+		}
+		if g.since(g.backlog.announced) >= 2*member.TickInterval {
+			g.announce()
+		}
+	case g.membership == active && g.roles.holder(g.id) == 0 && g.roles.successor(g.id) == g.Self:
+		g.turns.takeOver() // With all its writes refused, nothing else might give the group a holder again.
+	}
+}

@@ -35,6 +35,13 @@ type archived struct {
 	found table.Landing
 }
 
+// learn takes the answer to a lookup in the versions up to through. Its Version is 0 if it found nothing.
+func (a *archived) learn(through uint64, found table.Landing) {
+	if through >= a.notUpTo {
+		*a = archived{through, found}
+	}
+}
+
 // indexOf returns the index of a snapshot whose tail is whole.
 func indexOf(s *table.Snapshot) *index {
 	x, names := &index{from: s.Root.Through, since: s.Root.Through}, 0
@@ -88,9 +95,6 @@ func (x *index) ruleOut(name table.Name, a *archived) bool {
 // store has to be asked first.
 func (x *index) find(name table.Name, a *archived) (landing table.Landing, known bool) {
 	assert(x.complete(), "only a complete index is searched")
-	if name.IsEnd() {
-		return x.findEnd(name, a)
-	}
 	if landing, ok := x.recent[name]; ok {
 		return landing, true
 	}
@@ -126,15 +130,4 @@ func (x *index) forget(through uint64) {
 	if x.order = x.order[covered:]; len(x.order) == 0 {
 		x.recent, x.order = nil, nil // a map never shrinks
 	}
-}
-
-// verdict is the result for an attempt whose name has landed.
-func verdict(w *table.Write, l table.Landing) Result {
-	switch {
-	case l.Attempt == w.Attempt:
-		return Result{Attempt: w.Attempt, Outcome: Landed, Version: l.Version}
-	case l.Digest == w.Digest:
-		return Result{Attempt: w.Attempt, Outcome: Duplicate, Version: l.Version}
-	}
-	return Result{Attempt: w.Attempt, Outcome: NameReused}
 }

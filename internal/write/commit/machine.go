@@ -6,8 +6,15 @@
 // out of date by the time a swap arrives, so each swap carries its beliefs as conditions
 // (see table.Swap), and the worst that a stale machine can do is be refused.
 //
-// Read origin.go for what a node does with its own clients' writes, turns.go for who holds a
-// turn, state.go for what a holder knows of a table, and swap.go for what it does with that.
+// A group is made of parts that do not know of each other, and group.go connects them:
+//
+//   - outbox.go has this node's own writes, until they are answered.
+//   - turns.go has its claims. roles.go says who should claim, and trial.go who may.
+//   - queue.go has the writes that wait for its next swap, and lookups.go their reads of the store.
+//   - copies.go has what it knows of each table.
+//   - backlog.go has the tables that take no more writes.
+//
+// judge.go decides about one write, given its table's copy, and draft.go fills a swap with those that pass.
 //
 // One Machine serves one incarnation. Once fenced it only settles the writes that it had
 // taken; the node joins again with a new one.
@@ -19,18 +26,11 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/turn"
 )
 
-// TickInterval is how often the machine needs a Tick.
-const TickInterval = 100 * time.Millisecond
-
-const (
-	awaitedAfter = 100 * time.Millisecond // of waiting on a peer or the catalog: package member looks into it
-	resendAfter  = 500 * time.Millisecond
-	stuckAfter   = 1500 * time.Millisecond // of one swap or load
-
-	maxEarly = 1 << 14
-)
+// resendAfter is how long a claim or a forward goes unanswered before it is sent again.
+const resendAfter = 500 * time.Millisecond
 
 // Mode is a way of taking turns.
 type Mode string
@@ -56,52 +56,59 @@ type Config struct {
 	MaxTail TailSize
 }
 
-// standing is this incarnation's place in the cluster.
-type standing uint8
+// membership is what this incarnation may do.
+type membership uint8
 
 const (
 	// active: it is in the view, and reaches most of its peers and the catalog.
-	active standing = iota
+	active membership = iota
 	// cutOff: it is in the view as far as it knows, but takes no writes, claims and swaps nothing.
 	cutOff
 	// fenced: it has left the view, so none of its writes can land any more. This is final.
 	fenced
 )
 
-// Machine is one incarnation's commits, for all tables.
-type Machine struct {
+// env is what every part may read, and where it puts its effects.
+type env struct {
 	Config
+	now   time.Duration
+	wall  int64
+	epoch table.Epoch
 	view  ViewChanged
 	peers []table.Incarnation
-	epoch table.Epoch
 
-	standing standing
-	stood    time.Duration // when standing last changed
-	// unfit: the node is about to leave or has lost the store, and passes its turns on.
-	unfit bool
-	// reluctant: the store is slow for this node too, so a turn would be no better off here.
-	reluctant bool
-	trial     trial
-	// rebalanced is when it last offered a turn to a node with fewer.
-	rebalanced time.Duration
+	membership membership
+	changed    time.Duration // when membership last did
 
-	groups [table.Groups]group
-	// backlogs says until when new writes to a table are refused.
-	backlogs map[table.ID]time.Duration
-	// early holds messages from incarnations newer than our view, until it has them.
-	early []Received
-
-	now     Now
 	effects []Effect
 	answers []Result
+}
+
+func (e *env) alive(p table.Incarnation) bool {
+	_, found := slices.BinarySearch(e.view.Members, p)
+	return found
+}
+
+func (e *env) since(t time.Duration) time.Duration { return e.now - t }
+
+func (e *env) emit(effect Effect) { e.effects = append(e.effects, effect) }
+
+// Machine is one incarnation's commits, for all tables.
+type Machine struct {
+	env
+	roles  roles
+	trial  trial
+	groups [table.Groups]group
 }
 
 // New returns a machine that is active, and needs a ViewChanged first.
 func New(c Config) *Machine {
 	c.TurnLength, c.MaxTail = cmp.Or(c.TurnLength, DefaultTurnLength), cmp.Or(c.MaxTail, DefaultMaxTail)
-	m := &Machine{Config: c, backlogs: map[table.ID]time.Duration{}}
+	m := &Machine{env: env{Config: c}}
+	m.roles.env, m.trial.env = &m.env, &m.env
 	for i := range m.groups {
-		m.groups[i].init(m, table.Group(i))
+		m.roles.lines[i] = turn.NewLine(c.Self)
+		m.groups[i] = newGroup(&m.env, table.Group(i), &m.roles, &m.trial)
 	}
 	return m
 }
@@ -109,16 +116,17 @@ func New(c Config) *Machine {
 // Step applies one event. The effects are valid until the next call.
 func (m *Machine) Step(now Now, event Event) []Effect {
 	clear(m.effects)
-	m.now, m.effects, m.answers = now, m.effects[:0], m.answers[:0]
+	m.now, m.wall, m.effects, m.answers = now.Monotonic, now.Wall, m.effects[:0], m.answers[:0]
 	switch e := event.(type) {
 	case Submit:
 		m.submit(e.Entries)
 	case Received:
-		m.receive(e)
+		m.receive(e.From, &e.Message)
 	case Swapped:
 		m.groups[e.Group].onSwapped(e)
 	case TrialDone:
-		m.onTrialDone(e)
+		m.trial.onDone(e.Failed)
+		m.each((*group).advance)
 	case Loaded:
 		m.groups[e.Load.Group].onLoaded(&e)
 	case NamesLoaded:
@@ -132,8 +140,8 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	case QuorumChanged:
 		m.onQuorum(e.HasQuorum)
 	case FitnessChanged:
-		m.unfit, m.reluctant = !e.Fit, e.Reluctant
-		m.advanceAll()
+		m.roles.unfit = e.Unfit
+		m.each((*group).relieve)
 	case EpochSeen:
 		m.epoch = max(m.epoch, e.Epoch)
 	}
@@ -143,14 +151,45 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	return m.effects
 }
 
-func (m *Machine) receive(r Received) {
-	switch {
-	case m.standing == fenced || r.From == m.Self:
-	case m.alive(r.From):
-		m.groups[r.Message.Group].receive(r.From, &r.Message)
-	case r.From > m.view.Issued && len(m.early) < maxEarly:
-		m.early = append(m.early, r)
+func (m *Machine) each(do func(*group)) {
+	for i := range m.groups {
+		do(&m.groups[i])
 	}
+}
+
+func (m *Machine) submit(entries []Entry) {
+	var taken [table.Groups][]*attempt
+	for i := range entries {
+		e := &entries[i]
+		switch id := e.Table.Group(); {
+		case m.membership != active:
+			m.answers = append(m.answers, Result{Attempt: e.Write.Attempt, Outcome: NotWritten})
+		case e.lengthensTail() && m.Backlogged(e.Table):
+			m.answers = append(m.answers, Result{Attempt: e.Write.Attempt, Outcome: Backlogged})
+		default:
+			taken[id] = append(taken[id], m.groups[id].outbox.add(e))
+		}
+	}
+	for id, attempts := range taken {
+		if len(attempts) > 0 {
+			m.groups[id].onSubmitted(attempts)
+		}
+	}
+}
+
+func (m *Machine) receive(from table.Incarnation, msg *Message) {
+	if m.membership == fenced || from == m.Self || !m.alive(from) {
+		return
+	}
+	m.groups[msg.Group].receive(from, msg)
+	if msg.Kind == Claim {
+		m.each((*group).advance) // Who succeeds a holder depends on who holds the other turns.
+	}
+}
+
+func (m *Machine) tick() {
+	m.trial.tick()
+	m.each((*group).tick)
 }
 
 func (m *Machine) onQuorum(has bool) {
@@ -158,36 +197,26 @@ func (m *Machine) onQuorum(has bool) {
 	if has {
 		next = active
 	}
-	if m.standing != fenced && m.standing != next {
-		m.standing, m.stood = next, m.now.Monotonic
+	if m.membership != fenced && m.membership != next {
+		m.membership, m.changed = next, m.now
 		m.tick()
 	}
 }
 
 func (m *Machine) adopt(v ViewChanged) {
-	if v.ID <= m.view.ID || m.standing == fenced {
+	if v.ID <= m.view.ID || m.membership == fenced {
 		return
 	}
 	old := m.peers
-	m.view = v
-	m.peers = slices.DeleteFunc(slices.Clone(v.Members), func(p table.Incarnation) bool { return p == m.Self })
+	m.view, m.peers = v, difference(v.Members, []table.Incarnation{m.Self})
 	if !m.alive(m.Self) {
-		m.standing, m.stood, m.early = fenced, m.now.Monotonic, nil
-		for i := range m.groups {
-			m.groups[i].onFenced()
-		}
+		m.membership, m.changed = fenced, m.now
+		m.each((*group).onFenced)
 		return
 	}
 	joined, gone := difference(m.peers, old), difference(old, m.peers)
-	for i := range m.groups {
-		m.groups[i].onView(joined, gone)
-	}
-	m.advanceAll()
-	early := m.early
-	m.early = nil
-	for _, r := range early {
-		m.receive(r)
-	}
+	m.each(func(g *group) { g.onView(joined, gone) })
+	m.each((*group).advance)
 }
 
 // difference returns what is in a but not in b, which is sorted.
@@ -199,34 +228,6 @@ func difference(a, b []table.Incarnation) (rest []table.Incarnation) {
 	}
 	return rest
 }
-
-func (m *Machine) tick() {
-	for id, until := range m.backlogs {
-		if m.now.Monotonic >= until {
-			delete(m.backlogs, id)
-		}
-	}
-	for i := range m.groups {
-		m.groups[i].tick()
-	}
-	m.tickTrial()
-}
-
-// advanceAll follows whatever may change who is to hold a turn, which depends on all groups.
-func (m *Machine) advanceAll() {
-	for i := range m.groups {
-		m.groups[i].advance()
-	}
-}
-
-func (m *Machine) alive(p table.Incarnation) bool {
-	_, found := slices.BinarySearch(m.view.Members, p)
-	return found
-}
-
-func (m *Machine) since(t time.Duration) time.Duration { return m.now.Monotonic - t }
-
-func (m *Machine) emit(e Effect) { m.effects = append(m.effects, e) }
 
 // assert stops the node at the cause of a bug, before it can turn into a wrong answer.
 func assert(holds bool, invariant string) {

@@ -1,6 +1,9 @@
 package commit
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -23,8 +26,7 @@ type Message struct {
 	// Forward: the sender takes the receiver for the successor of a holder that has gone.
 	HolderGone bool
 	Results    []Result   // Results
-	Tables     []table.ID // Backlog; Hint has exactly one
-	Manifest   string     // Hint
+	Tables     []table.ID // Backlog, in order
 }
 
 // MessageKind is the type of a Message.
@@ -38,12 +40,8 @@ const (
 	Forward
 	// Results answers forwards. With no results, it says that the holder is working on them.
 	Results
-	// Invite asks a node to claim the group's turn.
-	Invite
 	// Backlog names all the group's tables whose tails are too long.
 	Backlog
-	// Hint names a busy table's manifest to the node that would succeed its holder.
-	Hint
 )
 
 // Envelope addresses a message to one incarnation, so that a message meant for an earlier
@@ -71,10 +69,6 @@ func (e *Envelope) Proto() *pb.CommitMessage {
 			results.Serials[i], results.Outcomes[i], results.Versions[i] = r.Attempt.Serial, uint32(r.Outcome), r.Version
 		}
 		p.Kind = &pb.CommitMessage_Results_{Results: results}
-	case Invite:
-		p.Kind = &pb.CommitMessage_Invite_{Invite: &pb.CommitMessage_Invite{}}
-	case Hint:
-		p.Kind = &pb.CommitMessage_Hint_{Hint: &pb.CommitMessage_Hint{Table: uint64(m.Tables[0]), Manifest: m.Manifest}}
 	case Backlog:
 		backlog := &pb.CommitMessage_Backlog{}
 		for _, id := range m.Tables {
@@ -130,14 +124,13 @@ func EnvelopeFromProto(p *pb.CommitMessage) (e Envelope, err error) {
 		m.Kind, err = Forward, m.readForward(kind.Forward)
 	case *pb.CommitMessage_Results_:
 		m.Kind, err = Results, m.readResults(kind.Results, e.To)
-	case *pb.CommitMessage_Invite_:
-		m.Kind = Invite
-	case *pb.CommitMessage_Hint_:
-		m.Kind, m.Tables, m.Manifest = Hint, []table.ID{table.ID(kind.Hint.GetTable())}, kind.Hint.GetManifest()
 	case *pb.CommitMessage_Backlog_:
 		m.Kind = Backlog
-		for _, id := range kind.Backlog.Tables[:min(len(kind.Backlog.Tables), maxAnnounced)] {
+		for _, id := range kind.Backlog.Tables {
 			m.Tables = append(m.Tables, table.ID(id))
+		}
+		if !slices.IsSorted(m.Tables) || slices.ContainsFunc(m.Tables, func(id table.ID) bool { return id.Group() != m.Group }) {
+			err = table.ErrMalformed
 		}
 	}
 	return e, err
@@ -145,7 +138,8 @@ func EnvelopeFromProto(p *pb.CommitMessage) (e Envelope, err error) {
 
 func (m *Message) readAck(p *pb.CommitMessage_Ack) (err error) {
 	m.Sequence = p.Sequence
-	if m.Ticket, err = table.TicketFromProto(p.Ticket); err != nil || len(p.Records) == 0 {
+	m.Ticket, err = table.TicketFromProto(p.Ticket)
+	if err != nil || len(p.Records) == 0 {
 		return err
 	}
 	if len(p.Records) != len(p.Tables) {
@@ -169,11 +163,11 @@ func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 		e := &m.Entries[i]
 		e.Table, e.Epoch, e.ResumesBefore = table.ID(entry.Table), table.Epoch(entry.Epoch), entry.ResumesBefore
 		e.Generation, e.LastField, e.Inquiry = entry.Generation, table.FieldID(entry.LastField), entry.Inquiry
-		if e.Write, err = table.WriteFromProto(entry.Write, p.Objects); err != nil {
-			return err
-		}
-		if e.Change, err = table.ChangeFromProto(entry.Change); err != nil {
-			return err
+		var changeErr error
+		e.Write, err = table.WriteFromProto(entry.Write, p.Objects)
+		e.Change, changeErr = table.ChangeFromProto(entry.Change)
+		if err != nil || changeErr != nil {
+			return cmp.Or(err, changeErr)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -31,7 +32,7 @@ func TestAHolderThatCannotLoadNamesStopsInTheEnd(t *testing.T) {
 		for i := range archived {
 			old.Writes = append(old.Writes, table.Write{Name: table.Name{Kind: table.ByProducer, Key: "depot", Sequence: uint64(i)}})
 		}
-		m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1}, Issued: 1})
+		m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1}})
 		load := effectOf[Load](t, submit(table.Change{Kind: table.Checkpoint, Manifest: "m", Through: 1}))
 		m.Step(Now{}, loadedWith(load, table.GroupHead{Sequence: 1}, table.Snapshot{Head: old.Head(), Root: scansRoot, Tail: []table.Record{old}}))
 		m.Step(Now{}, Swapped{})
@@ -45,7 +46,7 @@ func TestAHolderThatCannotLoadNamesStopsInTheEnd(t *testing.T) {
 		if goesOn {
 			continue
 		}
-		later := Now{Monotonic: TickInterval}
+		later := Now{Monotonic: member.TickInterval}
 		retry := m.Step(later, Tick{})
 		if effectOf[LoadNames](t, retry); swaps(retry) {
 			t.Error("it goes on without the names")

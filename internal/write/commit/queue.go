@@ -7,30 +7,44 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// What exceeds these bounds is dropped, and its origin forwards it again.
-const (
-	maxQueued         = 1 << 17 // for a group
-	maxQueuedForTable = 1 << 16
-)
+// maxQueued bounds a group's queue. What does not fit is dropped, and its origin forwards it again.
+const maxQueued = 1 << 17
+
+// hasRoom is the one rule by which tables share anything bounded: a table may have as much as is
+// still free. One table alone gets half, and however many are greedy there is some left for another.
+func hasRoom(own, total, limit int) bool { return own < limit-total }
 
 // queue is the entries that wait for this node's next swap. Dropping one is always safe.
 type queue struct {
-	// active is the tables that have entries waiting, those that have waited longest first.
-	active []*tableState
-	// queued has all those entries, and the ones in the swap in flight.
-	queued map[table.Attempt]*waiting
+	// entries has them all, those in the swap in flight included.
+	entries map[table.Attempt]*waiting
+	tables  map[table.ID]*tableQueue
+	// order is the tables, those that have waited longest first.
+	order []*tableQueue
+}
+
+// tableQueue is one table's part of the queue. Its lists may also have entries that were dropped.
+type tableQueue struct {
+	id            table.ID
+	size          int
+	ready, parked []*waiting
+	// early is the parked writes of streams, by name, so that one that overtook the write before it
+	// still gets into the same version.
+	early map[table.Name]*waiting
 }
 
 type waitingState uint8
 
 const (
-	// unjudged: the next vetting looks at it.
-	unjudged waitingState = iota
-	// lookingUp: the store is being asked about a name, and exactly one answer is on its way.
+	// ready: it is in its table's list of that name, and the next draft judges it.
+	ready waitingState = iota
+	// parked: likewise, but it is judged again only once its table has changed, or at the next tick.
+	parked
+	// lookingUp: it is in no list, until the store has been asked about its name.
 	lookingUp
-	// swapping: it is chosen for a swap or in the one in flight, and in no table's list.
+	// swapping: it is in no list, but in a draft or in the swap in flight.
 	swapping
-	// dropped: it is not in queued, and leaves its table's list at the next vetting.
+	// dropped: it is not in the queue. This is final.
 	dropped
 )
 
@@ -39,107 +53,100 @@ type waiting struct {
 	Entry
 	state   waitingState
 	arrived time.Duration
+	// stamp is that of the last request that went to the catalog before it arrived. See copies.checked.
+	stamp uint64
+	// blocked says that it was last found to wait for its own table.
+	blocked bool
 	// own and end say what is known of its name, and of its stream's end.
 	own, end archived
-	// doubted: the change did not fit the root, and the table has been loaded again since.
-	doubted      bool
-	lookupFailed bool // the last one did
-	// landing is what is left of its removal, as of the vetting that chose it.
-	landing *table.Removal
 }
 
-func (g *group) onForward(from table.Incarnation, entries []Entry) {
-	repeated := false
-	for i := range entries {
-		if e := &entries[i]; e.Write.Attempt.Origin == from && e.Table.Group() == g.id {
-			repeated = !g.enqueue(e) || repeated
-		}
-	}
-	// These wait for something that concerns their table alone, and would wait as long on any
-	// other node. An empty answer keeps their origin from taking the whole group's turn for it.
-	if _, held := g.line.Held(); repeated && held && g.m.standing == active && !g.m.unfit && !g.stuck() {
-		g.send(from, Message{Kind: Results})
-	}
+func newQueue() queue {
+	return queue{entries: map[table.Attempt]*waiting{}, tables: map[table.ID]*tableQueue{}}
 }
 
-// enqueue reports whether it has added e, which it does not keep.
-func (g *group) enqueue(e *Entry) bool {
-	if g.queued[e.Write.Attempt] != nil {
+// add reports whether there was room. A change always finds some: a checkpoint is what a full table needs most.
+func (q *queue) add(w *waiting) bool {
+	t := q.tables[w.Table]
+	if t == nil {
+		t = &tableQueue{id: w.Table}
+		q.tables[w.Table], q.order = t, append(q.order, t)
+	}
+	if w.lengthensTail() && !hasRoom(t.size, len(q.entries), maxQueued) {
 		return false
 	}
-	t := g.table(e.Table)
-	// A node's own entries are not forwarded again, and admission control has bounded them.
-	// A checkpoint is what a full table needs most.
-	bounded := e.Write.Attempt.Origin != g.m.Self && e.Change.Kind == table.Append
-	if bounded && (len(g.queued) >= maxQueued || len(t.writes) >= maxQueuedForTable) {
-		return false
-	}
-	w := &waiting{Entry: *e, arrived: g.now()}
-	g.queued[e.Write.Attempt] = w
-	// Most of the work of judging it can be done now, while the previous swap is in flight.
-	t.index.ruleOut(e.Write.Name, &w.own)
-	list := t.listFor(w)
-	*list, t.idle = append(*list, w), false
-	g.activate(t)
+	q.entries[w.Write.Attempt], t.ready, t.size = w, append(t.ready, w), t.size+1
 	return true
 }
 
-func (t *tableState) listFor(w *waiting) *[]*waiting {
-	if w.Change.Kind == table.Append {
-		return &t.writes
-	}
-	if w.Change.Removal != nil {
-		return &t.removals
-	}
-	return &t.changes
-}
-
-func (g *group) activate(t *tableState) {
-	if t.used = g.now(); !t.listed {
-		t.listed, g.active = true, append(g.active, t)
-	}
-}
-
-// cancel takes an entry out of the queue, unless it is too late for that.
-func (g *group) cancel(id table.Attempt) {
-	if w := g.queued[id]; w != nil && w.state != swapping {
-		g.drop(w)
-	}
-}
-
-func (g *group) drop(w *waiting) {
-	if w.state != dropped {
-		w.state = dropped
-		delete(g.queued, w.Write.Attempt)
-	}
-}
-
-func (g *group) dropQueue() { g.dropWhere(func(*waiting) bool { return true }) }
-
-// expireQueue drops the entries whose origins have given up on them by now.
-func (g *group) expireQueue() {
-	g.dropWhere(func(w *waiting) bool { return w.state == dropped || g.m.since(w.arrived) > writeDeadline })
-}
-
-func (g *group) dropWhere(unwanted func(*waiting) bool) {
-	drop := func(w *waiting) bool {
-		if !unwanted(w) {
-			return false
+func (t *tableQueue) park(w *waiting) {
+	w.state, w.blocked, t.parked = parked, true, append(t.parked, w)
+	if w.Write.Name.Kind == table.ByStream {
+		if t.early == nil {
+			t.early = map[table.Name]*waiting{}
 		}
-		g.drop(w)
-		return true
+		t.early[w.Write.Name] = w
 	}
-	for _, t := range g.active {
-		t.writes, t.changes = slices.DeleteFunc(t.writes, drop), slices.DeleteFunc(t.changes, drop)
-		t.removals = slices.DeleteFunc(t.removals, drop)
-	}
-	g.delist()
 }
 
-// delist takes the tables with nothing waiting out of active.
-func (g *group) delist() {
-	g.active = slices.DeleteFunc(g.active, func(t *tableState) bool {
-		t.listed = len(t.writes)+len(t.changes)+len(t.removals) > 0
-		return !t.listed
+// wake has a table's parked entries judged again.
+func (q *queue) wake(id table.ID) {
+	t := q.tables[id]
+	if t == nil || len(t.parked) == 0 {
+		return
+	}
+	woken := slices.DeleteFunc(t.parked, func(w *waiting) bool { return w.state != parked })
+	for _, w := range woken {
+		w.state = ready
+	}
+	t.ready, t.parked, t.early = append(woken, t.ready...), nil, nil
+}
+
+// restore takes back an entry that was in no list.
+func (q *queue) restore(w *waiting) {
+	assert(w.state == lookingUp || w.state == swapping, "an entry is in one list at most")
+	t := q.tables[w.Table]
+	w.state, t.ready = ready, append(t.ready, w)
+}
+
+func (q *queue) drop(w *waiting) {
+	w.state = dropped
+	delete(q.entries, w.Write.Attempt)
+	q.tables[w.Table].size--
+}
+
+// cancel drops an entry, unless it is too late for that.
+func (q *queue) cancel(id table.Attempt) {
+	if w := q.entries[id]; w != nil && w.state != swapping {
+		q.drop(w)
+	}
+}
+
+// cancelUpTo cancels all that arrived no later than a time.
+func (q *queue) cancelUpTo(arrived time.Duration) {
+	for id, w := range q.entries {
+		if w.arrived <= arrived {
+			q.cancel(id)
+		}
+	}
+	q.tidy()
+}
+
+// tidy forgets the tables that have no entries.
+func (q *queue) tidy() {
+	q.order = slices.DeleteFunc(q.order, func(t *tableQueue) bool {
+		if t.size == 0 {
+			delete(q.tables, t.id)
+		}
+		return t.size == 0
 	})
+}
+
+// tick drops the entries whose origins have given up on them by now, and wakes the others.
+func (q *queue) tick(now time.Duration) {
+	q.cancelUpTo(now - writeDeadline)
+	for _, t := range q.order {
+		q.wake(t.id)
+		t.ready = slices.DeleteFunc(t.ready, func(w *waiting) bool { return w.state != ready })
+	}
 }

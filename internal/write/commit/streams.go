@@ -63,14 +63,3 @@ func (x *index) findEnd(name table.Name, a *archived) (landing table.Landing, kn
 	known = x.ruleOut(name, a)
 	return a.found, known
 }
-
-// inOrder reports whether a stream's write may land next. judgeRepeat has found the stream's end,
-// and that the write does not start before it.
-func (v *vetting) inOrder(t *tableState, w *waiting) bool {
-	first := w.Write.Name.Place()
-	if end, chosen := v.ends[w.Write.Name.Key]; chosen {
-		return first.Follows(end)
-	}
-	end, _ := t.index.findEnd(w.Write.Name.End(), &w.end)
-	return end.Version < w.ResumesBefore || first.Follows(end.End()) || end.Version == 0 && first.Row() == 0
-}

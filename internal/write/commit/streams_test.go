@@ -17,7 +17,7 @@ func TestAStreamGoesOnWhenItsGenerationWrapsAround(t *testing.T) {
 			old.Writes = append(old.Writes, table.Write{Name: table.StreamName("s", table.PlaceOf(g, 0)), Digest: e.Write.Digest, Rows: 1})
 		}
 		m := New(Config{Self: 1, Mode: Shared})
-		m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1}, Issued: 1})
+		m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1}})
 		load := effectOf[Load](t, m.Step(Now{}, Submit{[]Entry{e}}))
 		effects := m.Step(Now{}, loadedWith(load, table.GroupHead{Sequence: 1}, table.Snapshot{Head: old.Head(), Root: scansRoot, Tail: []table.Record{old}}))
 		return slices.ContainsFunc(effects, func(e Effect) bool { s, ok := e.(Swap); return ok && len(s.Swap.Versions) > 0 })

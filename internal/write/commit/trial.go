@@ -1,10 +1,6 @@
 package commit
 
-import (
-	"time"
-
-	"github.com/turntable-db/turntable/internal/table"
-)
+import "time"
 
 // A node can answer pings and heartbeats while its swaps hang. If it gets a turn, it keeps everyone
 // waiting until it is evicted, and the waits for several such nodes add up. So a node claims only
@@ -14,53 +10,66 @@ import (
 // provenFor is how long the answer to a swap entitles a node to claim.
 const provenFor = time.Second
 
+// call is the state of a request to the catalog that is sent until it gets an answer.
+type call uint8
+
+const (
+	// notSent: no copy of it awaits an answer.
+	notSent call = iota
+	// inFlight: exactly one answer is on its way.
+	inFlight
+	// timedOut: a copy of it may yet arrive. The next tick sends another.
+	timedOut
+)
+
 // trial is this node's evidence that its swaps get answers. One serves all groups.
 type trial struct {
-	state       swapState // a trial that fails is sent again, like a real swap, until one is answered
-	group       table.Group
-	asked       time.Duration // when the first of those was sent
+	*env
+	state       call
+	asked       time.Duration // when the first copy was sent
 	provenUntil time.Duration
 }
 
 // proven reports whether this node may claim. If not, it sees to it that a trial is on its way.
-func (g *group) proven() bool {
-	t := &g.m.trial
-	if g.now() < t.provenUntil || len(g.m.peers) == 0 { // a node alone keeps no one waiting
+func (t *trial) proven() bool {
+	if t.now < t.provenUntil || len(t.peers) == 0 { // a node alone keeps no one waiting
 		return true
 	}
-	if t.state == noSwap {
-		t.group, t.asked = g.id, g.now()
-		g.m.sendTrial()
+	if t.state == notSent {
+		t.asked = t.now
+		t.send()
 	}
 	return false
 }
 
-func (m *Machine) sendTrial() {
-	m.trial.state = inFlight
-	m.emit(TrialSwap{m.trial.group})
+func (t *trial) send() {
+	t.state = inFlight
+	t.emit(TrialSwap{})
 }
 
-func (m *Machine) onTrialDone(e TrialDone) {
-	assert(m.trial.state == inFlight, "a trial is answered once")
-	if e.Failed {
-		m.trial.state = unanswered
+// prove takes the answer to any swap.
+func (t *trial) prove() { t.provenUntil = t.now + provenFor }
+
+func (t *trial) onDone(failed bool) {
+	assert(t.state == inFlight, "a trial is answered once")
+	if failed {
+		t.state = timedOut
 		return
 	}
-	m.trial.state, m.trial.provenUntil = noSwap, m.now.Monotonic+provenFor
-	m.advanceAll()
+	t.state = notSent
+	t.prove()
 }
 
-func (m *Machine) tickTrial() {
-	if m.standing == fenced {
-		return
+func (t *trial) tick() {
+	if t.state == timedOut && t.membership != fenced {
+		t.send()
 	}
-	if m.trial.state == unanswered {
-		m.sendTrial()
+}
+
+// wait returns for how long the trial has gone unanswered.
+func (t *trial) wait() time.Duration {
+	if t.state == notSent {
+		return 0
 	}
-	for i := range m.groups {
-		g := &m.groups[i]
-		if _, held := g.line.Held(); !held && g.line.Claims() > 0 {
-			g.proven()
-		}
-	}
+	return t.since(t.asked)
 }

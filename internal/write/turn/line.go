@@ -45,9 +45,13 @@ type claim struct {
 // NewLine returns the line as a node that has heard nothing yet sees it.
 func NewLine(self table.Incarnation) Line { return Line{self: self} }
 
+// Reset forgets every claim, as a node does that has been fenced.
+func (l *Line) Reset() { *l = NewLine(l.self) }
+
 // Claim takes a ticket above every one seen and asks the peers for the turn. Called by a
 // holder it renews: the old ticket stays in use until the new one is acknowledged.
 func (l *Line) Claim(peers []table.Incarnation) []Send {
+	assert(len(l.own) < 2, "a node has one claim, and a second only to renew it")
 	l.counter++
 	l.last = table.Ticket{Counter: l.counter, Incarnation: l.self}
 	c := claim{ticket: l.last, missing: slices.Clone(peers)}
@@ -57,6 +61,7 @@ func (l *Line) Claim(peers []table.Incarnation) []Send {
 
 // OnClaim takes a peer's claim. The peer must be in this node's view.
 func (l *Line) OnClaim(t table.Ticket) []Send {
+	assert(t.Incarnation != l.self, "no one else uses this node's tickets")
 	l.Observe(t)
 	if l.last.Less(t) {
 		l.last = t
@@ -106,16 +111,23 @@ func (l *Line) Resend() []Send {
 }
 
 // BeginSwap defers every claim, whatever its ticket, until EndSwap.
-func (l *Line) BeginSwap() { l.swapping = true }
+func (l *Line) BeginSwap() {
+	_, held := l.Held()
+	assert(held && !l.swapping, "a node swaps only in its turn, and one swap at a time")
+	l.swapping = true
+}
 
 // EndSwap ends what BeginSwap began. The turn is kept.
 func (l *Line) EndSwap() []Send {
+	assert(l.swapping, "only a swap that has begun ends")
 	l.swapping = false
 	return l.settle()
 }
 
 // Release gives up the turn. It must be held, with no swap in flight.
 func (l *Line) Release() []Send {
+	_, held := l.Held()
+	assert(held && !l.swapping, "only a holder with no swap in flight releases")
 	l.own = slices.Delete(l.own, 0, 1)
 	return l.settle()
 }
@@ -135,6 +147,7 @@ func (l *Line) settle() []Send {
 		if len(l.own) > 0 && l.own[0].ticket.Less(t) {
 			return false
 		}
+		assert(t.Counter <= l.counter, "a later claim of this node's is above every ticket that it has acknowledged")
 		out = append(out, Send{To: t.Incarnation, Ack: true, Ticket: t})
 		return true
 	})
@@ -185,4 +198,11 @@ func (l *Line) Open() int {
 		}
 	}
 	return n
+}
+
+// assert stops the node at the cause of a bug, before it can turn into a wrong answer.
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic("turn: broken invariant: " + invariant)
+	}
 }

@@ -1,0 +1,172 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A swap stays within etcd's default limits of 128 operations and 1.5 MiB.
+const (
+	maxSwapOperations = 120
+	maxSwapBytes      = 768 << 10
+	// bytesPerItem is what a write takes in a record at most, besides its name and its pack's key,
+	// or a column in a root besides its name.
+	bytesPerItem = 80
+)
+
+// version is the entries that go into one version of a table.
+type version struct {
+	table   *tableCopy
+	change  table.Change
+	entries []*waiting
+}
+
+// draft chooses what goes into one swap. An entry or a table that has to wait holds up no other.
+//
+// The catalog may refuse a change of a table's name, and that must cost no other entry its swap. So a
+// draft that is naming takes one such change and nothing else, and any other draft takes none.
+type draft struct {
+	queue   *queue
+	copies  *copies
+	lookups *lookups
+	naming  bool
+
+	versions []version
+	results  []Result
+	// passedOver: an entry waits for a draft of the other sort. unchecked: one waits for the group's head to be read.
+	passedOver, unchecked bool
+
+	operations, bytes int
+	// These are of the table at hand: the names that are in the swap, and the versions after its removals.
+	names          map[table.Name]bool
+	writes, change version
+}
+
+func (d *draft) full() bool {
+	return d.operations >= maxSwapOperations || d.bytes >= maxSwapBytes || d.naming && d.operations > 0
+}
+
+// fill goes through the tables in order. Those that it does not reach go first next time.
+func (d *draft) fill() {
+	order, reached := d.queue.order, 0
+	for ; reached < len(order) && !d.full(); reached++ {
+		if q := order[reached]; len(q.ready) > 0 {
+			d.fillFrom(q, d.copies.get(q.id))
+		}
+	}
+	if reached < len(order) {
+		d.queue.order = slices.Concat(order[reached:], order[:reached])
+	}
+}
+
+// fillFrom makes a version of each of a table's removals, one of its writes, and then one of a change.
+// The change lands last, because the others were judged against the root from before it.
+func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
+	if !d.copies.usable(t) {
+		return
+	}
+	j := &judge{env: d.copies.env, tableCopy: t, readEpoch: d.copies.readEpoch}
+	clear(d.names)
+	d.writes, d.change = version{table: t, change: table.Change{Kind: table.Append}}, version{table: t}
+	for _, w := range q.ready {
+		for next := w.state == ready; next && !d.full() && d.consider(q, j, w) && w.Write.Name.Kind == table.ByStream; {
+			w = q.early[table.StreamName(w.Write.Name.Key, w.Write.End())]
+			next = w != nil && w.state == parked
+		}
+	}
+	q.ready = slices.DeleteFunc(q.ready, func(w *waiting) bool { return w.state != ready })
+	for _, v := range []version{d.writes, d.change} {
+		if len(v.entries) > 0 {
+			d.versions = append(d.versions, v)
+		}
+	}
+}
+
+// consider acts on the ruling about an entry, and reports whether that has put it into the swap.
+func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
+	if w.namesTable() != d.naming {
+		d.passedOver = true
+		return false
+	}
+	if d.names[w.Write.Name] {
+		return false // The next draft finds that it is a repeat.
+	}
+	switch r := j.rule(w); {
+	case r.action == admit:
+		return d.add(j, w, r.change)
+	case w.state == parked:
+	case r.action == lookUp:
+		d.lookups.add(w, r.name, &j.index)
+	case r.action == reload:
+		j.valid = false
+	case r.outcome != Landed && d.copies.checked <= w.stamp:
+		// A swap proves that the copy was current. For any other ruling that is still to be shown: a
+		// holder may have been replaced without knowing it. The answer to the next swap does, at no cost.
+		d.unchecked = true
+	case r.action == block:
+		q.park(w)
+	default:
+		d.results = append(d.results, Result{Attempt: w.Write.Attempt, Outcome: r.outcome, Version: r.version})
+		d.queue.drop(w)
+	}
+	return false
+}
+
+func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
+	switch {
+	case removal != nil:
+		d.versions = append(d.versions, version{j.tableCopy, *removal, []*waiting{w}})
+		d.operations, d.bytes = d.operations+1, d.bytes+removalBytes(removal.Removal)+len(removal.Removal.Marker)
+	case w.Change.Kind == table.Append:
+		n := len(d.writes.entries)
+		if n == 0 {
+			d.operations++
+		}
+		if n == 0 || d.writes.entries[n-1].Write.File.Object != w.Write.File.Object {
+			d.bytes += len(w.Write.File.Object)
+		}
+		d.writes.entries = append(d.writes.entries, w)
+	case len(d.change.entries) == 0:
+		d.change.change, d.change.entries, d.operations = w.Change, []*waiting{w}, d.operations+2
+		for i := range j.root.Schema {
+			d.bytes += bytesPerItem + len(j.root.Schema[i].Name)
+		}
+	default:
+		return false
+	}
+	w.state, d.names[w.Write.Name], d.bytes = swapping, true, d.bytes+bytesPerItem+len(w.Write.Name.Key)
+	w.blocked = false
+	j.note(w)
+	return true
+}
+
+// swap returns the transaction that makes the draft's versions.
+func (d *draft) swap(ticket table.Ticket) *table.Swap {
+	c := d.copies
+	s := &table.Swap{
+		Group: c.group, View: c.view.ID, Parent: c.head, Ticket: ticket,
+		Versions: make([]table.Version, len(d.versions)), Oldest: d.versions[0].entries[0].Epoch,
+	}
+	for i, v := range d.versions {
+		r := &table.Record{
+			Kind: v.change.Kind, Change: v.change, Time: c.wall, Ticket: ticket, Node: c.Name, Epoch: c.epoch,
+			Writes: make([]table.Write, len(v.entries)), Future: c.view.Format.Future(),
+		}
+		for j, w := range v.entries {
+			r.Writes[j], r.Epoch, s.Oldest = w.Write, max(r.Epoch, w.Epoch), min(s.Oldest, w.Epoch)
+		}
+		parent := v.table.head
+		if i > 0 && d.versions[i-1].table == v.table {
+			parent = s.Versions[i-1].Record.Head()
+		}
+		r.Follow(parent)
+		s.Versions[i] = table.Version{Table: v.table.id, Record: r}
+		if r.Kind != table.Append && v.change.Removal == nil {
+			root, err := v.table.root.Apply(v.change)
+			assert(err == nil, "an admitted change fits the root")
+			s.Versions[i].Root = &root
+		}
+	}
+	return s
+}

@@ -1,0 +1,269 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// holder is what a group keeps from one swap to the next.
+type holder struct {
+	// flight is the one swap that has had no definite answer yet, or nil.
+	flight *flight
+	// landed is the swap that has landed in this step, if it is small enough to pass on with the turn.
+	landed *table.Swap
+	// badView is a view in which a swap was refused because a newer one exists.
+	badView uint64
+	// namingDue says that the next draft is for a change of a name. Two are never in a row while anything else waits.
+	namingDue bool
+	names     map[table.Name]bool // a buffer
+}
+
+type flight struct {
+	*table.Swap
+	versions []version
+	state    call
+	asked    time.Duration // when its first copy was sent
+	stamp    uint64
+}
+
+// enqueue takes a node's entries, which may be this node's. It reports whether any needs a load.
+func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool) {
+	var repeated bool
+	var blocked []Result
+	for i := range entries {
+		e := &entries[i]
+		if e.Write.Attempt.Origin != from || e.Table.Group() != g.id {
+			continue
+		}
+		t := g.copies.get(e.Table)
+		needsLoad = needsLoad || !g.copies.follows(t)
+		if w := g.queue.entries[e.Write.Attempt]; w != nil {
+			repeated = true
+			if w.state != swapping && (w.blocked || t.troubled()) {
+				blocked = append(blocked, Result{Attempt: e.Write.Attempt, Outcome: Blocked})
+			}
+			continue
+		}
+		w := &waiting{Entry: *e, arrived: g.now, stamp: g.copies.stamp}
+		// Most of the work of judging it can be done now, while the previous swap is in flight.
+		t.index.ruleOut(e.Write.Name, &w.own)
+		repeated = !g.queue.add(w) || repeated
+	}
+	// These would wait as long on any other node. An answer keeps their origin from taking the turn for them.
+	serving := g.turns.holding() && g.membership == active && g.roles.fit(g.Self) && g.catalogWait() < member.StuckAfter
+	if repeated && (serving || from == g.Self) {
+		g.reply(from, blocked)
+	}
+	return needsLoad
+}
+
+// serve sends the next swap, if there is anything to swap and the turn is ours. While the
+// turn is still to come, or a swap is in flight, it loads what the next one will need.
+func (g *group) serve() {
+	if g.turns.Claims() == 0 {
+		return
+	}
+	if g.flight == nil {
+		g.turns.outbid(g.copies.head.Ticket)
+	}
+	ticket, held := g.turns.Held()
+	if !held || g.flight != nil || g.membership != active || g.badView == g.view.ID {
+		g.load(false)
+		return
+	}
+	d := g.choose()
+	if len(d.versions) > 0 {
+		g.flight = &flight{Swap: d.swap(ticket), versions: d.versions, asked: g.now, stamp: g.copies.nextStamp()}
+		g.copies.swapping = true
+		g.turns.BeginSwap()
+		for _, v := range d.versions {
+			for _, w := range v.entries {
+				g.outbox.expose(w.Write.Attempt)
+			}
+		}
+		g.sendSwap()
+	}
+	g.load(d.unchecked)
+}
+
+// choose answers the queued entries that must not land, and returns the draft of the next swap.
+func (g *group) choose() (d draft) {
+	var results []Result
+	unchecked := false
+	for _, naming := range [...]bool{g.namingDue, !g.namingDue} {
+		d = draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, naming: naming, names: g.names}
+		d.fill()
+		results, unchecked = append(results, d.results...), unchecked || d.unchecked
+		if len(d.versions) > 0 || !d.passedOver {
+			break
+		}
+	}
+	d.unchecked, g.namingDue = unchecked, len(d.versions) > 0 && !d.naming && d.passedOver
+	g.queue.tidy()
+	g.conclude(results)
+	return d
+}
+
+// load asks for whatever the waiting entries need that this node lacks.
+func (g *group) load(check bool) {
+	for _, q := range g.queue.order {
+		t := g.copies.get(q.id)
+		t.long = t.long || g.backlog.has(t.id, g.now)
+		g.copies.want(t)
+		if len(q.parked) > 0 {
+			g.checkBacklog(t)
+		}
+	}
+	// No write waits for these, and they are large, so they go one at a time.
+	for _, id := range g.backlog.tables {
+		if t := g.copies.get(id); g.announces() && !g.copies.current(t) && g.now >= t.restUntil {
+			t.long = true
+			g.copies.want(t)
+			break
+		}
+	}
+	g.copies.sendLoad(check)
+}
+
+func (g *group) onLoaded(e *Loaded) {
+	g.copies.onLoaded(e)
+	for _, t := range e.Load.Tables {
+		g.queue.wake(t.Table)
+	}
+	g.advance()
+}
+
+func (g *group) onNamesLoaded(e NamesLoaded) {
+	g.copies.onNamesLoaded(e)
+	g.advance()
+}
+
+func (g *group) onLookedUp(e LookedUp) {
+	if w := g.queue.entries[e.Lookup.Attempt]; w != nil && w.state == lookingUp {
+		about := &w.own
+		if e.Lookup.Name != w.Write.Name {
+			about = &w.end
+		}
+		if e.Failed {
+			g.queue.tables[w.Table].park(w)
+		} else {
+			about.learn(e.Lookup.Through, e.Landing)
+			g.queue.restore(w)
+		}
+	}
+	g.lookups.onDone(e.Lookup.Table)
+	g.advance()
+}
+
+func (g *group) sendSwap() {
+	g.flight.state = inFlight
+	g.emit(Swap{g.flight.Swap})
+}
+
+func (g *group) onSwapped(e Swapped) {
+	if g.membership == fenced {
+		return
+	}
+	f := g.flight
+	assert(f != nil && f.state == inFlight, "a swap is answered once")
+	if e.Unknown {
+		// Not finding the versions now would prove nothing, since the swap may yet arrive.
+		// It is sent again instead, and the turn kept, until some copy gets an answer.
+		f.state = timedOut
+		return
+	}
+	g.flight, g.copies.swapping = nil, false
+	g.turns.trial.prove()
+	g.turns.tell(g.turns.EndSwap())
+	if e.Refusal == table.NotRefused {
+		g.onLanded(f)
+	} else {
+		g.onRefused(f, e)
+	}
+	g.advance()
+}
+
+func (g *group) onLanded(f *flight) {
+	g.apply(f.Swap)
+	g.copies.observe(f.Head(), f.stamp)
+	var results []Result
+	for i, v := range f.versions {
+		number := f.Versions[i].Record.Version
+		for _, w := range v.entries {
+			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number})
+			g.queue.drop(w)
+		}
+		if r := v.entries[0].Change.Removal; r != nil && r.Large {
+			v.table.index.removals.supply(number, r.Rows)
+		}
+		g.checkBacklog(v.table)
+	}
+	if len(results) <= maxMessageWrites {
+		g.landed = f.Swap
+	}
+	g.conclude(results)
+	g.turns.onLanded()
+}
+
+func (g *group) apply(s *table.Swap) {
+	g.copies.apply(s)
+	for _, v := range s.Versions {
+		g.queue.wake(v.Table)
+	}
+}
+
+// onRefused puts a swap's entries back. An earlier copy of it may be what moved the head;
+// then the tables are loaded again, and their names are found to have landed.
+func (g *group) onRefused(f *flight, e Swapped) {
+	g.copies.observe(e.Head, f.stamp)
+	for _, v := range f.versions {
+		for _, w := range v.entries {
+			g.queue.restore(w)
+		}
+	}
+	switch e.Refusal {
+	case table.ViewMoved:
+		g.badView = f.View
+	case table.NameTaken:
+		// The group's head had not moved, so no copy of the swap's one entry has landed, and now none can.
+		w := f.versions[0].entries[0]
+		g.queue.drop(w)
+		g.conclude([]Result{{Attempt: w.Write.Attempt, Outcome: Stale}})
+	case table.EpochClosed:
+		g.epoch = max(g.epoch, f.Oldest+table.OpenEpochs)
+	default:
+	}
+}
+
+// conclude tells each attempt's origin its result, with one message for each origin.
+func (g *group) conclude(results []Result) {
+	slices.SortFunc(results, func(a, b Result) int { return cmp.Compare(a.Attempt.Origin, b.Attempt.Origin) })
+	for len(results) > 0 {
+		origin, n := results[0].Attempt.Origin, 1
+		for n < len(results) && results[n].Attempt.Origin == origin {
+			n++
+		}
+		g.reply(origin, results[:n])
+		results = results[n:]
+	}
+}
+
+func (g *group) reply(origin table.Incarnation, results []Result) {
+	if origin == g.Self {
+		g.outbox.hear(origin, results)
+	} else if g.alive(origin) {
+		g.send(origin, Message{Kind: Results, Results: results})
+	}
+}
+
+// catalogWait returns for how long the group's swap, or its loads, have gone unanswered.
+func (g *group) catalogWait() time.Duration {
+	if g.flight == nil {
+		return g.copies.loadWait()
+	}
+	return max(g.copies.loadWait(), g.since(g.flight.asked))
+}

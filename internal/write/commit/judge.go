@@ -1,0 +1,203 @@
+package commit
+
+import (
+	"errors"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// ruling is what is to become of a queued entry.
+type ruling struct {
+	action  action
+	outcome Outcome // for answer
+	version uint64
+	name    table.Name    // for lookUp
+	change  *table.Change // for admit, if the version is to record another than the entry's
+}
+
+type action uint8
+
+const (
+	// admit: it may land in the table's next version.
+	admit action = iota
+	// answer: it has an outcome, and must not land.
+	answer
+	// block: it cannot land until its table has changed.
+	block
+	// lookUp: the store must be asked about a name first.
+	lookUp
+	// reload: the table must be loaded first, to learn the epoch with it.
+	reload
+)
+
+func refuse(o Outcome) ruling { return ruling{action: answer, outcome: o} }
+
+// judge rules on one table's entries, for one swap. It changes nothing but what the entries
+// remember of the archive. Its copy must be usable.
+type judge struct {
+	*env
+	*tableCopy
+	readEpoch table.Epoch
+
+	// These sum up the entries that are in the swap already: how far they take their streams,
+	// how many are removals, and which rows those remove.
+	ends     map[string]table.Place
+	removals int
+	removing table.RowSet
+}
+
+// rule first makes the checks that all entries need, and then those of the entry's own kind.
+func (j *judge) rule(w *waiting) ruling {
+	if j.root.Erased {
+		return j.onErased(w)
+	}
+	if r := j.onRepeat(w); r.action != admit {
+		return r
+	}
+	switch {
+	case w.Epoch+table.NameEpochs/2 <= j.epoch:
+		return refuse(Unknown) // It is so old that, had it landed, its name might be forgotten.
+	case w.Epoch.ClosedAt(j.readEpoch) || !j.alive(w.Write.Attempt.Origin):
+		return refuse(NotWritten)
+	case w.Epoch.ClosedAt(j.epoch):
+		return ruling{action: reload} // It would get the whole swap refused.
+	case max(w.Generation, w.Change.Generation) > j.root.Generation:
+		return ruling{action: block} // Its sender has seen a newer root than ours.
+	case w.Inquiry:
+		return refuse(Stale)
+	case w.Change.Kind == table.Append:
+		return j.onAppend(w)
+	case w.Change.Removal != nil:
+		return j.onRemoval(w)
+	}
+	return j.onChange(w)
+}
+
+// onErased does without the table's dedup index, which may have been deleted.
+func (j *judge) onErased(w *waiting) ruling {
+	// A drop lands while its epoch is open, and after it only maintenance makes versions.
+	afterDrop := w.Epoch >= j.root.Dropped+2*table.OpenEpochs
+	if afterDrop && (w.Change.Kind == table.Append || w.Change.Kind == table.UndropTable) {
+		return refuse(Stale)
+	}
+	return refuse(Unknown)
+}
+
+// onRepeat admits an entry whose name is not taken.
+func (j *judge) onRepeat(w *waiting) ruling {
+	name := w.Write.Name
+	if w.Change.Kind == table.Checkpoint && j.onChange(w).action == admit {
+		// Had it landed, its base would have been replaced. So it needs no lookup, and can bring
+		// in the repair of an index that cannot be read.
+		w.own.notUpTo = max(w.own.notUpTo, j.index.olderRoot.Through)
+	}
+	var end table.Landing
+	if name.Kind == table.ByStream {
+		var known bool
+		if end, known = j.index.findEnd(name.End(), &w.end); !known {
+			return ruling{action: lookUp, name: name.End()}
+		}
+		if end.Version < max(w.ResumesBefore, 1) || !name.Place().Before(end.End()) {
+			return ruling{}
+		}
+	}
+	switch landing, known := j.index.find(name, &w.own); {
+	case !known:
+		return ruling{action: lookUp, name: name}
+	case landing.Version == 0 && name.Kind != table.ByStream:
+		return ruling{}
+	case landing.Attempt == w.Write.Attempt:
+		return ruling{action: answer, outcome: Landed, version: landing.Version}
+	case w.Change.Kind == table.Append && !w.Inquiry && w.Generation < j.root.Generation:
+		return refuse(Stale) // The table's name may have passed to another, for which the write is new.
+	case landing.Version != 0 && landing.Digest == w.Write.Digest:
+		return ruling{action: answer, outcome: Duplicate, version: landing.Version}
+	case name.Kind == table.ByStream && name.Place().Generation() != end.End().Generation():
+		return ruling{action: answer, outcome: Superseded, version: end.Version}
+	}
+	return refuse(NameReused) // or else other writes have taken its place in its stream
+}
+
+func (j *judge) onAppend(w *waiting) ruling {
+	switch {
+	case w.Generation < j.root.Generation || w.LastField != 0 && w.LastField < j.root.LastField:
+		return refuse(Stale)
+	case j.tailIsFull(j.MaxTail, 0) || w.Write.Name.Kind == table.ByStream && !j.inOrder(w):
+		return ruling{action: block}
+	}
+	return ruling{}
+}
+
+// inOrder reports whether a stream's write may land next. onRepeat has found the stream's end,
+// and that the write does not start before it.
+func (j *judge) inOrder(w *waiting) bool {
+	first := w.Write.Name.Place()
+	if end, chosen := j.ends[w.Write.Name.Key]; chosen {
+		return first.Follows(end)
+	}
+	end, _ := j.index.findEnd(w.Write.Name.End(), &w.end)
+	return end.Version < w.ResumesBefore || first.Follows(end.End()) || end.Version == 0 && first.Row() == 0
+}
+
+func (j *judge) onChange(w *waiting) ruling {
+	switch _, err := j.root.Apply(w.Change); {
+	case errors.Is(err, table.ErrStale):
+		return refuse(Stale)
+	case errors.Is(err, table.ErrSuperseded):
+		return refuse(Superseded)
+	case errors.Is(err, table.ErrExists):
+		return refuse(ColumnExists)
+	case err != nil || w.Change.Through > j.head.Version:
+		return refuse(Invalid)
+	}
+	return ruling{}
+}
+
+// onRemoval leaves out of a delete or an expiry the rows that others have taken since its origin looked.
+func (j *judge) onRemoval(w *waiting) ruling {
+	if r := j.onChange(w); r.action != admit {
+		return r
+	}
+	asked := w.Change.Removal
+	switch _, end := asked.Rows.Bounds(); {
+	case asked.Seen > j.head.Version || end > j.head.Of(asked.Content).NextRow || asked.Large != (w.Write.File.Length > 0):
+		return refuse(Invalid)
+	case asked.Due > j.wall:
+		return ruling{action: block} // Rows expire only when the holder's clock agrees with the sender's.
+	case j.tailIsFull(j.MaxTail, j.removals+1):
+		return ruling{action: block} // The table's writes have been promised the last place in its tail.
+	}
+	taken, known := j.index.removals.taken(asked.Rows, asked.Seen)
+	if !asked.Rows.IsEmpty() && (!known || asked.Seen < j.index.since) {
+		return refuse(Outdated)
+	}
+	left, taken := *asked, taken.Or(asked.Rows.And(j.removing))
+	left.Rows = asked.Rows.Without(taken)
+	left.Count = left.Rows.Len()
+	if left.Large {
+		left.Rows, left.Except = table.RowSet{}, taken
+	}
+	switch change := w.Change; {
+	case removalBytes(&left) <= 2*table.MaxInlineRows:
+		change.Removal = &left
+		return ruling{change: &change}
+	case j.removals > 0:
+		return ruling{action: block} // Its origin cannot see what has yet to land.
+	}
+	return refuse(Outdated)
+}
+
+func removalBytes(r *table.Removal) int { return len(r.Rows.Bytes()) + len(r.Except.Bytes()) }
+
+// note takes an entry that has been put into the swap.
+func (j *judge) note(w *waiting) {
+	if r := w.Change.Removal; r != nil {
+		j.removals, j.removing = j.removals+1, j.removing.Or(r.Rows)
+	}
+	if w.Write.Name.Kind == table.ByStream {
+		if j.ends == nil {
+			j.ends = map[string]table.Place{}
+		}
+		j.ends[w.Write.Name.Key] = w.Write.End()
+	}
+}

@@ -1,0 +1,200 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// A write waits out any failure of a peer that the promised 15 s allow. One that waits only for
+	// its own table is answered within them, as is a change, since those land one at a time. On a
+	// node that is cut off, all are answered within 5 s of the cut.
+	writeDeadline   = 20 * time.Second
+	blockedDeadline = 10 * time.Second
+	cutOffGrace     = 1500 * time.Millisecond
+
+	// patience is how long a holder may ignore what this node forwards, before this node claims
+	// the turn. A holder that is dead has been evicted by then; this is for one that is useless.
+	patience = 2500 * time.Millisecond
+	// vacantPatience is the same for a turn that no one has claimed, however many successors come and go.
+	vacantPatience = 1500 * time.Millisecond
+)
+
+// outbox is the attempts that this node took from its own clients, and where it sends them.
+type outbox struct {
+	*env
+	// attempts is in order of serial number. The first one has no answer yet.
+	attempts []*attempt
+	open     int // how many of them have no answer
+
+	// to is the node whose queue they go to. It is 0 if there are none and the turn is vacant.
+	to    table.Incarnation
+	moved time.Duration // when that last changed
+	// unheard is when we first forwarded anything after that node's last word, or 0.
+	unheard time.Duration
+	// vacant is since when attempts have gone to successors that have not claimed, or 0.
+	vacant time.Duration
+}
+
+type attemptState uint8
+
+const (
+	// unexposed: the entry has been nowhere but in this machine's queue, so it cannot land.
+	unexposed attemptState = iota
+	// exposed: it has been forwarded or swapped, so it may land without our hearing of it.
+	exposed
+	// answered: its client has been told. This is final.
+	answered
+)
+
+type attempt struct {
+	Entry
+	state       attemptState
+	began, sent time.Duration
+	// blocked: the node that it now goes to has said that it waits for its own table.
+	blocked bool
+}
+
+func (o *outbox) add(e *Entry) *attempt {
+	n := len(o.attempts)
+	assert(n == 0 || o.attempts[n-1].Write.Attempt.Serial < e.Write.Attempt.Serial, "serial numbers rise")
+	a := &attempt{Entry: *e, began: o.now}
+	o.attempts, o.open = append(o.attempts, a), o.open+1
+	return a
+}
+
+// direct says where attempts go from now on, and whether that node is only a successor.
+// It reports whether that is a change.
+func (o *outbox) direct(to table.Incarnation, vacant bool) bool {
+	o.vacant = cmp.Or(o.vacant, o.now)
+	if !vacant || o.open == 0 {
+		o.vacant = 0
+	}
+	if to == o.to {
+		return false
+	}
+	o.to, o.moved, o.unheard = to, o.now, 0
+	for _, a := range o.attempts {
+		a.blocked = false
+	}
+	return true
+}
+
+// send returns the entries of those attempts that have no answer, and notes that they go to a node.
+func (o *outbox) send(attempts []*attempt, to table.Incarnation) []Entry {
+	entries := make([]Entry, 0, len(attempts))
+	for _, a := range attempts {
+		if a.state == answered {
+			continue
+		}
+		entries, a.sent = append(entries, a.Entry), o.now
+		if to != o.Self {
+			a.state, o.unheard = exposed, cmp.Or(o.unheard, o.now)
+		}
+	}
+	return entries
+}
+
+// expose notes that an attempt is in a swap of this node's.
+func (o *outbox) expose(id table.Attempt) {
+	if a := o.find(id); a != nil {
+		a.state = exposed
+	}
+}
+
+// find returns one of our own attempts, unless it has been answered.
+func (o *outbox) find(id table.Attempt) *attempt {
+	if id.Origin != o.Self {
+		return nil
+	}
+	i, found := slices.BinarySearchFunc(o.attempts, id.Serial, func(a *attempt, serial uint64) int {
+		return cmp.Compare(a.Write.Attempt.Serial, serial)
+	})
+	if !found || o.attempts[i].state == answered {
+		return nil
+	}
+	return o.attempts[i]
+}
+
+// hear takes the results that a node has sent, which may be this one.
+func (o *outbox) hear(from table.Incarnation, results []Result) {
+	if from == o.to {
+		o.unheard = 0
+	}
+	for _, r := range results {
+		switch a := o.find(r.Attempt); {
+		case a == nil || a.state == unexposed && from != o.Self:
+		case r.Outcome == Blocked:
+			a.blocked = a.blocked || from == o.to
+		default:
+			assert(r.Outcome != Landed || a.state == exposed, "only an exposed attempt lands")
+			o.answer(a, r)
+		}
+	}
+}
+
+func (o *outbox) answer(a *attempt, r Result) {
+	a.state, o.open, o.answers = answered, o.open-1, append(o.answers, r)
+	for len(o.attempts) > 0 && o.attempts[0].state == answered {
+		o.attempts[0], o.attempts = nil, o.attempts[1:]
+	}
+	if o.open == 0 {
+		o.unheard = 0
+	}
+}
+
+// giveUp answers the attempts that have waited too long, and returns them. Once this node is
+// fenced, that includes all that cannot have landed.
+func (o *outbox) giveUp() (ended []table.Attempt) {
+	all := o.membership == cutOff && o.since(o.changed) >= cutOffGrace
+	for _, a := range slices.Clone(o.attempts) {
+		deadline, outcome := writeDeadline, Unknown
+		if a.blocked || a.Change.Kind != table.Append {
+			deadline = blockedDeadline
+		}
+		if a.state == unexposed {
+			outcome = NotWritten
+		}
+		if a.state != answered && (all || o.since(a.began) >= deadline || o.membership == fenced && a.state == unexposed) {
+			ended = append(ended, a.Write.Attempt)
+			o.answer(a, Result{Attempt: a.Write.Attempt, Outcome: outcome})
+		}
+	}
+	// One slow table must not make this node keep all that the others have finished since.
+	o.attempts = slices.DeleteFunc(o.attempts, func(a *attempt) bool { return a.state == answered })
+	return ended
+}
+
+// overdue returns the attempts to send again. The holder is more likely overloaded than the
+// message lost, so repeats thin out.
+func (o *outbox) overdue() (due []*attempt) {
+	for _, a := range o.attempts {
+		if o.since(a.sent) >= max(resendAfter, a.sent-max(a.began, o.moved)) {
+			due = append(due, a)
+		}
+	}
+	return due
+}
+
+// wait returns for how long the oldest attempt has waited.
+func (o *outbox) wait() time.Duration {
+	if o.open == 0 {
+		return 0
+	}
+	return o.since(o.attempts[0].began)
+}
+
+// ignored reports whether this node should take the turn, since no one else is serving it.
+func (o *outbox) ignored() bool {
+	if o.open == 0 || o.to == o.Self {
+		return false
+	}
+	// Each new holder gets as long as the oldest write had waited before it, so that a slow
+	// catalog does not have the turn taken from one node after another.
+	before := o.moved - max(o.attempts[0].began, o.changed)
+	return o.vacant != 0 && o.since(max(o.vacant, o.changed)) >= vacantPatience ||
+		o.unheard != 0 && o.since(max(o.unheard, o.changed)) >= max(patience, before)
+}

@@ -1,0 +1,211 @@
+package write
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/mesh"
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
+	"github.com/turntable-db/turntable/internal/write/upload"
+)
+
+// This file carries out the machine's effects, and decides nothing. One goroutine runs the machine and
+// never blocks: each request to the catalog or the store has a goroutine of its own, and its answer is an event.
+
+const (
+	// maxEvents may wait for the machine. Beyond that, whoever has one waits too.
+	maxEvents = 1 << 12
+	// storeWait bounds a request for archived names.
+	storeWait = 10 * time.Second
+	// summariesWait bounds how long a holder keeps names in memory that a checkpoint has archived.
+	summariesWait = time.Second
+)
+
+func (s *Service) post(event machine.Event) {
+	select {
+	case s.events <- event:
+	case <-s.ctx.Done():
+	}
+}
+
+// handle makes a channel's messages events.
+func handle[E, M any, P mesh.Message[M]](s *Service, c mesh.Channel, decode func(from string, message P) (E, error)) {
+	mesh.Handle(s.config.Mesh, c, func(from string, message P) error {
+		event, err := decode(from, message)
+		if err == nil {
+			s.post(event)
+		}
+		return err
+	})
+}
+
+// Run runs the machine until the service's context ends.
+func (s *Service) Run() {
+	timer, timerAt := time.AfterFunc(upload.Never, func() { s.post(machine.Wake{}) }), upload.Never
+	defer timer.Stop()
+	for {
+		var event machine.Event
+		select {
+		case event = <-s.events:
+		case <-s.ctx.Done():
+			return
+		}
+		clock := time.Now()
+		now := commit.Now{Monotonic: clock.Sub(s.started), Wall: clock.UnixMicro()}
+		for _, effect := range s.machine.Step(now, event) {
+			s.carryOut(effect)
+		}
+		if next := s.machine.Next(); next < timerAt || event == (machine.Wake{}) {
+			timerAt = next
+			timer.Reset(next - now.Monotonic)
+		}
+		s.publish(event)
+	}
+}
+
+// publish shows the machine's state to other goroutines.
+func (s *Service) publish(after machine.Event) {
+	if was, is := *s.refusal.Load(), s.machine.Ready(); was != is { //nolint:errorlint // any change counts
+		s.refusal.Store(new(is))
+		if was == nil {
+			s.config.Log.Warn("refusing writes", "reason", is)
+		}
+	}
+	if _, ticked := after.(machine.Tick); !ticked {
+		return
+	}
+	r := &Report{Report: s.machine.Report()}
+	if session := s.machine.Session(s.Status().Self); session != nil {
+		for g := range table.Group(table.Groups) {
+			r.Turns = append(r.Turns, session.Turn(g))
+		}
+	}
+	s.report.Store(r)
+	s.ticked <- r
+}
+
+func (s *Service) carryOut(effect machine.Effect) {
+	switch e := effect.(type) {
+	case *machine.Attempt:
+		close(e.Caller.(chan struct{}))
+	case machine.Committing:
+		s.share(e.Attempts)
+	case machine.Send:
+		s.config.Mesh.Send(e.Address, mesh.Commits, e.Proto())
+	case upload.Send:
+		s.config.Mesh.Send(e.To, mesh.Uploads, e.Message.Proto())
+	case machine.Notify:
+		for _, peer := range e.To {
+			s.config.Mesh.Send(peer.Address, mesh.Fitness, e.Proto())
+		}
+	case upload.OverBudget:
+		s.metrics.overspent(e.Requests)
+	case machine.Put:
+		go s.putPack(e)
+	case machine.Probe:
+		go s.probe(e)
+	case machine.Call:
+		go func() { s.post(machine.Returned{Session: e.Session, Event: s.call(e.Effect)}) }()
+	}
+}
+
+func (s *Service) share(attempts []*machine.Attempt) {
+	copies := make([]table.Copy, 0, len(attempts))
+	for _, a := range attempts {
+		if a.Rows != nil {
+			s.metrics.uploaded(&a.Write.File, s.process)
+			copies = append(copies, table.Copy{Table: a.Table, Attempt: a.Write.Attempt, Rows: a.Rows})
+		}
+	}
+	s.config.Share(copies)
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *Service) putPack(p machine.Put) {
+	body := p.Parts[0]
+	if len(p.Parts) > 1 {
+		buffer := buffers.Get().(*[]byte)
+		defer buffers.Put(buffer)
+		*buffer = (*buffer)[:0]
+		for _, part := range p.Parts {
+			*buffer = append(*buffer, part...)
+		}
+		body = *buffer
+	}
+	s.metrics.packs.Inc()
+	key := s.packKey(p.Epoch)
+	if s.config.Store.Put(s.ctx, key, body) != nil {
+		key = ""
+	}
+	s.post(upload.Stored{Pack: p.Pack, Object: key})
+}
+
+func (s *Service) packKey(epoch table.Epoch) string {
+	position := table.Position{Epoch: epoch, Revision: s.config.Catalog.Revision()}
+	return table.PackPrefix + position.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36)
+}
+
+func (s *Service) probe(p machine.Probe) {
+	if p.Write {
+		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(s.ctx, s.packKey(p.Epoch), nil)})
+	} else {
+		s.post(machine.Probed{Probe: p, Err: s.config.Look(s.ctx)})
+	}
+}
+
+// call makes a commit machine's request, and returns the answer.
+func (s *Service) call(request commit.Effect) commit.Event {
+	switch e := request.(type) {
+	case commit.Swap:
+		began := time.Now()
+		refusal, head, err := s.config.Catalog.Swap(s.ctx, e.Swap)
+		s.metrics.swapped(e.Swap, refusal, err, began)
+		return commit.Swapped{Group: e.Group, Refusal: refusal, Head: head, Unknown: err != nil}
+	case commit.TrialSwap:
+		return commit.TrialDone{Failed: s.config.Catalog.TrialSwap(s.ctx) != nil}
+	case commit.Load:
+		snapshot, err := s.config.Catalog.Load(s.ctx, e.Group, e.Tables, e.Whole)
+		loaded := commit.Loaded{Load: e, GroupSnapshot: snapshot, Failed: err != nil}
+		loaded.Prepare()
+		return loaded
+	case commit.LoadNames:
+		return commit.NamesLoaded{Table: e.Table, Root: e.Root, Names: s.loadNames(e)}
+	default:
+		lookup := e.(commit.Lookup)
+		ctx, cancel := context.WithTimeout(s.ctx, storeWait)
+		defer cancel()
+		landing, _, err := lookup.In.(*archive.Names).Lookup(ctx, lookup.Name)
+		return commit.LookedUp{Lookup: lookup, Landing: landing, Failed: err != nil}
+	}
+}
+
+func (s *Service) loadNames(l commit.LoadNames) table.OlderNames {
+	ctx, cancel := context.WithTimeout(s.ctx, storeWait)
+	defer cancel()
+	names, err := s.config.Archive.Names(ctx, l.Root)
+	if err != nil {
+		if s.ctx.Err() == nil {
+			s.config.Log.Warn("could not load a table's dedup index", "table", l.Root.Name, "error", err)
+		}
+		return nil
+	}
+	fetchSummaries := func(limit time.Duration) {
+		ctx, cancel := context.WithTimeout(s.ctx, limit)
+		defer cancel()
+		names.Prefetch(ctx)
+	}
+	// After a checkpoint the holder goes on with the index that it has until the new one's
+	// summaries are in memory. After a takeover each write fetches the blocks that it needs.
+	if l.Urgent {
+		go fetchSummaries(storeWait)
+	} else {
+		fetchSummaries(summariesWait)
+	}
+	return names
+}

@@ -1,0 +1,89 @@
+package machine
+
+import (
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+// Attempt is one request on its way through this node. Submitting it is an event, and it comes back
+// as an effect, once, when it has its answer. In between it belongs to the machine.
+type Attempt struct {
+	// Entry is what to commit. The machine numbers it, names it if it has no name, and says where its rows are.
+	commit.Entry
+	// Rows, unless they are nil, are uploaded first. Nothing may change them, even afterwards.
+	Rows   []byte
+	Caller any // for whoever submits it
+
+	Uploaded time.Duration // when it began to be committed
+	// Err, unless it is nil, says why the attempt never got that far. Otherwise Result is its answer.
+	Err    error
+	Result commit.Result
+}
+
+// Event is one of the types below, or else an *Attempt, a peer's message (commit.Envelope,
+// upload.Received, Notice), or upload.Stored, which answers Put.
+type Event any
+
+type (
+	// Tick comes every member.TickInterval, with how many PUT-priced requests the process has made in all.
+	Tick struct{ Requests uint64 }
+	// Wake comes at the time that Machine.Next returned.
+	Wake struct{}
+	// StatusChanged brings what package member has concluded.
+	StatusChanged struct{ member.Status }
+	// EpochSeen brings an epoch that the catalog has shown.
+	EpochSeen struct{ Epoch table.Epoch }
+	// Throttled says that the store has told one of this node's PUTs, for any purpose, to slow down.
+	Throttled struct{}
+	// Drain makes the node refuse new writes, and leave its roles to others.
+	Drain struct{}
+	// Probed answers Probe, which it repeats.
+	Probed struct {
+		Probe
+		Err error
+	}
+	// Returned answers Call.
+	Returned struct {
+		Session table.Incarnation
+		commit.Event
+	}
+)
+
+// Effect is one of the types below, or else an *Attempt, upload.Send or upload.OverBudget.
+// Put, Probe and Call get exactly one answer each, in bounded time.
+type Effect any
+
+type (
+	// Put stores Parts, side by side, under a new key of Epoch.
+	Put struct {
+		Pack  uint64
+		Epoch table.Epoch
+		Parts [][]byte
+	}
+	// Probe tries the store. It reads the cluster-id object, or with Write stores an empty pack of Epoch.
+	Probe struct {
+		Write bool
+		Epoch table.Epoch
+		Sent  time.Duration
+	}
+	// Call is a commit machine's request to the catalog or the store.
+	Call struct {
+		Session table.Incarnation
+		commit.Effect
+	}
+	// Send sends a commit machine's message.
+	Send struct {
+		Address string
+		commit.Envelope
+	}
+	// Notify sends a notice to each of the view's other members.
+	Notify struct {
+		To []member.Member
+		Notice
+	}
+	// Committing tells of attempts whose objects are durable. It comes before any effect that has their entries.
+	Committing struct{ Attempts []*Attempt }
+)

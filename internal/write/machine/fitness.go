@@ -1,0 +1,104 @@
+package machine
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A role belongs to whoever does it well. A node that is leaving, slow, or in trouble with the store
+// keeps telling its peers so, and they take its turns and send their uploads and producers elsewhere.
+//
+// The store usually fails for everyone at once, and moving a role then only adds to the wait. So a
+// node acts on a notice only once a probe of its own has come back since.
+
+// A notice is repeated after noticeEvery, and lapses if several in a row are lost.
+const noticeEvery, noticeLasts = 500 * time.Millisecond, 2 * time.Second
+
+// Fitness is what a node is good for. The numbers are part of the peer protocol.
+type Fitness uint8
+
+const (
+	// Fit nodes take writes and roles.
+	Fit Fitness = iota
+	// Unfit nodes take their own clients' writes, but a role only if no node is fit.
+	Unfit
+	// Refusing nodes take no writes either.
+	Refusing
+)
+
+// Notice is a member's word on its own fitness.
+type Notice struct {
+	From    table.Incarnation
+	Fitness Fitness
+}
+
+// Proto returns n's form on the wire.
+func (n *Notice) Proto() *pb.FitnessMessage {
+	return &pb.FitnessMessage{From: uint64(n.From), Fitness: uint32(n.Fitness)}
+}
+
+// NoticeFromProto is the inverse of Notice.Proto.
+func NoticeFromProto(p *pb.FitnessMessage) (Notice, error) {
+	return Notice{table.Incarnation(p.From), Fitness(min(p.Fitness, uint32(Refusing)))}, nil
+}
+
+type fitness struct {
+	own   Fitness
+	told  time.Duration
+	peers map[table.Incarnation]heard // those that are not fit
+}
+
+type heard struct {
+	Fitness
+	at       time.Duration
+	believed bool
+}
+
+// set takes this node's own fitness, and reports whether it is time to tell the peers.
+func (f *fitness) set(own Fitness, now time.Duration) bool {
+	if own == f.own && (own == Fit || now-f.told < noticeEvery) {
+		return false
+	}
+	f.own, f.told = own, now
+	return true
+}
+
+// hear reports whether the notice waits for a probe.
+func (f *fitness) hear(n Notice, now time.Duration) bool {
+	if n.Fitness == Fit {
+		delete(f.peers, n.From)
+		return false
+	}
+	believed := f.peers[n.From].believed
+	f.peers[n.From] = heard{n.Fitness, now, believed}
+	return !believed
+}
+
+func (f *fitness) believe() {
+	for p, h := range f.peers {
+		f.peers[p] = heard{h.Fitness, h.at, true}
+	}
+}
+
+// unfit returns the members that should have no role, in order. If that would be all, it is none.
+func (f *fitness) unfit(self table.Incarnation, view *member.View, now time.Duration) (list []table.Incarnation) {
+	maps.DeleteFunc(f.peers, func(_ table.Incarnation, h heard) bool { return now-h.at >= noticeLasts })
+	for i := range view.Members {
+		if p := view.Members[i].Incarnation; f.peers[p].believed || p == self && f.own != Fit {
+			list = append(list, p)
+		}
+	}
+	if len(list) == len(view.Members) {
+		return nil
+	}
+	return list
+}
+
+func (f *fitness) refusing() []table.Incarnation {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(f.peers)), func(p table.Incarnation) bool { return f.peers[p].Fitness != Refusing })
+}

@@ -1,0 +1,281 @@
+// Package machine decides all that happens to a write between its admission and its answer, as one
+// pure state machine. Package write gives it a clock, sockets, the store and the catalog, and the
+// simulator gives it models of those.
+//
+// A write is uploaded (package upload) and then committed (package commit). This package takes it
+// from one to the other, keeps a commit machine for each incarnation (sessions.go), judges the store
+// (store.go), and works out which nodes are fit for a role (fitness.go).
+package machine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/upload"
+)
+
+// DrainWait is how long a node that drains should wait for its work to end.
+const DrainWait = 6 * time.Second
+
+var (
+	errDraining  = fmt.Errorf("%w: it is shutting down", table.ErrUnavailable)
+	errNoMember  = fmt.Errorf("%w: it is not a member of the cluster, and joins once it reaches the catalog and every member", table.ErrUnavailable)
+	errIsolated  = fmt.Errorf("%w: it cannot reach most of its peers", table.ErrUnavailable)
+	errNoCatalog = fmt.Errorf("%w: it cannot reach the catalog", table.ErrUnavailable)
+	errNotStored = fmt.Errorf("%w: neither it nor its peers could upload the rows to the store", table.ErrUnavailable)
+	errThrottled = fmt.Errorf("%w: the store is telling it to slow down", table.ErrBusy)
+)
+
+// Config is what a Machine starts from.
+type Config struct {
+	Commit commit.Config // without Self
+	Upload upload.Config
+	// Random starts the ids of its uploads, so that no answer to an earlier process is taken for its own.
+	Random uint64
+}
+
+// Machine is one process's writes.
+type Machine struct {
+	config   Config
+	status   member.Status
+	epoch    table.Epoch
+	draining bool
+
+	uploads   *upload.Machine
+	uploading map[uint64]*Attempt
+	lastID    uint64
+
+	sessions sessions
+	store    storeHealth
+	fitness  fitness
+
+	// These are what settle last concluded.
+	refusal   error
+	unfit     []table.Incarnation
+	uploaders []table.Incarnation
+
+	now     commit.Now
+	effects []Effect
+}
+
+// New returns a machine that refuses writes until the node is a member and has reached the store.
+func New(c Config) *Machine {
+	return &Machine{
+		config: c, refusal: errNoMember,
+		uploads: upload.New(c.Upload), uploading: map[uint64]*Attempt{}, lastID: c.Random,
+		store: newStoreHealth(), fitness: fitness{peers: map[table.Incarnation]heard{}},
+	}
+}
+
+// Step applies one event. The effects are valid until the next call.
+func (m *Machine) Step(now commit.Now, event Event) []Effect {
+	clear(m.effects)
+	m.now, m.effects = now, m.effects[:0]
+	switch e := event.(type) {
+	case *Attempt:
+		m.submit(e)
+	case upload.Received:
+		m.stepUploads(e)
+	case Wake:
+		m.stepUploads(upload.Wake{})
+	case upload.Stored:
+		m.store.writes.ended(e.Object != "")
+		m.stepUploads(e)
+	case commit.Envelope:
+		m.receive(e)
+	case Returned:
+		m.onReturned(e)
+	default:
+		m.observe(event)
+		m.settle()
+	}
+	return m.effects
+}
+
+// observe takes the events that may change who is fit for what.
+func (m *Machine) observe(event Event) {
+	switch e := event.(type) {
+	case Tick:
+		m.probeStore()
+		m.stepUploads(upload.Tick(e))
+		m.stepSessions(commit.Tick{})
+	case StatusChanged:
+		m.onStatus(e.Status)
+	case EpochSeen:
+		m.epoch = max(m.epoch, e.Epoch)
+		m.stepSessions(commit.EpochSeen(e))
+	case Throttled:
+		m.store.onThrottled(m.now.Monotonic)
+		m.stepUploads(upload.Throttled{})
+	case Drain:
+		m.draining = true
+	case Probed:
+		m.store.onProbed(e, m.now.Monotonic)
+		if !e.Write && e.Err == nil {
+			m.fitness.believe()
+		}
+	case Notice:
+		if m.fitness.hear(e, m.now.Monotonic) {
+			m.store.probeSoon()
+		}
+	default:
+		panic(fmt.Sprintf("machine: %T is no event", event))
+	}
+}
+
+func (m *Machine) probeStore() {
+	read, write := m.store.tick(m.now.Monotonic)
+	if read {
+		m.emit(Probe{Sent: m.now.Monotonic})
+	}
+	if write && m.epoch != 0 {
+		m.emit(Probe{Write: true, Epoch: m.epoch, Sent: m.now.Monotonic})
+	}
+}
+
+// settle draws the conclusions from the node's status, the store's state and its peers' notices.
+func (m *Machine) settle() {
+	state := m.store.state(m.now.Monotonic)
+	m.refusal = m.noQuorum()
+	if m.refusal == nil && state == lost {
+		m.refusal = fmt.Errorf("%w: it cannot use the store: %w", table.ErrUnavailable, m.store.cause)
+	}
+	if m.refusal != nil && len(m.uploading) > 0 {
+		m.stepUploads(upload.Abandon{})
+	}
+	if m.draining {
+		m.refusal = errDraining
+	}
+	m.stepUploads(upload.FitnessChanged{Fit: m.refusal == nil})
+
+	own := Fit
+	if m.refusal != nil {
+		own = Refusing
+	} else if state == late || m.status.Slow {
+		own = Unfit
+	}
+	if s := m.sessions.current; s != nil {
+		m.giveOutRoles(s, own)
+	}
+}
+
+func (m *Machine) giveOutRoles(s *session, own Fitness) {
+	if m.fitness.set(own, m.now.Monotonic) {
+		peers := slices.DeleteFunc(slices.Clone(s.view.Members), func(p member.Member) bool { return p.Incarnation == s.Self })
+		m.emit(Notify{peers, Notice{s.Self, own}})
+	}
+	if unfit := m.fitness.unfit(s.Self, &s.view, m.now.Monotonic); !slices.Equal(unfit, m.unfit) {
+		m.unfit = unfit
+		m.stepSession(s, commit.FitnessChanged{Unfit: unfit})
+	}
+	if uploaders := s.ByRank(); !slices.Equal(uploaders, m.uploaders) {
+		m.uploaders = uploaders
+		addresses := make([]string, len(uploaders))
+		for i, p := range uploaders {
+			addresses[i] = s.address(p)
+		}
+		m.stepUploads(upload.MembersChanged{Addresses: addresses})
+	}
+}
+
+// noQuorum says why the node can commit nothing, or is nil.
+func (m *Machine) noQuorum() error {
+	switch {
+	case m.status.NoCatalog:
+		return errNoCatalog
+	case m.status.Self == 0:
+		return errNoMember
+	case m.status.Isolated:
+		return errIsolated
+	}
+	return nil
+}
+
+// submit lets through what has no rows for as long as it can be committed at all, so that a node
+// which drains or has lost the store still finishes a checkpoint that it has made.
+func (m *Machine) submit(a *Attempt) {
+	switch {
+	case a.Rows == nil:
+		m.commit([]*Attempt{a})
+	case m.refusal != nil:
+		m.fail(a, m.refusal)
+	case m.sessions.current.Backlogged(a.Table):
+		a.Result.Outcome = commit.Backlogged
+		m.emit(a)
+	default:
+		m.lastID++
+		m.uploading[m.lastID], a.Epoch = a, m.epoch
+		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows})
+	}
+}
+
+func (m *Machine) stepUploads(event upload.Event) {
+	for _, effect := range m.uploads.Step(m.now.Monotonic, event) {
+		switch e := effect.(type) {
+		case upload.Put:
+			m.store.writes.began()
+			m.emit(Put{e.Pack, m.epoch, e.Parts})
+		case upload.Done:
+			m.commit(m.onUploaded(e.Results))
+		case upload.Send, upload.OverBudget:
+			m.emit(e)
+		}
+	}
+}
+
+// onUploaded fails the attempts that could not be uploaded, and returns the others.
+func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
+	durable := make([]*Attempt, 0, len(results))
+	for _, r := range results {
+		a := m.uploading[r.ID]
+		delete(m.uploading, r.ID)
+		// The epoch is the pack's, which another node may have named: garbage collection goes by that.
+		switch epoch, ok := table.EpochOf(r.Object); {
+		case ok && a.Epoch.Covers(epoch):
+			a.Write.File.Object, a.Write.File.Offset, a.Epoch = r.Object, r.Offset, epoch
+			durable = append(durable, a)
+		case m.store.state(m.now.Monotonic) == throttled:
+			m.fail(a, errThrottled)
+		default:
+			m.fail(a, cmp.Or(m.refusal, errNotStored))
+		}
+	}
+	return durable
+}
+
+func (m *Machine) fail(a *Attempt, err error) {
+	a.Err = err
+	m.emit(a)
+}
+
+func (m *Machine) emit(e Effect) { m.effects = append(m.effects, e) }
+
+// Next returns when the machine needs a Wake, unless another event comes first.
+func (m *Machine) Next() time.Duration { return m.uploads.Next() }
+
+// Ready is nil while the node takes writes, and otherwise says why it does not.
+func (m *Machine) Ready() error { return m.refusal }
+
+// Report is the machine's state, for package member, the metrics and the node's other parts.
+type Report struct {
+	commit.Health
+	// Refusing is the peers that have said that they take no writes.
+	Refusing []table.Incarnation
+	// Drained says that the node has been told to drain, and no write depends on it any more.
+	Drained bool
+}
+
+// Report reports as of the last Step.
+func (m *Machine) Report() Report {
+	r := Report{Refusing: m.fitness.refusing()}
+	if s := m.sessions.current; s != nil {
+		r.Health = s.Health()
+	}
+	r.Drained = m.draining && !m.uploads.Busy() && r.Unanswered == 0 && len(m.sessions.fenced) == 0 && (r.Keeping == 0 || !m.status.HasQuorum())
+	return r
+}

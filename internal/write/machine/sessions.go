@@ -1,0 +1,153 @@
+package machine
+
+import (
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+const maxEarlyMessages = 1 << 14
+
+// sessions is the commit machines of this process's incarnations.
+type sessions struct {
+	current *session   // nil while the node is no member
+	fenced  []*session // those that are still settling their writes
+	// early holds messages from or for an incarnation that the view does not have yet.
+	early []commit.Envelope
+}
+
+type session struct {
+	*commit.Machine
+	view    member.View
+	serial  uint64
+	waiting map[uint64]*Attempt // by serial number
+	entries []commit.Entry      // a buffer
+}
+
+func (s *session) address(p table.Incarnation) string {
+	peer, _ := s.view.Find(p)
+	return peer.Address
+}
+
+// Session returns an incarnation's commit machine, which must only be looked at. It is nil once that has no more work.
+func (m *Machine) Session(self table.Incarnation) *commit.Machine {
+	if s := m.sessions.find(self); s != nil {
+		return s.Machine
+	}
+	return nil
+}
+
+func (s *sessions) find(self table.Incarnation) *session {
+	if s.current != nil && s.current.Self == self {
+		return s.current
+	}
+	if i := slices.IndexFunc(s.fenced, func(f *session) bool { return f.Self == self }); i >= 0 {
+		return s.fenced[i]
+	}
+	return nil
+}
+
+func (m *Machine) onStatus(status member.Status) {
+	m.status = status
+	view := commit.ViewChanged{ID: status.View.ID, Members: status.View.Incarnations(), Format: status.View.Format}
+	if old := m.sessions.current; old != nil && old.Self != status.Self {
+		m.sessions.current, m.sessions.fenced = nil, append(m.sessions.fenced, old)
+		m.stepSession(old, view)
+	}
+	if status.Self == 0 {
+		return
+	}
+	if m.sessions.current == nil {
+		config := m.config.Commit
+		config.Self = status.Self
+		m.sessions.current, m.unfit = &session{Machine: commit.New(config), waiting: map[uint64]*Attempt{}}, nil
+	}
+	s := m.sessions.current
+	s.view = status.View
+	m.stepSession(s, view)
+	m.stepSession(s, commit.EpochSeen{Epoch: m.epoch})
+	m.stepSession(s, commit.QuorumChanged{HasQuorum: status.HasQuorum()})
+	early := m.sessions.early
+	m.sessions.early = nil
+	for _, e := range early {
+		m.receive(e)
+	}
+}
+
+func (m *Machine) receive(e commit.Envelope) {
+	switch s := m.sessions.current; {
+	case max(e.From, e.To) <= m.status.View.Issued:
+		if s != nil && e.To == s.Self {
+			m.stepSession(s, e.Received)
+		}
+	case len(m.sessions.early) < maxEarlyMessages:
+		m.sessions.early = append(m.sessions.early, e)
+	}
+}
+
+// commit numbers attempts whose objects are durable, names those that have no name, and submits them.
+func (m *Machine) commit(attempts []*Attempt) {
+	if err := m.noQuorum(); err != nil || len(attempts) == 0 {
+		for _, a := range attempts {
+			m.fail(a, err)
+		}
+		return
+	}
+	s := m.sessions.current
+	s.entries = s.entries[:0]
+	for _, a := range attempts {
+		s.serial++
+		a.Write.Attempt, a.Uploaded = table.Attempt{Origin: s.Self, Serial: s.serial}, m.now.Monotonic
+		if a.Write.Name == (table.Name{}) {
+			a.Write.Name = a.Write.Attempt.Name()
+		}
+		s.waiting[s.serial], s.entries = a, append(s.entries, a.Entry)
+	}
+	m.emit(Committing{attempts})
+	m.stepSession(s, commit.Submit{Entries: s.entries})
+}
+
+func (m *Machine) onReturned(e Returned) {
+	switch answer := e.Event.(type) {
+	case commit.NamesLoaded:
+		m.store.reads.ended(answer.Names != nil)
+	case commit.LookedUp:
+		m.store.reads.ended(!answer.Failed)
+	}
+	if s := m.sessions.find(e.Session); s != nil {
+		m.stepSession(s, e.Event)
+	}
+}
+
+func (m *Machine) stepSessions(event commit.Event) {
+	m.sessions.fenced = slices.DeleteFunc(m.sessions.fenced, func(s *session) bool {
+		m.stepSession(s, event)
+		return len(s.waiting) == 0
+	})
+	if s := m.sessions.current; s != nil {
+		m.stepSession(s, event)
+	}
+}
+
+func (m *Machine) stepSession(s *session, event commit.Event) {
+	for _, effect := range s.Step(m.now, event) {
+		switch e := effect.(type) {
+		case commit.Send:
+			m.emit(Send{s.address(e.To), commit.Envelope{To: e.To, Received: commit.Received{From: s.Self, Message: e.Message}}})
+		case commit.Answer:
+			for _, r := range e.Results {
+				a := s.waiting[r.Attempt.Serial]
+				delete(s.waiting, r.Attempt.Serial)
+				a.Result = r
+				m.emit(a)
+			}
+		case commit.LoadNames, commit.Lookup:
+			m.store.reads.began()
+			m.emit(Call{s.Self, e})
+		default:
+			m.emit(Call{s.Self, e})
+		}
+	}
+}

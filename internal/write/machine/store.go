@@ -1,0 +1,127 @@
+package machine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+)
+
+// A node can lose its reads of the store, its writes, or both, so the two are watched apart and in
+// the same way. A request that is late or fails proves nothing, since it may be large or its object
+// damaged. It only has that direction probed, until any request succeeds. Most nodes never upload
+// and seldom read, so reads are also probed at rest.
+
+const (
+	probeEvery = time.Second
+	// A request is late after lateAfter, or after three times as long as probes usually take.
+	lateAfter = 300 * time.Millisecond
+	// lostAfter, with probeEvery before it, leaves slack within the 5 s in which a node must refuse writes.
+	lostAfter = 2500 * time.Millisecond
+	// throttledFor is how long after the store last asked for it a node goes on holding back.
+	throttledFor = 3 * time.Second
+)
+
+// storeState is how the store is doing for this node.
+type storeState uint8
+
+const (
+	well storeState = iota
+	// throttled: it is alive, and asks every node to slow down. No other node would do better.
+	throttled
+	// late: neither a request nor the probe after it has been answered in time. The node is unfit for any role.
+	late
+	// lost: two probes in a row have failed, or nothing has succeeded for lostAfter. The node refuses writes.
+	lost
+)
+
+var errUnanswered = errors.New("it did not answer in time")
+
+type storeHealth struct {
+	reads, writes  direction
+	usual          time.Duration // that a probe of reads takes
+	throttledUntil time.Duration
+	cause          error // of being lost
+}
+
+// direction is the reads or the writes. It counts time in ticks, so that a pause of this process is not held against the store.
+type direction struct {
+	open     bool          // a request has been sent since the last success
+	waited   time.Duration // since that one
+	failures int           // of probes, since then
+	probed   time.Duration // how long ago
+}
+
+func newStoreHealth() storeHealth {
+	unproven := direction{open: true, waited: lostAfter, probed: probeEvery}
+	return storeHealth{reads: unproven, writes: unproven, cause: errUnanswered}
+}
+
+func (d *direction) began() { d.open = true }
+
+func (d *direction) ended(succeeded bool) {
+	if succeeded {
+		*d = direction{probed: d.probed}
+	} else {
+		d.open = true
+	}
+}
+
+func (d *direction) state(patience time.Duration) storeState {
+	switch {
+	case d.failures > 1 || d.waited >= lostAfter:
+		return lost
+	case d.waited >= 2*patience:
+		return late
+	}
+	return well
+}
+
+// tick reports whether a probe is due. They overlap, since one that was sent into an outage may hang long after its end.
+func (d *direction) tick(patience time.Duration, atRest bool) bool {
+	d.probed += member.TickInterval
+	if d.open {
+		d.waited += member.TickInterval
+	}
+	doubted := d.waited >= patience || d.failures > 0
+	if doubted && d.probed >= lateAfter || atRest && d.probed >= probeEvery {
+		d.open, d.probed = true, 0
+	}
+	return d.probed == 0
+}
+
+func (s *storeHealth) patience() time.Duration { return min(max(lateAfter, 3*s.usual), lostAfter/2) }
+
+func (s *storeHealth) tick(now time.Duration) (probeReads, probeWrites bool) {
+	return s.reads.tick(s.patience(), true), now >= s.throttledUntil && s.writes.tick(s.patience(), false)
+}
+
+// probeSoon has the next tick probe the reads.
+func (s *storeHealth) probeSoon() { s.reads.probed = probeEvery }
+
+func (s *storeHealth) onProbed(e Probed, now time.Duration) {
+	d := &s.reads
+	if e.Write {
+		d = &s.writes
+	}
+	d.ended(e.Err == nil)
+	switch {
+	case e.Err != nil:
+		d.failures, s.cause = d.failures+1, e.Err
+	case !e.Write:
+		s.usual, s.cause = s.usual+(now-e.Sent-s.usual)/4, errUnanswered
+	}
+}
+
+// onThrottled counts as an answer to a write, though not as a success.
+func (s *storeHealth) onThrottled(now time.Duration) {
+	s.throttledUntil, s.writes.waited, s.writes.failures = now+throttledFor, 0, 0
+}
+
+func (s *storeHealth) state(now time.Duration) storeState {
+	writes := s.writes.state(s.patience())
+	if now < s.throttledUntil {
+		writes = throttled
+	}
+	return max(s.reads.state(s.patience()), writes)
+}

@@ -1,0 +1,129 @@
+package machine
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/upload"
+)
+
+// answer is how one direction of a store answers.
+type answer struct {
+	after time.Duration
+	err   error
+}
+
+// These take as long as the real client does.
+var (
+	prompt  = answer{}
+	failing = answer{300 * time.Millisecond, errors.New("503")}
+	hanging = answer{4 * time.Second, errors.New("timed out")}
+)
+
+// lone is a member without peers, in virtual time.
+type lone struct {
+	*Machine
+	clock         time.Duration
+	reads, writes answer
+	replies       map[time.Duration][]Event
+	answered      []*Attempt
+}
+
+func newLone() *lone {
+	l := &lone{Machine: New(Config{Upload: upload.Config{Self: "self"}}), replies: map[time.Duration][]Event{}}
+	l.step(EpochSeen{1})
+	l.step(StatusChanged{member.Status{Self: 1, View: member.View{ID: 1, Issued: 1, Members: []member.Member{{Incarnation: 1, Address: "self"}}}}})
+	l.wait(member.TickInterval) // The next probe is now as far off as it can be.
+	return l
+}
+
+func (l *lone) step(event Event) {
+	reply := func(a answer, e Event) { l.replies[l.clock+a.after] = append(l.replies[l.clock+a.after], e) }
+	for _, effect := range l.Step(commit.Now{Monotonic: l.clock}, event) {
+		switch e := effect.(type) {
+		case Probe:
+			a := map[bool]answer{false: l.reads, true: l.writes}[e.Write]
+			reply(a, Probed{e, a.err})
+		case Put:
+			reply(l.writes, upload.Stored{Pack: e.Pack, Object: map[bool]string{true: table.PackPrefixOf(1) + "a"}[l.writes.err == nil]})
+		case *Attempt:
+			l.answered = append(l.answered, e)
+		}
+	}
+}
+
+func (l *lone) wait(d time.Duration) {
+	for end := l.clock + d; l.clock < end; {
+		l.clock += member.TickInterval
+		l.step(Tick{})
+		for i := 0; i < len(l.replies[l.clock]); i++ {
+			l.step(l.replies[l.clock][i])
+		}
+	}
+}
+
+func TestALostStoreIsNoticedWithinFiveSecondsAndItsReturnWithinOne(t *testing.T) {
+	l := newLone()
+	l.reads, l.writes = hanging, hanging
+	l.wait(4 * time.Second)
+	if l.Ready() == nil {
+		t.Fatal("4 s after the store was lost, the node still takes writes")
+	}
+	l.wait(4 * time.Second)
+	l.reads, l.writes = prompt, prompt
+	l.wait(time.Second)
+	if l.Ready() != nil {
+		t.Error("a second after the store came back, the node still waits for a probe that was lost")
+	}
+}
+
+func TestANodeThatUploadsNothingNoticesAFailingStoreWithinTwoSeconds(t *testing.T) {
+	l := newLone()
+	l.reads, l.writes = failing, failing
+	l.wait(2 * time.Second)
+	if l.Ready() == nil {
+		t.Error("it is still ready")
+	}
+}
+
+func TestAWorkingDirectionDoesNotExcuseTheOther(t *testing.T) {
+	for _, broken := range []answer{failing, hanging} {
+		for _, reads := range []bool{false, true} {
+			l := newLone()
+			if reads {
+				l.reads = broken
+			} else {
+				l.writes = broken
+			}
+			l.step(&Attempt{Rows: []byte("rows")})
+			l.wait(4 * time.Second)
+			for range 100 {
+				if l.Ready() == nil || l.fitness.own == Fit || !reads && len(l.answered) != 1 {
+					t.Fatalf("reads %v, %v: at %v it is %d, %v, with %d answers", reads, broken.err, l.clock, l.fitness.own, l.Ready(), len(l.answered))
+				}
+				l.wait(member.TickInterval)
+			}
+		}
+	}
+}
+
+func TestSlowReadsAloneMoveNoTurnAndRefuseNoWrite(t *testing.T) {
+	l := newLone()
+	for range 100 {
+		l.store.reads.began() // a read of one object, which never ends
+		l.wait(member.TickInterval)
+		if l.fitness.own != Fit {
+			t.Fatal("the store answers probes, but is doubted")
+		}
+	}
+	l.reads = hanging
+	l.store.reads.began()
+	l.wait(600 * time.Millisecond)
+	if l.fitness.own == Fit {
+		t.Error("a holder whose read and probe both hang keeps its turns")
+	}
+}
