@@ -1,5 +1,6 @@
 """librdkafka and Java's producer against real nodes. The rules of each answer are tested in Go."""
 
+import contextlib
 import signal
 import subprocess
 import threading
@@ -166,3 +167,62 @@ def test_a_consumer_gets_an_error(cluster, mode):
         consumer.assign([confluent_kafka.TopicPartition(table, 0, 0)])
     said = str(consumer.poll(20).error())
     assert "producers only" in said or mode == "assign" and "AUTHORIZATION" in said
+
+
+@contextlib.contextmanager
+def steady_load(producers, bad=lambda n: False):
+    stop = threading.Event()
+
+    def load():
+        while not stop.wait(0.005):
+            for p in producers:
+                for partition in range(16):
+                    p.send_row(partition, bad(p.sent))
+
+    sender = threading.Thread(target=load, daemon=True)
+    sender.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        sender.join()
+        for p in producers:
+            p.close()
+
+
+def pause(cluster, node, seconds):
+    cluster.signal(node, signal.SIGSTOP)
+    time.sleep(seconds)
+    cluster.signal(node, signal.SIGCONT)
+
+
+def test_bad_records_double_nothing_while_answers_are_lost(tmp_path):
+    """When a bad record failed its batch, librdkafka renumbered the batches that the paused node had landed."""
+    with Cluster(tmp_path, *LATENCY) as cluster:
+        table = cluster.create()
+        p = Librdkafka(cluster, table, {"socket.timeout.ms": 1000, "request.timeout.ms": 1000})
+        with steady_load([p], lambda n: n % 501 == 500):
+            for node in [1, 2, 1, 2]:
+                time.sleep(2)
+                pause(cluster, node, 2)
+        assert not any(p.answers.values())
+        assert sorted(r["n"] for r in cluster.call("GET", f"/v1/tables/{table}/rows")) == [n for n in range(p.sent) if n % 501 != 500]
+        assert len(cluster.call("GET", f"/v1/tables/{table}/rejects")) == p.sent // 501
+
+
+@each_client
+def test_each_record_lands_in_one_table_while_the_name_passes_on_and_answers_are_lost(tmp_path, client):
+    with Cluster(tmp_path, *LATENCY) as cluster:
+        topic, *others = tables = [cluster.create() for _ in range(3)]
+        p = client(cluster, topic, {"request.timeout.ms": 1000} | ({"socket.timeout.ms": 1000} if client is Librdkafka else {}))
+        with steady_load([p]):
+            for node, other in enumerate(others, 1):
+                time.sleep(2)
+                pausing = threading.Thread(target=pause, args=(cluster, node, 3))
+                pausing.start()
+                for old, new in [(topic, "aside"), (other, topic), ("aside", other)]:
+                    cluster.call("PATCH", "/v1/tables/" + old, {"name": new})
+                pausing.join()
+            time.sleep(1)
+        assert not any(p.answers.values())
+        assert sorted(r["n"] for t in tables for r in cluster.call("GET", f"/v1/tables/{t}/rows")) == list(range(p.sent))
