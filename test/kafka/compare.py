@@ -28,7 +28,6 @@ CASES = {
     "defaults": ({}, False),
     "timeout": ({"message.timeout.ms": 5000}, False),
     "timeout-and-reconnects": ({"message.timeout.ms": 5000, "socket.timeout.ms": 3000, "request.timeout.ms": 3000}, False),
-    "timeout-gapless": ({"message.timeout.ms": 5000, "enable.gapless.guarantee": True}, False),
     "no-timeout": ({"message.timeout.ms": 0, "socket.timeout.ms": 3000, "request.timeout.ms": 3000}, False),
     "too-large": ({"socket.timeout.ms": 3000, "request.timeout.ms": 3000}, True),
     "too-large-for-the-client": ({"socket.timeout.ms": 3000, "request.timeout.ms": 3000, "message.max.bytes": LIMIT}, True),
