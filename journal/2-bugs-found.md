@@ -139,3 +139,8 @@
 | A build with two groups joined a cluster with four, and stalled writes for 16 s. | an independent check | The catalog stores the number. `TestANodeWithAnotherNumberOfGroupsIsRefused` |
 | Listing the tables held the columns of all dropped tables in memory: 850 MB for 1,972 wide ones. | measuring the fix for a full catalog | A listing keeps only the columns that it shows. `TestEveryReadPutsARootTogetherRightly` |
 | One bad record failed its whole Kafka batch. Producers then lost the good records with it, doubled others, or failed every later send, and no node logged anything. | an independent check with real producers | The record is [kept as a reject](r3-1-rejects.md), counted and logged. `TestBadRecordsAreKeptOnceAndFailNoBatch` |
+| A Kafka batch that had landed but was never answered landed again in the next table of that name. | by reading | The catalog notes a name's former tables, and the door asks them. `TestARepeatDoesNotLandInTheNextTableOfThatName` |
+| A Kafka batch that was repeated over 15 minutes late landed again if its timestamps were new, or if retention had trimmed its version. | by reading | The dedup index [never forgets a stream](r3-1-kafka-repeats.md). `TestAVeryLateRepeatIsRecognizedWhateverItsTimestamps`, `TestARepeatIsRecognizedAfterItsVersionWasTrimmed` |
+| Once librdkafka's producer epoch had wrapped around, all its batches were refused. | an independent check | Epochs are compared the shorter way round, and a batch whose epoch seems over is asked for again. `TestAProducerGoesOnWhereverItsEpochHasGotTo` |
+| kafka-go could not write with an `append` token, since listing all topics needed `read`. | an independent check with real producers | A token is shown the tables that it may append to. `TestATokenIsShownTheTopicsThatItMayWriteTo`, and kafka-go in `make test-kafka` |
+| librdkafka doubles records when others time out or are too large while an answer is lost. | the same check | **Not ours to fix:** it [does so with Kafka too](r3-1-kafka-repeats.md). The Kafka page names the settings that avoid it. |

@@ -140,3 +140,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 ## Round 3
 
 - [Rejects](r3-1-rejects.md): a second table inside the first, which shares its versions and all its code.
+- [What a Kafka producer could still double](r3-1-kafka-repeats.md): the same faults against Kafka itself, streams kept for ever, and an epoch that wraps.

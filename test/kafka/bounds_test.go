@@ -3,6 +3,7 @@ package kafka
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -113,5 +114,21 @@ func TestMetadataSpreadsPartitionsOverTheLiveNodes(t *testing.T) {
 	cluster.Eventually(t, patience, leaders(2))
 	if members := bytes.Count(s.call("GET", "/v1/cluster", ""), []byte(`"kafka"`)); members != 3 {
 		t.Errorf("there are %d members, which proves nothing", members)
+	}
+}
+
+// kafka-go asks for all topics, and never for one by name.
+func TestATokenIsShownTheTopicsThatItMayWriteTo(t *testing.T) {
+	s := start(t, 1)
+	var made struct{ Token string }
+	s.must(json.Unmarshal(s.call("POST", "/v1/tokens", `{"name": "depot", "right": "append", "tables": ["u", "v"]}`), &made))
+	c := s.connectAs(0, made.Token)
+	for i, name := range []string{"u", "v"} {
+		s.call("PUT", "/v1/tables/"+name, columns)
+		response, err := c.conn.Call(&kmsg.MetadataRequest{Version: 8})
+		s.must(err)
+		if topics := response.(*kmsg.MetadataResponse).Topics; len(topics) != i+1 || *topics[i].Topic != name {
+			t.Errorf("after %s was made, the token is shown %d topics", name, len(topics))
+		}
 	}
 }

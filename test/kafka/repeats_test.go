@@ -73,7 +73,7 @@ func (s site) restart() {
 	s.AwaitReady(patience, "node-1")
 }
 
-// librdkafka's epoch rises by a thousand a second while its records time out, and wraps around at 32,768.
+// librdkafka's epoch rises by hundreds a second while its records time out, and wraps around at 32,768.
 func TestAProducerGoesOnWhereverItsEpochHasGotTo(t *testing.T) {
 	s := start(t, 2)
 	c := s.connect(0)

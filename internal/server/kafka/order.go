@@ -28,7 +28,7 @@ import (
 // looked for in the tables that had the name before. If it is in none, it may resume the stream in
 // the new table, on that same evidence that no earlier batch is still to come.
 //
-// librdkafka starts a thousand epochs a second while its records time out, and they wrap around. So a
+// librdkafka starts hundreds of epochs a second while its records time out, and they wrap around. So a
 // batch whose epoch seems to be over may be one that the producer gave up long ago, or its newest.
 // The node asks for it again, which only a producer that still wants it will do.
 
