@@ -320,7 +320,12 @@ func (s *Service) submit(a *machine.Attempt) (table.Receipt, error) {
 	if a.Err != nil {
 		return table.Receipt{}, a.Err
 	}
-	return table.Receipt{Version: a.Result.Version, Duplicate: a.Result.Outcome == commit.Duplicate}, errorOf[a.Result.Outcome]
+	return Receipt(a.Result)
+}
+
+// Receipt returns what a door is told of a result.
+func Receipt(r commit.Result) (table.Receipt, error) {
+	return table.Receipt{Version: r.Version, Duplicate: r.Outcome == commit.Duplicate}, errorOf[r.Outcome]
 }
 
 // errorOf has every outcome that an attempt can end with.

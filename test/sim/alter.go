@@ -17,6 +17,7 @@ const sharedNames = 4
 type names struct {
 	revision int64
 	released map[string]int64
+	former   map[string][]*history // the tables that have given each name up
 }
 
 func (c *catalog) named(name string) *history {
@@ -34,10 +35,13 @@ func (c *catalog) nameTaken(s *table.Swap) bool {
 	})
 }
 
-func (c *catalog) onAltered(change *table.Change) {
+func (c *catalog) onAltered(t *history, change *table.Change) {
 	if name := change.Releases(); name != "" {
 		c.revision++
 		c.released[name] = c.revision
+		if !slices.Contains(c.former[name], t) {
+			c.former[name] = append(c.former[name], t)
+		}
 	}
 }
 

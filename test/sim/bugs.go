@@ -27,16 +27,18 @@ const (
 	NewestGeneration Bug = "a write is taken to be of the table's newest generation"
 	AnyColumns       Bug = "a write that dropped fields lands after a column was added"
 
-	TornLoad      Bug = "a load pairs old copies of its tables with a newer group head"
-	PartialSwap   Bug = "a swap that is passed on with the turn lacks a table"
-	LaggingLoad   Bug = "a fenced node settles its writes by a read from before its fence"
-	OriginsEpoch  Bug = "an entry has the epoch of its arrival and not its pack's"
-	HopefulPut    Bug = "a PUT that failed counts as durable"
-	FirstOffset   Bug = "an uploader gives all of an origin's writes the same offset"
-	Unordered     Bug = "a forward loses the sequence number that must land first"
-	EndlessTail   Bug = "the bound on a tail is ignored"
-	LateSearch    Bug = "a delete claims to have seen a version more than it has"
-	BudgetForEach Bug = "the budget is taken for each node's, not the cluster's"
+	TornLoad       Bug = "a load pairs old copies of its tables with a newer group head"
+	PartialSwap    Bug = "a swap that is passed on with the turn lacks a table"
+	LaggingLoad    Bug = "a fenced node settles its writes by a read from before its fence"
+	OriginsEpoch   Bug = "an entry has the epoch of its arrival and not its pack's"
+	HopefulPut     Bug = "a PUT that failed counts as durable"
+	FirstOffset    Bug = "an uploader gives all of an origin's writes the same offset"
+	Unordered      Bug = "a forward loses the sequence number that must land first"
+	EndlessTail    Bug = "the bound on a tail is ignored"
+	LateSearch     Bug = "a delete claims to have seen a version more than it has"
+	HastyFailure   Bug = "a Kafka producer is told of a failed batch before it has its earlier answers"
+	NoFormerTables Bug = "a Kafka batch is not looked for in the tables that had its topic's name"
+	BudgetForEach  Bug = "the budget is taken for each node's, not the cluster's"
 )
 
 func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swap {

@@ -97,7 +97,7 @@ func newCatalog(w *world) catalog {
 	c := catalog{
 		world: w, latency: w.between(300*time.Microsecond, 8*time.Millisecond),
 		hostOf: []*host{nil}, records: map[table.Incarnation]member.HeartbeatRecord{}, epoch: 1,
-		names: names{released: map[string]int64{}},
+		names: names{released: map[string]int64{}, former: map[string][]*history{}},
 		page:  2048 >> (3 * w.rand.IntN(4)), // short ones make long tails common
 	}
 	c.addTable(0)
@@ -326,7 +326,7 @@ func (c *catalog) land(by *incarnation, s *table.Swap) {
 		t.head, t.records = r.Head(), append(t.records, *r)
 		if v.Root != nil {
 			t.root = *v.Root
-			c.onAltered(&r.Change)
+			c.onAltered(t, &r.Change)
 		}
 		for i := range r.Writes {
 			w := &r.Writes[i]

@@ -22,12 +22,13 @@ const (
 // clients sends writes, and sends each again under its name until it is acknowledged.
 type clients struct {
 	*world
-	loads    int // counts changes of load, so that the old one's timer knows to stop
-	writes   []*write
-	open     int // writes still being retried
-	attempts map[table.Attempt]*attempt
-	waits    []time.Duration
-	size     int // of each write's rows, or 0 for a few dozen bytes
+	loads     int // counts changes of load, so that the old one's timer knows to stop
+	writes    []*write
+	open      int // writes still being retried
+	attempts  map[table.Attempt]*attempt
+	producers []*producer
+	waits     []time.Duration
+	size      int // of each write's rows, or 0 for a few dozen bytes
 }
 
 // write is one name in one table.
@@ -42,6 +43,7 @@ type write struct {
 	landed   *attempt
 	before   *write // must land first
 	landedAt time.Duration
+	batch    *batch // of a Kafka producer
 }
 
 // attempt is one request to one node.
@@ -58,6 +60,11 @@ type attempt struct {
 	outcome    commit.Outcome
 	landedIn   uint64
 	removal    *table.Removal // of a delete
+
+	// These are of a Kafka producer's.
+	inquiry       bool
+	resumesBefore uint64
+	done          func(commit.Result)
 }
 
 // load starts a stream of writes, with repeats and changes among them.
@@ -182,7 +189,7 @@ func (c *clients) change(t *history, p *process, change table.Change) {
 }
 
 func (c *clients) remembered(w *write) bool {
-	return w.name.Kind == table.ByProducer || c.catalog.epoch < w.epoch+retryEpochs
+	return !w.name.Kind.Expires() || c.catalog.epoch < w.epoch+retryEpochs
 }
 
 func (c *clients) persist(w *write, first *process) {
@@ -195,8 +202,7 @@ func (c *clients) persist(w *write, first *process) {
 // retryAfter backs off, and doesn't wait for ever on an attempt that hangs.
 func (c *clients) retryAfter(w *write, pause time.Duration) {
 	c.after(c.around(pause), func() {
-		// A stream cannot go on without its write, so the door searches the history for one that old.
-		if w.retried && !c.remembered(w) && (w.name.Kind != table.ByStream || w.landed != nil) {
+		if !c.remembered(w) {
 			c.settle(w)
 		}
 		if !w.retried {
@@ -238,14 +244,19 @@ func (c *clients) send(w *write, p *process, otherBody bool) *attempt {
 	if p == nil {
 		return t
 	}
-	c.counts[Attempts]++
-	w.pending++
-	p.attempts = append(p.attempts, t)
 	if w.change.Kind == 0 {
 		t.rows = c.newRows()
 	}
-	p.do(func() { p.take(t) })
+	c.start(t)
 	return t
+}
+
+func (c *clients) start(t *attempt) {
+	p := t.process
+	c.counts[Attempts]++
+	t.write.pending++
+	p.attempts = append(p.attempts, t)
+	p.do(func() { p.take(t) })
 }
 
 // newRows returns bytes that no other attempt has. A few are too many to hedge, or to send to a peer.
@@ -279,9 +290,7 @@ func (t *attempt) entry() commit.Entry {
 			e.Write.File.Length = 1
 		}
 	}
-	if w.before != nil && w.before.landed != nil {
-		e.ResumesBefore = 1
-	}
+	e.Inquiry, e.ResumesBefore = t.inquiry, t.resumesBefore
 	return e
 }
 
@@ -308,7 +317,9 @@ func (c *clients) onCommitting(a *machine.Attempt) {
 		t.object = c.store.objects[a.Write.File.Object]
 	}
 	t.id, c.attempts[a.Write.Attempt] = a.Write.Attempt, t
-	t.object.named++
+	if !t.inquiry {
+		t.object.named++
+	}
 }
 
 func (c *clients) answer(t *attempt, r commit.Result) {
@@ -323,6 +334,9 @@ func (c *clients) answer(t *attempt, r commit.Result) {
 	at := slices.Index(p.attempts, t)
 	p.attempts = slices.Delete(p.attempts, at, at+1)
 	t.noteStall(c.now)
+	if t.done != nil {
+		t.done(r)
+	}
 	switch r.Outcome {
 	case commit.Landed:
 		c.counts[Acknowledged]++

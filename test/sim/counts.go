@@ -58,6 +58,9 @@ const (
 	Removals // deletes that landed; this and the rest come only with the command deletes
 	Overlaps // those that named rows which another had taken meanwhile
 	Outdated
+	Batches // of Kafka producers, that landed
+	Renumberings
+	Inquiries
 	counters
 )
 
@@ -69,6 +72,7 @@ var counterNames = [counters]string{
 	"peer-uploads", "upload-messages", "heartbeat-writes", "trial-swaps", "slow-writes",
 	"alterations", "erasures", "names-taken", "stale",
 	"removals", "overlaps", "outdated",
+	"batches", "renumberings", "inquiries",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -163,7 +163,8 @@ func (p *process) ready() bool { return p.writes.Ready() == nil }
 func (p *process) take(t *attempt) {
 	a := &machine.Attempt{Entry: p.Bug.onEntry(t.entry(), p), Rows: t.rows, Caller: t}
 	switch {
-	case t.rows != nil:
+	case t.rows != nil || t.inquiry:
+		a.Epoch = p.epoch
 		p.step(a)
 	case !p.ready():
 		p.clients.answer(t, commit.Result{Outcome: commit.NotWritten})

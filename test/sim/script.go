@@ -106,6 +106,8 @@ func (a *words) direct(verb string) bool {
 		a.clients.load(rate)
 	case "deletes":
 		a.clients.deletes(a.number())
+	case "producer":
+		a.clients.startProducer(a.number())
 	case "write":
 		a.write(a.word(), a.hosts())
 	case "checkpoint":

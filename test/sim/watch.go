@@ -259,6 +259,9 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 	case attempt.write.before != nil && attempt.write.before.landed == nil:
 		w.violate(InOrder, "%s lands before %s", landing.Name, attempt.write.before.name)
 	}
+	if b := attempt.write.batch; b != nil {
+		b.onLanding()
+	}
 	if attempt.write.before != nil {
 		w.counts[Ordered]++
 	}
@@ -294,15 +297,15 @@ func (w *watch) onAnswer(t *attempt, r commit.Result) {
 			w.violate(TrueAnswers, "%s is refused, and the tail of %s is only %+v", write.name, write.table.name, write.table.tail())
 		}
 	case commit.Stale:
-		if !w.isStale(t) {
+		if !w.isStale(t) && !t.inquiry {
 			w.violate(TrueAnswers, "attempt %v of %s is called stale, but fits %+v", t.id, write.name, write.table.root)
 		}
-	case commit.NameReused:
-		if landed == nil || landed.digest == t.digest {
+	case commit.NameReused: // What a Kafka producer is then told is checked in kafka.go.
+		if (landed == nil || landed.digest == t.digest) && write.batch == nil {
 			w.violate(TrueAnswers, "%s was not used for another body", write.name)
 		}
 	case commit.Superseded, commit.ColumnExists, commit.Invalid:
-		if _, err := write.table.root.Apply(write.change); err == nil {
+		if _, err := write.table.root.Apply(write.change); err == nil && write.batch == nil {
 			w.violate(TrueAnswers, "%+v has outcome %d, but fits", write.change, r.Outcome)
 		}
 	}
@@ -427,7 +430,7 @@ func (w *world) whole() bool {
 }
 
 func (w *world) idle() bool {
-	return w.clients.open == 0 && w.whole() && !slices.ContainsFunc(w.hosts, func(h *host) bool {
+	return w.clients.open == 0 && !slices.ContainsFunc(w.clients.producers, (*producer).busy) && w.whole() && !slices.ContainsFunc(w.hosts, func(h *host) bool {
 		p := h.process
 		return p != nil && (len(p.attempts) > 0 || p.writes.Report().OpenClaims > 0)
 	})

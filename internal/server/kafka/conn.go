@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,8 @@ type conn struct {
 	streams     map[streamKey]*stream
 	keptStreams int            // the last time that some were forgotten
 	share       *bodies.Upload // of the server's items
+
+	ordering sync.Mutex // see batch
 
 	replies   chan *reply
 	room      *semaphore.Weighted

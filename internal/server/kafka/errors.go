@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -13,11 +14,9 @@ import (
 var (
 	errDamaged     = errors.New("the batch does not match its checksum")
 	errOldFormat   = errors.New("only record batches of format 2 are taken, which came with Kafka 0.11")
-	errTooLarge    = errors.New("the batch is too large")
 	errNoPartition = errors.New("the topic has no such partition")
 	errAcks        = errors.New("acks must be 0, 1 or all")
 	errForeignID   = errors.New("the producer id was not given to this token")
-	errSendAgain   = errors.New("send this batch again, once those before it are acknowledged")
 )
 
 // codes is searched in order. Any other error is a node's failure to reach the catalog or the store.
@@ -32,7 +31,7 @@ var codes = []struct {
 	// Producers retry these.
 	{table.ErrOutcomeUnknown, kerr.RequestTimedOut},
 	{table.ErrBusy, kerr.NotEnoughReplicas},
-	{errSendAgain, kerr.KafkaStorageError},
+	{order.ErrSendAgain, kerr.KafkaStorageError},
 	{table.ErrNotFound, kerr.UnknownTopicOrPartition},
 	{errNoPartition, kerr.UnknownTopicOrPartition},
 	{errDamaged, kerr.CorruptMessage},
@@ -40,7 +39,7 @@ var codes = []struct {
 	{table.ErrInvalid, kerr.InvalidRecord},
 	{table.ErrNameReused, kerr.InvalidRecord},
 	{table.ErrSuperseded, kerr.InvalidRecord},
-	{errTooLarge, kerr.RecordListTooLarge},
+	{order.ErrTooLarge, kerr.RecordListTooLarge},
 	{errOldFormat, kerr.UnsupportedForMessageFormat},
 	{errAcks, kerr.InvalidRequiredAcks},
 	{auth.ErrForbidden, kerr.TopicAuthorizationFailed},
@@ -56,10 +55,4 @@ func codeOf(err error) *kerr.Error {
 		}
 	}
 	return kerr.NotLeaderForPartition // The producer asks who leads, and retries there.
-}
-
-// failsBatch reports whether err makes a producer give this batch up and go on with the next.
-func failsBatch(err error) bool {
-	return errors.Is(err, table.ErrInvalid) || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrSuperseded) ||
-		errors.Is(err, errTooLarge)
 }

@@ -194,15 +194,14 @@ func TestTheOldestStrangerMakesRoom(t *testing.T) {
 func TestConnectionsShareOneBoundOnTheirStreams(t *testing.T) {
 	s := newServer(new(fake))
 	for range 8 {
-		c, busy := s.open(script{}), new(batch)
+		c := s.open(script{})
 		for i := range int64(maxStreams / 2) {
-			b := busy
-			if i > 0 {
-				b = new(batch)
-				b.told.Store(acknowledged)
-			}
+			b := &batch{mu: &c.ordering}
 			if _, err := c.join(b, "t", 0, &kmsg.RecordBatch{ProducerID: c.owner.sign(i << checkBits), NumRecords: 1}); err != nil {
 				t.Fatal(err)
+			}
+			if i > 0 {
+				_, _ = b.Tell()
 			}
 		}
 		if c.streams[streamKey{"t", 0, c.owner.sign(0)}] == nil {

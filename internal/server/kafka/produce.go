@@ -3,7 +3,6 @@ package kafka
 import (
 	"cmp"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -23,25 +22,6 @@ const (
 	maxMessages = 16
 	// largeBatch is the size from which parsing takes a place, so that a core is left for small writes.
 	largeBatch = 64 << 10
-)
-
-// batch is one record batch on its way through this node.
-type batch struct {
-	link // its place in its stream
-
-	// These are set before done is closed.
-	version uint64
-	err     error
-	done    chan struct{}
-
-	told atomic.Int32 // unanswered, acknowledged or refused
-}
-
-// What the producer has been told about a batch.
-const (
-	unanswered int32 = iota
-	acknowledged
-	refused
 )
 
 func (c *conn) produce(correlation int32, version int16, body []byte) error {
@@ -68,13 +48,14 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 		topic := kmsg.NewProduceResponseTopic()
 		topic.Topic = strings.Clone(asked.Topic) // so that the frame can be freed
 		for _, p := range asked.Partitions {
-			b := &batch{done: make(chan struct{})}
+			b := &batch{mu: &c.ordering, came: time.Now(), done: make(chan struct{})}
 			err := errAcks
 			if q.Acks >= -1 && q.Acks <= 1 {
 				err = c.start(b, topic.Topic, p.Partition, p.Records)
 			}
 			if err != nil {
-				b.end(0, err)
+				b.locked(func() { b.Refuse(err) })
+				close(b.done)
 			}
 			partition := kmsg.NewProduceResponseTopicPartition()
 			partition.Partition = p.Partition
@@ -107,11 +88,6 @@ func countBatches(version int16, body []byte) (count int, ok bool) {
 	return count, r.Ok()
 }
 
-func (b *batch) end(version uint64, err error) {
-	b.version, b.err = version, err
-	close(b.done)
-}
-
 // start is the main path: check, admit, parse, and begin the write. Unless it fails, b ends in time.
 func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err error) {
 	name := table.CanonicalName(topic)
@@ -125,7 +101,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	if err != nil {
 		return err
 	}
-	s, err := c.join(b, topic, partition, &records)
+	writeName, err := c.join(b, topic, partition, &records)
 	if err != nil {
 		return cmp.Or(c.Writes.Ready(), err) // If this node takes no writes, that matters more.
 	}
@@ -135,29 +111,26 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	share := admitted{writes: c.Writes, client: c.token}
 	defer share.release()
 	w, err := c.prepare(name, &records, &share)
-	w.Name = table.StreamName(s.name, b.first)
-	if records.ProducerID >= 0 {
-		var version uint64
-		if version, err = c.vet(s, b, records.ProducerID, &w, err); version != 0 {
-			b.end(version, err)
-			return nil
-		}
-	}
-	if err == nil {
-		err = c.Auth.Authorize(c.token, right, name) // It may have been revoked while the batch waited.
-	}
 	if err != nil {
 		return err
 	}
+	w.Name = writeName
+	if records.ProducerID >= 0 && !c.route(b, records.ProducerID, &w) {
+		close(b.done)
+		return nil
+	}
+	// The token may have been revoked while the batch waited.
+	if err := c.Auth.Authorize(c.token, right, name); err != nil {
+		return err
+	}
 	held := share
-	s.last, share = b, admitted{}
+	share, w.ResumesBefore = admitted{}, b.ResumesBefore
+	b.locked(b.Begin)
 	go func() {
 		receipt, err := c.Writes.Append(w)
 		held.release()
-		if err == nil && !receipt.Duplicate {
-			s.newest.Store(&b.position)
-		}
-		b.end(receipt.Version, err)
+		b.locked(func() { b.End(receipt, err) })
+		close(b.done)
 	}()
 	return nil
 }
@@ -251,7 +224,7 @@ func (c *conn) settle(r *reply) (failed bool) {
 			rest = rest[1:]
 			version, err := b.await(c.ctx, r.deadline)
 			if err == nil {
-				p.BaseOffset = int64(version)<<OffsetBits | int64(b.first.Row())%(1<<(OffsetBits-1))
+				p.BaseOffset = int64(version)<<OffsetBits | int64(b.First.Row())%(1<<(OffsetBits-1))
 				c.batches.WithLabelValues("NONE").Inc()
 				continue
 			}

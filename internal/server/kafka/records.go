@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -57,7 +58,7 @@ func readBatch(b []byte) (batch kmsg.RecordBatch, err error) {
 }
 
 func tooLarge(limit int64) error {
-	return fmt.Errorf("%w: the limit is %d bytes, before and after decompression", errTooLarge, limit)
+	return fmt.Errorf("%w: the limit is %d bytes, before and after decompression", order.ErrTooLarge, limit)
 }
 
 var errCompression = table.Invalidf("the batch is not compressed as its attributes say")
@@ -84,7 +85,7 @@ func inflate(codec int16, compressed []byte, limit int64, reserve func(size int6
 		switch {
 		case err == nil:
 			return records, nil
-		case !errors.Is(err, errTooLarge) && !errors.Is(err, xerial.ErrDstTooSmall) && !errors.Is(err, zstd.ErrDecoderSizeExceeded):
+		case !errors.Is(err, order.ErrTooLarge) && !errors.Is(err, xerial.ErrDstTooSmall) && !errors.Is(err, zstd.ErrDecoderSizeExceeded):
 			return nil, errCompression
 		case size == limit:
 			return nil, tooLarge(limit)
@@ -123,7 +124,7 @@ func readInto(buffer []byte, r io.Reader) ([]byte, error) {
 		}
 		n, err := r.Read(free)
 		if len(buffer)+n > cap(buffer) {
-			return nil, errTooLarge
+			return nil, order.ErrTooLarge
 		}
 		if buffer = buffer[:len(buffer)+n]; errors.Is(err, io.EOF) {
 			return buffer, nil

@@ -1,0 +1,113 @@
+package kafka
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/turntable-db/turntable/internal/server/kafka/order"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
+)
+
+// This file gives package order its lock, its clock and the catalog.
+
+// Once a node's connections remember maxStreams in all, each that has more than ownStreams
+// forgets those with no batch under way.
+const maxStreams, ownStreams = 1 << 16, 32
+
+type streamKey struct {
+	topic     string
+	partition int32
+	producer  int64
+}
+
+type stream struct {
+	order.Stream
+	name string
+}
+
+// batch is one record batch on its way through this node.
+type batch struct {
+	order.Batch
+	mu   *sync.Mutex // its connection's, which guards all of that one's streams and batches
+	came time.Time
+	done chan struct{} // closed once it has ended
+}
+
+// join puts a batch into its stream, and returns the name for its write.
+func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.RecordBatch) (_ table.Name, err error) {
+	key := streamKey{topic, partition, max(records.ProducerID, -1)}
+	if key.producer >= 0 && c.owner.sign(key.producer) != key.producer {
+		return table.Name{}, errForeignID
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s := c.streams[key]
+	if s == nil {
+		if c.remembered.Add(1) > maxStreams && len(c.streams) >= 2*c.keptStreams+ownStreams {
+			c.forgetIdleStreams()
+		}
+		s = &stream{name: c.owner.stream(key.producer, topic, partition)}
+		c.streams[key] = s
+	}
+	if key.producer >= 0 {
+		err = s.Join(&b.Batch, table.PlaceOf(int32(records.ProducerEpoch), records.FirstSequence), int64(records.NumRecords))
+	} else if s.Number(&b.Batch, int64(records.NumRecords)) {
+		s.name = c.owner.stream(-rand.Int64(), topic, partition)
+	}
+	return table.StreamName(s.name, b.First), err
+}
+
+func (c *conn) forgetIdleStreams() {
+	kept := map[streamKey]*stream{} // a map never shrinks
+	for key, s := range c.streams {
+		if !s.Idle() {
+			kept[key] = s
+		}
+	}
+	c.remembered.Add(int64(len(kept) - len(c.streams)))
+	c.streams, c.keptStreams = kept, len(kept)
+}
+
+// route reports whether the write of a batch with a producer id should begin. If not, the batch has ended.
+func (c *conn) route(b *batch, id int64, w *write.Write) bool {
+	b.mu.Lock()
+	search := b.Route(w.Table, w.Generation)
+	b.mu.Unlock()
+	if !search {
+		return true
+	}
+	now := c.Writes.Epoch()
+	issued := issuedIn(id, now)
+	former, err := c.Writes.FormerTables(c.ctx, w, issued)
+	found := order.Search{Age: now - min(issued, now), Formers: len(former), Err: err}
+	if len(former) > 0 {
+		found.Version, found.Head, found.Err = c.Writes.Landing(c.ctx, *w, former)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.Resume(found)
+}
+
+func (b *batch) locked(do func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	do()
+}
+
+// await returns what to tell the producer. It is called in the order in which the batches came.
+func (b *batch) await(ctx context.Context, deadline time.Time) (version uint64, err error) {
+	b.locked(func() { deadline = b.came.Add(b.Patience(deadline.Sub(b.came))) })
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	select {
+	case <-b.done:
+	case <-ctx.Done():
+	}
+	b.locked(func() { version, err = b.Tell() })
+	return version, err
+}

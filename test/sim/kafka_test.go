@@ -1,0 +1,45 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+// drawWithProducers is Draw with Kafka producers from the start. For every other seed, their topics pass from table to table.
+func drawWithProducers(seed uint64) string {
+	script := strings.Replace(Draw(seed), " mixed;", " mixed; producer 20; producer 5;", 1)
+	if seed%2 == 0 {
+		script = strings.ReplaceAll(script, " mixed", " altered")
+	}
+	return script
+}
+
+func TestSeedsWithKafkaProducers(t *testing.T) {
+	t.Parallel()
+	total, _ := sweep(t, drawWithProducers)
+	t.Logf("%d batches landed, beside %d renumberings and %d inquiries", total[Batches], total[Renumberings], total[Inquiries])
+	if *seeds >= 200 && min(total[Batches], total[Renumberings], total[Inquiries]) == 0 {
+		t.Error("the runs no longer reach all of those")
+	}
+}
+
+func TestPlantedBugsAtTheKafkaDoorAreCaught(t *testing.T) {
+	for _, bug := range []Bug{HastyFailure, NoFormerTables} {
+		t.Run(string(bug), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(5000) {
+				o := options(seed)
+				o.Bug = bug
+				_, err := Run(drawWithProducers(seed), o)
+				if v, ok := errors.AsType[*Violation](err); ok && v.Rule == ExactlyOnce {
+					t.Logf("seed %d: %v", seed, err)
+					return
+				}
+			}
+			t.Error("no seed doubled a batch")
+		})
+	}
+}
