@@ -144,3 +144,9 @@
 | Once librdkafka's producer epoch had wrapped around, all its batches were refused. | an independent check | Epochs are compared the shorter way round, and a batch whose epoch seems over is asked for again. `TestAProducerGoesOnWhereverItsEpochHasGotTo` |
 | kafka-go could not write with an `append` token, since listing all topics needed `read`. | an independent check with real producers | A token is shown the tables that it may append to. `TestATokenIsShownTheTopicsThatItMayWriteTo`, and kafka-go in `make test-kafka` |
 | librdkafka doubles records when others time out or are too large while an answer is lost. | the same check | **Not ours to fix:** it [does so with Kafka too](r3-1-kafka-repeats.md). The Kafka page names the settings that avoid it. |
+| A holder whose GETs failed while its PUTs worked kept its turn, because a PUT cleared it of suspicion. | an independent check | Reads and writes are [watched apart](r3-2-one-machine.md#the-store). `bug-a-holder-whose-reads-fail-keeps-its-turn`, `TestAWorkingDirectionDoesNotExcuseTheOther` |
+| A refused rename took its whole swap with it, so renames in a loop stopped the group's other tables. | an independent check | It has a swap of its own, and never two in a row. `TestRefusedRenamesCostOtherWritesAtMostEveryOtherSwap` |
+| When all nodes lost the store, a write that was under way got its 503 after 6 to 7 s. | the independent check's `storeless-roles` | A node that has lost the store gives up its uploads. `24-a-write-is-refused-in-time-when-all-lose-the-store` |
+| A Kafka batch landed twice. Its answer was late, so it was refused, while the next was acknowledged and the one after that failed. The producer then renumbered it. The same gap could make a producer repeat five batches for ever. | the simulator's Kafka producers, seeds 275, 351 and 25 | No batch is acknowledged after a refused one. `TestSeedsWithKafkaProducers` |
+| In classic turns on a slow catalog a write waited over 15 s, with no fault at all. | simulator, seeds 1903, 2875 and 3262, which had been left out | A write that has waited 2.5 s is given to the nodes ahead in the line. The seeds are back. |
+| A write that waited for its own table, or a change behind other changes, was answered only after 20 s. | simulator, whose limit for them had been raised to 35 s | They are answered after 10 s, and the limit is 15 s again. |
