@@ -121,23 +121,15 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Deletes, erasure and retention](r2-6-deletes.md): exact counts without retries, a digest that can be shredded, and where values hide.
 - [A table of real age](r2-6-old-tables.md): one index over many files, and why Iceberg still has one manifest.
 - [Dropping and renaming tables and columns](r2-6-drop-and-rename.md): generations, a condition that must stay false, and duplicates from a dropped table.
+
+## Round 3
+
 - [Deletes and restores that took or hid too much](r3-1-deletes-and-restore.md): filters, repeats, notes in the store, and a refused upgrade.
 - [Why a paused store or catalog died in `outages`](r3-1-outages.md): an orphaned process group.
-
-## Round 3
-
 - [Erasure down to the bytes on disk](r3-1-erasure.md): the bundled store's log, dropped columns, and files that outlast their epoch.
 - [Wrong or changed values](r3-1-values.md): a changelog that fails at a delete, when a number is a double, and a bug of PyIceberg's.
-
-## Round 3
-
 - [Sets of row ids, and what a ping waits for](r3-1-row-sets-and-pings.md): a quadratic check, probes that pass other messages, and one copy of the deleted ids for all readers.
-
-## Round 3
-
 - [A full catalog](r3-1-full-catalog.md): what is refused and when, clearing etcd's alarm, and roots without their columns.
-
-## Round 3
-
 - [Rejects](r3-1-rejects.md): a second table inside the first, which shares its versions and all its code.
 - [What a Kafka producer could still double](r3-1-kafka-repeats.md): the same faults against Kafka itself, streams kept for ever, and an epoch that wraps.
+- [One state machine for the write path](r3-2-one-machine.md): answers that wait for the next swap, one state of the store, and one meaning of unfit.
