@@ -10,16 +10,12 @@ import (
 
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/test/cluster"
 )
 
 // Two depots whose batches alternate leave the most runs of ids that a set can have. Checking such
 // a set once took seconds, during which the holder answered no ping.
 func TestDeletingOneOfTwoAlternatingDepotsDisturbsNoOne(t *testing.T) {
 	const writes, rowsInWrite, rowsInBatch = 16, 1_020_000, 17
-	if cluster.Race() {
-		t.Skip("the race detector makes 16 million rows take minutes")
-	}
 	s := start(t, up.Config{Nodes: 3}, time.Hour, 0)
 	nodes := []string{"node-1", "node-2", "node-3"}
 	first := s.Caller(nodes[0], 0)
