@@ -275,3 +275,11 @@ func TestARevokedAdminChangesNoTokenEvenWhereItIsStillAccepted(t *testing.T) {
 		}
 	})
 }
+
+// Rejects name their sender's token, and could otherwise be made to blame the operator's.
+func TestNoTokenCanTakeTheNameOfTheFirst(t *testing.T) {
+	_, err := newKeyring(&fakeCatalog{}).Create(t.Context(), "root", &Token{Name: FirstTokenName, Right: Read})
+	if !errors.Is(err, table.ErrInvalid) {
+		t.Errorf("got %v", err)
+	}
+}

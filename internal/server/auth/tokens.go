@@ -45,6 +45,8 @@ func (t *Token) validate() error {
 	switch {
 	case !tokenName.MatchString(t.Name):
 		return table.Invalidf("a token's name must be 1 to 63 letters, digits, dots, dashes or underscores")
+	case t.Name == FirstTokenName:
+		return table.Invalidf("the name %s stands for the token that is derived from the secret: choose another", FirstTokenName)
 	case t.Right == 0:
 		return table.Invalidf("a token needs a right: read, append, write or admin")
 	case t.Tables != nil && len(t.Tables) == 0:
