@@ -136,3 +136,29 @@ def test_a_changelog_has_the_appends_and_fails_at_a_delete(patient, first, end):
             print(changes(since, after))
     if end - first >= 10:  # Otherwise later snapshots have position deletes too.
         assert changes(after, snapshot_id(table)) == [("INSERT", n) for n in range(30, 35)]
+
+
+@pytest.mark.parametrize("engine", engines.ALL)
+def test_an_engine_sees_neither_rejects_nor_their_removal(erasing, engine):
+    node, name, engine = erasing.node(0), f"rejects_{engine.__name__.lower()}", engine(erasing.read_only(), erasing.urls[0])
+    node.create(name, [{"name": "n", "type": "long", "required": True}])
+
+    def step(method, path, body, want):
+        node.call(method, f"/v1/tables/{name}/{path}", body, {"Content-Type": "application/x-ndjson"})
+        assert numbers(engine.read(name)) == want and count(engine, name) == len(want)
+
+    def write(*lines, want):
+        step("POST", "rows?bad_rows=divert", "\n".join(json.dumps({"n": n}) for n in lines), want)
+
+    write("bad", want=[])
+    write(1, None, 2, want=[1, 2])
+    write("bad", want=[1, 2])
+    step("DELETE", "rejects?where=version.le.2", None, [1, 2])
+    write("bad", 3, want=[1, 2, 3])
+    step("DELETE", "rows?where=n.eq.2", None, [1, 3])
+    for n in range(4, 16):  # through checkpoints, and a round of erasure of both
+        time.sleep(1)
+        write(n, "bad", want=[1, *range(3, n + 1)])
+    step("DELETE", "rows?where=n.ge.0", None, [])
+    write("bad", want=[])
+    write("bad", 16, want=[16])
