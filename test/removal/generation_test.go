@@ -76,9 +76,17 @@ func TestARepeatedRetentionRuleSparesTheTableThatTookTheName(t *testing.T) {
 }
 
 func TestTheCommandDeletesOnlyFromTheTableThatItCounted(t *testing.T) {
+	expectNoChangeIfReplacedAtThePrompt(t, "delete", scans, "--where", "n>0")
+}
+
+func TestTheCommandSetsRetentionOnlyOnTheTableThatItAskedAbout(t *testing.T) {
+	expectNoChangeIfReplacedAtThePrompt(t, "retain", scans, "--column", "at", "--keep", "1h")
+}
+
+func expectNoChangeIfReplacedAtThePrompt(t *testing.T, args ...string) {
 	s := start(t, up.Config{Nodes: 1}, table.EpochLength, 0)
 	s.append(scan{N: 1})
-	cmd := exec.CommandContext(t.Context(), cluster.Binary(t), "delete", scans, "--where", "n>0", "--dir", s.dir)
+	cmd := exec.CommandContext(t.Context(), cluster.Binary(t), append(args, "--dir", s.dir)...)
 	in, out := must(cmd.StdinPipe()), bufio.NewReader(must(cmd.StderrPipe()))
 	must(0, cmd.Start())
 	must(out.ReadString('?'))
