@@ -63,9 +63,15 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 type Retention struct {
 	Column string `json:"column"`
 	Keep   string `json:"keep"`
+	// Generation is as in Delete. A table's description leaves it empty.
+	Generation string `json:"-"`
 }
 
 // SetRetention sets a table's rule, or with nil turns it off.
 func (c *Client) SetRetention(ctx context.Context, table string, rule *Retention) (Table, error) {
-	return c.alter(ctx, Table{Name: table}, http.MethodPatch, "", map[string]any{"retention": rule})
+	t := Table{Name: table}
+	if rule != nil {
+		t.Generation = rule.Generation
+	}
+	return c.alter(ctx, t, http.MethodPatch, "", map[string]any{"retention": rule})
 }

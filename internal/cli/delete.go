@@ -62,10 +62,13 @@ func (s *Session) countRows(ctx context.Context, name string, d client.Delete) (
 
 // SetRetention sets a table's rule, or with nil turns it off. It asks first as Delete does.
 func (s *Session) SetRetention(ctx context.Context, name string, rule *client.Retention, consent Consent) error {
-	if rule != nil {
-		if err := s.ask(consent, "Remove the rows of %s whose %s is older than %s, now and from now on?", name, rule.Column, rule.Keep); err != nil {
-			return err
+	return s.Alter(ctx, name, func(t client.Table) (client.Table, error) {
+		if rule != nil {
+			if err := s.ask(consent, "Remove the rows of %s whose %s is older than %s, now and from now on?", name, rule.Column, rule.Keep); err != nil {
+				return t, err
+			}
+			rule.Generation = t.Generation
 		}
-	}
-	return s.showTable(s.Client.SetRetention(ctx, name, rule))
+		return s.Client.SetRetention(ctx, name, rule)
+	})
 }
