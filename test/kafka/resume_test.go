@@ -1,0 +1,38 @@
+package kafka
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/turntable-db/turntable/test/cluster"
+)
+
+// The restored table knows an earlier end of the stream, and the producer will never send what lay between.
+func TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches(t *testing.T) {
+	s := start(t, 1)
+	dir, info := s.Config().Dir, s.Info()
+	backup := filepath.Join(t.TempDir(), "backup")
+	command := func(args ...string) {
+		if out, err := exec.Command(cluster.Binary(t), append(args, "--dir", dir)...).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v: %s", args[0], err, out)
+		}
+	}
+	c := s.connect(0)
+	id := c.newID()
+	c.send(batch(id, 0, 0, 0)).expect(ok)
+	command("backup", backup)
+	c.send(batch(id, 0, 1, 1)).expect(ok)
+	s.Kill("node-1")
+	command("restore", backup, "--overwrite", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+		"--secret-file", filepath.Join(dir, "secret"))
+	s.Restart("node-1")
+	s.AwaitReady(patience, "node-1")
+
+	c = s.connect(0)
+	c.send(batch(id, 0, 2, 2)).expect(retry)
+	c.send(batch(id, 0, 2, 2), batch(id, 0, 3, 3)).expect(ok, ok)
+	s.connect(0).send(batch(id, 0, 0, 0)).expect(ok)
+	s.connect(0).send(batch(id, 0, 2, 2), batch(id, 0, 3, 3)).expect(ok, ok)
+	s.expectRows(0, 2, 3)
+}
