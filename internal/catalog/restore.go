@@ -58,7 +58,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 			puts = append(puts, put(groupKey(table.Group(g)), encodeGroupHead(head)))
 		}
 	}
-	puts = append(puts, put(idBaseKey, number(uint64(all.LastTable))))
+	puts = append(puts, put(idBaseKey, number(uint64(all.LastTable))), putFormer(everyName, 0, all.Epoch))
 	for key, value := range all.Settings {
 		puts = append(puts, put(settingPrefix+key, value))
 	}

@@ -32,8 +32,8 @@ import (
 )
 
 const (
-	// A table may have lost the stream of an id that is so many epochs old: it may have been restored
-	// from a backup, or its predecessor erased. Younger ids wait for their missing batches.
+	// A table may have lost the stream of an id that is so many epochs old: the note of its
+	// predecessor may have made room for others. Younger ids wait for their missing batches.
 	oldID = table.NameEpochs / 3
 	// gapWait is how long a batch may hold up its connection's answers, if the one before it may be
 	// missing. The producer may need one of those answers before it sends that one.
