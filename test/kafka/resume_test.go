@@ -36,3 +36,15 @@ func TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches(t *testing.T) {
 	s.connect(0).send(batch(id, 0, 2, 2), batch(id, 0, 3, 3)).expect(ok, ok)
 	s.expectRows(0, 2, 3)
 }
+
+// Such a producer was once asked to repeat its first batch on every connection, and so never got any further.
+func TestAnOldProducerThatReconnectsAfterEveryErrorGoesOn(t *testing.T) {
+	s := start(t, 1, "TURNTABLE_EPOCH_LENGTH=100ms")
+	id := s.connect(0).newID()
+	s.connect(0).send(batch(id, 0, 0, 0)).expect(ok)
+	s.awaitForgetting()
+	s.connect(0).send(batch(id, 0, 1, 1)).expect(ok)
+	s.connect(0).send(batch(id, 0, 1, 1)).expect(ok)
+	s.connect(0).send(batch(id, 0, 3, 3)).expect(retry)
+	s.expectRows(0, 1)
+}
