@@ -173,7 +173,7 @@ func (b *Batch) Resume(s Search) bool {
 		b.End(table.Receipt{Version: s.Version, Duplicate: true}, nil)
 	case s.Err != nil && (b.ResumesBefore == 0 || !errors.Is(s.Err, table.ErrSuperseded)):
 		b.End(table.Receipt{Version: s.Head}, s.Err)
-	case b.First.Row() == 0, s.Formers == 0 && (b.previous != nil || s.Age < oldID):
+	case b.First.Row() == 0, s.Formers == 0 && (b.previous != nil || !b.leads || s.Age < oldID):
 	case b.previous == nil && b.leads, b.previous != nil && b.previous.state == acknowledged:
 		b.ResumesBefore = s.Head + 1 // A table that has got its name back knows an earlier end.
 	case b.previous == nil || b.previous.table != b.table:
