@@ -166,6 +166,8 @@ var (
 	invalid   = []*kerr.Error{kerr.InvalidRecord}
 	sendAgain = []*kerr.Error{kerr.KafkaStorageError}
 	retry     = []*kerr.Error{kerr.KafkaStorageError, kerr.RequestTimedOut}
+	// With short epochs, a batch that waits for a missing one may be refused when its epoch closes.
+	afterGap = []*kerr.Error{kerr.RequestTimedOut, kerr.NotLeaderForPartition}
 )
 
 // expect reads one answer for each of its arguments, and returns the last.

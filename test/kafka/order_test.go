@@ -125,14 +125,16 @@ func TestAnExpiredStreamGoesOnAndDoublesNothing(t *testing.T) {
 	s.Restart("node-1")
 	s.AwaitReady(patience, "node-1")
 	s.connect(0).send(first, second).expect(ok, ok)
-	s.connect(0).send(second, second).expect(sendAgain, ok)
+	s.connect(0).send(second, second).expect(ok, ok)
 	s.expectRows(0, 1)
-	s.connect(0).send(delayed, delayed, batch(id, 0, 3, 3)).expect(sendAgain, ok, ok)
+	s.connect(0).send(delayed, delayed, batch(id, 0, 3, 3)).expect(ok, ok, ok)
 
 	// Only a stream that resumes can get near the end of the sequence numbers in a test.
 	last := batch(wrapping, 0, 1<<31-2, 4, 5, 6)
-	s.connect(0).send(last, last, batch(wrapping, 0, 1, 7)).expect(sendAgain, ok, ok)
-	s.connect(0).send(last, last).expect(sendAgain, ok)
+	c = s.connect(0)
+	c.send(last).expect(afterGap)
+	c.send(last, batch(wrapping, 0, 1, 7)).expect(ok, ok)
+	s.connect(0).send(last, last).expect(ok, ok)
 	s.expectRows(0, 1, 2, 3, 4, 5, 6, 7)
 
 	cluster.Eventually(t, patience, func() error { return s.checkpointed() })

@@ -45,6 +45,6 @@ func TestAnOldProducerThatReconnectsAfterEveryErrorGoesOn(t *testing.T) {
 	s.awaitForgetting()
 	s.connect(0).send(batch(id, 0, 1, 1)).expect(ok)
 	s.connect(0).send(batch(id, 0, 1, 1)).expect(ok)
-	s.connect(0).send(batch(id, 0, 3, 3)).expect(retry)
+	s.connect(0).send(batch(id, 0, 3, 3)).expect(afterGap)
 	s.expectRows(0, 1)
 }
