@@ -67,7 +67,7 @@ func literal(columns []client.Column, text string) (string, error) {
 		return "", fmt.Errorf("the value must be one word, or be in single quotes, as in %s. Give each condition its own --where", `"name='O''Neil & Co'"`)
 	case strings.EqualFold(text, "null"):
 		return "", fmt.Errorf("no comparison holds for null. For the text, write %s", quote(text))
-	case slices.ContainsFunc(columns, func(c client.Column) bool { return c.Name == text }):
+	case slices.ContainsFunc(columns, func(c client.Column) bool { return strings.EqualFold(c.Name, text) }):
 		return "", fmt.Errorf("two columns can't be compared. For the text, write %s", quote(text))
 	}
 	return text, nil
