@@ -170,9 +170,11 @@ func TestChangingColumnsCannotFillTheCatalog(t *testing.T) {
 }
 
 // fillEtcd stands for whatever else can fill a catalog, such as another user of the same etcd.
-// It also takes whatever the nodes free, until they have found nothing more for a while.
-func fillEtcd(t *testing.T, etcd pb.KVClient) {
-	for i, lastPut := 0, time.Now(); time.Since(lastPut) < refuseWithin; i++ {
+// It also takes whatever the nodes free, until they have found nothing more for a while. It returns when
+// the catalog last had room.
+func fillEtcd(t *testing.T, etcd pb.KVClient) time.Time {
+	lastPut := time.Now()
+	for i := 0; time.Since(lastPut) < refuseWithin; i++ {
 		_, err := etcd.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "ballast/", i), Value: make([]byte, 256<<10)})
 		if errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) {
 			time.Sleep(50 * time.Millisecond)
@@ -181,6 +183,7 @@ func fillEtcd(t *testing.T, etcd pb.KVClient) {
 		must(t, err)
 		lastPut = time.Now()
 	}
+	return lastPut
 }
 
 func emptyEtcd(t *testing.T, etcd pb.KVClient) {
@@ -189,9 +192,9 @@ func emptyEtcd(t *testing.T, etcd pb.KVClient) {
 }
 
 // toldOfFullCatalog expects every node to refuse writes and give the true reason, and to serve reads.
-func (d *depot) toldOfFullCatalog() {
+func (d *depot) toldOfFullCatalog(since time.Time) {
 	d.t.Helper()
-	d.refused(time.Now())
+	d.refused(since)
 	for _, url := range d.URLs {
 		if _, answer := d.at(url).call(http.MethodPost, "/v1/tables/"+d.table+"/rows", `{"id": -1}`); !strings.Contains(answer, "the catalog is full") {
 			d.t.Errorf("refused with %s", answer)
@@ -204,8 +207,7 @@ func TestAFullCatalogIsNamedAndRecoversByItself(t *testing.T) {
 	t.Parallel()
 	onEveryCatalog(t, func(t *testing.T, d *depot, etcd pb.KVClient) {
 		stop := d.keepWriting()
-		fillEtcd(t, etcd)
-		d.toldOfFullCatalog()
+		d.toldOfFullCatalog(fillEtcd(t, etcd))
 		emptyEtcd(t, etcd)
 		d.resumes()
 		stop()
@@ -222,8 +224,7 @@ func TestAFullCatalogRecoversAfterARestart(t *testing.T) {
 			c := cluster.Start(t, up.Config{CatalogMembers: 3, CatalogQuota: smallQuota})
 			d, config := depotOf(t, c, "scans"), c.Config()
 			d.write(5)
-			fillEtcd(t, etcdOf(t, c))
-			d.toldOfFullCatalog()
+			d.toldOfFullCatalog(fillEtcd(t, etcdOf(t, c)))
 			c.Kill("node-1", "node-2", "node-3")
 			if quota == smallQuota {
 				emptyEtcd(t, etcdOf(t, c))
