@@ -129,8 +129,6 @@
 | A pandas time of 00:30 in Berlin landed in a `timestamp` column as 22:30. So did the same frame saved as Parquet, and such a time in a column of objects whose first had no zone. | an independent check; then by reading | All are refused, as the same time in text always was. `TestArrowTypesConvertOnlyWithoutLoss`, `TestAZoneInParquetIsNotDropped`, `test_times_of_several_zones_in_one_column` |
 | `load` made `12345678901234567.89` a double, from CSV and NDJSON. It also rounded text that came with a Parquet file's floats, and numbers after the first 2 MiB of a pipe. | an independent check; then by reading | A column is a double only if each number reads back the same, and else a decimal or a string, or `load` stops. `TestInference`, `testLoadKeepsEveryValue` |
 | `load` said that a table had a file's rows already, after they had been deleted. | an independent check | It says only that the file was loaded before. `testLoadKeepsEveryValue` |
-| bug | found by | fix |
-| --- | --- | --- |
 | Deleting one of two depots whose batches alternate evicted a node, failed other tables' writes, and left lookups over 100 times slower. Checking a set of row ids was quadratic. | an independent check | A release of roaring whose check is linear. `TestDeletingOneOfTwoAlternatingDepotsDisturbsNoOne`, `TestCloseRunsCostNoMoreThanDistantOnes` |
 | A ping waited while the same peer's other messages were encoded, decoded and handled. | the same | [It no longer does](r3-1-row-sets-and-pings.md), though in a flood it still waits to be scheduled. `TestProbesPassHandlersThatHangAndWhatWaitsForThoseIsBounded`, `TestProbesPassAMessageThatIsBeingEncoded` |
 | Reads of a table with half of its 180 million rows deleted took a node to 1.8 GiB. | an independent check | Readers share the deleted ids, and list a row group's a page at a time. `TestReadersShareTheIDsOfDeletedRows` |
@@ -144,9 +142,14 @@
 | Once librdkafka's producer epoch had wrapped around, all its batches were refused. | an independent check | Epochs are compared the shorter way round, and a batch whose epoch seems over is asked for again. `TestAProducerGoesOnWhereverItsEpochHasGotTo` |
 | kafka-go could not write with an `append` token, since listing all topics needed `read`. | an independent check with real producers | A token is shown the tables that it may append to. `TestATokenIsShownTheTopicsThatItMayWriteTo`, and kafka-go in `make test-kafka` |
 | librdkafka doubles records when others time out or are too large while an answer is lost. | the same check | **Not ours to fix:** it [does so with Kafka too](r3-1-kafka-repeats.md). The Kafka page names the settings that avoid it. |
-| A holder whose GETs failed while its PUTs worked kept its turn, because a PUT cleared it of suspicion. | an independent check | Reads and writes are [watched apart](r3-2-one-machine.md#the-store). `bug-a-holder-whose-reads-fail-keeps-its-turn`, `TestAWorkingDirectionDoesNotExcuseTheOther` |
-| A refused rename took its whole swap with it, so renames in a loop stopped the group's other tables. | an independent check | It has a swap of its own, and never two in a row. `TestRefusedRenamesCostOtherWritesAtMostEveryOtherSwap` |
+| A holder whose GETs failed while its PUTs worked kept its turn, because a PUT cleared it of suspicion. | an independent check | Reads and writes are [watched apart](r3-2-one-machine.md#the-store). `bug-a-holder-whose-reads-fail-keeps-its-turn`, `TestAWorkingDirectionDoesNotExcuseTheOther`, and on real processes `TestWritesGoOnWhenTheHolderCanWriteToTheStoreButNotReadIt` |
+| A refused rename took its whole swap with it, so renames in a loop stopped the group's other tables. | an independent check | It has a swap of its own, and never two in a row. `TestRefusedRenamesCostOtherWritesAtMostEveryOtherSwap`, and on real processes `TestRefusedRenamesHoldUpNoOtherTable` |
 | When all nodes lost the store, a write that was under way got its 503 after 6 to 7 s. | the independent check's `storeless-roles` | A node that has lost the store gives up its uploads. `24-a-write-is-refused-in-time-when-all-lose-the-store` |
 | A Kafka batch landed twice. Its answer was late, so it was refused, while the next was acknowledged and the one after that failed. The producer then renumbered it. The same gap could make a producer repeat five batches for ever. | the simulator's Kafka producers, seeds 275, 351 and 25 | No batch is acknowledged after a refused one. `TestSeedsWithKafkaProducers` |
 | In classic turns on a slow catalog a write waited over 15 s, with no fault at all. | simulator, seeds 1903, 2875 and 3262, which had been left out | A write that has waited 2.5 s is given to the nodes ahead in the line. The seeds are back. |
 | A write that waited for its own table, or a change behind other changes, was answered only after 20 s. | simulator, whose limit for them had been raised to 35 s | They are answered after 10 s, and the limit is 15 s again. |
+| After a restore that lost some of a Kafka producer's batches, its next batch waited for them for ever. This came with remembering streams for ever. | an independent check, by reading | The lost versions count as a former table of every name. `TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches` |
+| A Kafka producer whose id was 10 epochs old had its first batch refused on every connection. One that reconnects after an error never got further. | `TestRowsAndRejectsStayRightThroughErasureFaultsAnUndropAndARestore` | A batch that follows the stream's end lands at once. `TestAnOldProducerThatReconnectsAfterEveryErrorGoesOn`. After a restore, or once the table's name has passed on, such a producer must still repeat a batch on the same connection. |
+| `turntable retain` set its rule on a table that took the name while the prompt waited. | an independent check, by reading | It describes the table first. `TestTheCommandSetsRetentionOnlyOnTheTableThatItAskedAbout` |
+| `delete --where depot!=Origin` compared with the text, although the table has a column `origin`. | the same | It is refused. `TestAFilterIsReadAsSQLWouldOrRefused` |
+| A token could be named `first`, so its rejects were put down to the operator's token. | an independent check | The name is refused. `TestNoTokenCanTakeTheNameOfTheFirst` |

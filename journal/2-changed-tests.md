@@ -277,3 +277,26 @@ These are as strict as before, or stricter:
 | An added node's Kafka address | As strict. Only that variable is removed. |
 | The simulator's seeds on every core | As strict. The seeds, options and checks are the same, and any failure still fails the test. |
 | `TestCostsAreCountedFromTheEndOfTheWarmUp` | Stricter about the count, and about a start that is too early. It would no longer notice sampling that starts late, which the old lower bound did. |
+
+## Round 3
+
+### An independent check of the fixes to `e278847`
+
+Someone who wrote none of these changes read each against the test before it.
+
+| test | verdict |
+| --- | --- |
+| The independent check starts a restarted part in a process group of its own | As strict. No limit, timing or assertion changed, `up` starts parts in the same way, and the check still kills each by its id at the end. The SIGHUP was no part of any scenario. |
+| PyIceberg's filter in `test/readers/test_model.py` | Stricter. The old query is still checked, and the plain one must now return exactly the model's rows and the nulls of the files that hold floats. It pins a wrong answer of PyIceberg's, which is shown on a table that only PyIceberg has touched. |
+| The full catalog: a revocation answers 200 | As strict. It always did, and an older test demands that. |
+| The full catalog: etcd is filled until nothing is left to free | **It was weaker, and is mended.** The filling ends 5 s after its last put, and the 5 s in which nodes must refuse writes began only then, which made 10. They now begin at the last put, and the tests pass. |
+| `TestARestoreSaysWhenItBringsDeletedRowsBack` passes `--keep-retention` | As strict. Its assertions are the same, and `TestARestoreLeavesRetentionOffAndNamesWhatItUndoes` covers the new default. |
+| The two tests in `test/kafka/order_test.go` that cut a record short | As strict about order: the same answers and rows. The batch now fails before its table is looked up, so a failure after that, for too many values, has no such test. |
+| `test_bad_records_become_rejects_and_fail_no_batch` | Stricter about bad records: no record may fail, where 99 could. **Weaker in one respect:** it was the only test in which a real producer had a batch refused as invalid and went on. A batch can still fail for its size, and in CI only the simulator and hand-made requests go on after a failure. |
+| `FuzzRecords` | Stricter. It demands each value's very bytes, tells a tombstone from an empty value, and no longer lets a parse fail. |
+| `TestControlMessagesOvertakeRowsAndAreNotDroppedForThem` and `FuzzReadFrame` | As strict. The load and the expected order are the same. The first no longer passes its frames through the wire's format, which the new tests of a whole mesh do. |
+| `TestDeletingOneOfTwoAlternatingDepotsDisturbsNoOne` | It skipped under the race detector, without need. It now runs there with every assertion, in 76 s. |
+
+The check changed one test itself, so that change has had no second reader.
+`TestAnExpiredStreamGoesOnAndDoublesNothing` demanded that an old producer's first batch on a connection be asked for again, which was [a bug](2-bugs-found.md#round-3).
+Three such answers must now be acknowledgments. The one batch that follows a gap must still be refused first, and the rows are the same.
