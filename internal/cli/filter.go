@@ -38,6 +38,9 @@ func apiFilters(columns []client.Column, filters []string) (where []string, err 
 // for the node to judge.
 func apiFilter(columns []client.Column, filter string) (string, error) {
 	c := splitFilter(columns, filter)
+	if c.operator != "" && strings.IndexAny(c.value, `'"`) == 0 {
+		return "", fmt.Errorf("in this form the quotes would be part of the value. Write %s%s'text'", c.column, signs[c.operator])
+	}
 	if c.sign == "" {
 		return filter, nil
 	}

@@ -47,7 +47,7 @@ func TestAFilterIsReadAsSQLWouldOrRefused(t *testing.T) {
 		"depot=>5", "depot=<5", "depot!==5", "depot<=>5", "depot< >5", "depot>>5", "depot=~a", "depot~=a", "depot!<5",
 		`depot!="leeds"`, "depot!='leeds", "depot!=leeds'", "depot!=‘leeds’", "depot!=`leeds`",
 		"depot!=", "depot != NULL", "depot!=origin", "depot!=Origin", "depot!=a,b", "depot!=(a)", "depot!=a;", "depot!=a&&origin=b",
-		"depot!=a and origin=b", "depot!='a' or depot='b'", "depot=x.eq.y",
+		"depot!=a and origin=b", "depot!='a' or depot='b'", "depot=x.eq.y", "depot.ne.'leeds'", `depot.ne."leeds"`,
 	} {
 		if got, err := apiFilter(columns, filter); err == nil {
 			t.Errorf("%s became %s", filter, got)
