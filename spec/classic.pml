@@ -18,6 +18,8 @@ hidden byte lands_once, answers_true, no_needless_refusal;
 #define TIMEOUTS 0	/* 1: one swap may time out */
 #endif
 
+inline after_view(n) { skip }
+
 Swap swap[N];
 Swap late;		/* the copy that timed out */
 byte timeouts;

@@ -89,6 +89,22 @@ inline acknowledge(n, set) {
 	skip	/* a step must not end in a loop */
 }
 
+/* Forgets what can never be read again, so that states which differ only in that are one. */
+inline after_view(n) {
+	forwards[n] = (runs(n) -> entitled(n, forwards[n]) : 0);
+	marked[n] = marked[n] & forwards[n];
+	if
+	:: !runs(n) -> with[n] = N; queue[n] = 0; known[n] = 0; known_head[n] = 0; usable[n] = 0; answered = answered | bit(n)
+	:: else
+	fi
+}
+
+/* Heads are only ever compared with the newest. So that one is numbered 1, and all older ones 0. */
+inline renumber_heads() {
+	head = 1;
+	for (k : 0 .. N - 1) { known_head[k] = 0; swap[k].parent = 0 }
+}
+
 inline claim_again(n) {
 	if
 	:: node[n].own.t == 0 -> claim(n, node[n].own)
@@ -112,8 +128,12 @@ inline release(n) {
  */
 inline forward(n, repeat) {
 	with[n] = end_of_line(n);
-	forwards[with[n]] = forwards[with[n]] | bit(n);
-	marked[with[n]] = marked[with[n]] | (orphaned(n) && with[n] != n && (node[n].last != 0 || repeat)) << n
+	if
+	:: runs(with[n]) && (among(members[node[with[n]].seen], n) || node[with[n]].seen < node[n].seen || !has(origin_compare)) ->
+		forwards[with[n]] = forwards[with[n]] | bit(n);
+		marked[with[n]] = marked[with[n]] | (orphaned(n) && with[n] != n && (node[n].last != 0 || repeat)) << n
+	:: else	/* It would never be read. */
+	fi
 }
 
 /* A load brings the group head with it. If that is news, the other table's copy may be stale. */
@@ -184,9 +204,11 @@ end:	do
 			check(one_chain, scratch == 0 || !has(names_follow_head));
 			landed = landed | swap[me].attempts;
 			known[me] = known[me] | swap[me].attempts;
+			renumber_heads();
 			known_head[me] = head
 		:: else ->
 			usable[me] = usable[me] & ~tables_of(swap[me].attempts);
+			known[me] = (has(names_follow_head) -> known[me] & of_tables(usable[me]) : known[me]);
 			learn_from_refusal(me);
 			if
 			:: swap[me].t < head_ticket -> release(me)

@@ -27,6 +27,9 @@ hidden byte one_holder, all_acknowledged, holder_alive, one_chain, tickets_rise,
 #ifndef REPEATS
 #define REPEATS 0	/* messages that arrive twice */
 #endif
+#ifndef PROMPT_ACKS
+#define PROMPT_ACKS 0	/* 1: an acknowledgment arrives in the step that sends it; README.md says why no run is lost */
+#endif
 #define N (FOUNDERS + JOINERS)
 #define MAX_COUNTER 14
 
@@ -95,13 +98,30 @@ inline observe(n, tk) {
 	fi
 }
 
+inline note_ack(n, p, c, counter) {
+	if
+	:: c.t == ticket(counter, n) -> c.answered = c.answered | bit(p); c.acked = c.acked | bit(p)
+	:: c.t != ticket(counter, n) && c.t != 0 && !has(ack_names_ticket) -> c.answered = c.answered | bit(p)
+	:: else
+	fi
+}
+
 /* Ends every step of a node: acknowledges each claim that it need not defer any more. */
 inline answer(n) {
 	for (k : 0 .. N - 1) {
 		scratch = 1;
 		do
 		:: node[n].deferred[k] >= bit(scratch) && !defers(n, ticket(scratch, k)) ->
+#if PROMPT_ACKS
+			if
+			:: among(node[n].deferred[k], scratch) && among(peers(k), n) ->
+				note_ack(k, n, node[k].own, scratch);
+				note_ack(k, n, node[k].renewal, scratch)
+			:: else
+			fi;
+#else
 			node[k].acks[n] = (runs(k) -> node[k].acks[n] | node[n].deferred[k] & bit(scratch) : 0);
+#endif
 			node[n].deferred[k] = node[n].deferred[k] & ~bit(scratch);
 			scratch++
 		:: else -> break
@@ -144,18 +164,10 @@ inline on_claim(n, p, newest, again) {
 	answer(n)
 }
 
-inline note_ack(n, p, c) {
-	if
-	:: c.t == ticket(m, n) -> c.answered = c.answered | bit(p); c.acked = c.acked | bit(p)
-	:: c.t != ticket(m, n) && c.t != 0 && !has(ack_names_ticket) -> c.answered = c.answered | bit(p)
-	:: else
-	fi
-}
-
 inline on_ack(n, p, newest, again) {
 	take(node[n].acks[p], newest, again);
-	note_ack(n, p, node[n].own);
-	note_ack(n, p, node[n].renewal);
+	note_ack(n, p, node[n].own, m);
+	note_ack(n, p, node[n].renewal, m);
 	answer(n)
 }
 
@@ -196,7 +208,8 @@ inline on_view(n) {
 			fi
 		}
 		answer(n)
-	fi
+	fi;
+	after_view(n)
 }
 
 #define several(set) (((set) & ((set) - 1)) != 0)
