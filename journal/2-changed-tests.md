@@ -212,7 +212,7 @@ Someone who made none of these changes compared each with the test before it.
 | test | verdict | what was done |
 | --- | --- | --- |
 | `Backlogged` in `test/sim/watch.go` | **Weaker.** One failed read of a table's index excused any refusal for 15 s, though the documents allow one only once 32 writes wait. A holder that refused when one write waited passed 600 seeds. | The check now demands the 32 as well. That planted bug fails at seed 34, and the real code passes 4,000 seeds. |
-| The two deep searches of `shared.pml` | **Weaker.** Other pairs of writers do not cover the pair that went, and the two that were said to replace `DISSENTERS=1 EVICTIONS=1` were there before. | `EXTRA_CLAIMS=1 EVICTIONS=1 WRITERS=6` is back, with hash compaction, and holds. **The other is still missing**; see [the model's page](../spec/README.md#what-is-left-out). Its third pair, `WRITERS=5`, outgrows 8 GB too. |
+| The two deep searches of `shared.pml` | **Weaker.** Other pairs of writers do not cover the pair that went, and the two that were said to replace `DISSENTERS=1 EVICTIONS=1` were there before. | `EXTRA_CLAIMS=1 EVICTIONS=1 WRITERS=6` is back, with hash compaction, and holds. **The other is still missing**; see [the model's page](../spec/README.md#what-is-left-out). Its third pair, `WRITERS=5`, outgrows 8 GB too. [Both came back in round 3](r3-2-model.md). |
 | `03-holder-paused-with-no-other-commit` | As strict. It still demands the refusal, and now looks for a version after the swap has arrived. | Nothing. |
 | `TestAWriterHearsOfALongTailForAWhile` | As strict, and it now demands the trial swap too. | Nothing. |
 | The draws of a slow catalog, and all seeds | As strict. Only new draws leave out classic turns, and docs/guarantees.md says so. The new kind takes 14 of the 69 draws in 200 that had one fault. | Nothing. |

@@ -5,7 +5,7 @@
  */
 #include "guards.pml"
 
-mtype:guard = { write_generation, confirm_duplicate, same_table, erase_generation, erase_first, free_ever_since };
+mtype:guard = { write_generation, stale_repeat, same_table, erase_generation, erase_first, free_ever_since };
 hidden byte right_table, nothing_dangles, true_answers;
 
 #define OLD 1
@@ -37,7 +37,10 @@ active [2] proctype Write() {
 	do
 	:: atomic {
 		if
-		:: among(holds, id) -> goto duplicate
+		:: among(holds, id) && (current || !has(stale_repeat)) ->
+			/* It is told "duplicate". group.pml shows that the holder's copy is new enough for that. */
+			check(right_table, began != NEW || id == NEW || name == OLD);
+			break
 		:: !among(holds, id) && (current || !has(write_generation)) ->
 			check(right_table, name == id && (id == OLD || began != OLD));
 			holds = holds | bit(id);
@@ -52,16 +55,7 @@ active [2] proctype Write() {
 		:: else -> break
 		fi
 	   }
-	od;
-	goto done;
-duplicate:
-	atomic {
-		if
-		:: name == id || !has(confirm_duplicate) -> check(right_table, began != NEW || id == NEW || name == OLD)
-		:: else
-		fi
-	}
-done:	skip
+	od
 }
 
 active proctype Drop() {

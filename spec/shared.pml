@@ -14,7 +14,8 @@
 mtype:guard = {
 	name_check, batch_check, names_follow_head, repeat_waits_for_swap, try_compare,
 	origin_compare, yield_turn, renewal_waits, follow_the_living, forward_again,
-	since_follows_load, holder_gone, swap_ignores_uploads, handover_ignores_uploads
+	unbroken_follows_head, holder_gone, swap_ignores_uploads, handover_ignores_uploads,
+	trial_first, claim_when_vacant, relieve_unfit
 };
 hidden byte lands_once, answers_true, one_original, origin_alive;
 
@@ -28,7 +29,7 @@ hidden byte lands_once, answers_true, one_original, origin_alive;
 #define SECOND_TABLE 4	/* the attempts that write to table 1 and not to table 0 */
 #endif
 #ifndef EXTRA_CLAIMS
-#define EXTRA_CLAIMS 0	/* a holder renews, an invited node claims, or an origin loses patience early */
+#define EXTRA_CLAIMS 0	/* a holder renews, a node with fewer turns claims, or an origin loses patience early */
 #endif
 #ifndef DISSENTERS
 #define DISSENTERS 0	/* the nodes that think node 0 holds another group, and so pass it over as successor */
@@ -38,6 +39,22 @@ hidden byte lands_once, answers_true, one_original, origin_alive;
 #endif
 #ifndef UPLOADING
 #define UPLOADING 0	/* the attempts that node 0 is still uploading. Its PUT may hang for ever. */
+#endif
+#ifndef TRIALS
+#define TRIALS 0	/* 1: a takeover waits for a trial swap, and is off if another claim comes first */
+#endif
+#ifndef HUNG
+#define HUNG 0		/* the nodes whose swaps and trials are never answered, though they answer their peers */
+#endif
+#ifndef UNFIT
+#define UNFIT 0		/* 1: node 0 may become unfit, and then swaps nothing more */
+#endif
+
+#ifndef CUT_OFF
+#define CUT_OFF 0	/* 1: the one node in VICTIMS stops once both others have seen it evicted; see README.md */
+#endif
+#if (HUNG || UNFIT) && !TRIALS
+#error HUNG and UNFIT need TRIALS
 #endif
 
 #define of_table(t) ((t) -> SECOND_TABLE : 7 & ~SECOND_TABLE)
@@ -57,18 +74,23 @@ byte usable[N];		/* the set of tables whose copy is known to be as of that head 
 Swap swap[N];
 byte landed;		/* the attempts that are in a table */
 byte answered, originals;	/* the attempts told "durable"; of those, told "not a duplicate" */
+byte overtaking[N];	/* 1 + the last ticket when a node began to wait for its trial; 0: it does not wait */
+byte unfit;
 byte extra_claims;
 
 #define unserved(n) (runs(n) && among(WRITERS & ~answered & ~uploading, n))
 #define entitled(n, set) (has(origin_compare) -> (set) & members[node[n].seen] : (set))
 #define oldest(set) (among(set, 0) -> 0 : (among(set, 1) -> 1 : 2))
-#define successor(n) (among(DISSENTERS, n) && (members[node[n].seen] & 6) != 0 -> \
+#define successor(n) ((among(DISSENTERS, n) || unfit) && (members[node[n].seen] & 6) != 0 -> \
 	oldest(members[node[n].seen] & 6) : oldest(members[node[n].seen]))
 #define knows_holder(n) (node[n].last != 0 && (among(members[node[n].seen], node[n].last % N) || !has(follow_the_living)))
 #define end_of_line(n) (knows_holder(n) -> node[n].last % N : (among(IMPATIENT, n) -> n : successor(n)))
 /* Nodes can disagree for good about the successor. So whoever is forwarded to may be it. */
 #define orphaned(n) (has(holder_gone) && !knows_holder(n))
-#define serves(n) (end_of_line(n) == n || orphaned(n))
+#define serves(n) (end_of_line(n) == n || orphaned(n) || overtaking[n] != 0)
+/* A trial takes time, as any step may. So for an ordinary claim it only matters whether it is ever answered. */
+#define passes_trial(n) (!among(HUNG, n) || !has(trial_first))
+#define may_take_over(n) (node[n].renewal.t == 0 && (node[n].last == 0 || node[n].last % N != n))
 #define held_up(n, guard) (n == 0 && uploading != 0 && !has(guard))
 #define may_swap(n) (complete(n, node[n].own) && !node[n].swapping)
 #define asked(n) (node[n].deferred[(n + 1) % N] + node[n].deferred[(n + 2) % N] != 0)
@@ -90,13 +112,28 @@ inline acknowledge(n, set) {
 }
 
 /* Forgets what can never be read again, so that states which differ only in that are one. */
+inline forget_halted(n) {
+	with[n] = N; forwards[n] = 0; marked[n] = 0; queue[n] = 0; overtaking[n] = 0;
+	known[n] = 0; known_head[n] = 0; usable[n] = 0;
+	answered = answered | bit(n)
+}
+
+#define VICTIM (VICTIMS / 2)
+#define victim_unheard (node[(VICTIM + 1) % N].seen > 0 && node[(VICTIM + 2) % N].seen > 0)
+
 inline after_view(n) {
-	forwards[n] = (runs(n) -> entitled(n, forwards[n]) : 0);
+	forwards[n] = entitled(n, forwards[n]);
 	marked[n] = marked[n] & forwards[n];
 	if
-	:: !runs(n) -> with[n] = N; queue[n] = 0; known[n] = 0; known_head[n] = 0; usable[n] = 0; answered = answered | bit(n)
+	:: !runs(n) -> forget_halted(n)
+	:: else
+	fi;
+#if CUT_OFF
+	if
+	:: victim_unheard -> halt(VICTIM); forget_halted(VICTIM); discard(swap[VICTIM])
 	:: else
 	fi
+#endif
 }
 
 /* Heads are only ever compared with the newest. So that one is numbered 1, and all older ones 0. */
@@ -111,6 +148,14 @@ inline claim_again(n) {
 	:: else -> claim(n, node[n].renewal)
 	fi;
 	answer(n)
+}
+
+inline take_over(n) {
+	if
+	:: TRIALS && may_take_over(n) -> overtaking[n] = node[n].last + 1
+	:: !TRIALS && node[n].own.t == 0 -> claim_again(n)
+	:: else
+	fi
 }
 
 /* The second ticket, if any, takes the place of the first. */
@@ -129,18 +174,24 @@ inline release(n) {
 inline forward(n, repeat) {
 	with[n] = end_of_line(n);
 	if
-	:: runs(with[n]) && (among(members[node[with[n]].seen], n) || node[with[n]].seen < node[n].seen || !has(origin_compare)) ->
+	:: (has(origin_compare) -> reaches(n, with[n]) : runs(with[n])) ->
 		forwards[with[n]] = forwards[with[n]] | bit(n);
 		marked[with[n]] = marked[with[n]] | (orphaned(n) && with[n] != n && (node[n].last != 0 || repeat)) << n
-	:: else	/* It would never be read. */
+	:: else
 	fi
 }
 
-/* A load brings the group head with it. If that is news, the other table's copy may be stale. */
-inline load(n, table) {
-	usable[n] = (known_head[n] < head && has(since_follows_load) -> 0 : usable[n]) | bit(table);
+/* A load or a refusal brings the group head with it. If that is news, any copy may be stale. */
+inline observe_head(n) {
+	usable[n] = (known_head[n] < head && has(unbroken_follows_head) -> 0 : usable[n]);
 	known_head[n] = head;
-	known[n] = (has(names_follow_head) -> known[n] & of_tables(usable[n]) | landed & of_table(table) : known[n])
+	known[n] = (has(names_follow_head) -> known[n] & of_tables(usable[n]) : known[n])
+}
+
+inline load(n, table) {
+	observe_head(n);
+	usable[n] = usable[n] | bit(table);
+	known[n] = (has(names_follow_head) -> known[n] | landed & of_table(table) : known[n])
 }
 
 active [N] proctype Writer() {
@@ -161,7 +212,7 @@ end:	do
 	/* A forward from outside the view waits, as a claim does. */
 	:: d_step { runs(me) && entitled(me, forwards[me]) != 0 ->
 		if
-		:: entitled(me, marked[me]) != 0 && node[me].own.t == 0 -> claim_again(me)
+		:: entitled(me, marked[me]) != 0 -> take_over(me)
 		:: else
 		fi;
 		m = entitled(me, forwards[me]);
@@ -172,13 +223,33 @@ end:	do
 		acknowledge(me, m)
 	}
 	:: d_step { runs(me) && queue[me] != 0 && !serves(me) -> queue[me] = 0 }
-	:: d_step { runs(me) && queue[me] != 0 && serves(me) && node[me].own.t == 0 -> claim_again(me) }
+	:: d_step { runs(me) && queue[me] != 0 && serves(me) && node[me].own.t == 0 && passes_trial(me) -> claim_again(me) }
+
+	/* The trial is answered. */
+	:: d_step { overtaking[me] != 0 && passes_trial(me) ->
+		m = overtaking[me] - 1;
+		overtaking[me] = 0;
+		if
+		:: m == node[me].last && may_take_over(me) -> claim_again(me)
+		:: else
+		fi
+	}
+	/* A successor that fails its trial never claims. Only here does a write depend on its origin's timeout. */
+	:: d_step { unserved(me) && !knows_holder(me) && among(HUNG & ~bit(me), with[me]) && has(claim_when_vacant) &&
+			may_take_over(me) && overtaking[me] == 0 ->
+		take_over(me)
+	}
+	/* No message asks a successor to relieve an unfit holder. It works that out, and claims. */
+	:: d_step { runs(me) && unfit && me != 0 && knows_holder(me) && target == 0 && successor(me) == me && has(relieve_unfit) &&
+			may_take_over(me) && overtaking[me] == 0 ->
+		take_over(me)
+	}
 
 	:: d_step { may_swap(me) && serves(me) && among(tables_of(queue[me]) & ~usable[me], 0) -> load(me, 0) }
 	:: d_step { may_swap(me) && serves(me) && among(tables_of(queue[me]) & ~usable[me], 1) -> load(me, 1) }
 
 	:: d_step { may_swap(me) && serves(me) && (queue[me] & of_tables(usable[me])) != 0 &&
-			!held_up(me, swap_ignores_uploads) ->
+			!held_up(me, swap_ignores_uploads) && !among(unfit, me) ->
 		m = entitled(me, queue[me]);
 		scratch = (has(name_check) -> m & namesakes(known[me]) & of_tables(usable[me]) : 0);
 		acknowledge(me, scratch);
@@ -192,7 +263,7 @@ end:	do
 		fi
 	}
 
-	:: d_step { swap[me].t != 0 ->
+	:: d_step { swap[me].t != 0 && !among(HUNG, me) ->
 		node[me].swapping = false;
 		if
 		:: accepts(swap[me]) ->
@@ -207,8 +278,10 @@ end:	do
 			renumber_heads();
 			known_head[me] = head
 		:: else ->
-			usable[me] = usable[me] & ~tables_of(swap[me].attempts);
-			known[me] = (has(names_follow_head) -> known[me] & of_tables(usable[me]) : known[me]);
+			if
+			:: runs(me) -> observe_head(me)
+			:: else
+			fi;
 			learn_from_refusal(me);
 			if
 			:: swap[me].t < head_ticket -> release(me)
@@ -233,11 +306,18 @@ end:	do
 	:: d_step { extra_claims < EXTRA_CLAIMS && runs(n) && (node[n].last != 0 || unserved(n)) && node[n].renewal.t == 0 -> \
 		extra_claims++; claim_again(n) }
 
+/* All that the stopped victim could still have done to the others is to tell them of a write that has landed. */
+#define LATE_ANSWER(n) \
+	:: d_step { CUT_OFF && victim_unheard && unserved(n) && (landed & namesakes(bit(n))) != 0 -> \
+		answered = answered | bit(n); with[n] = N; originals = originals | landed & bit(n) }
+
 active proctype World() {
 	d_step { found() }
 	do
 	MEMBER_STEPS
 	TIMER(0) TIMER(1) TIMER(2)
+	LATE_ANSWER(0) LATE_ANSWER(1) LATE_ANSWER(2)
+	:: d_step { unfit < UNFIT -> unfit = 1 }
 	:: d_step { uploading != 0 -> uploading = 0 }
 	:: atomic { at_rest -> CHECK_AT_REST; break }
 	od

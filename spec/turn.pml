@@ -24,6 +24,9 @@ hidden byte one_holder, all_acknowledged, holder_alive, one_chain, tickets_rise,
 #ifndef EVICTIONS
 #define EVICTIONS 0	/* of dead nodes or, wrongly, of running ones */
 #endif
+#ifndef VICTIMS
+#define VICTIMS 15	/* the set of nodes that may be evicted; a search with one eviction can be split by it */
+#endif
 #ifndef REPEATS
 #define REPEATS 0	/* messages that arrive twice */
 #endif
@@ -63,6 +66,8 @@ byte evictions, repeats, joined;
 
 #define runs(n) among(running, n)
 #define peers(n) (members[node[n].seen] & ~bit(n))
+/* A message is worth keeping unless its receiver has stopped, or has seen its sender evicted. */
+#define reaches(n, to) (runs(to) && (among(members[node[to].seen], n) || node[to].seen < node[n].seen))
 #define awaited(n) (has(forget_fenced) -> peers(n) : peers(n) | members[0] & ~bit(n))
 #define complete(n, c) (c.t != 0 && (awaited(n) & ~c.answered) == 0)
 #define holds(n) (complete(n, node[n].own) || complete(n, node[n].renewal))
@@ -75,7 +80,7 @@ hidden byte k, m, scratch;	/* used within single steps only */
 inline ask(n, whom, tk) {
 	for (k : 0 .. N - 1) {
 		if
-		:: among(whom, k) && runs(k) -> node[k].claims[n] = node[k].claims[n] | bit(counter_of(tk))
+		:: among(whom, k) && (has(strangers_wait) -> reaches(n, k) : runs(k)) -> node[k].claims[n] = node[k].claims[n] | bit(counter_of(tk))
 		:: else
 		fi
 	}
@@ -106,6 +111,15 @@ inline note_ack(n, p, c, counter) {
 	fi
 }
 
+/* The head's ticket is forgotten once no node has a lower one, or can take one. */
+inline forget_head_ticket() {
+	scratch = (SHARED && joined == JOINERS);
+	for (k : 0 .. N - 1) {
+		scratch = scratch && (!runs(k) || node[k].counter >= counter_of(head_ticket) && !lower(node[k].own, head_ticket))
+	}
+	head_ticket = (scratch -> 0 : head_ticket)
+}
+
 /* Ends every step of a node: acknowledges each claim that it need not defer any more. */
 inline answer(n) {
 	for (k : 0 .. N - 1) {
@@ -131,7 +145,8 @@ inline answer(n) {
 	for (k : 0 .. N - 1) {
 		scratch = scratch + (alive(k) && (holds(k) || node[k].swapping))
 	}
-	check(one_holder, scratch <= 1)
+	check(one_holder, scratch <= 1);
+	forget_head_ticket()
 }
 
 /* Takes the oldest or the newest message of a set into m, and leaves it there if it is to repeat. */
@@ -303,7 +318,7 @@ inline join() {
 	running = running | bit(m)
 }
 
-#define EVICT(n) :: d_step { evictions < EVICTIONS && alive(n) -> evict(n) }
+#define EVICT(n) :: d_step { evictions < EVICTIONS && alive(n) && among(VICTIMS, n) -> evict(n) }
 #define MEMBER_STEPS \
 	:: d_step { joined < JOINERS -> join() } \
 	EVICT(0) EVICT(1) EVICT(2) EVICT(3)
