@@ -153,3 +153,4 @@
 | `turntable retain` set its rule on a table that took the name while the prompt waited. | an independent check, by reading | It describes the table first. `TestTheCommandSetsRetentionOnlyOnTheTableThatItAskedAbout` |
 | `delete --where depot!=Origin` compared with the text, although the table has a column `origin`. | the same | It is refused. `TestAFilterIsReadAsSQLWouldOrRefused` |
 | A token could be named `first`, so its rejects were put down to the operator's token. | an independent check | The name is refused. `TestNoTokenCanTakeTheNameOfTheFirst` |
+| After a producer's epoch had gone half way round, a copy of an old batch seemed new and landed again, and a former table's epoch refused a good batch. | the model, `stream.pml` | Only the next epoch counts as new. `TestALateCopyIsNotTakenForANewEpoch`, and the simulator's producers now skip epochs. |

@@ -14,7 +14,7 @@
 mtype:guard = {
 	follows_end, repeat_check, generation_fences, only_leader_fails, name_compare,
 	former_tables, former_fences, only_leader_resumes, resume_in_new_table, resumes_before, head_first,
-	same_name_since, resume_after_wrap
+	same_name_since, resume_after_wrap, only_next_generation, midway_goes_on
 };
 hidden byte lands_once, in_order, no_gap, answers_true, no_needless_refusal, all_served, in_bounds;
 
@@ -50,7 +50,10 @@ hidden byte lands_once, in_order, no_gap, answers_true, no_needless_refusal, all
 #define row_of(p) ((p) % 8)
 #define before(p, q) (generation_of(p) == generation_of(q) -> (p) < (q) : \
 	has(generation_fences) && (GENERATIONS + generation_of(q) - generation_of(p)) % GENERATIONS < GENERATIONS / 2)
-#define follows(p, end) ((p) == (end) || row_of(p) == 0 && generation_of(p) != generation_of(end) && !before(p, end))
+/* Only the next generation is surely new. */
+#define ahead(p, end) (generation_of(p) == generation_of(end) || !has(only_next_generation) || !has(generation_fences) -> !before(p, end) : \
+	generation_of(p) == (generation_of(end) + 1) % GENERATIONS)
+#define follows(p, end) ((p) == (end) || row_of(p) == 0 && generation_of(p) != generation_of(end) && ahead(p, end))
 
 /* The catalog. */
 typedef Table {
@@ -88,7 +91,7 @@ hidden byte k, m;
 #define former(a) tables[1 - named(a.moves)]
 #define holds(t, a) (t.at[a.record] == a.first + 1)
 /* The stream has got beyond the batch's place. */
-#define passed(t, a, since) (t.version > 0 && t.version >= (since) && before(a.first, t.end))
+#define passed(t, a, since) (t.version > 0 && t.version >= (since) && !ahead(a.first, t.end))
 
 inline discard(a) {
 	a.stage = 0; a.record = 0; a.first = 0; a.leads = false; a.heard = false; a.late = false;
@@ -233,8 +236,8 @@ end:	do
 	}
 	:: d_step { me.stage == again && me.record == oldest -> send_again() }
 	:: d_step { me.stage == superseded && me.record == oldest ->
-		check(no_needless_refusal, row_of(me.first) == 0 && has(resume_after_wrap) || !me.leads);
-		asked_before = (row_of(me.first) == 0 -> me.head + 1 : 0);
+		check(no_needless_refusal, has(resume_after_wrap) && (row_of(me.first) == 0 || has(midway_goes_on)) || !me.leads);
+		asked_before = (row_of(me.first) == 0 || me.leads -> me.head + 1 : 0);
 		asked_moves = (asked_before > 0 -> me.moves : 0);
 		send_again()
 	}

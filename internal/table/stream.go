@@ -13,7 +13,7 @@ import (
 // Neither kind of entry is ever forgotten, so a repeat is recognized however late it comes.
 //
 // Places wrap around, so a long stream uses a name again. A write is therefore a repeat only if it
-// starts before the stream's end, and then of the newest landing of its name.
+// is not ahead of the stream's end, and then of the newest landing of its name.
 
 // Place is a row's place in its stream. A sender that gives up on a write leaves a gap that
 // nothing can follow, so it starts a new generation, whose rows are numbered from 0 again.
@@ -44,9 +44,18 @@ func (p Place) Before(q Place) bool {
 	return p != q && (q-p)%rowNumbers < rowNumbers/2
 }
 
+// Ahead reports whether a write that starts at p cannot have landed in a stream that ends at end.
+// Only the next generation is surely new: after thousands, an old one and a new one look alike.
+func (p Place) Ahead(end Place) bool {
+	if p.Generation() != end.Generation() {
+		return p.Generation() == (end.Generation()+1)%generations
+	}
+	return !p.Before(end)
+}
+
 // Follows reports whether a write that starts at p may come right after one that ended at end.
 func (p Place) Follows(end Place) bool {
-	return p == end || p.Row() == 0 && p.Generation() != end.Generation() && !p.Before(end)
+	return p == end || p.Row() == 0 && p.Generation() != end.Generation() && p.Ahead(end)
 }
 
 func (p Place) String() string {

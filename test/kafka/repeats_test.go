@@ -78,10 +78,11 @@ func TestAProducerGoesOnWhereverItsEpochHasGotTo(t *testing.T) {
 	s := start(t, 2)
 	c := s.connect(0)
 	id := c.newID()
-	for i := range 3 {
-		c.send(batch(id, int16(i*16_000), 0, i)).expect(ok)
+	c.send(batch(id, 0, 0, 0)).expect(ok)
+	for i, epoch := range []int16{16_000, 32_000, 0} {
+		c.send(batch(id, epoch, 0, 1+i)).expect(sendAgain)
+		c.send(batch(id, epoch, 0, 1+i)).expect(ok)
 	}
-	c.send(batch(id, 0, 0, 3)).expect(ok)
 	c.send(batch(id, 0, 1, 4)).expect(ok)
 
 	// This epoch seems to be over, and its first name is taken. Only a producer that wants the batch sends it again.
@@ -98,4 +99,19 @@ func TestAProducerGoesOnWhereverItsEpochHasGotTo(t *testing.T) {
 	s.connect(1).send(batch(id, 32_001, 0, 7)).expect(ok)
 	c.send(late).expect(sendAgain)
 	s.expectRows(0, 1, 2, 3, 4, 5, 6, 7)
+}
+
+// Its first copy has landed, and its second has waited in a paused node while the epoch went most of the way round.
+func TestALateCopyIsNotTakenForANewEpoch(t *testing.T) {
+	s := start(t, 2)
+	c := s.connect(0)
+	id := c.newID()
+	late := batch(id, 0, 0, 0)
+	c.send(late).expect(ok)
+	for i, epoch := range []int16{10_000, 20_000} {
+		c.send(batch(id, epoch, 0, 1+i)).expect(sendAgain)
+		c.send(batch(id, epoch, 0, 1+i)).expect(ok)
+	}
+	s.connect(1).send(late).expect(ok)
+	s.expectRows(0, 1, 2)
 }

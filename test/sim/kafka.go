@@ -20,6 +20,9 @@ const (
 	requestTimeout = 3 * time.Second
 )
 
+// epochSteps is how far a producer's epoch may move between two of a partition's batches.
+var epochSteps = []int32{1, 1, 2, 9001, 20001}
+
 // producer sends batches to one partition of a topic.
 type producer struct {
 	*world
@@ -103,7 +106,7 @@ func (p *producer) pump() {
 	if p.draining && p.inFlight == 0 {
 		p.draining, p.sent = false, 0
 		if p.renumber {
-			p.renumber, p.next = false, table.PlaceOf(p.next.Generation()+1, 0)
+			p.renumber, p.next = false, table.PlaceOf(p.next.Generation()+epochSteps[p.rand.IntN(len(epochSteps))], 0)
 			for _, b := range p.waiting {
 				b.first, p.next = p.next, p.next.Plus(rowsInAWrite)
 			}

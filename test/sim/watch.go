@@ -245,7 +245,8 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 		w.violate(ExactlyOnce, "version %d of %s has %+v, which no one sent", r.Version, t.name, landing)
 	case attempt.write.landed != nil:
 		w.violate(ExactlyOnce, "%s is in versions %d and %d of %s", landing.Name, attempt.write.landed.landedIn, r.Version, t.name)
-	case attempt.outcome != 0 && attempt.outcome != commit.Unknown && attempt.outcome != commit.Outdated:
+	case attempt.outcome != 0 && attempt.outcome != commit.Unknown && attempt.outcome != commit.Outdated &&
+		(attempt.outcome != commit.Superseded || attempt.write.batch == nil): // Its producer is asked to send that again.
 		w.violate(TrueAnswers, "attempt %v of %s lands after outcome %d", attempt.id, landing.Name, attempt.outcome)
 	case r.Kind == table.Append && (attempt.generation != t.root.Generation || t.root.Dropped != 0 ||
 		attempt.lastField != 0 && attempt.lastField != t.root.LastField):

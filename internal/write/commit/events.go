@@ -155,7 +155,7 @@ func (e *Entry) lengthensTail() bool {
 
 func (e *Entry) namesTable() bool { return e.Change.Name != "" || e.Change.Releases() != "" }
 
-// Outcome is how an attempt ended. All but Landed, Unknown and Outdated mean that it will never land.
+// Outcome is how an attempt ended. All but Landed, Unknown, Outdated and a stream's Superseded mean that it will never land.
 type Outcome uint8
 
 // The outcomes. Their numbers are part of the peer protocol.

@@ -55,7 +55,7 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 	}
 	// These would wait as long on any other node. An answer keeps their origin from taking the turn for them.
 	serving := g.turns.holding() && g.membership == active && g.roles.fit(g.Self) && g.catalogWait() < member.StuckAfter
-	if repeated && (serving || from == g.Self) {
+	if repeated && (serving || from == g.Self || g.Mode == Classic) {
 		g.reply(from, blocked)
 	}
 	return needsLoad

@@ -97,7 +97,7 @@ func (j *judge) onRepeat(w *waiting) ruling {
 		if end, known = j.index.findEnd(name.End(), &w.end); !known {
 			return ruling{action: lookUp, name: name.End()}
 		}
-		if end.Version < max(w.ResumesBefore, 1) || !name.Place().Before(end.End()) {
+		if end.Version < max(w.ResumesBefore, 1) || name.Place().Ahead(end.End()) {
 			return ruling{}
 		}
 	}
@@ -129,7 +129,7 @@ func (j *judge) onAppend(w *waiting) ruling {
 }
 
 // inOrder reports whether a stream's write may land next. onRepeat has found the stream's end,
-// and that the write does not start before it.
+// and that the write is ahead of it.
 func (j *judge) inOrder(w *waiting) bool {
 	first := w.Write.Name.Place()
 	if end, chosen := j.ends[w.Write.Name.Key]; chosen {

@@ -54,7 +54,7 @@ type attempt struct {
 	Entry
 	state       attemptState
 	began, sent time.Duration
-	// blocked: the node that it now goes to has said that it waits for its own table.
+	// blocked: a node has said, since it last moved, that it waits for its own table.
 	blocked bool
 }
 
@@ -128,7 +128,7 @@ func (o *outbox) hear(from table.Incarnation, results []Result) {
 		switch a := o.find(r.Attempt); {
 		case a == nil || a.state == unexposed && from != o.Self:
 		case r.Outcome == Blocked:
-			a.blocked = a.blocked || from == o.to
+			a.blocked = true
 		default:
 			assert(r.Outcome != Landed || a.state == exposed, "only an exposed attempt lands")
 			o.answer(a, r)
@@ -172,7 +172,7 @@ func (o *outbox) giveUp() (ended []table.Attempt) {
 // message lost, so repeats thin out.
 func (o *outbox) overdue() (due []*attempt) {
 	for _, a := range o.attempts {
-		if o.since(a.sent) >= max(resendAfter, a.sent-max(a.began, o.moved)) {
+		if o.since(a.sent) >= min(max(resendAfter, a.sent-max(a.began, o.moved)), patience) {
 			due = append(due, a)
 		}
 	}

@@ -16,7 +16,7 @@
 // the new table, on that same evidence that no earlier batch is still to come.
 //
 // librdkafka starts hundreds of epochs a second while its records time out, and they wrap around. So a
-// batch whose epoch seems to be over may be one that the producer gave up long ago, or its newest.
+// batch of any other epoch than its stream's, or the next, may be one that the producer gave up long ago, or its newest.
 // The node asks for it again, which only a producer that still wants it will do.
 //
 // A batch goes through Join, Route, maybe Resume, and Begin, one batch after another. It may End at
@@ -236,7 +236,7 @@ func (b *Batch) Tell() (version uint64, err error) {
 	case b.err == nil && (!orphan || b.numbered): // A numbered batch would land twice if it were sent again.
 		b.state = acknowledged
 		return b.version, nil
-	case superseded && b.First.Row() == 0:
+	case superseded && (b.First.Row() == 0 || first && b.leads):
 		b.stream.superseded = b
 	case b.err == nil, superseded && !first, Fails(b.err) && b.stream != nil && (orphan || !b.leads):
 	default:
