@@ -97,6 +97,8 @@ type Batch struct {
 	// leads: by the time it is told, the producer has had answers to all earlier batches.
 	leads    bool
 	numbered bool // by this connection
+	// moved: its topic has had other tables, so its generation may have begun in one that does not know of the others.
+	moved bool
 	// ResumesBefore is for its write; see commit.Entry.
 	ResumesBefore uint64
 
@@ -167,6 +169,7 @@ type Search struct {
 
 // Resume decides whether the batch may land wherever its table's stream ends. It reports false if it has ended instead.
 func (b *Batch) Resume(s Search) bool {
+	b.moved = s.Formers > 0
 	switch {
 	case s.Version != 0:
 		b.table = 0 // It may be in any of them.
@@ -236,7 +239,7 @@ func (b *Batch) Tell() (version uint64, err error) {
 	case b.err == nil && (!orphan || b.numbered): // A numbered batch would land twice if it were sent again.
 		b.state = acknowledged
 		return b.version, nil
-	case superseded && (b.First.Row() == 0 || first && b.leads):
+	case superseded && (b.First.Row() == 0 || first && b.leads && b.moved):
 		b.stream.superseded = b
 	case b.err == nil, superseded && !first, Fails(b.err) && b.stream != nil && (orphan || !b.leads):
 	default:
