@@ -9,6 +9,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -174,6 +175,11 @@ func bearer(r *http.Request) string {
 		return ""
 	}
 	return strings.TrimLeft(token, " ")
+}
+
+// clientOf returns who is charged for what a request holds.
+func clientOf(r *http.Request) limit.Client {
+	return limit.Client{Token: bearer(r), Table: r.PathValue("table")}
 }
 
 // tableName returns the table in the request's path.

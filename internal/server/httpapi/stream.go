@@ -32,10 +32,10 @@ type stream struct {
 // newStream also returns the context for all that the response needs. Whatever is taken with
 // it is given up if the client stalls while others wait.
 func newStream(w http.ResponseWriter, r *http.Request) (context.Context, *stream) {
-	ctx, request := limit.WithRequest(r.Context(), bearer(r), func() {
+	request := &limit.Request{Abort: func(error) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // fails only on a closed connection
-	})
-	return ctx, &stream{w: w, r: r, request: request}
+	}}
+	return limit.WithRequest(r.Context(), clientOf(r), request), &stream{w: w, r: r, request: request}
 }
 
 // describe sets the headers.

@@ -22,8 +22,8 @@ func (c *crowd) add(ctx context.Context, l *Limit, token string, clients int, ea
 	for range clients {
 		c.Go(func() {
 			broken := make(chan struct{})
-			ctx, r := WithRequest(ctx, token, func() { close(broken) })
-			release, err := l.Await(ctx, 1)
+			r := &Request{Abort: func(error) { close(broken) }}
+			release, err := l.Await(WithRequest(ctx, Client{Token: token}, r), 1)
 			if err != nil {
 				return
 			}
@@ -53,7 +53,7 @@ func withCrowd(t *testing.T, test func(ctx context.Context, l *Limit, c *crowd))
 		test(ctx, l, c)
 		cancel()
 		c.Wait()
-		if len(l.holders)+len(l.waiters)+len(l.queues) > 0 || !l.free.TryAcquire(4) {
+		if len(l.room.revocable)+len(l.room.waiting)+len(l.room.clients)+len(l.room.tokens) > 0 || l.Held() != 0 {
 			t.Error("something was not given back")
 		}
 	})
@@ -89,8 +89,7 @@ func TestASlowClientKeepsItsPlace(t *testing.T) {
 func TestOneTokensQueueDoesNotHoldUpAnotherToken(t *testing.T) {
 	withCrowd(t, func(ctx context.Context, l *Limit, c *crowd) {
 		c.add(ctx, l, "a", 1000, time.Hour)
-		ctx, _ = WithRequest(ctx, "b", nil)
-		release, err := l.Take(ctx, 1)
+		release, err := l.TakeFor(ctx, Client{Token: "b"}, 1)
 		if err != nil {
 			t.Error(err)
 			return

@@ -8,37 +8,36 @@ import (
 	"time"
 )
 
-// StalledAfter is how long one piece of a response must have waited for its client before
-// the request gives way to others. It outlasts a lost packet, and leaves a waiter time to
-// be served within its own limit.
+// StalledAfter is how long a request must have waited for its client before it gives way to
+// others. It outlasts a lost packet, and leaves a waiter time to be served within its own limit.
 const StalledAfter = time.Second
 
 // ErrStalled ends a request that has had to give way.
 var ErrStalled = errors.New("the client stopped reading while other requests waited")
 
-// Request is a response that is being sent, at a pace that its client decides.
+// Request is something that lasts as long as its client likes: a response that is being sent, a body
+// that is arriving, or a connection.
 type Request struct {
-	token   string
-	abort   func()
+	// Abort ends it from outside its own goroutine. It is called at most once, under a Limit's lock,
+	// so it must neither block nor use that Limit.
+	Abort   func(cause error)
 	aborted atomic.Bool
 
-	mu      sync.Mutex
-	sending time.Time // since when; zero between pieces
+	mu    sync.Mutex
+	since time.Time // when it began to wait for its client, or zero
 }
 
-type requestKey struct{}
+type holdKey struct{}
 
-// WithRequest returns a context with which all that is taken belongs to a new Request. abort
-// must make a blocked Send fail, without blocking itself. It is called at most once, and only
-// during a Send.
-func WithRequest(ctx context.Context, token string, abort func()) (context.Context, *Request) {
-	r := &Request{token: token, abort: abort}
-	return context.WithValue(ctx, requestKey{}, r), r
+// WithRequest returns a context with which all that is taken is charged to c, and belongs to r,
+// which may be nil. Since only a Send stalls, r is aborted only during one.
+func WithRequest(ctx context.Context, c Client, r *Request) context.Context {
+	return context.WithValue(ctx, holdKey{}, Hold{Client: c, Request: r})
 }
 
-func requestOf(ctx context.Context) *Request {
-	r, _ := ctx.Value(requestKey{}).(*Request)
-	return r
+func holdOf(ctx context.Context) *Hold {
+	h, _ := ctx.Value(holdKey{}).(Hold)
+	return &h
 }
 
 // Send calls send, which passes a small piece of the response to the client. Once the request
@@ -47,39 +46,44 @@ func (r *Request) Send(send func() error) error {
 	if r.aborted.Load() {
 		return ErrStalled
 	}
-	r.setSending(time.Now())
+	r.WaitsSince(time.Now())
 	err := send()
-	if r.setSending(time.Time{}); r.aborted.Load() {
+	r.WaitsSince(time.Time{})
+	if r.aborted.Load() {
 		return ErrStalled
 	}
 	return err
 }
 
-func (r *Request) setSending(since time.Time) {
+// WaitsSince says when the client last made progress. Zero means that nothing waits for the client.
+func (r *Request) WaitsSince(since time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sending = since
+	r.since = since
 }
 
-// blockedFor returns how long the current Send has taken. The request may be nil.
-func (r *Request) blockedFor() time.Duration {
+// silence returns how long the request has been waiting for its client. It may be nil.
+func (r *Request) silence(now time.Time) time.Duration {
 	if r == nil {
 		return 0
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.sending.IsZero() {
-		return 0
-	}
-	return time.Since(r.sending)
+	return r.silenceLocked(now)
 }
 
-// abortIfStalled reports whether the request has been aborted, now or before.
-func (r *Request) abortIfStalled() bool {
+func (r *Request) silenceLocked(now time.Time) time.Duration {
+	if r.since.IsZero() {
+		return 0
+	}
+	return max(now.Sub(r.since), 0)
+}
+
+// abortAfter aborts the request if it has been silent so long. The lock keeps a Send from ending meanwhile.
+func (r *Request) abortAfter(silence time.Duration, cause error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.sending.IsZero() && time.Since(r.sending) >= StalledAfter && !r.aborted.Swap(true) {
-		r.abort()
+	if r.silenceLocked(time.Now()) >= silence && !r.aborted.Swap(true) {
+		r.Abort(cause)
 	}
-	return r.aborted.Load()
 }

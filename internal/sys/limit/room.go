@@ -1,0 +1,162 @@
+package limit
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+// largeHold is the size above which a hold that cannot wait must leave a quarter of the room free.
+// Otherwise a backlog of large bodies would lock out the small ones of the same client.
+const largeHold = 256 << 10
+
+// Room decides who gets how much of one thing. It has no lock, clock or goroutine: Limit adds those.
+type Room struct {
+	// Size is what all may fill. Beyond it there is Spare for those that are not large holders.
+	Size, Spare int64
+
+	// The ledger counts what is waited for as well as what is held.
+	Ledger
+	used      int64
+	revocable map[*Hold]struct{}
+	waiting   []*Hold // by turn
+	turn      int64   // of the last waiter that was served
+}
+
+// Hold is one client's part of a room. It must be resized to 0 in the end.
+type Hold struct {
+	Client Client
+	// Request lets the hold be taken back. It may be nil.
+	Request *Request
+
+	n       int64
+	turn    int64
+	granted chan struct{}
+}
+
+// fits reports whether there is room for more, of which the ledger does not yet know about unknown.
+func (r *Room) fits(c Client, more, unknown, size int64) bool {
+	return r.used == 0 || r.used+more <= size || r.used+more <= size+r.Spare && !r.Large(c, unknown)
+}
+
+// Resize lets h hold n in all, and reports whether it could. To make room it may take back other
+// holds, whose requests the caller must then abort, whatever the outcome.
+func (r *Room) Resize(now time.Time, h *Hold, n int64) (ok bool, revoked []*Request) {
+	size, more := r.Size, n-h.n
+	if n > largeHold {
+		size = max(size-size/4, 2*n) // The largest of all are let in nearly alone.
+	}
+	for more > 0 && !r.fits(h.Client, more, more, size) {
+		victim := r.victim(now, h, n)
+		if victim == nil {
+			return false, revoked
+		}
+		r.set(victim, 0)
+		revoked = append(revoked, victim.Request)
+	}
+	r.set(h, n)
+	return true, revoked
+}
+
+// victim chooses who gives way so that h can grow to n: of the token that holds most, the request whose
+// client has been silent longest. Several clients may share a token, so h's own token gives way too.
+// But large bodies that are all arriving must not end one another, or none might ever finish.
+func (r *Room) victim(now time.Time, h *Hold, n int64) (victim *Hold) {
+	wanted := r.Token(h.Client.Token) + n - h.n
+	var most int64
+	var longest time.Duration
+	for other := range r.revocable {
+		held, silent := r.Token(other.Client.Token), other.Request.silence(now)
+		own := other.Client.Token == h.Client.Token && other != h
+		if (held > wanted || own && (n <= largeHold || silent >= StalledAfter)) && (held > most || held == most && silent > longest) {
+			victim, most, longest = other, held, silent
+		}
+	}
+	return victim
+}
+
+func (r *Room) set(h *Hold, n int64) {
+	r.Add(h.Client, n-h.n)
+	r.used += n - h.n
+	h.n = n
+	r.track(h)
+}
+
+func (r *Room) track(h *Hold) {
+	switch {
+	case h.Request == nil:
+	case h.n == 0:
+		delete(r.revocable, h)
+	case r.revocable == nil:
+		r.revocable = map[*Hold]struct{}{h: {}}
+	default:
+		r.revocable[h] = struct{}{}
+	}
+}
+
+// ask gives h its n if it can, and otherwise puts it in the queue. Its turn lies as far ahead as its
+// client already holds or waits for, as in start-time fair queueing. So a token with a thousand
+// requests is served no more often than a token with one.
+func (r *Room) ask(h *Hold, n int64) (granted bool) {
+	large := r.Large(h.Client, n)
+	if (len(r.waiting) == 0 || !large) && r.fits(h.Client, n, n, r.Size) {
+		r.set(h, n)
+		return true
+	}
+	r.Add(h.Client, n)
+	h.n, h.turn = n, r.turn+r.clients[h.Client]
+	if large {
+		h.turn = r.turn + r.Token(h.Client.Token)
+	}
+	behind := sort.Search(len(r.waiting), func(i int) bool { return r.waiting[i].turn > h.turn })
+	r.waiting = slices.Insert(r.waiting, behind, h)
+	return false
+}
+
+// next grants the first waiter's hold and returns it, if there is room.
+func (r *Room) next() *Hold {
+	if len(r.waiting) == 0 || !r.fits(r.waiting[0].Client, r.waiting[0].n, 0, r.Size) {
+		return nil
+	}
+	h := r.waiting[0]
+	r.waiting[0], r.waiting = nil, r.waiting[1:]
+	r.used, r.turn = r.used+h.n, h.turn
+	r.track(h)
+	return h
+}
+
+// giveUp takes h out of the queue, unless it has been granted meanwhile.
+func (r *Room) giveUp(h *Hold) (waited bool) {
+	i := slices.Index(r.waiting, h)
+	if i >= 0 {
+		r.waiting = slices.Delete(r.waiting, i, i+1)
+		r.Add(h.Client, -h.n)
+	}
+	return i >= 0
+}
+
+// stalled returns as many requests whose clients have stalled as the waiters need, the longest stalled first.
+func (r *Room) stalled(now time.Time) (stalled []*Request) {
+	var wanted int64
+	for _, h := range r.waiting {
+		// A read fetches ahead. If its own client is not reading, it loses nothing by waiting.
+		if h.Request.silence(now) < lookEvery {
+			wanted += h.n
+		}
+	}
+	var holds []*Hold
+	for h := range r.revocable {
+		if h.Request.aborted.Load() {
+			wanted -= h.n // on its way back
+		} else if h.Request.silence(now) >= StalledAfter {
+			holds = append(holds, h)
+		}
+	}
+	sort.Slice(holds, func(i, j int) bool { return holds[i].Request.silence(now) > holds[j].Request.silence(now) })
+	for _, h := range holds {
+		if wanted > 0 {
+			stalled, wanted = append(stalled, h.Request), wanted-h.n
+		}
+	}
+	return stalled
+}
