@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/turntable-db/turntable/internal/sys/delay"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -30,10 +31,16 @@ const (
 	readPatience = 4 * time.Second
 	retryPause   = 50 * time.Millisecond
 
+	// Calls made for clients may hold clientCalls places at once, so that swaps do not queue behind them in the
+	// catalog. More are spare for clients that hold few. A list of all tables takes all the places.
+	clientCalls = 16
+
 	// rememberedIDBytes allows for the longest name, and the cache's own bookkeeping.
 	rememberedIDBytes = 256
 	maxRememberedIDs  = 1 << 15
 )
+
+var errQueued = fmt.Errorf("%w: the catalog has not answered this client's earlier requests", table.ErrUnavailable)
 
 // Config says where the catalog is.
 type Config struct {
@@ -58,6 +65,7 @@ type Client struct {
 	router   *router
 	revision atomic.Int64 // the highest seen
 	barriers barriers
+	calls    *limit.Limit
 	// tokenPage is a guess at the value of tokenPageKey.
 	tokenPage atomic.Uint64
 	// ids remembers which id each name led to. It is only a guess, which every read checks.
@@ -76,6 +84,7 @@ func Open(c Config) (*Client, error) {
 	}
 	client := &Client{config: c, router: r, ids: lru.New[string, table.ID](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes})}
 	client.room.creating = make(chan struct{}, maxCreations)
+	client.calls = limit.New(clientCalls, readPatience, errQueued).SetSize(clientCalls, clientCalls+clientCalls/2)
 	if c.Held {
 		client.Hold(errStarting)
 	}
@@ -132,6 +141,11 @@ func (c *Client) travel() { delay.Sleep(c.config.Latency / 2) }
 // retry sends a transaction that is safe to repeat until it gets an answer.
 func (c *Client) retry(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	deadline := time.Now().Add(readPatience)
+	ctx, release, err := c.awaitTurn(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	for {
 		resp, err := c.txn(ctx, min(callTimeout, time.Until(deadline)), req)
 		if err == nil || ctx.Err() != nil || c.barriers.rewound.Load() != nil || errors.Is(err, errWrongPassword) || errors.Is(err, errFull) ||
@@ -140,6 +154,18 @@ func (c *Client) retry(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse
 		}
 		time.Sleep(retryPause)
 	}
+}
+
+// awaitTurn takes n places if ctx is a client's. Calls with the context that it returns need no more.
+func (c *Client) awaitTurn(ctx context.Context, n int64) (_ context.Context, release func(), err error) {
+	client := limit.ClientOf(ctx)
+	if client == (limit.Client{}) {
+		return ctx, func() {}, nil
+	}
+	if release, err = c.calls.TakeFor(ctx, client, n); err != nil {
+		return nil, nil, errQueued
+	}
+	return limit.WithRequest(ctx, limit.Client{}, nil), release, nil
 }
 
 // do applies operations that are safe to repeat, atomically.

@@ -239,6 +239,11 @@ func (c *Client) AllTables(ctx context.Context) ([]table.Snapshot, error) {
 }
 
 func (c *Client) list(ctx context.Context, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
+	ctx, release, err := c.awaitTurn(ctx, clientCalls)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	keys := getAll(rootPrefix)
 	keys.GetRequestRange().KeysOnly = true
 	resp, err := c.do(ctx, keys)

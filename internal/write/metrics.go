@@ -68,7 +68,6 @@ func newMetrics(s *Service) *metrics {
 		return held
 	})
 	gauge("turntable_epoch", "The cluster's epoch.", func() int { return int(s.Epoch()) })
-	gauge("turntable_writes_in_progress", "Writes admitted and not yet answered.", s.limiter.InProgress)
 	gauge("turntable_ready", "1 while this node takes writes.", func() int {
 		if s.Ready() == nil {
 			return 1

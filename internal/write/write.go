@@ -28,7 +28,6 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write/admission"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
@@ -48,8 +47,6 @@ type Config struct {
 	Look func(context.Context) error
 	// Requests returns how many PUT-priced requests the process has made, for any purpose.
 	Requests func() uint64
-	// Unread returns how long clients are queueing before the node even reads their requests.
-	Unread func() time.Duration
 	// Share is told of writes as they become durable. It must not block.
 	Share func([]table.Copy)
 
@@ -64,7 +61,6 @@ type Service struct {
 	started time.Time
 	metrics *metrics
 
-	limiter admission.Limiter
 	schemas *Schemas
 	notices notices
 	formers *lru.Cache[tenure, map[table.ID]table.Epoch]
@@ -102,7 +98,6 @@ func New(ctx context.Context, c Config) *Service {
 	s.status.Store(new(member.Status))
 	s.refusal.Store(new(s.machine.Ready()))
 	s.report.Store(new(Report))
-	s.limiter.Slack = upload.SlowestGap(c.Upload.Budget)
 	s.metrics = newMetrics(s)
 	handle(s, mesh.Commits, func(_ string, p *pb.CommitMessage) (commit.Envelope, error) { return commit.EnvelopeFromProto(p) })
 	handle(s, mesh.Fitness, func(_ string, p *pb.FitnessMessage) (machine.Notice, error) { return machine.NoticeFromProto(p) })
@@ -161,7 +156,6 @@ func (s *Service) Report() *Report { return s.report.Load() }
 
 // Throttled says that the store has told this node to slow down.
 func (s *Service) Throttled() {
-	s.limiter.Throttled(time.Now())
 	s.post(machine.Throttled{})
 }
 
@@ -173,26 +167,6 @@ func (s *Service) Drain() {
 
 // Draining reports whether Drain has been called.
 func (s *Service) Draining() bool { return s.draining.Load() }
-
-// Screen says whether to take on a client's next write. A door calls it once for each, as soon as it
-// knows the client, since that is when refusing is cheapest. client is its token, or any other identity.
-func (s *Service) Screen(client string) error {
-	if err := s.Ready(); err != nil {
-		return err
-	}
-	return s.limiter.Screen(time.Now(), s.config.Unread(), client)
-}
-
-// Admit reserves room for a client's write with a body of this size, until release is called.
-func (s *Service) Admit(client string, bytes int64) (release func(), err error) {
-	if err := s.Ready(); err != nil {
-		return nil, err
-	}
-	if err := s.limiter.Admit(client, bytes); err != nil {
-		return nil, err
-	}
-	return func() { s.limiter.Release(client, bytes) }, nil
-}
 
 // Write is one write that a door has parsed.
 type Write struct {
@@ -237,7 +211,6 @@ func (s *Service) Append(w Write) (table.Receipt, error) {
 	receipt, err := s.submit(a)
 	if err == nil {
 		ended := time.Since(s.started)
-		s.limiter.Finished(ended - began)
 		s.metrics.wrote(&w, receipt, a.Uploaded-began, ended-a.Uploaded)
 	} else if errors.Is(err, table.ErrStale) {
 		s.schemas.Forget(w.TableName)

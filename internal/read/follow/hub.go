@@ -95,7 +95,8 @@ func New(c Config) *Hub {
 	with := promauto.With(c.Registerer)
 	h := &Hub{
 		config: c, tables: map[table.ID]*followedTable{},
-		memory: limit.New(followersBytes, followerWait, errTooMany), catchUps: limit.New(maxCatchingUp, 0, nil),
+		memory:    limit.New(followersBytes, followerWait, errTooMany).SetSize(followersBytes, followersBytes/16),
+		catchUps:  limit.New(maxCatchingUp, 0, nil),
 		advancing: semaphore.NewWeighted(maxAdvancing), feedMemory: semaphore.NewWeighted(feedsBytes),
 		followers: with.NewGauge(prometheus.GaugeOpts{Name: "turntable_followers", Help: "Open reads with follow=true."}),
 		encoded: with.NewCounter(prometheus.CounterOpts{

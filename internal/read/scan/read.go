@@ -9,6 +9,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -92,7 +93,8 @@ func (c *cursor) read(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := part.decode(reader, c.pass); err != nil {
+		limit.Yield(ctx)
+		if err := part.decode(reader, func(b *rows.Batch) error { return c.pass(ctx, b) }); err != nil {
 			return err
 		}
 		if version, next := part.end(); next > c.next {
@@ -125,8 +127,9 @@ func (p *part) decode(reader *rows.Reader, each func(*rows.Batch) error) error {
 }
 
 // pass yields the rows of a rows.Reader's batch, up to the limit.
-func (c *cursor) pass(b *rows.Batch) error {
-	for lo := 0; lo < b.Rows; {
+func (c *cursor) pass(ctx context.Context, b *rows.Batch) error {
+	limit.Yield(ctx) // even if no row has matched
+	for lo := 0; lo < b.Rows; limit.Yield(ctx) {
 		hi := min(lo+batchRows, lo+batchValues/len(b.Columns), b.Rows)
 		if c.left >= 0 {
 			hi = lo + int(min(int64(hi-lo), c.left))

@@ -2,14 +2,13 @@
 // turns errors into statuses. It decides nothing about order or durability.
 //
 // routes.go lists what is served, write.go is the main path, and problem.go is the one
-// place where an error becomes a status. conn.go, open.go and package bodies bound what a client
+// place where an error becomes a status. conn.go, open.go and the account bound what a client
 // can hold by never finishing a request. park.go and handshake.go make thousands of connections cheap.
 package httpapi
 
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"log/slog"
 	"net/http"
@@ -23,23 +22,30 @@ import (
 	"github.com/turntable-db/turntable/internal/read/follow"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
-	"github.com/turntable-db/turntable/internal/server/bodies"
 	"github.com/turntable-db/turntable/internal/sys/limit"
-	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/admission"
 	"github.com/turntable-db/turntable/internal/write/remove"
 )
 
 // Writes is what requests need of *write.Service.
 type Writes interface {
 	Ready() error
-	Screen(client string) error
-	Admit(client string, bytes int64) (release func(), err error)
 	Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	Recall(write.Write) (version uint64, err error)
 	Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error)
+}
+
+// Account is what requests need of *admission.Account.
+type Account interface {
+	Screen(limit.Client) error
+	Arriving() *limit.Limit
+	Admit(w *admission.Write, bytes int64) error
+	Begin(context.Context, *admission.Write) error
+	Parse(ctx context.Context, c limit.Client, size int, values int64, expands bool) (done func(), err error)
+	Release(w *admission.Write, landed bool)
 }
 
 // Catalog is the part of the catalog that requests reach directly.
@@ -94,6 +100,7 @@ type Member struct {
 // Config is what the handler stands on.
 type Config struct {
 	Writes  Writes
+	Account Account
 	Catalog Catalog
 	Scanner Scanner
 	Archive Archive
@@ -126,22 +133,16 @@ const (
 	maxReads = 32
 	// maxDeletes bounds the memory that searches hold.
 	maxDeletes = 16
-	// maxExpanding bounds the memory that decoders hold, which admission cannot foresee.
-	maxExpanding = 2
-	// placeWait is how long a request waits for a place before it is told that the node is busy.
-	placeWait = 3 * time.Second
 )
 
 type handler struct {
 	Config
-	reads, deletes, expanding, largeBodies *limit.Limit
-	followers                              *follow.Hub
-	gaveWay                                prometheus.Counter
-	open                                   *openRequests
-	uploads                                *bodies.Budget
-	sparse                                 sparseQueue
-	lastRefusal                            atomic.Pointer[canned]
-	problems                               *prometheus.CounterVec
+	reads, deletes *limit.Limit
+	followers      *follow.Hub
+	gaveWay        prometheus.Counter
+	open           *openRequests
+	lastRefusal    atomic.Pointer[canned]
+	problems       *prometheus.CounterVec
 }
 
 // New returns the handler of every route. Serve it with NewServer.
@@ -154,13 +155,8 @@ func newHandler(c Config) *handler {
 	h := &handler{
 		Config:  c,
 		open:    requests,
-		uploads: bodies.NewBudget(c.MaxBody),
-		reads:   newPlaces("reads", maxReads),
-		deletes: newPlaces("deletes", maxDeletes),
-		// One core is left for the small writes beside a backlog of large ones.
-		largeBodies: newPlaces("large bodies", max(tuning.Cores-1, 1)),
-		expanding:   newPlaces("compressed or Arrow bodies", maxExpanding),
-		sparse:      newSparseQueue(),
+		reads:   admission.Places("reads", maxReads),
+		deletes: admission.Places("deletes", maxDeletes),
 		problems: promauto.With(c.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "turntable_http_problems_total",
 			Help: "Requests answered with an error, by the error's code.",
@@ -176,9 +172,4 @@ func newHandler(c Config) *handler {
 		h.problems.WithLabelValues(kind.code) // An alert sees the first of a kind only if it was 0 before.
 	}
 	return h
-}
-
-// newPlaces lets only so many requests do one thing at once.
-func newPlaces(what string, most int) *limit.Limit {
-	return limit.New(int64(most), placeWait, fmt.Errorf("%w: it takes only %d %s at once", table.ErrBusy, most, what))
 }

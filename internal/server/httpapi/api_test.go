@@ -81,7 +81,9 @@ func TestOnlyAPromiseIsReportedAsNotWritten(t *testing.T) {
 		if a.problem.Outcome != c.outcome || (a.Header.Get("Retry-After") != "") != (c.status == 429 || c.status == 503) {
 			t.Errorf("%v: %s with Retry-After %q", c.err, a.body, a.Header.Get("Retry-After"))
 		}
+		f.with(func() { f.unready = c.err })
 		f.send(t, "GET /readyz", "").expect(t, 503)
+		f.with(func() { f.unready = nil })
 	}
 	// Before the write is submitted, any failure is a promise.
 	f.with(func() { f.readErr = context.DeadlineExceeded })
@@ -153,12 +155,12 @@ func (f *fake) awaitAdmitted(t *testing.T, ok func(int64) bool) {
 	t.Helper()
 	var admitted int64
 	for range 5000 {
-		if f.with(func() { admitted = f.admitted }); ok(admitted) {
+		if admitted = int64(f.InProgress()); ok(admitted) {
 			return
 		}
 		time.Sleep(time.Millisecond)
 	}
-	t.Fatalf("%d bytes are admitted", admitted)
+	t.Fatalf("%d writes are admitted", admitted)
 }
 
 // dial sends a request line, the token, and the rest as it is.
@@ -243,7 +245,6 @@ func TestBadParametersAreRefusedNotDropped(t *testing.T) {
 // nullWrites acknowledges at once, so that the benchmark times this package and the parser.
 type nullWrites struct{ Writes }
 
-func (nullWrites) Admit(string, int64) (func(), error) { return func() {}, nil }
 func (nullWrites) Append(write.Write) (table.Receipt, error) {
 	return table.Receipt{Version: 812}, nil
 }

@@ -6,15 +6,17 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
-	"github.com/turntable-db/turntable/internal/server/bodies"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // A body is read in growing steps, so the memory that a client holds is in proportion to what
 // it has really sent, not to what it announced.
 const (
-	tinyBody   = 4 << 10      // the first step
-	smallBody  = bodies.Small // most writes fit; up to here buffers are pooled, and never refused
+	tinyBody   = 4 << 10             // the first step
+	smallBody  = admission.SmallBody // most writes fit; up to here buffers are pooled, and never refused
 	mediumBody = 64 << 10
 	bodyGrowth = 4
 )
@@ -24,16 +26,14 @@ var (
 	smallBodies = sync.Pool{New: func() any { return new(make([]byte, smallBody)) }}
 )
 
-// body is a request's bytes, with their share of the node's memory once they are admitted.
+// body is a request's bytes.
 type body struct {
-	client  string // whose share it takes
-	bytes   []byte
-	pool    *sync.Pool
-	pooled  *[]byte
-	release func()
+	bytes  []byte
+	pool   *sync.Pool
+	pooled *[]byte
 }
 
-// drop lets go of the bytes but keeps the share, which then stands for the file made from them.
+// drop lets go of the bytes.
 func (b *body) drop() {
 	if b.pooled != nil {
 		b.pool.Put(b.pooled)
@@ -41,30 +41,9 @@ func (b *body) drop() {
 	b.bytes, b.pooled = nil, nil
 }
 
-// close gives back the share as well.
-func (b *body) close() {
-	b.drop()
-	if b.release != nil {
-		b.release()
-	}
-}
-
-// admit makes the body a write in progress, of size bytes in all.
-func (b *body) admit(writes Writes, size int64) error {
-	release, err := writes.Admit(b.client, size)
-	if err != nil {
-		return err
-	}
-	if b.release != nil {
-		b.release()
-	}
-	b.release = release
-	return nil
-}
-
 // grow makes room for size bytes in all.
 func (b *body) grow(size int64) {
-	grown := body{client: b.client, release: b.release}
+	var grown body
 	if size > smallBody {
 		grown.bytes = make([]byte, 0, size)
 	} else {
@@ -123,16 +102,16 @@ func tooLarge(limit int64) error {
 // receive fills b with a request's body. The client decides how long that takes, so until it is
 // done the request holds nothing but its buffer, and afterwards its token must be checked again.
 // Before each large step, wanted may refuse the rest.
-func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, limit int64, wanted func(size int64) error) error {
+func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, most int64, wanted func(size int64) error) error {
 	token, headers := bearer(r), int64(connOf(r).headerBytes())
 	request := h.open.add(token, w, nil)
-	var large *bodies.Upload
+	var large *limit.Hold
 	var steps int
-	err := b.fill(r.Body, r.ContentLength, limit, func(size int64) error {
+	err := b.fill(r.Body, r.ContentLength, most, func(size int64) error {
 		if size == int64(cap(b.bytes)) {
 			if large != nil && len(b.bytes)/slowestBody > steps {
 				steps = len(b.bytes) / slowestBody
-				large.Progressed()
+				large.Request.WaitsSince(time.Now())
 			}
 			return nil
 		}
@@ -140,7 +119,7 @@ func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, limit
 			return nil
 		}
 		if large == nil {
-			large = &bodies.Upload{Token: token, Interrupt: func(cause error) { h.open.interrupt(request, cause) }}
+			large = &limit.Hold{Client: clientOf(r), Request: &limit.Request{Abort: func(cause error) { h.open.interrupt(request, cause) }}}
 		}
 		if size > mediumBody {
 			if err := wanted(size); err != nil {
@@ -148,10 +127,11 @@ func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, limit
 			}
 			h.open.allowTimeFor(request, size)
 		}
-		return h.uploads.Resize(large, size+headers)
+		large.Request.WaitsSince(time.Now())
+		return h.Account.Arriving().Resize(large, size+headers)
 	})
 	if large != nil {
-		h.uploads.Release(large)
+		_ = h.Account.Arriving().Resize(large, 0) // which cannot fail
 	}
 	if cause := h.open.remove(request); cause != nil {
 		w.Header().Set("Connection", "close") // The interruption may have hit the connection's next read.

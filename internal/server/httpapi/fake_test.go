@@ -20,10 +20,12 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // fake is a node and a catalog in memory, under the real parser, scanner and archive.
 type fake struct {
+	*admission.Account
 	store   store.Store
 	url     string
 	handler *handler
@@ -33,7 +35,7 @@ type fake struct {
 	tables       map[string]*table.Snapshot
 	names        []table.Name
 	catalogReads int
-	admitted     int64
+	unready      error
 	budget       int64
 	writeErr     error
 	readErr      error
@@ -68,14 +70,14 @@ func (t testTokens) Identify(token string) (auth.Identity, error) {
 
 // newFake has one empty table, scans.
 func newFake() (*fake, Config) {
-	f := &fake{store: new(store.Memory), tables: map[string]*table.Snapshot{}, budget: 64 << 20}
+	f := &fake{Account: admission.New(admission.Config{}), store: new(store.Memory), tables: map[string]*table.Snapshot{}, budget: 64 << 20}
 	f.tables["scans"] = &table.Snapshot{ID: 1, Root: table.NewRoot("scans", testSchema)}
 	f.schemas = write.NewSchemas(context.Background(), f)
 	history := archive.New(f.store)
 	return f, Config{
 		Notes: noNotes{},
 
-		Writes: f, Catalog: f, Archive: history, Auth: testTokens{}, MaxBody: testMaxBody, Log: slog.New(slog.DiscardHandler),
+		Writes: f, Account: f, Catalog: f, Archive: history, Auth: testTokens{}, MaxBody: testMaxBody, Log: slog.New(slog.DiscardHandler),
 		Scanner:       scan.New(scan.Config{Catalog: f, Store: f.store, Archive: history, CacheBytes: 1}),
 		Cluster:       func(context.Context) (Cluster, error) { return Cluster{View: 1}, nil },
 		FinishUpgrade: func(context.Context) error { return nil },
@@ -107,20 +109,18 @@ func (f *fake) with(change func()) {
 }
 
 func (f *fake) Ready() (err error) {
-	f.with(func() { err = f.writeErr })
+	f.with(func() { err = f.unready })
 	return err
 }
 
-func (f *fake) Screen(string) error { return nil }
-
-func (f *fake) Admit(_ string, bytes int64) (func(), error) {
+// Admit is that of the real account, but for a lower bound on one body.
+func (f *fake) Admit(w *admission.Write, bytes int64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.admitted+bytes > f.budget {
-		return nil, table.ErrBusy
+	if bytes > f.budget {
+		return table.ErrBusy
 	}
-	f.admitted += bytes
-	return func() { f.with(func() { f.admitted -= bytes }) }, nil
+	return f.Account.Admit(w, bytes)
 }
 
 func (f *fake) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error) {

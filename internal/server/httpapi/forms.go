@@ -18,6 +18,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/interchange"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // The types in which rows come and go.
@@ -40,7 +41,14 @@ type form struct {
 	rows    func(body []byte) int64 // at least as many as parse will make
 
 	ignoresUnknown, diverts bool
+	expands                 bool // parsing may take far more memory than the body does
 }
+
+// countLines is at least the number of rows in a body of text.
+func countLines(body []byte) int64 { return int64(bytes.Count(body, []byte("\n"))) + 1 }
+
+// countObjects is at least the number of rows in a JSON array, which may be all on one line.
+func countObjects(body []byte) int64 { return int64(bytes.Count(body, []byte("{"))) }
 
 func (h *handler) formOf(r *http.Request) (f form, err error) {
 	header := r.Header
@@ -77,9 +85,9 @@ func (h *handler) formOf(r *http.Request) (f form, err error) {
 		if f.diverts {
 			return f, table.Invalidf("bad_rows=divert is for NDJSON, JSON and CSV: a row of Arrow has no bytes of its own to keep")
 		}
-		f.rows = interchange.ArrowRows
-		f.parse = func(ctx context.Context, s table.Schema, b []byte) (rows.File, error) {
-			return h.parseArrow(ctx, s, b, options)
+		f.rows, f.expands = interchange.ArrowRows, true
+		f.parse = func(_ context.Context, s table.Schema, b []byte) (rows.File, error) {
+			return interchange.FromArrow(s, b, h.MaxBody, options...)
 		}
 	default:
 		return f, fmt.Errorf("%w: send Content-Type: %s with one JSON object a line, or %s, %s or %s",
@@ -112,15 +120,6 @@ func (h *handler) parseOptions(r *http.Request, f *form) (options []rows.Option,
 	return append(options, rows.Divert(sender.TokenName(), time.Now())), err
 }
 
-func (h *handler) parseArrow(ctx context.Context, schema table.Schema, body []byte, options []rows.Option) (rows.File, error) {
-	release, err := h.expanding.Take(ctx, 1)
-	if err != nil {
-		return rows.File{}, err
-	}
-	defer release()
-	return interchange.FromArrow(schema, body, h.MaxBody, options...)
-}
-
 // httpZstdWindow is what RFC 9659 lets any sender use.
 const httpZstdWindow = 8 << 20
 
@@ -136,15 +135,15 @@ func inflateZstd(r io.Reader, limit int64) (io.ReadCloser, error) {
 
 // inflate replaces a compressed body by what it stands for, which is admitted and limited
 // like any other body. The whole of it has arrived, so a slow client holds no decoder.
-func (h *handler) inflate(ctx context.Context, b *body, open inflater) error {
-	release, err := h.expanding.Take(ctx, 1)
+func (h *handler) inflate(ctx context.Context, charge *admission.Write, b *body, open inflater) error {
+	release, err := h.Account.Parse(ctx, charge.Client, len(b.bytes), 0, true)
 	if err != nil {
 		return err
 	}
 	defer release()
 	compressed := *b
-	defer compressed.close()
-	*b = body{client: b.client}
+	defer compressed.drop()
+	*b = body{}
 	reader, err := open(bytes.NewReader(compressed.bytes), h.MaxBody)
 	if err == nil {
 		defer reader.Close()
@@ -152,7 +151,7 @@ func (h *handler) inflate(ctx context.Context, b *body, open inflater) error {
 			if size == int64(cap(b.bytes)) {
 				return nil
 			}
-			return b.admit(h.Writes, size)
+			return h.Account.Admit(charge, size)
 		})
 		if !errors.Is(err, errIncomplete) {
 			return err

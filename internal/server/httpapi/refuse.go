@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -70,7 +71,7 @@ func (f *front) Read(p []byte) (int, error) {
 		if !ok || f.refuser.Auth.Authorize(w.token, auth.Append, table.CanonicalName(w.table)) != nil {
 			break
 		}
-		refusal := f.refuser.Writes.Screen(w.token)
+		refusal := f.refuser.screenClient(limit.Client{Token: w.token, Table: table.CanonicalName(w.table)})
 		if f.screened = refusal == nil; !errors.Is(refusal, table.ErrBusy) {
 			break
 		}
@@ -111,11 +112,18 @@ func (h *handler) screen(r *http.Request) error {
 	if f != nil && f.screened {
 		return nil
 	}
-	err := h.Writes.Screen(bearer(r))
+	err := h.screenClient(clientOf(r))
 	if f != nil && errors.Is(err, table.ErrBusy) {
 		f.refuser, f.chances = h, refusalsRemembered
 	}
 	return err
+}
+
+func (h *handler) screenClient(c limit.Client) error {
+	if err := h.Writes.Ready(); err != nil {
+		return err
+	}
+	return h.Account.Screen(c)
 }
 
 // canned is the whole answer to a write that was refused for one reason.

@@ -15,17 +15,18 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // screening refuses writes while it is told to.
 type screening struct {
-	Writes
+	Account
 	busy     atomic.Bool
 	screened atomic.Int32
 }
 
-func (s *screening) Screen(string) error {
+func (s *screening) Screen(limit.Client) error {
 	if s.screened.Add(1); s.busy.Load() {
 		return table.ErrBusy
 	}
@@ -43,8 +44,8 @@ func TestRepeatedRefusalsBypassNetHTTPAndChangeNothingElse(t *testing.T) {
 	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": certified.TLS} {
 		t.Run(name, func(t *testing.T) {
 			_, c := newFake()
-			writes := &screening{Writes: c.Writes}
-			c.Writes = writes
+			writes := &screening{Account: c.Account}
+			c.Account = writes
 			var served atomic.Int32
 			mux := New(c)
 			server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -148,6 +148,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 		return err
 	}
 	connOf(r).trust(headerBytes)
+	if rt.right != auth.Append { // A write names its client at each charge, which spares it this copy.
+		r = r.WithContext(limit.WithRequest(r.Context(), clientOf(r), nil))
+	}
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return h.open.serveWatched(w, r, rt.serve)
 	}

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/server/bodies"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // What a slow client may cost. The limits on whole requests suit small ones; a large body
@@ -17,7 +17,7 @@ const (
 	requestWait   = 30 * time.Second
 	answerWait    = 2 * time.Minute
 	idleWait      = 5 * time.Minute
-	slowestBody   = bodies.SlowestRate
+	slowestBody   = admission.SlowestRate
 	maxHeaderSize = 64 << 10
 	// maxHeaderLines keeps the memory of a request's headers close to their size.
 	maxHeaderLines = 256

@@ -146,7 +146,7 @@ func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 // lacks is an error: a misspelt "required" must not pass unnoticed.
 func (h *handler) receiveJSON(w http.ResponseWriter, r *http.Request, v any, example string) error {
 	var b body
-	defer b.close()
+	defer b.drop()
 	if err := h.receive(w, r, &b, maxJSONBody, func(int64) error { return nil }); err != nil {
 		return err
 	}

@@ -7,11 +7,11 @@ import (
 	"testing"
 )
 
-func (f *fake) uploading() int64 { return f.handler.uploads.Held() }
+func (f *fake) uploading() int64 { return f.Arriving().Held() }
 
 func TestAnUploadThatIsPushedOutIsToldSoAndLandsNothing(t *testing.T) {
 	f, _ := serveRevocable(t, func(*Config) {})
-	f.handler.uploads.Room = 3 * testMaxBody // for two large bodies
+	f.Arriving().SetSize(3*testMaxBody, 0) // for two large bodies
 	body := oneRow + strings.Repeat(" ", testMaxBody-len(oneRow))
 	var slow []net.Conn
 	for i := range int64(2) {

@@ -11,14 +11,17 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
-	"github.com/turntable-db/turntable/internal/server/bodies"
-	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // write is the main path: screen, read, admit, parse, and wait for the version.
 func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
+	if _, err := tableName(r); err != nil {
+		return err
+	}
 	name, err := h.scopedName(r)
 	if err != nil {
 		return err
@@ -30,27 +33,41 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if err := h.screen(r); err != nil {
 		return err
 	}
-	b := body{client: bearer(r)}
-	defer b.close()
-	if err := h.receive(w, r, &b, h.MaxBody, func(size int64) error { return h.wouldAdmit(b.client, size) }); err != nil {
+	var b body
+	defer b.drop()
+	if err := h.receive(w, r, &b, h.MaxBody, func(size int64) error { return h.wouldAdmit(clientOf(r), size) }); err != nil {
 		return err
 	}
-	if err := b.admit(h.Writes, int64(cap(b.bytes))); err != nil {
+	// Its charge goes on standing for the file that is made from the body.
+	charge := &admission.Write{Hold: limit.Hold{Client: clientOf(r)}}
+	defer h.Account.Release(charge, false)
+	if err := h.admit(r.Context(), charge, &b, form.inflate); err != nil {
 		return err
 	}
-	if form.inflate != nil {
-		if err := h.inflate(r.Context(), &b, form.inflate); err != nil {
+	return h.land(w, r, form, &b, name, charge)
+}
+
+// admit makes a body that has arrived a write in progress.
+func (h *handler) admit(ctx context.Context, charge *admission.Write, b *body, compression inflater) error {
+	if err := h.Account.Admit(charge, int64(cap(b.bytes))); err != nil {
+		return err
+	}
+	if compression != nil {
+		if err := h.inflate(ctx, charge, b, compression); err != nil {
 			return err
 		}
 	}
-	return h.land(w, r, form, &b, name)
+	if err := h.Account.Begin(ctx, charge); err != nil {
+		return err
+	}
+	return h.Writes.Ready()
 }
 
 // maxParses bounds how often a write is parsed again because its table was altered on the way.
 const maxParses = 8
 
 // land parses a write, and waits for its version.
-func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *body, name table.Name) error {
+func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *body, name table.Name, charge *admission.Write) error {
 	tbl, digest := r.PathValue("table"), digestOf(b.bytes)
 	// A large body is not kept in memory just in case. Its client has to send it again instead.
 	// But one whose unknown fields are dropped is overtaken by every added column, so it is kept.
@@ -60,7 +77,7 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 	}
 	for acceptedFor := table.ID(0); ; {
 		prepared, err := h.Writes.Prepare(r.Context(), tbl, func(schema table.Schema) (rows.File, error) {
-			return h.parse(r.Context(), form, schema, b.bytes)
+			return h.parse(r.Context(), charge.Client, form, schema, b.bytes)
 		})
 		prepared.Name, prepared.Digest = name, digest.wait()
 		switch {
@@ -79,6 +96,9 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 			return err
 		}
 		receipt, err := h.Writes.Append(prepared)
+		if err == nil {
+			h.Account.Release(charge, true)
+		}
 		if err == nil && receipt.Duplicate && form.diverts {
 			return h.sendRepeat(w, r, form, prepared, receipt.Version) // Other rows may have been bad then.
 		}
@@ -126,7 +146,7 @@ func (h *handler) recall(w http.ResponseWriter, r *http.Request, form form, repe
 
 // sendRepeat answers with the counts of a write's first landing, which only the history knows.
 func (h *handler) sendRepeat(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, version uint64) error {
-	release, err := h.reads.Take(r.Context(), 1)
+	release, err := h.reads.TakeFor(r.Context(), clientOf(r), 1)
 	if err != nil {
 		return err
 	}
@@ -151,31 +171,20 @@ func (h *handler) sendRepeat(w http.ResponseWriter, r *http.Request, form form, 
 }
 
 // wouldAdmit spares an overloaded node from reading megabytes only to refuse them.
-func (h *handler) wouldAdmit(client string, size int64) error {
-	release, err := h.Writes.Admit(client, size)
-	if err == nil {
-		release()
-	}
-	return err
+func (h *handler) wouldAdmit(c limit.Client, size int64) error {
+	trial := &admission.Write{Hold: limit.Hold{Client: c}}
+	defer h.Account.Release(trial, false)
+	return cmp.Or(h.Writes.Ready(), h.Account.Admit(trial, size))
 }
 
 // parse makes a costly body wait its turn.
-func (h *handler) parse(ctx context.Context, f form, schema table.Schema, body []byte) (rows.File, error) {
-	if bodies.IsSparse(f.rows(body), len(schema), len(body)) {
-		release, err := h.sparse.take(ctx)
-		if err != nil {
-			return rows.File{}, err
-		}
-		defer release()
-		defer tuning.Busy()()
-	} else if len(body) > mediumBody {
-		release, err := h.largeBodies.Take(ctx, 1)
-		if err != nil {
-			return rows.File{}, err
-		}
-		defer release()
-		defer tuning.Busy()()
+func (h *handler) parse(ctx context.Context, c limit.Client, f form, schema table.Schema, body []byte) (rows.File, error) {
+	// Arrow may claim any number of rows, and the product must not overflow.
+	done, err := h.Account.Parse(ctx, c, len(body), min(f.rows(body), math.MaxInt32)*int64(len(schema)), f.expands)
+	if err != nil {
+		return rows.File{}, err
 	}
+	defer done()
 	return f.parse(ctx, schema, body)
 }
 

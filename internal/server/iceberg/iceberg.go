@@ -20,10 +20,11 @@ import (
 	"net/http"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -74,7 +75,9 @@ type Config struct {
 	Compactor Compactor
 	Archive   Archive
 	Removals  Removals
-	Log       *slog.Logger
+	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
+	PutRate func() float64
+	Log     *slog.Logger
 }
 
 const (
@@ -82,6 +85,8 @@ const (
 	grace = archive.GraceEpochs
 	// maxPublishing bounds the tables that one node publishes at once, and so the memory for compaction.
 	maxPublishing = 4
+	// savedPuts lets a few loads through at once, however low the rate of PUTs.
+	savedPuts = 16
 	// cachedPublications spares a load the fetch of a publication that this node has seen.
 	cachedPublications = 64
 )
@@ -92,12 +97,13 @@ type Server struct {
 	mux        *http.ServeMux
 	seen       *lru.Cache[table.ID, *publication] // the newest of each table
 	lines      sync.Map                           // table.ID → a semaphore: one publisher at a time
-	publishing *semaphore.Weighted
+	publishing *limit.Limit
+	puts       *rate.Limiter
 }
 
 // New returns a Server. It does no I/O.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, publishing: semaphore.NewWeighted(maxPublishing)}
+	s := &Server{cfg: cfg, publishing: limit.New(maxPublishing, 0, nil), puts: rate.NewLimiter(rate.Inf, savedPuts)}
 	s.seen = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications}) // each counts as one
 	s.mux = s.routes()
 	return s

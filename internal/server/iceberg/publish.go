@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -39,10 +40,22 @@ func (s *Server) load(ctx context.Context, name string) (*publication, error) {
 	if err != nil || parent.serves(asked.Head.Version, asked.Epoch) {
 		return parent, err
 	}
-	if err := s.publishing.Acquire(ctx, 1); err != nil {
+	release, err := s.publishing.Await(ctx, 1)
+	if err != nil {
 		return nil, err
 	}
-	defer s.publishing.Release(1)
+	defer release()
+	// Under a budget, whatever loads spend is taken from the writers' packs. So loads wait for their
+	// part of it, and another node may have published meanwhile.
+	if s.cfg.PutRate != nil {
+		s.puts.SetLimit(rate.Limit(s.cfg.PutRate()))
+		if err := s.puts.Wait(ctx); err != nil {
+			return nil, err
+		}
+		if parent, pointer, err = s.current(ctx, asked.ID, asked.Epoch); err != nil || parent.serves(asked.Head.Version, asked.Epoch) {
+			return parent, err
+		}
+	}
 	return s.publish(ctx, asked.ID, asked.Head.Version, parent, pointer)
 }
 
@@ -91,6 +104,9 @@ func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent
 		d, err := s.draft(ctx, &snap, parent, idFor(snap.Head.Version, pointer))
 		if err == nil {
 			err = d.upload(ctx)
+			for range len(d.objects) + len(d.uploads) {
+				s.puts.Reserve() // which the next load waits for
+			}
 		}
 		if err != nil {
 			return nil, err

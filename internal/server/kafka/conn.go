@@ -16,7 +16,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/turntable-db/turntable/internal/server/bodies"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // What a slow or a strange client may cost. The times are those of the HTTP door.
@@ -60,8 +61,8 @@ type conn struct {
 	sasl        saslState
 	owner       owner
 	streams     map[streamKey]*stream
-	keptStreams int            // the last time that some were forgotten
-	share       *bodies.Upload // of the server's items
+	keptStreams int         // the last time that some were forgotten
+	share       *limit.Hold // see memory.go
 
 	ordering sync.Mutex // see batch
 
@@ -160,11 +161,12 @@ func (c *conn) next() error {
 	case size > 2*c.MaxBody+maxOtherRequest: // Up to here, a batch that is too large is told so.
 		return errLongRequest
 	case c.token != "":
-		_ = c.wire.SetReadDeadline(time.Now().Add(requestWait + time.Duration(size/bodies.SlowestRate)*time.Second))
+		_ = c.wire.SetReadDeadline(time.Now().Add(requestWait + time.Duration(size/admission.SlowestRate)*time.Second))
 	}
-	upload := &bodies.Upload{Token: c.token, Interrupt: func(error) { c.close() }}
-	if size > bodies.Small {
-		defer c.frames.Release(upload)
+	var upload *limit.Hold
+	if size > admission.SmallBody {
+		upload = c.newHold()
+		defer func() { _ = c.charge(upload, 0) }() // which cannot fail
 	}
 	frame, err := c.readFrame(upload, size)
 	if err != nil {
@@ -175,23 +177,25 @@ func (c *conn) next() error {
 
 // readFrame reads in growing steps, so the memory that a client holds is in proportion to what it
 // has really sent. A request that gets no room cannot be answered, so its client must connect again.
-func (c *conn) readFrame(upload *bodies.Upload, size int64) (frame []byte, err error) {
+func (c *conn) readFrame(upload *limit.Hold, size int64) (frame []byte, err error) {
 	for int64(len(frame)) < size {
 		if len(frame) == cap(frame) {
-			room := min(max(4*int64(cap(frame)), bodies.Small), size)
-			if room > bodies.Small {
-				if err := c.frames.Resize(upload, room); err != nil {
+			room := min(max(4*int64(cap(frame)), admission.SmallBody), size)
+			if room > admission.SmallBody {
+				if err := c.charge(upload, room); err != nil {
 					return nil, err
 				}
 			}
 			frame = append(make([]byte, 0, room), frame...)
 		}
-		end := min(len(frame)+bodies.SlowestRate, cap(frame))
+		end := min(len(frame)+admission.SlowestRate, cap(frame))
 		if _, err := io.ReadFull(c.reader, frame[len(frame):end]); err != nil {
 			return nil, err
 		}
 		frame = frame[:end]
-		upload.Progressed()
+		if upload != nil {
+			upload.Request.WaitsSince(time.Now())
+		}
 	}
 	return frame, nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 const testMaxBody = 64 << 10
@@ -29,24 +30,17 @@ var schema = table.Schema{{ID: 1, Name: "n", Type: table.Type{Primitive: table.L
 
 // fake lands every write.
 type fake struct {
-	admitted atomic.Int64
-	serial   atomic.Uint64
+	serial atomic.Uint64
 }
 
 func (*fake) Ready() error                                   { return nil }
 func (*fake) Epoch() table.Epoch                             { return 100 }
-func (*fake) Screen(string) error                            { return nil }
 func (*fake) Find(context.Context, string) (table.ID, error) { return 1, nil }
 func (*fake) Names(context.Context) ([]string, error)        { return nil, nil }
 func (*fake) Append(write.Write) (table.Receipt, error)      { return table.Receipt{Version: 1}, nil }
 
 func (f *fake) NextSerial(context.Context) (uint64, table.Epoch, error) {
 	return f.serial.Add(1), 100, nil
-}
-
-func (f *fake) Admit(_ string, bytes int64) (func(), error) {
-	f.admitted.Add(bytes)
-	return func() { f.admitted.Add(-bytes) }, nil
 }
 
 func (*fake) Prepare(_ context.Context, _ string, parse func(table.Schema) (rows.File, error)) (write.Write, error) {
@@ -64,7 +58,7 @@ func (*fake) FormerTables(context.Context, *write.Write, table.Epoch) ([]table.I
 
 func newServer(f *fake) *Server {
 	return New(Config{
-		Writes: f, Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
+		Writes: f, Account: admission.New(admission.Config{}), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
 		Brokers: func() []member.Member { return []member.Member{{Incarnation: 1, Kafka: "host:1"}} },
 	})
 }
@@ -121,12 +115,12 @@ func FuzzConnection(f *testing.F) {
 		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 32<<20+2000*uint64(len(sent)) {
 			t.Errorf("%d bytes took %d", len(sent), after.TotalAlloc-before.TotalAlloc)
 		}
-		for began := time.Now(); writes.admitted.Load() != 0; runtime.Gosched() {
+		for began := time.Now(); s.Account.InProgress() != 0; runtime.Gosched() {
 			if time.Since(began) > 5*time.Second {
 				t.Fatal("a batch has kept its admission")
 			}
 		}
-		if s.connections() != 0 || s.signedIn != 0 || s.strangers.Len() != 0 || s.frames.Held() != 0 || s.items.Held() != 0 || s.remembered.Load() != 0 {
+		if s.connections() != 0 || s.signedIn != 0 || s.strangers.Len() != 0 || s.Account.Arriving().Held() != 0 || s.remembered.Load() != 0 {
 			t.Error("a closed connection still holds something")
 		}
 	})

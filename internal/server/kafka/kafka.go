@@ -12,7 +12,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -27,12 +26,11 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
-	"github.com/turntable-db/turntable/internal/server/bodies"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/socket"
-	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // Writes is what the door needs of *write.Service.
@@ -40,8 +38,6 @@ type Writes interface {
 	Ready() error
 	Epoch() table.Epoch
 	Find(ctx context.Context, name string) (table.ID, error)
-	Screen(client string) error
-	Admit(client string, bytes int64) (release func(), err error)
 	Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
@@ -57,6 +53,7 @@ type Catalog interface {
 // Config is what a Server stands on.
 type Config struct {
 	Writes  Writes
+	Account *admission.Account
 	Catalog Catalog
 	Auth    auth.Authorizer
 	// Brokers returns the members that take produce requests now.
@@ -79,8 +76,6 @@ const (
 	ownDescriptors = 4096
 	// recheckEvery is how often the tokens of open connections are checked again.
 	recheckEvery = 500 * time.Millisecond
-	// placeWait is how long a batch waits for a place before it is told that the node is busy.
-	placeWait = 3 * time.Second
 	// catalogWait leaves time to answer within the 5 s that a cut-off node has.
 	catalogWait = 4 * time.Second
 )
@@ -93,11 +88,7 @@ type Server struct {
 
 	ids     producerIDs
 	listing limit.Fresh[struct{}, []string]
-	frames  *bodies.Budget
-	items   *bodies.Budget // see memory.go
-	// Places for costly work, as many as the HTTP door has.
-	expanding, large, sparse *limit.Limit
-	batches                  *prometheus.CounterVec
+	batches *prometheus.CounterVec
 
 	remembered atomic.Int64 // streams, by all connections
 
@@ -114,13 +105,8 @@ type Server struct {
 // New returns a server that does nothing until Serve is called.
 func New(c Config) *Server {
 	c.Log = cmp.Or(c.Log, slog.Default())
-	places := func(what string, most int) *limit.Limit {
-		return limit.New(int64(most), placeWait, fmt.Errorf("%w: it takes only %d %s at once", table.ErrBusy, most, what))
-	}
 	s := &Server{
-		Config: c, ids: producerIDs{catalog: c.Catalog}, frames: bodies.NewBudget(2 * c.MaxBody), conns: map[*conn]struct{}{},
-		items: newItemsBudget(), expanding: places("compressed batches", 2), large: places("large batches", max(tuning.Cores-1, 1)),
-		sparse: places("large batch of mostly nulls", 1),
+		Config: c, ids: producerIDs{catalog: c.Catalog}, conns: map[*conn]struct{}{},
 		batches: promauto.With(c.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "turntable_kafka_batches_total", Help: "Batches from Kafka producers, by the error code that they were answered with.",
 		}, []string{"code"}),

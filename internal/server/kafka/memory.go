@@ -1,24 +1,32 @@
 package kafka
 
-import "github.com/turntable-db/turntable/internal/server/bodies"
+import (
+	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/limit"
+)
 
 // An unanswered batch, a line of an unsent answer and a remembered stream each cost a node far more
 // than the few bytes that ask for them. One connection's are bounded, but a token may open any
-// number of connections. So what a connection has beyond an ordinary producer's needs comes out of
-// a budget that all share, and in which the token that holds most gives way.
+// number of connections. So what a connection has beyond an ordinary producer's needs is charged
+// to the account, as an unfinished request is.
 const (
-	itemBytes = 512 // about the most that one of them takes
+	itemBytes = 1024 // twice the most that one of them takes, so that items fill half of the room at most
 	freeItems = 128
-	itemsRoom = 64 << 20
 
 	smallestItem  = 16 // in bytes of a request other than Produce
 	itemsPerTopic = 6  // in an answer to Metadata
 )
 
-func newItemsBudget() *bodies.Budget {
-	budget := bodies.NewBudget(0)
-	budget.Room = itemsRoom
-	return budget
+// newHold returns a hold that closes the connection if it has to give way.
+func (c *conn) newHold() *limit.Hold {
+	return &limit.Hold{Client: limit.Client{Token: c.token}, Request: &limit.Request{Abort: func(error) { c.close() }}}
+}
+
+// charge also notes that the client has made progress.
+func (c *conn) charge(h *limit.Hold, bytes int64) error {
+	h.Request.WaitsSince(time.Now())
+	return c.Account.Arriving().Resize(h, bytes)
 }
 
 // hold adds items to a reply, until it has been sent. If there is no room, the client must connect
@@ -28,9 +36,9 @@ func (c *conn) hold(r *reply, items int) error {
 	all := c.openItems.Add(int64(items)) + int64(len(c.streams))
 	if all > freeItems && c.token != "" {
 		if c.share == nil {
-			c.share = &bodies.Upload{Token: c.token, Interrupt: func(error) { c.close() }}
+			c.share = c.newHold()
 		}
-		return c.items.Resize(c.share, all*itemBytes)
+		return c.charge(c.share, all*itemBytes)
 	}
 	c.releaseItems()
 	return nil
@@ -38,7 +46,7 @@ func (c *conn) hold(r *reply, items int) error {
 
 func (c *conn) releaseItems() {
 	if c.share != nil {
-		c.items.Release(c.share)
+		_ = c.charge(c.share, 0) // which cannot fail
 		c.share = nil
 	}
 }

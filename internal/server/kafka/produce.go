@@ -9,10 +9,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
-	"github.com/turntable-db/turntable/internal/server/bodies"
-	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 const (
@@ -20,8 +20,6 @@ const (
 	OffsetBits = 24
 	// maxMessages bounds the errors in one answer that are explained.
 	maxMessages = 16
-	// largeBatch is the size from which parsing takes a place, so that a core is left for small writes.
-	largeBatch = 64 << 10
 )
 
 func (c *conn) produce(correlation int32, version int16, body []byte) error {
@@ -105,12 +103,20 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	if err != nil {
 		return cmp.Or(c.Writes.Ready(), err) // If this node takes no writes, that matters more.
 	}
-	if err := c.Writes.Screen(c.token); err != nil {
+	if err := c.Writes.Ready(); err != nil {
 		return err
 	}
-	share := admitted{writes: c.Writes, client: c.token}
-	defer share.release()
-	w, err := c.prepare(name, &records, &share)
+	charge := &admission.Write{Hold: limit.Hold{Client: limit.Client{Token: c.token, Table: name}}}
+	if err := c.Account.Screen(charge.Client); err != nil {
+		return err
+	}
+	appending := false
+	defer func() {
+		if !appending {
+			c.Account.Release(charge, false)
+		}
+	}()
+	w, err := c.prepare(name, &records, charge)
 	if err != nil {
 		return err
 	}
@@ -123,41 +129,23 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	if err := c.Auth.Authorize(c.token, right, name); err != nil {
 		return err
 	}
-	held := share
-	share, w.ResumesBefore = admitted{}, b.ResumesBefore
+	appending, w.ResumesBefore = true, b.ResumesBefore
 	b.locked(b.Begin)
 	go func() {
 		receipt, err := c.Writes.Append(w)
-		held.release()
+		c.Account.Release(charge, err == nil)
 		b.locked(func() { b.End(receipt, err) })
 		close(b.done)
 	}()
 	return nil
 }
 
-// admitted is a batch's share of the node's memory.
-type admitted struct {
-	writes Writes
-	client string
-	undo   func()
-}
-
-func (a *admitted) resize(size int64) (err error) {
-	a.release()
-	a.undo, err = a.writes.Admit(a.client, size)
-	return err
-}
-
-func (a *admitted) release() {
-	if a.undo != nil {
-		a.undo()
-	}
-	a.undo = nil
-}
-
 // prepare sets the table and the digest even if the batch has more values than a write may.
-func (c *conn) prepare(name string, records *kmsg.RecordBatch, share *admitted) (write.Write, error) {
-	body, err := c.expand(records, share)
+func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission.Write) (write.Write, error) {
+	body, err := c.expand(records, charge)
+	if err == nil {
+		err = c.Account.Begin(c.ctx, charge)
+	}
 	if err == nil {
 		body, err = toValues(body, records.NumRecords)
 	}
@@ -171,18 +159,11 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, share *admitted) 
 	// A batch that failed for a bad record would make its producer lose or double good ones.
 	divert := rows.Divert(sender.TokenName(), time.Now())
 	w, err := c.Writes.Prepare(c.ctx, name, func(schema table.Schema) (rows.File, error) {
-		if sparse := bodies.IsSparse(int64(records.NumRecords), len(schema), len(body)); sparse || len(body) > largeBatch {
-			places := c.large
-			if sparse {
-				places = c.sparse
-			}
-			release, err := places.Take(c.ctx, 1)
-			if err != nil {
-				return rows.File{}, err
-			}
-			defer release()
-			defer tuning.Busy()()
+		done, err := c.Account.Parse(c.ctx, charge.Client, len(body), int64(records.NumRecords)*int64(len(schema)), false)
+		if err != nil {
+			return rows.File{}, err
 		}
+		defer done()
 		return rows.FromRecords(schema, eachValue(body), divert)
 	})
 	// Of the values alone, since a producer may compress a batch differently when it sends it again.
@@ -191,25 +172,26 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, share *admitted) 
 }
 
 // expand admits a batch's records, and returns them uncompressed.
-func (c *conn) expand(records *kmsg.RecordBatch, share *admitted) ([]byte, error) {
+func (c *conn) expand(records *kmsg.RecordBatch, charge *admission.Write) ([]byte, error) {
 	size := int64(len(records.Records))
 	if size > c.MaxBody {
 		return nil, tooLarge(c.MaxBody)
 	}
 	codec := records.Attributes & codecMask
+	admit := func(size int64) error { return c.Account.Admit(charge, size) }
 	if codec == uncompressed {
-		return records.Records, share.resize(size)
+		return records.Records, admit(size)
 	}
-	release, err := c.expanding.Take(c.ctx, 1)
+	release, err := c.Account.Parse(c.ctx, charge.Client, len(records.Records), 0, true)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	body, err := inflate(codec, records.Records, c.MaxBody, share.resize)
+	body, err := inflate(codec, records.Records, c.MaxBody, admit)
 	if err != nil {
 		return nil, err
 	}
-	return body, share.resize(int64(len(body)))
+	return body, admit(int64(len(body)))
 }
 
 // settle waits for a reply's batches, fills in their outcomes, and reports whether any has failed.

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/server/kafka/order"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 )
@@ -81,12 +82,12 @@ func (c *conn) route(b *batch, id int64, w *write.Write) bool {
 	if !search {
 		return true
 	}
-	now := c.Writes.Epoch()
+	ctx, now := limit.WithRequest(c.ctx, limit.Client{Token: c.token}, nil), c.Writes.Epoch()
 	issued := issuedIn(id, now)
-	former, err := c.Writes.FormerTables(c.ctx, w, issued)
+	former, err := c.Writes.FormerTables(ctx, w, issued)
 	found := order.Search{Age: now - min(issued, now), Formers: len(former), Err: err}
 	if len(former) > 0 {
-		found.Version, found.Head, found.Err = c.Writes.Landing(c.ctx, *w, former)
+		found.Version, found.Head, found.Err = c.Writes.Landing(ctx, *w, former)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -39,6 +39,7 @@ func newMetrics(n *Node) *metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
 	}
 
+	gauge("turntable_writes_in_progress", "Writes admitted and not yet answered.", func() float64 { return float64(n.account.InProgress()) })
 	m.peerMessages = counter("turntable_peer_messages_sent_total", "Messages to peers, heartbeats included.")
 	m.catalogCalls = counter("turntable_catalog_calls_total", "Transactions sent to the catalog.")
 	m.evictions = counter("turntable_evictions_total", "Members that this node voted out.")

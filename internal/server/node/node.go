@@ -88,6 +88,7 @@ type Node struct {
 	archive    *archive.Archive
 	guard      *rollback.Guard
 	liveness   *liveness
+	account    *admission.Account
 	writes     *write.Service
 	peerCache  *peercache.Cache
 	scanner    *scan.Scanner
@@ -186,11 +187,12 @@ func advertised(host string, l net.Listener) string {
 // connect makes the node's parts. None of them waits for anything outside.
 func (n *Node) connect(clients *admission.Listener) (err error) {
 	c := n.config
+	n.account = admission.New(admission.Config{MaxBody: c.MaxBody, Slack: upload.SlowestGap(c.PutBudget), Unread: clients.Wait})
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()
 	n.bucket, err = store.Open(n.ctx, store.Config{
 		URL: c.Store, LocalIP: c.DialFrom, FallbackAccessKey: access, FallbackSecretKey: secret,
-		OnRequest: n.metrics.storeRequest, OnThrottled: func() { n.writes.Throttled() },
+		OnRequest: n.metrics.storeRequest, OnThrottled: func() { n.account.Throttled(); n.writes.Throttled() },
 	})
 	if err != nil {
 		return err
@@ -217,7 +219,7 @@ func (n *Node) connect(clients *admission.Listener) (err error) {
 		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, TurnLength: c.TurnLength},
 		Upload:  upload.Config{Self: n.me.Address, Budget: c.PutBudget},
 		Catalog: n.catalog, Store: n.bucket, Archive: n.archive, Mesh: n.mesh, Look: n.guard.Look,
-		Requests: n.metrics.putPriced.Load, Unread: clients.Wait, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
+		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
 		Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.peerCache = peercache.New(peercache.Config{
@@ -236,16 +238,24 @@ func (n *Node) connect(clients *admission.Listener) (err error) {
 	n.archive.OnDamage = n.maintainer.Repair
 	n.scanner.OnLostIndex = n.maintainer.LostIndex
 	n.iceberg = iceberg.New(iceberg.Config{
-		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: n.scanner, Removals: n.scanner, Log: n.log,
+		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: n.scanner, Removals: n.scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()},
 	})
 	n.monitor = n.newMonitor()
 	return nil
 }
 
+// readersPuts returns this node's part of the quarter of the budget that Iceberg loads may spend.
+func (n *Node) readersPuts() func() float64 {
+	if n.config.PutBudget == 0 {
+		return nil
+	}
+	return func() float64 { return n.config.PutBudget / 4 / float64(max(len(n.writes.Status().View.Members), 1)) }
+}
+
 func (n *Node) handler() http.Handler {
 	return httpapi.New(httpapi.Config{
-		Writes: n.writes, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster, Iceberg: n.iceberg,
+		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster, Iceberg: n.iceberg,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: n.metrics.handler(), Registerer: n.metrics.registry,
 		MaxBody: n.config.MaxBody, Log: n.log,

@@ -63,21 +63,22 @@ func (l *Ledger) Table(table string) int64 { return l.tables[table].held }
 // Large reports whether c, with n more, is among the largest holders. This is the rule of fairness:
 // when something is short, they wait or are refused, and the others do not.
 //
-// A holder is large if it has more than half of the typical holding, which is the mean weighted by
+// A holder is large if it has over three quarters of the typical holding, which is the mean weighted by
 // size: the sum of the squares over the total. One flood among thousands of depots sets that mean
 // alone, and where all hold equally much, all are large.
 //
 // The shortage is put down to tokens or to tables, whichever have the larger typical holding. Within
-// the large token only its large tables count, and within the large table only its large tokens. So a
-// flood is told from the other tables of its token, and from the other tokens of its table.
+// a large token, a table that holds far less than its others is spared, and so is such a token within a
+// large table. So a flood is told from the other tables of its token, and from the other tokens of its table.
 func (l *Ledger) Large(c Client, n int64) bool {
 	group, squares := l.tokens[c.Token], l.tokenSquares
 	if l.tableSquares > squares {
 		group, squares = l.tables[c.Table], l.tableSquares
 	}
-	return large(group.held+n, l.total, squares) && large(l.clients[c]+n, group.held, group.squares)
+	return exceeds(group.held+n, 0.75, l.total, squares) && exceeds(l.clients[c]+n, 0.25, group.held, group.squares)
 }
 
-func large(held, total int64, squares float64) bool {
-	return total == 0 || 2*float64(held)*float64(total) > squares
+// exceeds reports whether held is more than this part of the typical holding.
+func exceeds(held int64, part float64, total int64, squares float64) bool {
+	return total == 0 || float64(held)*float64(total) > part*squares
 }

@@ -127,6 +127,7 @@ func (l *Limit) look() {
 		for _, r := range l.room.stalled(time.Now()) {
 			r.abortAfter(StalledAfter, ErrStalled)
 		}
+		l.serveLocked()
 	}
 }
 

@@ -97,3 +97,17 @@ func TestOneTokensQueueDoesNotHoldUpAnotherToken(t *testing.T) {
 		release()
 	})
 }
+
+func TestASmallHolderNeedNotWaitForALargeOne(t *testing.T) {
+	withCrowd(t, func(ctx context.Context, l *Limit, c *crowd) {
+		l.SetSize(4, 1)
+		c.add(ctx, l, "a", 100, time.Millisecond)
+		began := time.Now()
+		release, err := l.TakeFor(ctx, Client{Token: "b"}, 1)
+		if err != nil || time.Since(began) > 0 || l.Held() != 5 {
+			t.Errorf("it got %v after %v, with %d places taken", err, time.Since(began), l.Held())
+			return
+		}
+		release()
+	})
+}

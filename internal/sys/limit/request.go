@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/delay"
 )
 
 // StalledAfter is how long a request must have waited for its client before it gives way to
@@ -27,17 +29,52 @@ type Request struct {
 	since time.Time // when it began to wait for its client, or zero
 }
 
-type holdKey struct{}
+type chargedKey struct{}
+
+// charged is what a context carries.
+type charged struct {
+	Hold
+	yielded atomic.Pointer[time.Time]
+}
 
 // WithRequest returns a context with which all that is taken is charged to c, and belongs to r,
 // which may be nil. Since only a Send stalls, r is aborted only during one.
 func WithRequest(ctx context.Context, c Client, r *Request) context.Context {
-	return context.WithValue(ctx, holdKey{}, Hold{Client: c, Request: r})
+	return context.WithValue(ctx, chargedKey{}, &charged{Hold: Hold{Client: c, Request: r}})
 }
 
+// ClientOf returns who is charged for work done with ctx. That is no one if it is the node's own.
+func ClientOf(ctx context.Context) Client { return holdOf(ctx).Client }
+
 func holdOf(ctx context.Context) *Hold {
-	h, _ := ctx.Value(holdKey{}).(Hold)
-	return &h
+	if c, ok := ctx.Value(chargedKey{}).(*charged); ok {
+		return new(c.Hold)
+	}
+	return new(Hold)
+}
+
+// yielding is the queue for CPU that nothing else wants.
+var yielding = New(1, 0, nil)
+
+// Yield is called often by work that a client can make as long as it likes, such as a scan. Go has no
+// priorities, and would let each such goroutine run for 10 ms ahead of every step of a write. So after each
+// millisecond the work queues, and one at a time goes on through the runtime's poller, which is asked
+// only when a core has nothing else to do. The node's own work does not yield.
+func Yield(ctx context.Context) {
+	c, ok := ctx.Value(chargedKey{}).(*charged)
+	if !ok {
+		return
+	}
+	if last := c.yielded.Load(); last != nil {
+		if time.Since(*last) < time.Millisecond {
+			return
+		}
+		if release, err := yielding.TakeFor(ctx, c.Client, 1); err == nil {
+			delay.Sleep(time.Nanosecond)
+			release()
+		}
+	}
+	c.yielded.Store(new(time.Now()))
 }
 
 // Send calls send, which passes a small piece of the response to the client. Once the request

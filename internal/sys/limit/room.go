@@ -31,22 +31,24 @@ type Hold struct {
 
 	n       int64
 	turn    int64
+	waited  time.Duration
 	granted chan struct{}
 }
 
-// fits reports whether there is room for more, of which the ledger does not yet know about unknown.
-func (r *Room) fits(c Client, more, unknown, size int64) bool {
-	return r.used == 0 || r.used+more <= size || r.used+more <= size+r.Spare && !r.Large(c, unknown)
+// fits reports whether c may have more. Large holders may fill size, and the others all. The ledger
+// has yet to be told of unknown.
+func (r *Room) fits(c Client, more, unknown, size, all int64) bool {
+	return r.used == 0 || r.used+more <= size || r.used+more <= all && !r.Large(c, unknown)
 }
 
 // Resize lets h hold n in all, and reports whether it could. To make room it may take back other
 // holds, whose requests the caller must then abort, whatever the outcome.
 func (r *Room) Resize(now time.Time, h *Hold, n int64) (ok bool, revoked []*Request) {
-	size, more := r.Size, n-h.n
+	size, all, more := r.Size, r.Size+r.Spare, n-h.n
 	if n > largeHold {
-		size = max(size-size/4, 2*n) // The largest of all are let in nearly alone.
+		size, all = max(size-size/4, 2*n), all-r.Spare/2 // The largest of all are let in nearly alone.
 	}
-	for more > 0 && !r.fits(h.Client, more, more, size) {
+	for more > 0 && !r.fits(h.Client, more, more, size, all) {
 		victim := r.victim(now, h, n)
 		if victim == nil {
 			return false, revoked
@@ -94,12 +96,21 @@ func (r *Room) track(h *Hold) {
 	}
 }
 
+// most returns what h may fill if it is no large holder. Among requests that can stall, those that have
+// must give way first, so the spare room is only for a waiter whom that has not helped.
+func (r *Room) most(h *Hold) int64 {
+	if h.Request != nil && h.waited < 2*StalledAfter {
+		return r.Size
+	}
+	return r.Size + r.Spare
+}
+
 // ask gives h its n if it can, and otherwise puts it in the queue. Its turn lies as far ahead as its
 // client already holds or waits for, as in start-time fair queueing. So a token with a thousand
 // requests is served no more often than a token with one.
 func (r *Room) ask(h *Hold, n int64) (granted bool) {
 	large := r.Large(h.Client, n)
-	if (len(r.waiting) == 0 || !large) && r.fits(h.Client, n, n, r.Size) {
+	if (len(r.waiting) == 0 || !large) && r.fits(h.Client, n, n, r.Size, r.most(h)) {
 		r.set(h, n)
 		return true
 	}
@@ -115,7 +126,7 @@ func (r *Room) ask(h *Hold, n int64) (granted bool) {
 
 // next grants the first waiter's hold and returns it, if there is room.
 func (r *Room) next() *Hold {
-	if len(r.waiting) == 0 || !r.fits(r.waiting[0].Client, r.waiting[0].n, 0, r.Size) {
+	if len(r.waiting) == 0 || !r.fits(r.waiting[0].Client, r.waiting[0].n, 0, r.Size, r.most(r.waiting[0])) {
 		return nil
 	}
 	h := r.waiting[0]
@@ -135,10 +146,12 @@ func (r *Room) giveUp(h *Hold) (waited bool) {
 	return i >= 0
 }
 
-// stalled returns as many requests whose clients have stalled as the waiters need, the longest stalled first.
+// stalled is called every lookEvery. It returns as many requests whose clients have stalled as the waiters need,
+// the longest stalled first.
 func (r *Room) stalled(now time.Time) (stalled []*Request) {
 	var wanted int64
 	for _, h := range r.waiting {
+		h.waited += lookEvery
 		// A read fetches ahead. If its own client is not reading, it loses nothing by waiting.
 		if h.Request.silence(now) < lookEvery {
 			wanted += h.n

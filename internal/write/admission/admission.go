@@ -1,173 +1,158 @@
-// Package admission decides which requests an overloaded node takes on.
+// Package admission is a node's one account of work in progress. Both doors, readers and Iceberg loads
+// charge it for what they hold, by token and by table, and when something is short its largest holders
+// wait or are refused (package limit).
 //
-// A node is overloaded in one of two ways. If its own CPU is short, requests queue to be read;
-// the Listener paces that reading and measures the queue. If an uploader, a holder or the store
-// is behind, the node's writes in progress pile up, which backlog.go watches for. The Limiter
-// refuses writes in either case, and first those of the clients that send most (shares.go).
+// Most things have a fixed size, and are listed in Account. How many writes a node can have in progress
+// is not fixed, so Gate goes by how long they take. The Listener paces the reading of requests.
 package admission
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
-	// The bounds on memory, which with the spare room below hold at every moment.
-	maxWrites     = 16384
-	maxWriteBytes = 64 << 20
-	// Large bodies must leave this much room, so that a backlog cannot lock small writes out.
-	smallWriteBytes = 256 << 10
-	reservedBytes   = 16 << 20
-	// Beyond those bounds there is spare room for clients that hold little, so that one which has
-	// filled the rest cannot lock them out. Large bodies may use half of it.
-	spareWrites, spareBytes   = 2048, 8 << 20
-	modestWrites, modestBytes = 32, 1 << 20
-
-	// Requests may queue for burstWait to be read. But as in CoDel, a queue that has been longer
-	// than standingWait for standingAfter is no burst, and heavy clients are refused
-	// to cut it back to that length.
-	burstWait     = 500 * time.Millisecond
-	standingWait  = 60 * time.Millisecond
-	standingAfter = time.Second
-	// Refusing costs CPU too, and a flood can take all of it. So until the wait is longWait, when
-	// clients are near to giving up, the node refuses no more writes than it takes, and lets the
-	// queue hold the clients back. However long the queue, it takes one write for every
-	// mostRefusals, and keeps floodQueue going. Clients that are not heavy are refused only at longestWait.
-	longWait, longestWait = 2500 * time.Millisecond, 3500 * time.Millisecond
-	mostRefusals          = 7
-	floodQueue            = 48
+	// SmallBody is the size up to which a body may arrive without being charged for. Most writes fit.
+	SmallBody = 16 << 10
+	// SlowestRate is in bytes a second. A body that comes more slowly may be given up.
+	SlowestRate = 32 << 10
+	// From largeBody on, parsing takes long enough to need a core of its own.
+	largeBody = 4 * SmallBody
+	// placeWait is how long a request waits for its turn before it is told that the node is busy.
+	placeWait = 3 * time.Second
 )
 
-// These are made once, so that a refusal costs little.
-var (
-	errFull   = fmt.Errorf("%w: it has as many writes in progress as it can hold", table.ErrBusy)
-	errBehind = fmt.Errorf("%w: its writes in progress are waiting longer and longer for the store or the catalog", table.ErrBusy)
-	errNoCPU  = fmt.Errorf("%w: requests are coming faster than it can serve them", table.ErrBusy)
-)
-
-// Limiter bounds the writes in progress, and how long they wait. The zero value is ready for use.
-type Limiter struct {
-	Slack time.Duration // how much longer than usual writes are meant to take
-
-	mu      sync.Mutex
-	writes  int
-	bytes   int64
-	held    map[uint64]holding // by client, of those with writes in progress
-	backlog backlog
-	shares  shares
-	// queued is since when requests have been queueing to be read, or zero.
-	queued  time.Time
-	refused int // for want of CPU, since a write was last taken
+// Config is what an Account is made from.
+type Config struct {
+	MaxBody int64
+	Slack   time.Duration        // how much longer than usual writes are meant to take
+	Unread  func() time.Duration // how long clients are queueing to be read; optional
 }
 
-type holding struct {
-	writes int
-	bytes  int64
+// Account is safe for concurrent use.
+type Account struct {
+	arriving  *limit.Limit
+	expanding *limit.Limit // places for decoders, whose memory cannot be told from a body's size
+	cores     *limit.Limit // for parsing
+	paced     *limit.Limit // the bytes that dominant clients have under way
+	unread    func() time.Duration
+
+	mu   sync.Mutex
+	gate Gate
 }
 
-// Screen says whether to take on a client's next write. It is called once for each, before its
-// body is read. unread is how long requests are waiting to be read.
-func (l *Limiter) Screen(now time.Time, unread time.Duration, client string) error {
-	id := identify(client)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.shares.advance(now, l.backlog.rate)
-	heavy := l.shares.offer(id)
-	l.backlog.advance(now, l.writes, l.Slack)
-	l.backlog.offered++
-	switch {
-	case l.shortOfCPU(now, unread, heavy):
-		l.refused++
-		return errNoCPU
-	case l.backlog.tooLong(now, l.writes, l.Slack) && heavy:
-		return errBehind
-	case heavy && l.writes >= maxWrites-maxWrites/8 && l.shares.several():
-		return errFull
+// New returns an empty account.
+func New(c Config) *Account {
+	if c.Unread == nil {
+		c.Unread = func() time.Duration { return 0 }
 	}
-	l.shares.taken, l.refused = l.shares.taken+1, 0
-	return nil
-}
-
-func (l *Limiter) shortOfCPU(now time.Time, unread time.Duration, heavy bool) bool {
-	switch {
-	case unread < standingWait/4:
-		l.queued = time.Time{}
-		return false
-	case unread > standingWait && l.queued.IsZero():
-		l.queued = now
-	}
-	switch {
-	case l.writes < floodQueue || l.refused >= mostRefusals:
-		return false
-	case !heavy:
-		return unread > longestWait
-	case l.refused > 0:
-		return unread >= longWait
-	}
-	return unread > burstWait || unread > standingWait && now.Sub(l.queued) >= standingAfter
-}
-
-// Admit reserves memory for a client's write with a body of this size, until Release is called.
-func (l *Limiter) Admit(client string, bytes int64) error {
-	id := identify(client)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	own := holding{l.held[id].writes + 1, l.held[id].bytes + bytes}
-	modest := own.writes <= modestWrites && own.bytes <= modestBytes
-	places, room := maxWrites, int64(maxWriteBytes)
-	switch large := bytes > smallWriteBytes; {
-	case modest && large:
-		places, room = places+spareWrites, room+spareBytes/2
-	case modest:
-		places, room = places+spareWrites, room+spareBytes
-	case large:
-		// A body above the whole budget is let in nearly alone, in case --max-body allows one.
-		room = max(room-reservedBytes, 2*bytes)
-	}
-	if l.writes >= places || l.bytes+bytes > room {
-		return errFull
-	}
-	if l.held == nil {
-		l.held = map[uint64]holding{}
-	}
-	l.writes, l.bytes, l.held[id] = l.writes+1, l.bytes+bytes, own
-	return nil
-}
-
-// Release undoes an Admit.
-func (l *Limiter) Release(client string, bytes int64) {
-	id := identify(client)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.writes, l.bytes = l.writes-1, l.bytes-bytes
-	if own := l.held[id]; own.writes > 1 {
-		l.held[id] = holding{own.writes - 1, own.bytes - bytes}
-	} else {
-		delete(l.held, id)
+	return &Account{
+		arriving:  limit.New(2*max(maxBytes, 2*c.MaxBody), 0, busy("its room for unfinished requests is full, and this token has the largest share")),
+		expanding: Places("compressed, Arrow or mostly null bodies", 2),
+		cores:     Places("large bodies", int64(max(tuning.Cores-1, 1))), // One core is left for small writes.
+		paced:     limit.New(leastAllowance, 0, busy("this client's writes are slowing those of others")),
+		unread:    c.Unread, gate: NewGate(c.Slack),
 	}
 }
 
-// Finished says that a write has landed, and how long that took.
-func (l *Limiter) Finished(took time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.backlog.finished, l.backlog.waited = l.backlog.finished+1, l.backlog.waited+took
+func busy(why string) error { return fmt.Errorf("%w: %s", table.ErrBusy, why) }
+
+// Places lets only so many requests do one thing at once. A few more places are spare for those
+// that hold little, so that they need not wait for a long request of a large holder to end.
+func Places(what string, most int64) *limit.Limit {
+	return limit.New(most, placeWait, busy(fmt.Sprintf("it takes only %d %s at once", most, what))).SetSize(most, 1+most/8)
 }
 
-// Throttled says that the store has just asked for fewer requests, so that the waits of the
-// moment are those of overload and must not be taken as usual.
-func (l *Limiter) Throttled(now time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.backlog.throttled = now
+// Arriving is the memory whose use lasts as long as a client likes: unfinished bodies and unsent answers.
+func (a *Account) Arriving() *limit.Limit { return a.arriving }
+
+// Screen says whether to take on a client's next write. A door calls it once for each, as soon as
+// it knows the client, since that is when refusing is cheapest.
+func (a *Account) Screen(c limit.Client) error {
+	now, unread := time.Now(), a.unread()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	before := a.gate.Allowance()
+	err := a.gate.Screen(now, unread, c)
+	if after := a.gate.Allowance(); after != before {
+		a.paced.SetSize(after, 0)
+	}
+	return err
+}
+
+// Admit charges w with this many bytes in all. It may be called again, and must be followed by Release.
+func (a *Account) Admit(w *Write, bytes int64) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.gate.Admit(w, bytes)
+}
+
+// Begin is called once, when w has its full size. If its client dominates the node, it waits for its turn.
+func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
+	now := time.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if patience := a.gate.Patience(now, w); patience > 0 {
+		a.mu.Unlock()
+		w.endTurn, err = a.paced.TakeWithin(ctx, &limit.Hold{Client: w.Client}, w.bytes, patience)
+		now = time.Now()
+		a.mu.Lock()
+	}
+	a.gate.Begin(now, w, w.endTurn != nil)
+	return err
+}
+
+// Release ends a write, which has landed or not. It may be repeated.
+func (a *Account) Release(w *Write, landed bool) {
+	if w.bytes == 0 {
+		return
+	}
+	if w.endTurn != nil {
+		w.endTurn()
+	}
+	now := time.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.gate.Release(now, w, landed)
+}
+
+// Throttled is that of Gate.
+func (a *Account) Throttled() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.gate.Throttled(time.Now())
 }
 
 // InProgress returns how many writes have been admitted and not yet released.
-func (l *Limiter) InProgress() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.writes
+func (a *Account) InProgress() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.gate.writes
+}
+
+// Parse waits until a body of size bytes, with up to this many values, may be decoded. Its cost goes by
+// its values, and "{}" may stand for a thousand nulls. expands says that it is compressed, or Arrow.
+func (a *Account) Parse(ctx context.Context, c limit.Client, size int, values int64, expands bool) (done func(), err error) {
+	sparse := values > max(largeBody, 4*int64(size))
+	switch {
+	case sparse:
+		done, err = a.expanding.TakeFor(ctx, c, 2)
+	case expands:
+		done, err = a.expanding.TakeFor(ctx, c, 1)
+	case size > largeBody:
+		done, err = a.cores.TakeFor(ctx, c, 1)
+	default:
+		return func() {}, nil
+	}
+	if err != nil || !sparse && size <= largeBody {
+		return done, err
+	}
+	release, idle := done, tuning.Busy()
+	return func() { idle(); release() }, nil
 }

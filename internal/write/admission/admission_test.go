@@ -1,26 +1,30 @@
 package admission
 
 import (
-	"errors"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 )
 
 const (
 	ms  = time.Millisecond
 	sec = time.Second
+
+	maxWrites  = 16384
+	floodQueue = 48
 )
 
-// model is a Limiter in front of a store and a holder, which finish writes in order. It moves
+// model is a Gate in front of a store and a holder, which finish writes in order. It moves
 // a millisecond at a time.
 type model struct {
-	Limiter
+	Gate
 	now      time.Time
-	admitted []time.Time // the writes in progress
+	admitted []*Write // the writes in progress
 
 	capacity int           // writes a millisecond
 	latency  time.Duration // the least that one takes
@@ -30,7 +34,7 @@ type model struct {
 }
 
 func newModel(capacity int, latency time.Duration) *model {
-	return &model{now: time.Unix(1e9, 0), capacity: capacity, latency: latency}
+	return &model{Gate: NewGate(0), now: time.Unix(1e9, 0), capacity: capacity, latency: latency}
 }
 
 type outcome struct {
@@ -45,23 +49,38 @@ func (m *model) run(length time.Duration, clients func() []string) outcome {
 	for range length / ms {
 		m.now, m.credit = m.now.Add(ms), m.credit+m.capacity
 		if m.bunch == 0 || m.now.UnixMilli()%m.bunch.Milliseconds() == 0 {
-			for ; m.credit > 0 && len(m.admitted) > 0 && m.now.Sub(m.admitted[0]) >= m.latency; m.credit-- {
-				took := m.now.Sub(m.admitted[0])
-				m.Finished(took)
-				m.Release("", 100)
+			for ; m.credit > 0 && len(m.admitted) > 0 && m.now.Sub(m.admitted[0].began) >= m.latency; m.credit-- {
+				took := m.now.Sub(m.admitted[0].began)
+				m.Release(m.now, m.admitted[0], true)
 				m.admitted, o.finished, o.longest = m.admitted[1:], o.finished+1, max(o.longest, took)
 			}
 			m.credit = 0
 		}
 		for _, client := range clients() {
-			if m.Screen(m.now, m.unread, client) != nil || m.Admit("", 100) != nil {
+			if w := offer(&m.Gate, m.now, m.unread, client, 100); w == nil {
 				o.refused[client[:1]]++
 			} else {
-				m.admitted = append(m.admitted, m.now)
+				m.admitted = append(m.admitted, w)
 			}
 		}
 	}
 	return o
+}
+
+// offer returns nil if the write is refused. A client is a token, or "token/table". Pacing is left out, so
+// that the other rules are seen to hold without it.
+func offer(g *Gate, now time.Time, unread time.Duration, client string, bytes int64) *Write {
+	w := writeOf(client)
+	if g.Screen(now, unread, w.Client) != nil || g.Admit(w, bytes) != nil {
+		return nil
+	}
+	g.Begin(now, w, false)
+	return w
+}
+
+func writeOf(client string) *Write {
+	token, table, _ := strings.Cut(client, "/")
+	return &Write{Hold: limit.Hold{Client: limit.Client{Token: token, Table: table}}}
 }
 
 // flood is one client that sends n writes a millisecond.
@@ -95,7 +114,7 @@ func TestSlowIsNotOverloaded(t *testing.T) {
 	for name, slow := range map[string]func(*model){
 		"a slow store":         func(m *model) { m.latency = 1500 * ms },
 		"a store turning slow": func(m *model) { m.run(5*sec, flood(3)); m.latency = 800 * ms },
-		"a PUT every second":   func(m *model) { m.Slack, m.bunch = 2*sec, sec },
+		"a PUT every second":   func(m *model) { m.queue.slack, m.bunch = 2*sec, sec },
 	} {
 		m := newModel(10, 50*ms)
 		slow(m)
@@ -160,81 +179,163 @@ func TestOnlyTheTokenThatFloodsIsRefused(t *testing.T) {
 func TestAQueueToBeReadIsRefusedOnceItStandsButNeverWholly(t *testing.T) {
 	m := newModel(100, 50*ms)
 	m.run(sec, flood(8))
-	m.unread = 2 * standingWait
-	if o := m.run(standingAfter, flood(8)); len(o.refused) > 0 {
+	m.unread = 120 * ms
+	if o := m.run(sec, flood(8)); len(o.refused) > 0 {
 		t.Errorf("a burst: %+v", o)
 	}
 	if o := m.run(sec, flood(8)); o.refused["f"] != 4000 {
 		t.Errorf("a standing queue: %+v", o)
 	}
-	m.unread = 10 * burstWait
+	m.unread = 5 * sec
 	if o := m.run(sec, flood(8)); o.refused["f"] != 7000 {
 		t.Errorf("a long queue: %+v", o)
 	}
 	m.run(sec, flood(0))
 	for range 2 * floodQueue {
-		if m.Screen(m.now, m.unread, "flood") != nil && m.InProgress() < floodQueue {
-			t.Fatalf("refused with only %d writes in progress", m.InProgress())
+		if offer(&m.Gate, m.now, m.unread, "flood", 100) == nil && m.writes < floodQueue {
+			t.Fatalf("refused with only %d writes in progress", m.writes)
 		}
-		_ = m.Admit("", 100)
+	}
+}
+
+func TestOnlyTheTableThatIsFloodedIsRefused(t *testing.T) {
+	m, n := newModel(5, 50*ms), 0
+	usual := func() []string {
+		n++
+		return []string{"one/hot", "one/" + strconv.Itoa(n%400)}
+	}
+	m.run(3*sec, usual)
+	refused := 0
+	for range 10 * sec / ms {
+		if o := m.run(ms, usual); len(o.refused) > 0 {
+			t.Fatal("a write to another table of the same token was refused")
+		}
+		for range 10 {
+			if w := offer(&m.Gate, m.now, 0, "one/flooded", 100); w != nil {
+				m.admitted = append(m.admitted, w)
+			} else {
+				refused++
+			}
+		}
+	}
+	if refused < 50_000 {
+		t.Errorf("only %d of the flood were refused", refused)
 	}
 }
 
 // fill admits writes until one is refused.
-func fill(t *testing.T, l *Limiter, bytes int64) (n int) {
+func fill(t *testing.T, g *Gate, now time.Time, bytes int64) (writes []*Write) {
 	t.Helper()
-	for ; !errors.Is(l.Admit("flood", bytes), table.ErrBusy); n++ {
-		if n > maxWrites {
-			t.Fatal("the Limiter has no bound")
+	for {
+		w := offer(g, now, 0, "flood", bytes)
+		if w == nil {
+			return writes
+		}
+		if writes = append(writes, w); len(writes) > maxWrites {
+			t.Fatal("the gate has no bound")
 		}
 	}
-	return n
+}
+
+// finishing returns a gate whose writes have been landing at once, so many a second, for a second.
+func finishing(t *testing.T, rate int) (g Gate, now time.Time) {
+	g, now = NewGate(0), time.Unix(1e9, 0)
+	for i := range rate + 1 {
+		w := offer(&g, now, 0, "flood", 100)
+		if w == nil {
+			t.Fatal("refused")
+		}
+		if g.Release(now, w, i < rate); i < rate {
+			now = now.Add(sec / time.Duration(rate))
+		}
+	}
+	return g, now
+}
+
+func TestGateTakesABurstButNoStandingQueue(t *testing.T) {
+	g, now := finishing(t, 1)
+	burst := fill(t, &g, now, 100)
+	if len(burst) != maxWrites {
+		t.Fatalf("took %d of a burst, want %d", len(burst), maxWrites)
+	}
+	for _, w := range burst[192-10:] {
+		g.Release(now, w, false)
+	}
+	if more := fill(t, &g, now.Add(250*ms), 100); len(more) != 10 {
+		t.Fatalf("after the burst's time it took %d more, want 10", len(more))
+	}
+}
+
+func TestGateLetsInMoreOnAFasterNode(t *testing.T) {
+	const rate = 5000
+	g, now := finishing(t, rate)
+	for _, w := range fill(t, &g, now, 100)[1024:] {
+		g.Release(now, w, false)
+	}
+	fill(t, &g, now.Add(250*ms), 100)
+	if got, want := g.writes, rate*400/1000; got != want {
+		t.Fatalf("%d writes in progress, want %d", got, want)
+	}
 }
 
 func TestTheWritesInProgressAreBounded(t *testing.T) {
-	if n := fill(t, new(Limiter), 100); n != maxWrites {
+	g := NewGate(0)
+	if n := len(fill(t, &g, time.Now(), 100)); n != maxWrites {
 		t.Fatalf("took %d writes, want %d", n, maxWrites)
 	}
 }
 
 func TestOneClientCannotTakeAllTheRoom(t *testing.T) {
 	for _, size := range []int64{100, 16 << 10, 200 << 10, 1 << 20} {
-		var l Limiter
-		fill(t, &l, size)
-		if err := l.Admit("bulky", modestBytes); err != nil {
+		g, now := NewGate(0), time.Now()
+		fill(t, &g, now, size)
+		if err := g.Admit(writeOf("bulky"), 1<<20); err != nil {
 			t.Errorf("a large write beside a flood of %d bytes each: %v", size, err)
 		}
 		others := 0
-		for l.Admit(strconv.Itoa(others), 4<<10) == nil {
+		for g.Admit(writeOf(strconv.Itoa(others)), 4<<10) == nil {
 			others++
 		}
-		if others < 1000 || l.writes > maxWrites+spareWrites || l.bytes > maxWriteBytes+spareBytes {
-			t.Errorf("beside a flood of %d bytes each, %d others fit: %d writes, %d bytes", size, others, l.writes, l.bytes)
-		}
-		for i := range others {
-			l.Release(strconv.Itoa(i), 4<<10)
-		}
-		if len(l.held) != 2 {
-			t.Errorf("%d clients are remembered", len(l.held))
+		if others < 1000 || g.writes > maxWrites+2048 || g.room.Total() > 72<<20 {
+			t.Errorf("beside a flood of %d bytes each, %d others fit: %d writes, %d bytes", size, others, g.writes, g.room.Total())
 		}
 	}
 }
 
 func TestLargeBodiesLeaveRoomForSmallOnes(t *testing.T) {
-	var l Limiter
-	fill(t, &l, 1<<20)
-	if small := fill(t, &l, 16<<10); small < 1000 {
+	g, now := NewGate(0), time.Now()
+	fill(t, &g, now, 1<<20)
+	if small := len(fill(t, &g, now, 16<<10)); small < 1000 {
 		t.Fatalf("only %d small writes fit beside a backlog", small)
 	}
 }
 
 func TestTheClientsRememberedAreBounded(t *testing.T) {
-	var l Limiter
-	now := time.Now()
-	for i := range 2 * maxClients {
-		_ = l.Screen(now, 0, strconv.Itoa(i))
+	g, now := NewGate(0), time.Now()
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	for i := range 1 << 17 {
+		g.Release(now, offer(&g, now, 0, strconv.Itoa(i)+"/"+strconv.Itoa(i), 100), true)
 	}
-	if n := len(l.shares.current); n != maxClients {
-		t.Fatalf("%d clients are remembered", n)
+	runtime.GC()
+	if runtime.ReadMemStats(&after); after.HeapAlloc > before.HeapAlloc+1<<18 || g.writes > 0 {
+		t.Fatalf("clients that hold nothing take %d bytes", after.HeapAlloc-before.HeapAlloc)
+	}
+}
+
+// BenchmarkWrite is all that the account does for one write, with 30,000 tokens on 400 tables.
+func BenchmarkWrite(b *testing.B) {
+	a := New(Config{})
+	writes := make([]*Write, 30000)
+	for i := range writes {
+		writes[i] = writeOf(strings.Repeat("t", 60) + strconv.Itoa(i) + "/table" + strconv.Itoa(i%400))
+	}
+	for i := 0; b.Loop(); i++ {
+		w := writes[i%len(writes)]
+		if a.Screen(w.Client) != nil || a.Admit(w, 5000) != nil || a.Begin(b.Context(), w) != nil {
+			b.Fatal("refused")
+		}
+		a.Release(writes[(i+len(writes)-180)%len(writes)], true)
 	}
 }

@@ -1,0 +1,59 @@
+package limit
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestWhoGivesWayWhenTheRoomForUploadsIsFull(t *testing.T) {
+	const large, small, room = 16 << 20, 64 << 10, 128 << 20
+	for _, c := range []struct {
+		name    string
+		held    int64 // by each upload with which token a fills the room
+		stalled bool
+		token   string
+		size    int64
+		fits    bool
+	}{
+		{"another token, behind large bodies", large, false, "b", large, true},
+		{"another token, behind small bodies", small, false, "b", large, true},
+		{"the same token, behind bodies that are arriving", large, false, "a", large, false},
+		{"the same token, behind stalled bodies", large, true, "a", large, true},
+		{"the same token, with a small body", small, false, "a", small, true},
+	} {
+		l := New(room, 0, errFull)
+		causes := map[*Hold]error{}
+		begin := func(token string) *Hold {
+			h := &Hold{Client: Client{Token: token}}
+			h.Request = &Request{Abort: func(cause error) { causes[h] = cause }}
+			return h
+		}
+		var all []*Hold
+		for l.Held()+c.held <= room {
+			h := begin("a")
+			if l.Resize(h, c.held) != nil {
+				break
+			}
+			all = append(all, h)
+		}
+		for _, h := range all {
+			if h.Request.WaitsSince(time.Now()); c.stalled {
+				h.Request.WaitsSince(time.Now().Add(-2 * StalledAfter))
+			}
+		}
+		last := begin(c.token)
+		if err := l.Resize(last, c.size); (err == nil) != c.fits || l.Held() > room {
+			t.Errorf("%s: %v, with %d bytes held", c.name, err, l.Held())
+		}
+		for _, h := range all {
+			if (h.n == 0) != errors.Is(causes[h], errFull) {
+				t.Errorf("%s: an upload lost its room and was not interrupted, or the reverse", c.name)
+			}
+			_ = l.Resize(h, 0)
+		}
+		if _ = l.Resize(last, 0); l.Held() != 0 || len(l.room.tokens) != 0 {
+			t.Errorf("%s: %d bytes and %d tokens are left", c.name, l.Held(), len(l.room.tokens))
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package admission
+
+import (
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/limit"
+)
+
+const (
+	// Writes in progress may hold maxBytes, and those of small holders an eighth more. Each counts as
+	// leastCharge at least, which bounds their number too.
+	maxBytes    = 64 << 20
+	leastCharge = 4 << 10
+
+	// Refusing costs CPU too, and a flood can take all of it. So a node that is short of CPU refuses no
+	// more writes than it takes, and lets the queue hold the clients back. Once requests wait longWait to
+	// be read, and their clients are near to giving up, it refuses mostRefusals for each.
+	longWait     = 2500 * time.Millisecond
+	mostRefusals = 7
+)
+
+// These are made once, so that a refusal costs little.
+var (
+	errFull   = busy("it has as many writes in progress as it can hold")
+	errBehind = busy("its writes in progress are waiting longer and longer for the store or the catalog")
+	errNoCPU  = busy("requests are coming faster than it can serve them")
+)
+
+// Gate decides which writes a node takes on. It is pure: the time is passed in, and it never waits.
+//
+// It refuses the large holders while a queue stands, whether of writes in progress (queue.go) or of
+// requests to be read. Long before that, it paces a client that is slowing the others (pace.go).
+type Gate struct {
+	room   limit.Room
+	writes int
+	queue  queue
+	pace   pace
+
+	unread  standing
+	refused int // for want of CPU, since a write was last taken
+	// A refused write is charged for queueTime, as if it had been queued. Otherwise a flood that is
+	// being refused would soon hold less than its neighbours.
+	refusals []refusal
+}
+
+type refusal struct {
+	limit.Client
+	at time.Time
+}
+
+// Write is one write's entry in the account. A door sets only its Client.
+type Write struct {
+	limit.Hold
+	bytes   int64
+	began   time.Time
+	paced   bool
+	endTurn func()
+}
+
+// NewGate takes how much longer than usual writes are meant to take.
+func NewGate(slack time.Duration) Gate {
+	return Gate{room: limit.Room{Size: maxBytes, Spare: maxBytes / 8}, queue: queue{slack: slack}}
+}
+
+// Screen says whether to take on a client's next write. unread is how long requests are waiting to be read.
+func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error {
+	if g.queue.advance(now, g.writes) {
+		g.pace.advance(now, unread)
+	}
+	g.pace.notice(now, c)
+	behind := g.queue.offer(now, g.writes)
+	noCPU := g.unread.lasted(now, unread > burstTime/4) >= stallTime && g.writes >= minQueue/4 &&
+		(g.refused == 0 || g.refused < mostRefusals && unread >= longWait)
+	for len(g.refusals) > 0 && (now.Sub(g.refusals[0].at) > queueTime || len(g.refusals) >= maxBytes/leastCharge) {
+		g.room.Add(g.refusals[0].Client, -leastCharge)
+		g.refusals = g.refusals[1:]
+	}
+	if !behind && !noCPU || !g.room.Large(c, leastCharge) {
+		g.refused = 0
+		return nil
+	}
+	c.Table = strings.Clone(c.Table) // which may be part of a long request
+	g.room.Add(c, leastCharge)
+	g.refusals = append(g.refusals, refusal{c, now})
+	if behind {
+		return errBehind
+	}
+	g.refused++
+	return errNoCPU
+}
+
+// Admit charges w with this many bytes in all.
+func (g *Gate) Admit(w *Write, bytes int64) error {
+	bytes = max(bytes, leastCharge)
+	if ok, _ := g.room.Resize(time.Time{}, &w.Hold, bytes); !ok {
+		return errFull
+	}
+	if w.bytes == 0 {
+		g.writes++
+	}
+	w.bytes = bytes
+	return nil
+}
+
+// Patience returns 0 if w may begin. Otherwise it must first wait until it fits in the Allowance, and is
+// refused if that takes longer. A larger body waits longer, since it costs more to send it again.
+func (g *Gate) Patience(now time.Time, w *Write) time.Duration {
+	if !g.pace.dominates(now, &g.room.Ledger, w.Client) {
+		return 0
+	}
+	return min(queueTime*time.Duration(w.bytes/leastCharge)+g.queue.grace(), placeWait+g.queue.slack)
+}
+
+// Begin starts the clock on w. paced says that it has a part of the Allowance.
+func (g *Gate) Begin(now time.Time, w *Write, paced bool) {
+	w.began, w.paced = now, paced
+	if paced {
+		g.pace.add(w.bytes)
+	}
+}
+
+// Allowance returns how many bytes the clients that dominate may have under way together.
+func (g *Gate) Allowance() int64 { return g.pace.allowed() }
+
+// Throttled says that the store has just asked for fewer requests.
+func (g *Gate) Throttled(now time.Time) { g.queue.throttled = now }
+
+// Release ends a write that was admitted.
+func (g *Gate) Release(now time.Time, w *Write, landed bool) {
+	if landed {
+		g.queue.current.finished.add(now.Sub(w.began))
+	}
+	if w.paced {
+		g.pace.add(-w.bytes)
+	} else if landed {
+		g.pace.others.add(now.Sub(w.began))
+	}
+	g.room.Resize(now, &w.Hold, 0)
+	g.writes--
+	*w = Write{Hold: w.Hold}
+}

@@ -1,0 +1,87 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/limit"
+)
+
+// A queue of queueTime is fine for a client that is alone, but others would wait in it too: in the
+// store's link, in a holder, or for the CPU. So a client that dominates the node has only as many bytes
+// under way as leave the others' wait within tolerated times what it is without that client. The rest of
+// its writes wait at the door, which costs no CPU. Writes that are only waiting for their own table
+// slow no one, so for them the allowance grows.
+const (
+	tolerated      = 1.5
+	leastAllowance = minQueue * leastCharge
+)
+
+type pace struct {
+	// The last client, and when a write last came with another token than the one before, or to another table.
+	last                   limit.Client
+	otherToken, otherTable time.Time
+
+	held, peak int64 // by dominant writes, and the most in this window
+	others     waits // in this window
+	// wait is the others' latest, and quiet what it is when no one dominates.
+	wait, quiet time.Duration
+	// least is more than leastAllowance on a slow store, where the same rate needs more under way.
+	allowance, least int64
+}
+
+func (p *pace) notice(now time.Time, c limit.Client) {
+	if c.Token != p.last.Token {
+		p.otherToken = now
+	}
+	if c.Table != p.last.Table {
+		p.otherTable = now
+	}
+	p.last = c
+}
+
+// dominates reports whether c is a large holder, and its token or its table has a third of all while others write too.
+func (p *pace) dominates(now time.Time, l *limit.Ledger, c limit.Client) bool {
+	most := max(l.Total()/3, leastAllowance)
+	return l.Total() > most &&
+		(now.Sub(p.otherToken) < placeWait && l.Token(c.Token) > most || now.Sub(p.otherTable) < placeWait && l.Table(c.Table) > most) &&
+		l.Large(c, 0)
+}
+
+func (p *pace) allowed() int64 { return max(p.allowance, p.least, leastAllowance) }
+
+func (p *pace) add(bytes int64) {
+	p.held += bytes
+	p.peak = max(p.peak, p.held)
+}
+
+func (p *pace) advance(now time.Time, unread time.Duration) {
+	if p.others.n > 0 {
+		p.wait = max(p.others.mean()+unread, time.Millisecond)
+		p.learn(now)
+	}
+	if p.wait > 0 {
+		ratio := tolerated * float64(p.quiet) / float64(p.wait)
+		if ratio < 1 {
+			p.allowance = min(p.allowance, p.peak)
+		}
+		p.allowance = min(int64(float64(p.allowed())*ratio), 2*p.peak)
+	}
+	p.peak, p.others = p.held, waits{}
+}
+
+// learn lets quiet rise only while no client can be the cause. One that is alone fills the queue unpaced.
+func (p *pace) learn(now time.Time) {
+	alone := now.Sub(p.otherToken) >= placeWait && now.Sub(p.otherTable) >= placeWait
+	switch {
+	case p.quiet == 0:
+		p.quiet = p.wait
+	case p.wait < p.quiet || p.peak == 0 && !alone:
+		p.quiet = smooth(p.quiet, p.wait)
+	case p.peak > 0 && p.allowance <= max(p.least, leastAllowance):
+		// It can be given no less, so the store may really have slowed. But a flood's start looks the same.
+		p.quiet = smooth(p.quiet, min(p.wait, p.quiet+p.quiet/4))
+	}
+	if p.peak == 0 && !alone {
+		p.least = leastAllowance * int64(min(p.quiet, maxUsual)) / int64(burstTime/2)
+	}
+}

@@ -1,0 +1,138 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// link is a store that takes so long, and to which bytes go in order at so many a second.
+type link struct {
+	latency time.Duration
+	rate    int64
+	mu      sync.Mutex
+	free    time.Time
+}
+
+func (l *link) send(bytes int64) {
+	l.mu.Lock()
+	l.free = time.Now().Add(max(time.Until(l.free), 0) + time.Duration(bytes)*sec/time.Duration(l.rate))
+	sent := l.free
+	l.mu.Unlock()
+	time.Sleep(time.Until(sent) + l.latency)
+}
+
+// town is an account in front of a link, with depots that make 200 small writes a second.
+type town struct {
+	*Account
+	link
+	sync.WaitGroup
+	t *testing.T
+}
+
+func (w *town) write(client string, bytes int64, work func()) bool {
+	write := writeOf(client)
+	ok := w.Screen(write.Client) == nil && w.Admit(write, bytes) == nil && w.Begin(context.Background(), write) == nil
+	if ok {
+		work()
+	}
+	w.Release(write, ok)
+	return ok
+}
+
+// depots returns the p99 of their waits.
+func (w *town) depots(length time.Duration) time.Duration {
+	var writes sync.WaitGroup
+	waits := make([]time.Duration, length/(5*ms))
+	for i := range waits {
+		time.Sleep(5 * ms)
+		writes.Go(func() {
+			began := time.Now()
+			if !w.write("depot"+strconv.Itoa(i)+"/"+strconv.Itoa(i%20), 1000, func() { w.send(1000) }) {
+				w.t.Error("a depot was refused")
+			}
+			waits[i] = time.Since(began)
+		})
+	}
+	writes.Wait()
+	slices.Sort(waits)
+	return waits[len(waits)*99/100]
+}
+
+// crowd is clients that each write again as soon as they can. It counts the writes that land.
+func (w *town) crowd(ctx context.Context, clients int, client func(int) string, bytes int64, work func()) *atomic.Int64 {
+	var landed atomic.Int64
+	for i := range clients {
+		w.Go(func() {
+			for time.Sleep(time.Duration(i) * ms / 8); ctx.Err() == nil; time.Sleep(ms) {
+				if w.write(client(i), bytes, work) {
+					landed.Add(1)
+				} else {
+					time.Sleep(100 * ms)
+				}
+			}
+		})
+	}
+	return &landed
+}
+
+func inTown(t *testing.T, test func(ctx context.Context, w *town)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		w := &town{Account: New(Config{}), link: link{latency: 50 * ms, rate: 40e6}, t: t}
+		test(ctx, w)
+		stop()
+		w.Wait()
+		if w.InProgress() != 0 || w.paced.Held() != 0 || w.gate.pace.held != 0 {
+			t.Error("something was not given back")
+		}
+	})
+}
+
+func TestAClientThatFillsTheLinkIsPacedButKeepsMostOfIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		clients int
+		bytes   int64
+		client  func(int) string
+	}{
+		"large bodies": {64, 512 << 10, func(int) string { return "bulk/bulk" }},
+		"many tables":  {1000, 16 << 10, func(i int) string { return "bulk/t" + strconv.Itoa(i%400) }},
+		"many tokens":  {1000, 16 << 10, func(i int) string { return strconv.Itoa(i) + "/bulk" }},
+	} {
+		inTown(t, func(ctx context.Context, w *town) {
+			alone := w.depots(3 * sec)
+			landed := w.crowd(ctx, c.clients, c.client, c.bytes, func() { w.send(c.bytes) })
+			beside := w.depots(20 * sec)
+			if used := landed.Load() * c.bytes / 20; beside > 2*alone || used < w.rate*8/10 {
+				w.t.Errorf("%s: the depots' p99 went from %v to %v, and the other client got %d bytes a second", name, alone, beside, used)
+			}
+		})
+	}
+}
+
+func TestWritesThatWaitForTheirOwnTableCountAgainstNoOne(t *testing.T) {
+	inTown(t, func(ctx context.Context, w *town) {
+		alone := w.depots(3 * sec)
+		w.crowd(ctx, 3000, func(int) string { return "stuck/stuck" }, 100, func() { <-ctx.Done() })
+		if beside := w.depots(20 * sec); beside > alone+ms {
+			w.t.Errorf("the depots' p99 went from %v to %v", alone, beside)
+		}
+	})
+}
+
+func TestALargeClientThatSlowsNoOneIsNotHeldBack(t *testing.T) {
+	inTown(t, func(ctx context.Context, w *town) {
+		w.depots(3 * sec)
+		landed := w.crowd(ctx, 8, func(int) string { return "load/load" }, 4<<20, func() { time.Sleep(400 * ms) })
+		w.depots(5 * sec)
+		landed.Store(0)
+		if w.depots(10 * sec); landed.Load() < 190 {
+			w.t.Errorf("%d of 200 writes landed", landed.Load())
+		}
+	})
+}

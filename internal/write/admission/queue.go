@@ -1,0 +1,116 @@
+package admission
+
+import "time"
+
+// How many writes a node has in progress says nothing by itself. By Little's law it is their rate
+// times their wait, and a slow store or --put-budget makes the wait long without any overload.
+// So a node learns how long writes usually take from the times when it keeps up, and lets in as many
+// as it finishes in somewhat more than that. As in CoDel, an excess counts only once it stands.
+const (
+	// The limit is what the node finishes in queueTime more than usual, but at least minQueue.
+	queueTime = 400 * time.Millisecond
+	minQueue  = 192
+	// It may be exceeded for burstTime, which is also how often the node measures.
+	burstTime = 250 * time.Millisecond
+	// If no more writes come than before, the excess is a stall and may last stallTime longer.
+	// That is enough to replace a dead holder.
+	stallTime = time.Second
+	// A wait above maxUsual is never usual, or else a slight overload could push it up without end.
+	maxUsual = 1500 * time.Millisecond
+)
+
+type queue struct {
+	slack time.Duration
+
+	current, last window
+
+	rate, coming float64       // writes finished a second, and offered lately
+	usual        time.Duration // which means nothing until it is known
+	known        bool
+	throttled    time.Time // when the store last asked for fewer requests
+	excess       standing
+}
+
+type window struct {
+	began    time.Time
+	offered  int
+	finished waits
+}
+
+// advance ends the window if it is time. One in which nothing has finished goes on, so that a
+// stall does not look like a loss of capacity.
+func (q *queue) advance(now time.Time, writes int) (ended bool) {
+	if q.current.began.IsZero() {
+		q.current.began, q.last.began = now, now
+	}
+	if q.current.finished.n == 0 || now.Sub(q.current.began) < burstTime+q.slack {
+		return false
+	}
+	// One window is not enough, since a store that throttles lets writes through in bunches.
+	offered, finished := q.last.offered+q.current.offered, q.last.finished.n+q.current.finished.n
+	seconds := now.Sub(q.last.began).Seconds()
+	rate := float64(finished) / seconds
+	q.rate, q.coming = max(rate, smooth(q.rate, rate)), float64(offered)/seconds
+	// With as few writes as the limit can ever be, none waits behind another of this node's.
+	if (finished >= offered || writes <= minQueue) && !q.isThrottled(now) {
+		wait := min(q.current.finished.mean(), maxUsual)
+		q.usual, q.known = max(wait, smooth(q.usual, wait)), true
+	}
+	q.last, q.current = q.current, window{began: now}
+	return true
+}
+
+// offer counts a write, and reports whether an excess stands.
+func (q *queue) offer(now time.Time, writes int) bool {
+	q.current.offered++
+	lasted := q.excess.lasted(now, writes >= max(minQueue, int(q.rate*(queueTime+q.usual+q.slack).Seconds())))
+	if lasted < burstTime+q.grace() {
+		return false
+	}
+	coming := max(q.coming, float64(q.current.offered)/max(now.Sub(q.current.began), burstTime).Seconds())
+	if coming <= 2*q.rate && !q.isThrottled(now) && lasted < burstTime+q.grace()+stallTime {
+		return false
+	}
+	q.excess.until = now.Add(stallTime) // Refusals make breaks, after which an excess is no new burst.
+	return true
+}
+
+// isThrottled reports whether the waits of the moment are surely those of overload.
+func (q *queue) isThrottled(now time.Time) bool { return now.Sub(q.throttled) < placeWait }
+
+// grace is how long it may take to see the first writes of a rise in the load finish, on an uneven store.
+func (q *queue) grace() time.Duration {
+	grace := maxUsual + stallTime
+	if q.known {
+		grace = min(grace, 3*q.usual)
+	}
+	return grace + q.slack
+}
+
+// standing tells how long a queue has been too long. A break that ends before until does not count.
+type standing struct{ since, until time.Time }
+
+// lasted is 0 while the queue is not too long.
+func (s *standing) lasted(now time.Time, tooLong bool) time.Duration {
+	if !tooLong {
+		return 0
+	}
+	if now.After(s.until) {
+		s.since = now
+	}
+	if soon := now.Add(burstTime); soon.After(s.until) {
+		s.until = soon
+	}
+	return now.Sub(s.since)
+}
+
+type waits struct {
+	n   int
+	sum time.Duration
+}
+
+func (w *waits) add(wait time.Duration) { w.n, w.sum = w.n+1, w.sum+wait }
+func (w *waits) mean() time.Duration    { return w.sum / time.Duration(w.n) }
+
+// smooth moves an average a quarter of the way to a sample.
+func smooth[T float64 | time.Duration](average, sample T) T { return average + (sample-average)/4 }
