@@ -130,13 +130,12 @@ def valid_flood(s, padding=0):
     with evicting_no_one(s):
         statuses = flood(s.client, 1500, 12, stall, padding=padding)
         s.recover()
-    return statuses
+    s.record.require(statuses[429], "answers", f"a flood meets 429: {dict(statuses)}")
 
 
 def filling_flood(s):
     """These bodies come to 94 MiB a node, and docs/api.md gives those in progress 64."""
-    statuses = valid_flood(s, padding=64 << 10)
-    s.record.require(statuses[429], "answers", f"a full node answers 429: {dict(statuses)}")
+    valid_flood(s, padding=64 << 10)
 
 
 def rush(s):
