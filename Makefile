@@ -20,7 +20,7 @@ endif
 # Followed by Debian packages. Targets run side by side, and apt fails beside itself.
 APT_INSTALL := flock Makefile sh -c 'apt-get update -qq && apt-get install -qq -y --no-install-recommends "$$@"' install
 
-.PHONY: build test test-without-race lint bench ci-targets clean
+.PHONY: build test test-without-race neighbours lint bench ci-targets clean
 
 build: ## Build bin/turntable
 	go build -o bin/turntable ./cmd/turntable
@@ -33,8 +33,12 @@ test: ## Run the tests; RACE=true adds the race detector, to the started process
 # Under the detector internal/maintain has only one thread, and a node's memory cannot be measured.
 test-without-race: build ## Run the tests that the race detector weakens
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./internal/maintain ./test/memory
+	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -timeout 30m ./test/neighbours
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./test/operating ./test/removal \
 		-run '^(TestUnfinishedRequestsRefuseNoOneElse|TestStalledReadersGiveWay|TestDeletingOneOfTwoAlternating.*)$$'
+
+neighbours: build ## Check that no client more than doubles another's p99 (needs a quiet machine)
+	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -timeout 60m -v ./test/neighbours -timed -length 30s
 
 lint: bin/golangci-lint ## Check the code's format and style
 	nice bin/golangci-lint run

@@ -153,3 +153,6 @@
 | `turntable retain` set its rule on a table that took the name while the prompt waited. | an independent check, by reading | It describes the table first. `TestTheCommandSetsRetentionOnlyOnTheTableThatItAskedAbout` |
 | `delete --where depot!=Origin` compared with the text, although the table has a column `origin`. | the same | It is refused. `TestAFilterIsReadAsSQLWouldOrRefused` |
 | A token could be named `first`, so its rejects were put down to the operator's token. | an independent check | The name is refused. `TestNoTokenCanTakeTheNameOfTheFirst` |
+| A client whose writes were blocked, behind a Kafka gap or a slow dedup index, got other depots refused, since admission blamed whoever sent most. | an independent check | [Tokens and tables are charged for what they hold.](r3-2-account.md) `TestKafkaBatchesWhosePredecessorNeverComes`, `TestOldKeysReplayedToATableWhoseGetsAreSlow` |
+| Polling the Iceberg endpoint spent five times the budget of PUTs. | an independent check | Loads wait for a quarter of it. `TestPollingTheIcebergEndpointUnderABudget` |
+| One client's scans or deletes made others' writes 20 times slower, and its listings of wide tables evicted a node. | `test/neighbours` | They yield the CPU, and take turns at the catalog. `TestHeavyScans`, `TestManyDeletes`, `TestListingWideTables` |

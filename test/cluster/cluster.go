@@ -199,6 +199,18 @@ func (c *Cluster) Metric(node, series string) float64 {
 	return value
 }
 
+// PeakMiB returns the most memory that a part has had. It needs Linux.
+func (c *Cluster) PeakMiB(name string) int {
+	c.t.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Part(name).PID))
+	match := regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)
+	if match == nil {
+		c.t.Fatalf("the peak memory of %s is unknown: %v", name, err)
+	}
+	kiB, _ := strconv.Atoi(string(match[1]))
+	return kiB >> 10
+}
+
 // Eventually calls check until it returns nil, and fails the test with its last error if
 // that takes longer than within.
 func Eventually(t testing.TB, within time.Duration, check func() error) {

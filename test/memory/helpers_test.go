@@ -9,10 +9,8 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"regexp"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -76,15 +74,7 @@ func start(t *testing.T, epoch time.Duration) node {
 	return n
 }
 
-func (n node) peakMiB() int {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.Part("node-1").PID))
-	match := regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)
-	if match == nil {
-		n.t.Fatalf("the node's peak memory is unknown: %v", err)
-	}
-	kiB, _ := strconv.Atoi(string(match[1]))
-	return kiB >> 10
-}
+func (n node) peakMiB() int { return n.PeakMiB("node-1") }
 
 // send sends "METHOD /path" once. headers are pairs. The status is 0 if there was no whole answer.
 func (n node) send(request string, body []byte, headers ...string) (status int, answer []byte) {

@@ -3,13 +3,10 @@ package storefaults
 import (
 	"bytes"
 	"io"
-	"log"
 	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,19 +95,13 @@ func interpose(t *testing.T, c *cluster.Cluster) *proxy {
 }
 
 func newProxy(t *testing.T, c *cluster.Cluster) (_ *proxy, address string) {
-	target, _ := url.Parse(c.Info().Store.Endpoint)
-	next := httputil.NewSingleHostReverseProxy(target)
-	next.ErrorLog = log.New(io.Discard, "", 0)
-	next.Transport = &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
 	p := new(proxy)
 	p.set(honest)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	p.address = c.StoreProxy(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 		p.requests.Add(1)
 		(*p.behaviour.Load())(w, r, next)
-	}))
-	t.Cleanup(server.Close)
-	p.address = server.URL
-	return p, server.URL
+	})
+	return p, p.address
 }
 
 func restartNodes(t *testing.T, c *cluster.Cluster, args ...string) {
