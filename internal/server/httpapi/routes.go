@@ -9,6 +9,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -147,6 +148,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 		return err
 	}
 	connOf(r).trust(headerBytes)
+	if rt.right != auth.Append { // A write names its client at each charge, which spares it this copy.
+		r = r.WithContext(limit.WithRequest(r.Context(), clientOf(r), nil))
+	}
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return h.open.serveWatched(w, r, rt.serve)
 	}
@@ -174,6 +178,11 @@ func bearer(r *http.Request) string {
 		return ""
 	}
 	return strings.TrimLeft(token, " ")
+}
+
+// clientOf returns who is charged for what a request holds.
+func clientOf(r *http.Request) limit.Client {
+	return limit.Client{Token: bearer(r), Table: r.PathValue("table")}
 }
 
 // tableName returns the table in the request's path.
