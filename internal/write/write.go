@@ -102,7 +102,7 @@ func New(ctx context.Context, c Config) *Service {
 	s.status.Store(new(member.Status))
 	s.refusal.Store(new(s.machine.Ready()))
 	s.report.Store(new(Report))
-	s.limiter.Slack = upload.SlowestGap(c.Upload.Budget)
+	s.limiter.Slack = c.Upload.SlowestGap()
 	s.metrics = newMetrics(s)
 	handle(s, mesh.Commits, func(_ string, p *pb.CommitMessage) (commit.Envelope, error) { return commit.EnvelopeFromProto(p) })
 	handle(s, mesh.Fitness, func(_ string, p *pb.FitnessMessage) (machine.Notice, error) { return machine.NoticeFromProto(p) })

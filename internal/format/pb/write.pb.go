@@ -29,12 +29,13 @@ type UploadMessage struct {
 	Ids    []uint64 `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	Rows   [][]byte `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	Splits uint32   `protobuf:"varint,3,opt,name=splits,proto3" json:"splits,omitempty"`
-	Credit float64  `protobuf:"fixed64,4,opt,name=credit,proto3" json:"credit,omitempty"`
 	// From an uploader: ids[i] is durable at offsets[i] in object, or is refused.
-	Object        string  `protobuf:"bytes,5,opt,name=object,proto3" json:"object,omitempty"`
-	Offsets       []int64 `protobuf:"varint,6,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
-	Refused       bool    `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
-	Load          int64   `protobuf:"varint,8,opt,name=load,proto3" json:"load,omitempty"`
+	Object  string  `protobuf:"bytes,5,opt,name=object,proto3" json:"object,omitempty"`
+	Offsets []int64 `protobuf:"varint,6,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	Refused bool    `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	Load    int64   `protobuf:"varint,8,opt,name=load,proto3" json:"load,omitempty"`
+	// Without ids: how many PUT-priced requests the sender's process has made.
+	Requests      uint64 `protobuf:"varint,9,opt,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,13 +91,6 @@ func (x *UploadMessage) GetSplits() uint32 {
 	return 0
 }
 
-func (x *UploadMessage) GetCredit() float64 {
-	if x != nil {
-		return x.Credit
-	}
-	return 0
-}
-
 func (x *UploadMessage) GetObject() string {
 	if x != nil {
 		return x.Object
@@ -121,6 +115,13 @@ func (x *UploadMessage) GetRefused() bool {
 func (x *UploadMessage) GetLoad() int64 {
 	if x != nil {
 		return x.Load
+	}
+	return 0
+}
+
+func (x *UploadMessage) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
 	}
 	return 0
 }
@@ -739,16 +740,16 @@ var File_write_proto protoreflect.FileDescriptor
 
 const file_write_proto_rawDesc = "" +
 	"\n" +
-	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xc5\x01\n" +
+	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xcf\x01\n" +
 	"\rUploadMessage\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
 	"\x06splits\x18\x03 \x01(\rR\x06splits\x12\x16\n" +
-	"\x06credit\x18\x04 \x01(\x01R\x06credit\x12\x16\n" +
 	"\x06object\x18\x05 \x01(\tR\x06object\x12\x18\n" +
 	"\aoffsets\x18\x06 \x03(\x03R\aoffsets\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x12\n" +
-	"\x04load\x18\b \x01(\x03R\x04load\"\xd1\b\n" +
+	"\x04load\x18\b \x01(\x03R\x04load\x12\x1a\n" +
+	"\brequests\x18\t \x01(\x04R\brequestsJ\x04\b\x04\x10\x05\"\xd1\b\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +

@@ -111,7 +111,6 @@ func (m *Machine) observe(event Event) {
 		m.stepSessions(commit.EpochSeen(e))
 	case Throttled:
 		m.store.onThrottled(m.now.Monotonic)
-		m.stepUploads(upload.Throttled{})
 	case Drain:
 		m.draining = true
 	case Probed:
@@ -151,7 +150,7 @@ func (m *Machine) settle() {
 	if m.draining {
 		m.refusal = errDraining
 	}
-	m.stepUploads(upload.FitnessChanged{Fit: m.refusal == nil})
+	m.stepUploads(upload.HealthChanged{Fit: m.refusal == nil, Throttled: state == throttled})
 
 	own := Fit
 	if m.refusal != nil {

@@ -1,121 +1,89 @@
 package upload
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// Each node earns an equal share of the budget, and pays for its own requests out of that,
-// maintenance included. Whatever is left over, or owed, it hands to its uploader, which spaces
-// its packs by its balance. No request is counted twice or not at all, so the cluster stays
-// within the budget whoever uploads, and packs get all that maintenance leaves.
+// The cluster has one balance, which gains the budget and loses every request, maintenance included.
+// Uploaders space their packs by it, so packs get all that maintenance leaves. It may be overdrawn
+// by a few seconds' worth, and the packs slow down as it nears that limit.
 //
-// An uploader may overdraw by a few seconds' worth, and slows down as it nears that limit. That
-// is what lets a node that has saved nothing step in at once for an uploader that has failed.
+// Each node that may be asked to upload works that balance out for itself, from counts that all the
+// others keep sending it. A count is of all that its process has ever requested, so a message that
+// is lost, repeated or overtaken changes nothing, and a node that steps in knows what has been spent.
 
 const (
 	overdraft = 3 * time.Second
-	// earned is the share of the budget that is handed out. The rest covers an overdraft that
-	// is run up within the minute over which the budget is averaged.
-	earned = 1 - float64(overdraft)/float64(time.Minute)
-
-	// However deep the debt, packs may take a tenth of the budget, and one goes within
-	// longestGap. Beyond that it is the budget that gives way, not the writes.
-	reserve    = 0.1
+	// However deep the debt, a pack goes within longestGap. Beyond that it is the budget that gives way, not the writes.
 	longestGap = 2 * time.Second
-
-	handOverEvery = 500 * time.Millisecond
-	// A node that has uploaded for others this recently keeps its balance.
-	uploaderFor = time.Second
 )
 
 type budget struct {
-	m       *Machine
-	balance float64
-	paid    uint64 // how many of this process's requests have been taken off it
-	ticked  time.Duration
-	handed  time.Duration
-	// exhausted: the whole overdraft has been used, and not paid back since.
-	exhausted bool
+	m        *Machine
+	balance  float64          // at most 0 after a tick: what is not spent in time is not saved up
+	reported float64          // the part of it that OverBudget has told of
+	counts   map[string]count // the newest that has been charged, by address
+	told     count            // this node's, as last sent
+	ticked   time.Duration
+}
+
+type count struct {
+	requests uint64
+	at       time.Duration
+}
+
+// charge takes a node's new requests off the balance. Of those in a long silence it takes only the
+// recent part, and after one it accepts a lower count, which is that of a new process.
+func (b *budget) charge(address string, requests uint64) {
+	old, known := b.counts[address]
+	silence := max(b.m.now-old.at, overdraft)
+	if requests < old.requests && silence == overdraft {
+		return
+	}
+	if known && requests > old.requests {
+		b.balance -= float64(requests-old.requests) * overdraft.Seconds() / silence.Seconds()
+	}
+	b.counts[address] = count{requests, b.m.now}
 }
 
 // spend pays for a pack before the next Tick reports it.
-func (b *budget) spend() { b.balance, b.paid = b.balance-1, b.paid+1 }
+func (b *budget) spend() { b.charge(b.m.Self, b.counts[b.m.Self].requests+uint64(b.m.RequestsPerPack)) }
 
 func (b *budget) onTick(requests uint64) {
 	m := b.m
-	if m.Budget == 0 {
-		return
-	}
-	// A process that was paused has not been earning: the others may have shared its part.
-	elapsed := min(m.now-b.ticked, time.Second)
+	// What is held back here covers an overdraft that is run up within the minute over which the budget is averaged.
+	b.balance += m.Budget * (1 - overdraft.Minutes()) * (m.now - b.ticked).Seconds()
 	b.ticked = m.now
-	if m.rank >= 0 {
-		b.balance += earned * m.Budget * elapsed.Seconds() / float64(len(m.members))
-	}
-	if requests > b.paid {
-		b.balance, b.paid = b.balance-float64(requests-b.paid), requests
-	}
-	if !b.keeps() {
-		if m.now-b.handed >= handOverEvery {
-			m.send(m.origin.usual(), Message{Credit: b.handOver()})
+	b.charge(m.Self, requests)
+	uploaders := m.members[:min(1<<m.origin.splits+maxAsks-2, len(m.members))] // and those that would step in
+	if requests != b.told.requests || m.now-b.told.at >= recent {
+		b.told = count{requests, m.now}
+		for _, to := range uploaders {
+			m.send(to, Message{Requests: requests})
 		}
-		return
 	}
-	limit := max(b.share(m.uploader.splits)*overdraft.Seconds(), 1)
-	switch {
-	case b.balance >= 0:
-		b.exhausted = false
-	case b.balance < -limit && b.exhausted:
-		m.emit(OverBudget{Requests: -limit - b.balance})
-	case b.balance < -limit:
-		// The overdraft is reported too. The budget has room for only one, and writes that wait this
-		// long turn to other uploaders, which run up their own.
-		b.exhausted = true
-		m.emit(OverBudget{Requests: -b.balance})
+	limit := max(m.Budget*overdraft.Seconds(), float64(m.RequestsPerPack))
+	// Only the first of them that is still heard from reports, or each request would be reported several times.
+	heard := func(address string) bool { return m.now-b.counts[address].at < overdraft }
+	if b.balance < -limit && m.rank < len(uploaders) && !slices.ContainsFunc(m.members[:max(m.rank, 0)], heard) {
+		// The overdraft is reported too, which covers requests whose counts have yet to come.
+		m.emit(OverBudget{Requests: b.reported - b.balance})
+		b.reported = -limit
+	} else if b.balance >= 0 {
+		b.reported = 0
 	}
-	b.balance = min(max(b.balance, -limit), 0) // what is not spent in time is not saved up
+	b.balance = min(max(b.balance, -limit), 0)
 }
 
-// keeps reports whether the node holds on to its balance. One that stands in for its own usual
-// uploader keeps a debt, which is what slows it down.
-func (b *budget) keeps() bool {
-	u := &b.m.uploader
-	return u.used != 0 && b.m.now-u.used < uploaderFor && b.balance < 0 || b.m.origin.usual() == b.m.Self
-}
-
-// handOver returns the balance that goes with a message to an uploader.
-func (b *budget) handOver() (credit float64) {
-	if b.m.Budget != 0 && !b.keeps() {
-		credit, b.balance, b.handed, b.exhausted = b.balance, 0, b.m.now, false
-	}
-	return credit
-}
-
-// share returns the requests a second of one of 2^splits uploaders.
-func (b *budget) share(splits int) float64 { return b.m.Budget / float64(int(1)<<splits) }
-
-// usualGap is the time between the packs of an uploader that owes nothing.
-func (b *budget) usualGap(splits int) time.Duration {
-	if b.m.Budget == 0 {
+// gap returns the time between packs that a balance allows each of so many uploaders.
+func (c *Config) gap(balance float64, uploaders int) time.Duration {
+	if c.Budget == 0 {
 		return 0
 	}
-	return time.Duration(min(1/b.share(splits), longestGap.Seconds()) * float64(time.Second))
+	rate := max(c.Budget+balance/overdraft.Seconds(), c.Budget/maxStretch)
+	return time.Duration(min(float64(uploaders*max(c.RequestsPerPack, 1))/rate, longestGap.Seconds()) * float64(time.Second))
 }
 
-// gap returns the time between packs that the balance allows one of 2^splits uploaders.
-func (b *budget) gap(splits int) time.Duration {
-	if b.m.Budget == 0 {
-		return 0
-	}
-	share := b.share(splits)
-	if rate := share + min(b.balance, 0)/overdraft.Seconds(); rate > 0 {
-		return time.Duration(min(1/rate, SlowestGap(share).Seconds()) * float64(time.Second))
-	}
-	return SlowestGap(share)
-}
-
-// SlowestGap is the longest that an uploader with this budget may hold a write back.
-func SlowestGap(budget float64) time.Duration {
-	if budget == 0 {
-		return 0
-	}
-	return time.Duration(min(1/(budget*reserve), longestGap.Seconds()) * float64(time.Second))
-}
+// SlowestGap is the longest that the budget may make an uploader hold a write back.
+func (c *Config) SlowestGap() time.Duration { return c.gap(0, maxStretch) }

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
 )
 
 // This file runs machines in virtual time, with the network, the store and the part of package
@@ -89,6 +91,9 @@ type cluster struct {
 	objects   map[string]object
 	// loss and repeats are the shares of messages that are lost, and that arrive again later.
 	loss, repeats float64
+	// link, unless it is 0, is the bytes a second that all PUTs share.
+	link     float64
+	linkFree time.Duration
 	// elsewhere is a node that clients keep away from.
 	elsewhere *node
 
@@ -103,6 +108,8 @@ type node struct {
 	*Machine
 	requests uint64
 	timer    time.Duration
+	// succeeded is when one of its packs last did.
+	succeeded time.Duration
 
 	dead, draining, troubled, storeless bool
 	pausedUntil                         time.Duration
@@ -118,24 +125,30 @@ type submitted struct {
 	on   *node
 	at   time.Duration
 	rows []byte
+	then func(stored bool) // if set, it gets the result, which stays out of the figures
 }
 
 // newCluster returns nodes that know each other and have been idle for a second.
 func newCluster(t testing.TB, nodes int, budget float64, s store) *cluster {
+	return newClusterWith(t, nodes, Config{Budget: budget}, s)
+}
+
+func newClusterWith(t testing.TB, nodes int, config Config, s store) *cluster {
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(1, 2)), store: s, byAddress: map[string]*node{}, objects: map[string]object{},
 		pending: map[uint64]submitted{}, requestsIn: map[int]float64{}, confessedIn: map[int]float64{},
 	}
 	for i := range nodes {
-		n := &node{Machine: New(Config{Self: strconv.Itoa(i), Budget: budget}), timer: Never}
+		config.Self = strconv.Itoa(i)
+		n := &node{Machine: New(config), timer: Never}
 		c.nodes, c.byAddress[n.Self] = append(c.nodes, n), n
 		var tick func()
 		tick = func() {
-			c.step(n, FitnessChanged{Fit: !n.troubled && !n.draining})
+			c.step(n, HealthChanged{Fit: !n.troubled && !n.draining})
 			c.step(n, Tick{Requests: n.requests})
-			c.on(n, TickInterval, tick)
+			c.on(n, member.TickInterval, tick)
 		}
-		c.on(n, time.Duration(c.random.Int64N(int64(TickInterval))), tick)
+		c.on(n, time.Duration(c.random.Int64N(int64(member.TickInterval))), tick)
 	}
 	c.announce()
 	c.run(sec)
@@ -200,7 +213,7 @@ func (c *cluster) submit(n *node, size int) {
 	}
 	c.lastID++
 	rows := allRows[c.lastID%(8<<20):][:size]
-	c.pending[c.lastID] = submitted{n, c.now, rows}
+	c.pending[c.lastID] = submitted{on: n, at: c.now, rows: rows}
 	c.writes, c.rowBytes = c.writes+1, c.rowBytes+size
 	c.step(n, Submit{ID: c.lastID, Rows: rows})
 }
@@ -215,11 +228,6 @@ func (c *cluster) step(n *node, event Event) {
 		case Done:
 			for _, r := range e.Results {
 				c.check(n, r)
-			}
-		case StoreFailed:
-			if !n.troubled {
-				n.troubled = true
-				c.probe(n)
 			}
 		case OverBudget:
 			c.confessed += e.Requests
@@ -261,12 +269,22 @@ func (c *cluster) putPack(n *node, p Put) {
 		o.offsets, size = append(o.offsets, int64(size)), size+len(part)
 	}
 	c.packs, c.packBytes, c.packsBy = append(c.packs, size), c.packBytes+size, append(c.packsBy, n.Self)
+	for range n.RequestsPerPack - 1 {
+		c.request(n)
+	}
 	c.put(n, size, 1, func(ok bool) {
 		key := ""
 		if ok {
 			key = n.Self + "-" + strconv.FormatUint(p.Pack, 10)
 			c.objects[key] = o
 			c.after(2*time.Minute, func() { delete(c.objects, key) })
+		}
+		// Package machine takes the store for lost when requests fail and none succeeds.
+		if ok {
+			n.succeeded = c.now
+		} else if !n.troubled && c.now-n.succeeded > sec {
+			n.troubled = true
+			c.probe(n)
 		}
 		c.step(n, Stored{p.Pack, key})
 	})
@@ -275,8 +293,23 @@ func (c *cluster) putPack(n *node, p Put) {
 // put retries as the store's client does.
 func (c *cluster) put(n *node, size, attempt int, done func(ok bool)) {
 	c.request(n)
+	c.transfer(size, c.now+attemptTimeout+time.Duration(size)*sec/(4<<20), func(inTime bool) { c.serve(n, size, attempt, inTime, done) })
+}
+
+// transfer takes turns on the link with the other PUTs, as TCP's connections do.
+func (c *cluster) transfer(left int, deadline time.Duration, done func(inTime bool)) {
+	if c.link == 0 || left == 0 || c.now > deadline {
+		done(c.now <= deadline)
+		return
+	}
+	chunk := min(left, 16<<10)
+	c.linkFree = max(c.linkFree, c.now) + time.Duration(float64(chunk)/c.link*float64(sec))
+	c.after(c.linkFree-c.now, func() { c.transfer(left-chunk, deadline, done) })
+}
+
+func (c *cluster) serve(n *node, size, attempt int, inTime bool, done func(ok bool)) {
 	d, ok := c.store(c, size)
-	switch timedOut := d > attemptTimeout || n.storeless; {
+	switch timedOut := d > attemptTimeout || n.storeless || !inTime; {
 	case timedOut && attempt < 2:
 		c.on(n, attemptTimeout, func() { c.put(n, size, attempt+1, done) })
 	case timedOut:
@@ -306,6 +339,10 @@ func (c *cluster) check(n *node, r Result) {
 	w, ok := c.pending[r.ID]
 	if delete(c.pending, r.ID); !ok || w.on != n {
 		c.t.Fatalf("node %s has a result that no write is waiting for: %+v", n.Self, r)
+	}
+	if w.then != nil {
+		c.after(ms, func() { w.then(r.Object != "") })
+		return
 	}
 	if r.Object == "" {
 		c.failed++

@@ -1,14 +1,14 @@
 package upload
 
 import (
-	"math"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Event is something that happened to the node.
-type Event interface{ event() }
+type Event any
 
 type (
 	// Submit asks for one write's rows to be made durable. It gets one Result. Nothing may
@@ -28,33 +28,20 @@ type (
 		Pack   uint64
 		Object string
 	}
-	// Throttled says that the store has told one of this node's PUTs, for any purpose, to slow down.
-	Throttled struct{}
-	// MembersChanged brings the peer addresses of the view's members, oldest first.
+	// MembersChanged brings the peer addresses of the view's members, the fittest first.
 	MembersChanged struct{ Addresses []string }
-	// FitnessChanged says whether the node should upload for others.
-	FitnessChanged struct{ Fit bool }
+	// HealthChanged says whether the node should upload for others, and whether the store is telling it to slow down.
+	HealthChanged struct{ Fit, Throttled bool }
 	// Abandon fails every write that this node has submitted.
 	Abandon struct{}
-	// Tick comes every TickInterval, with how many PUT-priced requests this process has made
-	// in all, for any purpose.
+	// Tick comes several times a second, with how many PUT-priced requests this process has made in all.
 	Tick struct{ Requests uint64 }
 	// Wake comes at the time that Machine.Next returned.
 	Wake struct{}
 )
 
-func (Submit) event()         {}
-func (Received) event()       {}
-func (Throttled) event()      {}
-func (Stored) event()         {}
-func (MembersChanged) event() {}
-func (FitnessChanged) event() {}
-func (Abandon) event()        {}
-func (Tick) event()           {}
-func (Wake) event()           {}
-
 // Effect is something that the node must do.
-type Effect interface{ effect() }
+type Effect any
 
 type (
 	// Send sends a message, which may be lost, repeated or overtaken.
@@ -69,17 +56,9 @@ type (
 	}
 	// Done ends some of the writes that were submitted.
 	Done struct{ Results []Result }
-	// StoreFailed says that some rows could not be stored from this node, in any pack.
-	StoreFailed struct{}
 	// OverBudget says that the cluster has made so many requests more than its budget allows.
 	OverBudget struct{ Requests float64 }
 )
-
-func (Send) effect()        {}
-func (Put) effect()         {}
-func (Done) effect()        {}
-func (StoreFailed) effect() {}
-func (OverBudget) effect()  {}
 
 // Result says where a write's rows are durable. Object is "" if they could not be made so.
 type Result struct {
@@ -88,15 +67,13 @@ type Result struct {
 	Offset int64
 }
 
-// Message is a request to upload, which has Rows, or the answer to one.
+// Message is a request to upload, which has Rows, the answer to one, or without IDs a count of Requests.
 type Message struct {
 	IDs []uint64
 
 	Rows [][]byte
 	// Splits says that the cluster's writes are divided among up to 2^Splits uploaders.
 	Splits int
-	// Credit is requests that the sender has left of its budget, or owes. It may come alone.
-	Credit float64
 
 	Object  string
 	Offsets []int64
@@ -105,12 +82,32 @@ type Message struct {
 	// Load, in an answer, is the bytes a second that the uploader is being sent. In a request it is
 	// the bytes that count toward that. Backups don't, or a slow store would cause splits.
 	Load int64
+
+	Requests uint64 // as in the sender's last Tick
+}
+
+// outbox gathers writes into as few messages as batchBytes allows, in an order that a replayed run repeats.
+type outbox []letter
+
+type letter struct {
+	Send
+	bytes int
+}
+
+// to returns the message to which to add a write of this size.
+func (o *outbox) to(address string, size int) *Message {
+	i := slices.IndexFunc(*o, func(l letter) bool { return l.To == address && l.bytes < batchBytes })
+	if i < 0 {
+		i, *o = len(*o), append(*o, letter{Send: Send{To: address}})
+	}
+	(*o)[i].bytes += size
+	return &(*o)[i].Message
 }
 
 // Proto returns m's form on the wire.
 func (m *Message) Proto() *pb.UploadMessage {
 	return &pb.UploadMessage{
-		Ids: m.IDs, Rows: m.Rows, Splits: uint32(m.Splits), Credit: m.Credit,
+		Ids: m.IDs, Rows: m.Rows, Splits: uint32(m.Splits), Requests: m.Requests,
 		Object: m.Object, Offsets: m.Offsets, Refused: m.Refused, Load: m.Load,
 	}
 }
@@ -119,11 +116,11 @@ func (m *Message) Proto() *pb.UploadMessage {
 func MessageFromProto(p *pb.UploadMessage) (Message, error) {
 	request := len(p.Rows) == len(p.Ids)
 	answer := len(p.Rows) == 0 && (p.Refused || p.Object != "" && len(p.Offsets) == len(p.Ids))
-	if !request && !answer || p.Splits > maxSplits || !(math.Abs(p.Credit) < 1e9) {
+	if !request && !answer {
 		return Message{}, table.ErrMalformed
 	}
 	return Message{
-		IDs: p.Ids, Rows: p.Rows, Splits: int(p.Splits), Credit: p.Credit,
+		IDs: p.Ids, Rows: p.Rows, Splits: int(p.Splits), Requests: p.Requests,
 		Object: p.Object, Offsets: p.Offsets, Refused: p.Refused, Load: p.Load,
 	}, nil
 }

@@ -12,9 +12,10 @@ var printFigures = flag.Bool("figures", false, "print the modelled figures of jo
 
 func checkIdle(t testing.TB, m *Machine) {
 	t.Helper()
-	o, u := &m.origin, &m.uploader
-	if m.Busy() || m.Next() != Never || o.unsentBytes != 0 || len(u.blocks)+len(u.packs) > 0 || u.unsentBytes != 0 || u.waitingBytes != 0 || u.open != nil {
-		t.Errorf("node %s is not idle: %+v, %+v", m.Self, *o, *u)
+	for _, u := range []*uploader{&m.shared, &m.bulk} {
+		if o := &m.origin; m.Busy() || m.Next() != Never || len(o.all)+len(o.unsent)+o.weight != 0 || len(u.blocks)+len(u.packs)+u.flyingBytes+u.waitingBytes != 0 {
+			t.Errorf("node %s is not idle: %+v, %+v", m.Self, *o, *u)
+		}
 	}
 }
 

@@ -12,14 +12,14 @@ import (
 
 func FuzzMessage(f *testing.F) {
 	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto,
-		Message{IDs: []uint64{1, 2}, Rows: [][]byte{[]byte("rows"), []byte("more")}, Splits: 3, Credit: -1.5, Load: 8},
-		Message{IDs: []uint64{2}, Refused: true}, Message{Credit: 2},
+		Message{IDs: []uint64{1, 2}, Rows: [][]byte{[]byte("rows"), []byte("more")}, Splits: 3, Load: 8},
+		Message{IDs: []uint64{2}, Refused: true}, Message{Requests: 2},
 		Message{IDs: []uint64{3, 4}, Object: "packs/00000007/a", Offsets: []int64{0, 2900}, Load: 1 << 20})
 }
 
 // FuzzWhateverDecodes gives any message that the decoder accepts to a machine that waits for one.
 func FuzzWhateverDecodes(f *testing.F) {
-	f.Add(table.Marshal(&pb.UploadMessage{Ids: []uint64{1, 1}, Rows: [][]byte{nil, {1}}, Splits: maxSplits, Credit: -1e8}))
+	f.Add(table.Marshal(&pb.UploadMessage{Ids: []uint64{1, 1}, Rows: [][]byte{nil, {1}}, Splits: 1 << 31, Requests: 1 << 63}))
 	f.Add(table.Marshal(&pb.UploadMessage{Ids: []uint64{1, 1}, Object: "a", Offsets: []int64{0, 1}, Load: -1}))
 	f.Add(table.Marshal(&pb.UploadMessage{Ids: []uint64{1}, Object: "a"}))
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -93,7 +93,7 @@ func play(c *cluster, op byte, arg int) {
 		c.run(time.Duration(arg) * 50 * time.Microsecond)
 	case 13:
 		for range arg / 4 {
-			c.submit(n, maxSentRows)
+			c.submit(n, 1<<20)
 		}
 	case 14, 15:
 		c.submit(n, 1+arg*arg*100)

@@ -16,34 +16,50 @@
 package upload
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"time"
 )
-
-// TickInterval is how often the machine needs a Tick, besides the ones that Next asks for.
-const TickInterval = 100 * time.Millisecond
 
 // Never is a time that does not come.
 const Never = time.Duration(math.MaxInt64)
 
-// Config is what a Machine starts from.
+const (
+	// These suit S3 Standard.
+	defaultGap, defaultCopies, defaultMinLate = 4 * time.Millisecond, 6, 100 * time.Millisecond
+	// recent is how long what was seen of the store, a peer or the load is taken to hold.
+	recent = time.Second
+	// lostAfter is how long a write waits behind others that are being stored, or for a store that throttles.
+	lostAfter = 4 * time.Second
+)
+
+// Config is what a Machine starts from. Only Self is needed.
 type Config struct {
 	Self string // this node's peer address
 	// Budget is how many PUT-priced requests a second the cluster may make, or 0 for any number.
-	Budget float64
+	Budget          float64
+	RequestsPerPack int
+	Gap             time.Duration // between packs, while the cluster has one uploader
+	Copies          int           // the most packs that a write goes in; 1 turns hedging off
+	MinLate         time.Duration // the least time that an uploader gets before the next is asked too
 }
 
 // Machine is one process's uploads.
 type Machine struct {
 	Config
-	members []string // oldest first
+	members []string // the fittest first
 	rank    int      // ours among them, or -1
-	fit     bool
+	health  HealthChanged
 
-	origin   origin
-	uploader uploader
-	budget   budget
-	throttle throttle
+	origin origin
+	// shared takes the writes of any node. bulk takes this node's large ones, so that no small write
+	// waits behind their bytes. It does not hedge, and leaves most of the link and the budget to shared.
+	shared, bulk uploader
+	stored       time.Duration // when either last stored a pack
+	lastPack     uint64
+	budget       budget
 
 	now     time.Duration
 	effects []Effect
@@ -52,10 +68,13 @@ type Machine struct {
 
 // New returns a machine that uploads everything itself, until it is told of other members.
 func New(c Config) *Machine {
+	c.RequestsPerPack, c.Copies = cmp.Or(c.RequestsPerPack, 1), cmp.Or(c.Copies, defaultCopies)
+	c.Gap, c.MinLate = cmp.Or(c.Gap, defaultGap), cmp.Or(c.MinLate, defaultMinLate)
 	m := &Machine{Config: c, rank: -1}
-	m.origin.init(m)
-	m.uploader.init(m)
-	m.budget.m = m
+	m.origin = origin{m: m, byID: map[uint64]*write{}, peers: peers{}, sweepAt: Never}
+	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: copyRate}
+	m.bulk = uploader{m: m, copies: 1, maxFlying: batchBytes, sharers: maxStretch, window: minPacks}
+	m.budget = budget{m: m, counts: map[string]count{c.Self: {}}}
 	return m
 }
 
@@ -69,27 +88,23 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case Received:
 		m.receive(e.From, &e.Message)
 	case Stored:
-		m.uploader.onStored(e)
-	case Throttled:
-		m.throttle.note(now)
+		assert(m.shared.onStored(e) || m.bulk.onStored(e), "only a pack in flight ends")
 	case MembersChanged:
-		m.members, m.rank = e.Addresses, -1
-		for i, address := range m.members {
-			if address == m.Self {
-				m.rank = i
-			}
-		}
+		m.members, m.rank = e.Addresses, slices.Index(e.Addresses, m.Self)
+		maps.DeleteFunc(m.budget.counts, func(address string, _ count) bool { return m.gone(address) })
 		m.origin.onMembers()
-	case FitnessChanged:
-		m.fit = e.Fit
+	case HealthChanged:
+		m.health = e
 	case Abandon:
 		m.origin.abandon()
 	case Tick:
-		m.budget.onTick(e.Requests)
-	case Wake:
+		if m.Budget > 0 {
+			m.budget.onTick(e.Requests)
+		}
 	}
 	m.origin.advance()
-	m.uploader.advance()
+	m.shared.advance()
+	m.bulk.advance()
 	if len(m.results) > 0 {
 		m.emit(Done{m.results})
 	}
@@ -97,30 +112,43 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 }
 
 // Next returns when the machine needs a Wake, unless another event comes first.
-func (m *Machine) Next() time.Duration { return min(m.origin.next(), m.uploader.next()) }
+func (m *Machine) Next() time.Duration { return min(m.origin.next(), m.shared.next(), m.bulk.next()) }
 
 // Busy reports whether the node has rows, its own or others', that are not yet durable.
-func (m *Machine) Busy() bool { return len(m.origin.byID) > 0 || m.uploader.waitingBytes > 0 }
+func (m *Machine) Busy() bool { return len(m.origin.byID)+len(m.shared.blocks)+len(m.bulk.blocks) > 0 }
+
+func (m *Machine) gone(address string) bool {
+	return address != m.Self && !slices.Contains(m.members, address)
+}
 
 func (m *Machine) receive(from string, msg *Message) {
-	m.budget.balance += msg.Credit
-	if len(msg.Rows) == 0 {
+	switch {
+	case len(msg.IDs) == 0:
+		m.budget.charge(from, msg.Requests)
+	case len(msg.Rows) == 0:
 		m.origin.onAnswer(from, msg)
-	} else if !m.fit || !m.uploader.take(from, msg) {
-		m.send(from, Message{IDs: msg.IDs, Refused: true, Load: m.uploader.load})
+	default:
+		// A peer with another view may have split further than this one's has room for.
+		m.shared.sharers = 1 << min(msg.Splits, m.origin.mostSplits())
+		m.shared.take(from, msg)
 	}
 }
 
-// send passes an uploader's answer to this node's own origin directly.
 func (m *Machine) send(to string, msg Message) {
 	if to == m.Self {
-		m.origin.onAnswer(to, &msg)
+		m.receive(to, &msg)
 	} else {
 		m.emit(Send{To: to, Message: msg})
 	}
 }
 
 func (m *Machine) emit(e Effect) { m.effects = append(m.effects, e) }
+
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic("upload: broken invariant: " + invariant)
+	}
+}
 
 // median estimates the middle of a stream of durations by moving a step toward each. The first
 // steps are long.
@@ -132,12 +160,6 @@ type median struct {
 func (m *median) observe(d time.Duration) {
 	m.seen = min(m.seen+1, 64)
 	step := m.value/time.Duration(max(m.seen, 2)) + time.Microsecond
-	switch {
-	case m.value == 0:
-		m.value = d
-	case d > m.value:
-		m.value += step
-	default:
-		m.value -= step
-	}
+	m.value = cmp.Or(m.value, d)
+	m.value += step * time.Duration(cmp.Compare(d, m.value))
 }

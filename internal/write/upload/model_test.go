@@ -98,9 +98,9 @@ func TestNodesDoWithoutABadUploader(t *testing.T) {
 				c.expect(f, f.wait(1) <= 250*ms && f.wait(0.99) <= 50*ms+time.Duration(budget)*ms && f.packRate() <= 280)
 				if !bad.dead {
 					bad.lag, bad.storeless, bad.draining = 0, false, false
-					c.measure(l, maxAvoid+2*attemptTimeout)
+					c.measure(l, 8*sec+2*attemptTimeout)
 					for _, n := range c.nodes {
-						if n.origin.peers[bad.Self].avoidFor > minAvoid {
+						if n.origin.peers[bad.Self].avoidFor > sec {
 							t.Errorf("node %s has not come back to it", n.Self)
 						}
 					}
@@ -227,8 +227,49 @@ func TestTheBudgetHoldsInEveryMinute(t *testing.T) {
 
 func TestLargeWritesOnEveryNodeAreCountedAgainstTheBudget(t *testing.T) {
 	c := newCluster(t, 48, 60, cloud)
-	c.poisson(100, 70*sec, func() { c.submit(c.nodes[c.random.IntN(48)], maxSentRows+1) })
+	c.poisson(100, 70*sec, func() { c.submit(c.nodes[c.random.IntN(48)], 1<<20+1) })
 	c.run(70 * sec)
 	t.Logf("the worst minute: %.2f", c.worstMinute())
 	c.expect(&c.figures, c.worstMinute() <= 60)
+}
+
+func TestTheBudgetHoldsWhateverBecomesOfMessages(t *testing.T) {
+	for _, maintenance := range []float64{15, 80} {
+		l := load{times: 0.1, maintenance: maintenance}
+		c := newCluster(t, 12, 60, cloud)
+		c.loss, c.repeats = 0.2, 0.2
+		f := c.measure(l, 130*sec)
+		t.Logf("the worst minute: %.2f", c.worstMinute())
+		c.expect(f, c.worstMinute() <= 60 && f.confessed/130 <= max(f.requestRate()-50, 0))
+	}
+}
+
+// Stores in three zones answer in about 7 ms, and cost several requests a pack.
+func TestAQuickStoreWithoutHedging(t *testing.T) {
+	config := Config{Gap: 10 * ms, Copies: 1, RequestsPerPack: 3, MinLate: 30 * ms}
+	c := newClusterWith(t, 48, config, steady(7*ms))
+	c.measure(once, 2*sec)
+	f := c.measure(once, 5*sec)
+	c.expect(f, f.wait(0.99) <= 20*ms && f.packRate() <= 101 && f.copies() < 1.01)
+	faults["killed"](c)
+	f = c.measure(once, 5*sec)
+	c.expect(f, f.wait(1) <= 70*ms)
+
+	config.Budget = 150
+	c = newClusterWith(t, 48, config, steady(7*ms))
+	f = c.measure(load{times: 1, maintenance: 15}, 70*sec)
+	c.expect(f, c.worstMinute() <= 150 && f.confessed == 0 && f.wait(0.99) <= 45*ms)
+}
+
+func TestHedgingFollowsTheStoreAndTheLoad(t *testing.T) {
+	measure := func(s store, l load, length time.Duration) (*cluster, *figures) {
+		c := warm(t, 48, 0, s, l)
+		return c, c.measure(l, length)
+	}
+	c, f := measure(stores["1ms"], load{times: 0.01}, time.Minute)
+	c.expect(f, f.copies() < 1.1)
+	c, f = measure(stores["150ms"], once, 10*sec)
+	c.expect(f, f.packRate() <= 115)
+	c, f = measure(cloud, load{times: 10}, 5*sec)
+	c.expect(f, f.copies() >= 1.6)
 }

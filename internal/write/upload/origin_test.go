@@ -32,8 +32,8 @@ func TestALateWriteGoesToTheNextMemberAndAtLastIsUploadedHere(t *testing.T) {
 	s.write(1, 1000)
 	s.run(2 * sec)
 	s.wantAsked("a", "b", "c")
-	s.want(1, true, 3*minLate+lastResort+25*ms)
-	s.run(minLate)
+	s.want(1, true, 3*defaultMinLate+lastResort+25*ms)
+	s.run(defaultMinLate)
 	s.write(2, 1000)
 	s.write(3, 1000)
 	s.write(4, 1000)
@@ -49,7 +49,7 @@ func TestARefusedWriteGoesOnAtOnce(t *testing.T) {
 	s.wantAsked("a", "b", "b")
 	// With fewer than three uploaders at work, the next is not a last resort.
 	s.run(sec)
-	s.want(1, true, 5*ms+2*minLate+25*ms)
+	s.want(1, true, 5*ms+2*defaultMinLate+25*ms)
 }
 
 func TestAWriteGoesOnWhenItsUploaderLeavesTheView(t *testing.T) {
@@ -70,7 +70,7 @@ func TestALostWriteDoesNotWaitForEverBehindOthers(t *testing.T) {
 		s.write(1+id, 1000)
 		s.answer("a", 1+id)
 	}
-	s.want(0, true, minLate+lostAfter+lastResort+25*ms)
+	s.want(0, true, defaultMinLate+lostAfter+lastResort+25*ms)
 }
 
 func TestTrialsOfADeadUploaderGetRarerUpToALimit(t *testing.T) {
@@ -78,9 +78,9 @@ func TestTrialsOfADeadUploaderGetRarerUpToALimit(t *testing.T) {
 	for id := range uint64(200) {
 		s.write(id, 1000)
 		s.answer("b", id)
-		s.run(minLate)
+		s.run(defaultMinLate)
 		s.answer("b", id) // if it was a trial
-		s.run(200*ms - 5*ms - minLate)
+		s.run(200*ms - 5*ms - defaultMinLate)
 	}
 	// The first write, then after about 1, 3, 7, 15, 23, 31 and 39 seconds.
 	s.sends = slices.DeleteFunc(s.sends, func(s Send) bool { return s.To == "b" })
@@ -116,26 +116,26 @@ func TestAbandonFailsEachWriteOnceAndUnsentOnesStayUnsent(t *testing.T) {
 
 func TestRequestsAreBatchedAndBounded(t *testing.T) {
 	s := newOrigin(t)
-	for id := range uint64(10) {
-		s.step(Submit{ID: id, Rows: allRows[:maxSendBytes/4]})
+	for id := range uint64(20) {
+		s.step(Submit{ID: id, Rows: allRows[:batchBytes/8]})
 	}
-	s.write(10, maxSentRows+1)
-	s.run(minLate) // Their backups fall due together.
+	s.write(20, batchBytes+1)
+	s.run(defaultMinLate) // Their backups fall due together.
 	var batches []int
 	for _, send := range s.sends {
 		batches = append(batches, len(send.Message.IDs))
 	}
-	if want := []int{1, 4, 4, 1, 4, 4, 2}; !slices.Equal(batches, want) {
+	if want := []int{1, 8, 8, 3, 1, 8, 8, 3}; !slices.Equal(batches, want) {
 		t.Errorf("requests with %v writes, want %v", batches, want)
 	}
-	s.wantPacks(maxSentRows + 1)
+	s.wantPacks(batchBytes + 1)
 }
 
 func TestSplitsStopAtOneUploaderForEachMember(t *testing.T) {
 	s := newOrigin(t)
 	s.write(1, 1000)
 	s.step(Received{"a", Message{IDs: []uint64{1}, Object: "a", Offsets: []int64{0}, Load: 1 << 60}})
-	if s.origin.splits != 2 || s.origin.usual() != "self" {
+	if s.origin.splits != 2 || s.origin.choose(&write{}) != "self" {
 		t.Errorf("%d splits", s.origin.splits)
 	}
 }

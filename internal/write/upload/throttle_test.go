@@ -17,7 +17,7 @@ func throttling(t *testing.T, until time.Duration) (ended time.Duration, stored 
 				switch e := effect.(type) {
 				case Put:
 					if now < began+until {
-						answers = append(answers, Throttled{}, Stored{Pack: e.Pack})
+						answers = append(answers, HealthChanged{Throttled: true}, Stored{Pack: e.Pack})
 					} else {
 						answers = append(answers, Stored{Pack: e.Pack, Object: "pack"})
 					}
@@ -44,7 +44,7 @@ func TestAStoreThatThrottlesIsNotTakenForDown(t *testing.T) {
 func TestAThrottledUploaderMakesNoCopies(t *testing.T) {
 	m, bytes := New(Config{Self: "a"}), 0
 	for i := range uint64(4) {
-		for _, event := range []Event{Throttled{}, Submit{ID: i, Rows: make([]byte, 1000)}} {
+		for _, event := range []Event{HealthChanged{Throttled: true}, Submit{ID: i, Rows: make([]byte, 1000)}} {
 			for _, effect := range m.Step(sec+time.Duration(i)*10*ms, event) {
 				if put, ok := effect.(Put); ok {
 					bytes += 1000 * len(put.Parts)
@@ -55,4 +55,12 @@ func TestAThrottledUploaderMakesNoCopies(t *testing.T) {
 	if bytes != 4000 {
 		t.Errorf("uploaded %d bytes for 4,000", bytes)
 	}
+}
+
+func TestAThrottledNodeWaitsLongerBeforeItAsksAnotherUploader(t *testing.T) {
+	s := newOrigin(t)
+	s.step(HealthChanged{Fit: true, Throttled: true})
+	s.write(1, 1000)
+	s.run(3 * sec)
+	s.wantAsked("a")
 }

@@ -10,61 +10,42 @@ import (
 // to spare, and in any case once it is late.
 
 const (
-	// packGap is the time between packs while the cluster has one uploader. Each split doubles it,
-	// up to maxPackGap, so that the cluster's PUTs do not grow with its load until that is huge.
-	packGap, maxPackGap = 4 * time.Millisecond, 32 * time.Millisecond
+	// Uploaders share the cluster's packs, so that its PUTs do not grow with its load. But neither
+	// that nor a debt stretches the gap between one's packs more than maxStretch times.
+	maxStretch = 8
 	// burst packs may go without a gap between them, so that at a light load no write waits.
-	burst = 2
-
+	burst        = 2
 	maxPackBytes = 4 << 20
 	// The packs in flight are bounded, so a store that cannot keep up gets fewer and fuller ones.
 	// With many more, they would queue in it until every one timed out. As in TCP, the bound
 	// starts low, grows with each pack that is stored, and halves with each that fails.
 	minPacks, maxPacks = 4, 24
-	// However slow the store, packs are spread over its latency and don't go in one bunch.
-	packsPerLatency = 16
 	// maxWaitingBytes bounds the rows that are not yet durable. Beyond it other nodes' are refused.
 	maxWaitingBytes = 48 << 20
-
-	// A block is uploaded at most maxCopies times, or maxAttempts if its packs fail. A write above
-	// maxHedgedRows is a block of its own, and is copied only when it is late.
-	maxCopies, maxAttempts = 6, 12
-	maxHedgedRows          = 32 << 10
+	// A block whose packs fail is uploaded at most maxAttempts times.
+	maxAttempts = 12
 	// Copies may take this many bytes a second, shared among the uploaders, and a third as
 	// many again as there are new bytes.
 	copyRate = 10 << 20
-	// A block is late once its last copy has taken one and a half times as long as packs
-	// usually do. A store that answers sooner than minCopyAfter has no tail worth a request.
-	minCopyAfter = 10 * time.Millisecond
-
-	loadWindow = 400 * time.Millisecond
 )
 
-// uploader is the rows, of this node or others, that are on their way to the store.
+// uploader is rows that are on their way to the store.
 type uploader struct {
-	m *Machine
-	// blocks is those that are not yet durable, oldest first. open is the one that takes small
-	// writes, until it is first sent.
-	blocks                    []*block
-	open                      *block
-	waitingBytes, unsentBytes int
+	m         *Machine
+	copies    int // of a block, at most
+	maxFlying int // bytes, at which no further block goes
+	sharers   int // among how many uploaders the packs and the copies are shared
 
-	packs    map[uint64]pack // in flight
-	window   float64         // how many may be
-	stored   time.Duration   // when one last succeeded
-	lastPack uint64
-	splits   int           // as the newest request said
-	paced    time.Duration // when the next pack would go, were packs evenly spaced
-	free     time.Duration // and when it may
-	latency  median        // of the store
+	blocks                    []*block      // those that are not settled, oldest first
+	packs                     []pack        // in flight
+	waitingBytes, flyingBytes int           // in each of those
+	window                    float64       // how many packs may be in flight
+	paced, free               time.Duration // when the next would go if they were evenly spaced, and when it may
+	latency                   median        // of the store
 
-	// spare is the bytes that copies may take now, up to a second's worth.
-	spare   float64
-	refill  time.Duration
-	load    int64 // bytes a second, in the last whole window
-	taken   int64
-	counted time.Duration
-	used    time.Duration // when another node last sent it rows
+	spare             float64 // the bytes that copies may take now, up to a second's worth
+	refilled, counted time.Duration
+	load, taken       int64 // bytes a second before counted, and bytes since
 }
 
 type block struct {
@@ -73,9 +54,13 @@ type block struct {
 	// It has been put in copies packs, of which flying are in flight, and is to go in early
 	// more without waiting to be late.
 	copies, flying, early int
-	sent                  time.Duration // when it last was
+	began, sent           time.Duration // when its first write came, and it was last put in a pack
 	settled               bool          // its origins have been told that it is durable, or has failed
 }
+
+// A write above smallRows is a block of its own, and is copied only when it is late.
+func (b *block) small() bool { return len(b.writes[0].rows) <= smallRows }
+func (b *block) open() bool  { return b.copies == 0 && b.bytes < batchBytes && b.small() }
 
 type request struct {
 	origin string
@@ -84,91 +69,80 @@ type request struct {
 }
 
 type pack struct {
+	id     uint64
 	blocks []*block
 	bytes  int
-	large  bool // it has a large write, so its time says little about the store
 	sent   time.Duration
 }
 
-func (u *uploader) init(m *Machine) {
-	u.m, u.packs, u.window, u.spare = m, map[uint64]pack{}, minPacks, copyRate
-}
-
-// take reports whether there was room. Admission control bounds this node's own rows, so for
-// them there nearly always is.
-func (u *uploader) take(origin string, msg *Message) bool {
-	if u.waitingBytes >= maxWaitingBytes && (origin != u.m.Self || u.waitingBytes >= 4*maxWaitingBytes) {
-		return false
+// take accepts or refuses a request. Admission control bounds this node's own rows, so for
+// them there is nearly always room.
+func (u *uploader) take(origin string, msg *Message) {
+	m := u.m
+	if origin != m.Self && (!m.health.Fit || u.waitingBytes >= maxWaitingBytes) || u.waitingBytes >= 4*maxWaitingBytes {
+		m.send(origin, Message{IDs: msg.IDs, Refused: true, Load: m.shared.load})
+		return
 	}
-	if u.splits, u.taken = msg.Splits, u.taken+msg.Load; origin != u.m.Self {
-		u.used = u.m.now
-	}
+	u.taken += msg.Load
 	for i, id := range msg.IDs {
-		size := len(msg.Rows[i])
-		b := u.open
-		if b == nil || size > maxHedgedRows || b.bytes >= maxSendBytes {
-			b = &block{}
-			if u.blocks = append(u.blocks, b); size <= maxHedgedRows {
-				u.open = b
-			}
+		n, size := len(u.blocks), len(msg.Rows[i])
+		if n == 0 || size > smallRows || !u.blocks[n-1].open() {
+			u.blocks = append(u.blocks, &block{began: m.now})
 		}
+		b := u.blocks[len(u.blocks)-1]
 		b.writes, b.bytes = append(b.writes, request{origin, id, msg.Rows[i]}), b.bytes+size
-		u.waitingBytes, u.unsentBytes = u.waitingBytes+size, u.unsentBytes+size
-		if size <= maxSentRows {
-			u.spare += float64(size) / 3
-		}
+		u.waitingBytes, u.spare = u.waitingBytes+size, u.spare+float64(size)/3
 	}
-	return true
 }
 
+// lateAfter is how long a pack may take. A store that answers within a few gaps has no tail worth a request.
+func (u *uploader) lateAfter() time.Duration { return max(u.latency.value*3/2, burst*u.m.Gap) }
+
+// gap returns the time between packs. However slow the store, they are spread over its latency and don't go in one bunch.
 func (u *uploader) gap() time.Duration {
-	return max(min(packGap<<u.splits, maxPackGap), u.latency.value/packsPerLatency, u.m.budget.gap(u.splits))
+	return max(u.m.Gap*time.Duration(min(u.sharers, maxStretch)), u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
 }
 
-// room returns how many more packs may be in flight.
-func (u *uploader) room() int { return int(u.window) - len(u.packs) }
+// crowded reports whether bulk writes are queueing, which shows that the link has no bytes to spare.
+func (u *uploader) crowded() bool { return len(u.m.bulk.blocks) > minPacks }
 
-func (b *block) large() bool { return len(b.writes[0].rows) > maxSentRows }
-
-// lateAt returns when a block is worth a pack for its own sake.
-func (u *uploader) lateAt(b *block) time.Duration {
+// dueAt returns when a block is worth a pack for its own sake.
+func (u *uploader) dueAt(b *block) time.Duration {
 	if b.flying == 0 {
 		return 0
 	}
-	if b.copies >= maxCopies || b.large() || u.spare <= 0 || u.latency.value == 0 {
+	if b.copies >= u.copies || !b.small() && u.crowded() || u.spare <= 0 || u.latency.value == 0 {
 		return Never
 	}
-	return b.sent + max(u.latency.value*3/2, minCopyAfter)
+	return b.sent + u.lateAfter()
 }
 
-// next returns when the next pack should go.
+// next returns when the next pack should go. A full one does not wait.
 func (u *uploader) next() time.Duration {
-	if len(u.blocks) == 0 || u.room() <= 0 {
+	if len(u.packs) >= int(u.window) || u.flyingBytes >= u.maxFlying {
 		return Never
 	}
-	switch {
-	case u.unsentBytes >= maxPackBytes:
-		return 0
-	case u.unsentBytes > 0:
-		return u.free
-	}
-	at := Never
+	at, unsent := Never, 0
 	for _, b := range u.blocks {
-		at = min(at, u.lateAt(b))
+		at = min(at, u.dueAt(b))
+		if b.flying == 0 {
+			unsent += b.bytes
+		}
+	}
+	if unsent >= maxPackBytes {
+		return 0
 	}
 	return max(at, u.free)
 }
 
 func (u *uploader) advance() {
 	now := u.m.now
-	if elapsed := now - u.counted; elapsed >= loadWindow {
+	// Origins let recent pass after a split, so the load that they hear then is of a time after it.
+	if elapsed := now - u.counted; elapsed >= recent/3 {
 		u.load, u.taken, u.counted = int64(float64(u.taken)/elapsed.Seconds()), 0, now
 	}
-	if now-u.stored > uploaderFor {
-		u.window = minPacks
-	}
-	u.spare, u.refill = min(u.spare+(now-u.refill).Seconds()*copyRate/float64(int(1)<<u.splits), copyRate), now
-	if u.m.Throttled() {
+	u.spare, u.refilled = min(u.spare+(now-u.refilled).Seconds()*copyRate/float64(u.sharers), copyRate), now
+	if u.m.health.Throttled {
 		u.spare = 0
 	}
 	for u.next() <= now {
@@ -178,123 +152,99 @@ func (u *uploader) advance() {
 
 func (u *uploader) sendPack() {
 	now := u.m.now
-	p := pack{sent: now}
-	// A large write goes alone, so that no small one waits for its bytes, unless requests are short.
-	alone := slices.IndexFunc(u.blocks, func(b *block) bool { return b.flying == 0 && b.large() && u.m.Budget == 0 && u.room() > 1 })
-	for i, b := range u.blocks {
+	u.m.lastPack++
+	p, parts := pack{id: u.m.lastPack, sent: now}, [][]byte(nil)
+	for _, b := range u.blocks {
 		switch {
-		case alone >= 0 && i != alone || p.bytes >= maxPackBytes:
+		case p.bytes >= min(maxPackBytes, u.maxFlying-u.flyingBytes):
 			continue
+		case b.flying == 0 && !b.small(): // it goes, and gets no early copies
 		case b.flying == 0:
-			u.unsentBytes -= b.bytes
-			if len(b.writes[0].rows) <= maxHedgedRows {
-				// The fewer bytes there are to spare, the fewer early copies, down to none.
-				b.early = int(max(u.spare, 0) / copyRate * maxCopies)
+			// The fewer bytes there are to spare, the fewer early copies, down to none.
+			b.early = int(max(u.spare, 0) / copyRate * float64(u.copies))
+			if u.crowded() {
+				b.early = min(b.early, 1)
 			}
-		case b.early > 0 && b.copies < maxCopies || now >= u.lateAt(b):
+		case b.early > 0 && b.copies < u.copies || now >= u.dueAt(b):
 			b.early, u.spare = b.early-1, u.spare-float64(b.bytes)
 		default:
 			continue
 		}
-		if b == u.open {
-			u.open = nil
-		}
 		b.copies, b.flying, b.sent = b.copies+1, b.flying+1, now
-		p.blocks, p.bytes, p.large = append(p.blocks, b), p.bytes+b.bytes, p.large || b.large()
-	}
-	if len(p.blocks) == 0 {
-		panic("upload: broken invariant: a pack that is due is not empty")
-	}
-	var parts [][]byte
-	for _, b := range p.blocks {
+		p.blocks, p.bytes = append(p.blocks, b), p.bytes+b.bytes
 		for i := range b.writes {
 			parts = append(parts, b.writes[i].rows)
 		}
 	}
-	if alone < 0 {
-		gap := u.gap()
-		u.paced = min(max(u.paced, now)+gap, now+burst*gap)
-		u.free = u.paced - (burst-1)*gap
-	}
-	u.lastPack++
-	u.packs[u.lastPack] = p
+	assert(len(parts) > 0, "a pack that is due is not empty")
+	gap := u.gap()
+	u.paced = min(max(u.paced, now)+gap, now+burst*gap)
+	u.free = u.paced - (burst-1)*gap
+	u.packs, u.flyingBytes = append(u.packs, p), u.flyingBytes+p.bytes
 	u.m.budget.spend()
-	u.m.emit(Put{Pack: u.lastPack, Parts: parts})
+	u.m.emit(Put{Pack: p.id, Parts: parts})
 }
 
-func (u *uploader) onStored(e Stored) {
-	p := u.packs[e.Pack]
-	delete(u.packs, e.Pack)
+// onStored reports whether the pack was this uploader's.
+func (u *uploader) onStored(e Stored) bool {
+	i := slices.IndexFunc(u.packs, func(p pack) bool { return p.id == e.Pack })
+	if i < 0 {
+		return false
+	}
+	p := u.packs[i]
+	u.packs, u.flyingBytes = slices.Delete(u.packs, i, i+1), u.flyingBytes-p.bytes
 	for _, b := range p.blocks {
 		b.flying--
 	}
-	if e.Object == "" {
-		u.onFailed(p)
-		return
+	// A slow bulk pack has filled the link. More bytes would only hold up the small writes, and time out.
+	if u == &u.m.bulk && u.m.now-p.sent > 2*u.m.origin.patience() {
+		u.maxFlying = max(u.maxFlying/2, batchBytes)
+	} else if u == &u.m.bulk {
+		u.maxFlying = min(u.maxFlying+p.bytes, 2*maxPackBytes)
 	}
-	u.stored, u.window = u.m.now, min(u.window+0.25, maxPacks)
-	if !p.large {
+	if e.Object != "" {
+		u.m.stored, u.window = u.m.now, min(u.window+0.25, maxPacks)
 		u.latency.observe(u.m.now - p.sent)
+		u.settle(p.blocks, e.Object)
+		return true
 	}
-	u.settle(p.blocks, e.Object)
+	u.window = max(u.window/2, minPacks)
+	if slices.ContainsFunc(p.blocks, u.hopeless) {
+		// Whatever were sent from now on would only fail later, a timeout at a time.
+		for _, b := range u.blocks {
+			b.copies = maxAttempts
+		}
+		u.settle(slices.DeleteFunc(slices.Clone(u.blocks), func(b *block) bool { return b.flying > 0 }), "")
+	}
+	return true
 }
 
-// onFailed sends a failed pack's blocks again if the store has taken another pack lately, since it
-// is then only throttling. Otherwise it gives up on the store.
-func (u *uploader) onFailed(p pack) {
-	u.window = max(u.window/2, minPacks)
-	down := false
-	for _, b := range p.blocks {
-		if b.settled {
-			continue
-		}
-		if u.m.Throttled() {
-			down = u.m.now-max(u.stored, u.m.throttle.from) > throttledWait
-		} else {
-			down = down || u.m.now-u.stored > uploaderFor || b.flying == 0 && b.copies >= maxAttempts
-		}
-		if b.flying == 0 {
-			u.unsentBytes += b.bytes
-		}
+// hopeless reports whether to give up after a block's pack has failed. It goes again while the store
+// is taking other packs, and for longer if the store has only asked for patience.
+func (u *uploader) hopeless(b *block) bool {
+	if u.m.health.Throttled {
+		return !b.settled && u.m.now-max(u.m.stored, b.began) > lostAfter
 	}
-	if !down {
-		return
-	}
-	// Whatever were sent from now on would only fail later, a timeout at a time.
-	for _, b := range u.blocks {
-		b.copies = maxAttempts
-	}
-	u.open, u.unsentBytes = nil, 0
-	if !u.m.Throttled() {
-		u.m.emit(StoreFailed{})
-	}
-	u.settle(slices.DeleteFunc(slices.Clone(u.blocks), func(b *block) bool { return b.flying > 0 }), "")
+	return !b.settled && (u.m.now-u.m.stored > recent || b.flying == 0 && b.copies >= maxAttempts)
 }
 
 // settle tells the origins that blocks lie side by side in an object, or with "" that they failed.
 func (u *uploader) settle(blocks []*block, object string) {
-	var (
-		origins []string
-		answers = map[string]*Message{}
-		offset  int64
-	)
+	var answers outbox
+	var start int64
 	for _, b := range blocks {
-		if b.settled {
-			offset += int64(b.bytes)
-			continue
+		offset := start
+		for _, w := range b.writes { // a block that is settled already has none
+			a := answers.to(w.origin, 0)
+			a.Object, a.Refused, a.Load = object, object == "", u.m.shared.load
+			a.IDs, a.Offsets = append(a.IDs, w.id), append(a.Offsets, offset)
+			offset, u.waitingBytes = offset+int64(len(w.rows)), u.waitingBytes-len(w.rows)
 		}
-		for _, w := range b.writes {
-			a := answers[w.origin]
-			if a == nil {
-				a = &Message{Object: object, Refused: object == "", Load: u.load}
-				origins, answers[w.origin] = append(origins, w.origin), a
-			}
-			a.IDs, a.Offsets, offset = append(a.IDs, w.id), append(a.Offsets, offset), offset+int64(len(w.rows))
-		}
-		b.settled, b.writes, u.waitingBytes = true, nil, u.waitingBytes-b.bytes
+		b.settled, b.writes, start = true, nil, start+int64(b.bytes)
 	}
 	u.blocks = slices.DeleteFunc(u.blocks, func(b *block) bool { return b.settled })
-	for _, origin := range origins {
-		u.m.send(origin, *answers[origin])
+	assert(len(u.blocks) > 0 || u.waitingBytes == 0, "only blocks wait")
+	for _, a := range answers {
+		u.m.send(a.To, a.Message)
 	}
 }

@@ -19,12 +19,11 @@ type solo struct {
 	clock time.Duration
 	fates []fate
 
-	flying      map[time.Duration]Stored
-	packs       []int // the size of each
-	sends       []Send
-	results     map[uint64]Result
-	ended       map[uint64]time.Duration
-	storeFailed int
+	flying  map[time.Duration]Stored
+	packs   []int // the size of each
+	sends   []Send
+	results map[uint64]Result
+	ended   map[uint64]time.Duration
 }
 
 // newSolo returns a machine that has timed the store, and has since been idle for a minute.
@@ -33,8 +32,8 @@ func newSolo(t *testing.T, budget float64, fates ...fate) *solo {
 		Machine: New(Config{Self: "self", Budget: budget}), t: t, clock: time.Minute, fates: fates,
 		flying: map[time.Duration]Stored{}, results: map[uint64]Result{}, ended: map[uint64]time.Duration{},
 	}
-	s.uploader.latency = median{25 * ms, 64}
-	s.step(FitnessChanged{Fit: true})
+	s.shared.latency = median{25 * ms, 64}
+	s.step(HealthChanged{Fit: true})
 	return s
 }
 
@@ -63,8 +62,6 @@ func (s *solo) step(event Event) {
 				}
 				s.results[r.ID], s.ended[r.ID] = r, s.clock-time.Minute
 			}
-		case StoreFailed:
-			s.storeFailed++
 		}
 	}
 }
@@ -107,6 +104,8 @@ func (s *solo) wantPacks(sizes ...int) {
 	}
 }
 
+const megabyte = 1 << 20
+
 var slow = fate{takes: sec}
 
 func TestASlowPutIsOvertakenByTheNextFilesPack(t *testing.T) {
@@ -138,9 +137,6 @@ func TestAFailedPackFailsOnlyFilesWithNoOtherCopyInFlight(t *testing.T) {
 	s.want(1, true, 30*ms)
 	s.want(2, false, 10*ms)
 	s.wantPacks(1000, 3000)
-	if s.storeFailed != 1 {
-		t.Errorf("StoreFailed came %d times", s.storeFailed)
-	}
 }
 
 func TestAFileFailsWhenItsLastCopyDoes(t *testing.T) {
@@ -158,8 +154,8 @@ func TestAStoreThatWorkedJustNowGetsMoreAttemptsButNotForEver(t *testing.T) {
 		s.write(1, 1000)
 		s.write(2, 1000)
 		s.run(sec)
-		if got := s.results[2].Object != ""; got != durable || (s.storeFailed == 0) != durable || len(s.packs) != 1+maxAttempts {
-			t.Errorf("%d failures: durable %v after %d packs, and %d StoreFailed", failures, got, len(s.packs), s.storeFailed)
+		if got := s.results[2].Object != ""; got != durable || len(s.packs) != 1+maxAttempts {
+			t.Errorf("%d failures: durable %v after %d packs", failures, got, len(s.packs))
 		}
 		checkIdle(t, s.Machine)
 	}
@@ -176,7 +172,7 @@ func TestWritesThatWaitForAPackFailWithTheFirstThatTimesOut(t *testing.T) {
 }
 
 func TestLargeFilesGoAloneAndOnlySmallOnesRide(t *testing.T) {
-	const small, middling, large = 1000, maxHedgedRows + 1, maxSentRows + 1
+	const small, middling, large = 1000, smallRows + 1, megabyte + 1
 	s := newSolo(t, 0, slow, slow, slow)
 	for id, size := range []int{small, large, middling, small} {
 		s.write(uint64(id), size)
@@ -193,12 +189,11 @@ func TestAFullPackDoesNotWaitToGather(t *testing.T) {
 		s.write(id, 1000)
 	}
 	s.run(90 * ms)
-	for id := range uint64(maxPackBytes/maxSentRows + 1) {
-		s.write(10+id, maxSentRows)
+	for id := range uint64(maxPackBytes/megabyte + 1) {
+		s.step(Received{"peer", Message{IDs: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
 	}
-	s.run(100 * ms)
-	s.want(10, true, 140*ms)
-	if s.packs[burst] != maxPackBytes || len(s.packs) != burst+1 {
+	s.run(25 * ms)
+	if len(s.sends) != 1 || s.packs[burst] != maxPackBytes || len(s.packs) != burst+1 {
 		t.Errorf("packs of %v", s.packs)
 	}
 }
@@ -206,16 +201,16 @@ func TestAFullPackDoesNotWaitToGather(t *testing.T) {
 // An empty pack would crash the node that sent it.
 func TestAPackThatIsDueIsNeverEmpty(t *testing.T) {
 	s := newSolo(t, 0, slices.Repeat([]fate{{takes: time.Hour}}, 100)...)
-	s.uploader.window, s.uploader.stored = maxPacks, s.clock
+	s.shared.window = maxPacks
 	s.write(1, 4)
 	s.run(time.Minute)
 	// The write never settles, so it is sent as often as it may be.
-	s.wantPacks(slices.Repeat([]int{4}, maxCopies)...)
+	s.wantPacks(slices.Repeat([]int{4}, defaultCopies)...)
 }
 
 func TestABlockThatHasFilledUpIsStillHedged(t *testing.T) {
 	s := newSolo(t, 0, slow)
-	const writes = maxSendBytes/30_000 + 1
+	const writes = batchBytes/30_000 + 1
 	s.step(Received{"peer", Message{IDs: make([]uint64, writes), Rows: slices.Repeat([][]byte{allRows[:30_000]}, writes)}})
 	if s.run(100 * ms); len(s.sends) != 1 {
 		t.Errorf("%d answers, after packs of %v", len(s.sends), s.packs)
@@ -224,7 +219,7 @@ func TestABlockThatHasFilledUpIsStillHedged(t *testing.T) {
 
 func TestEmptyRowsGetAnAnswer(t *testing.T) {
 	s := newSolo(t, 0)
-	s.uploader.latency = median{}
+	s.shared.latency = median{}
 	s.write(1, 0)
 	s.run(sec)
 	s.want(1, true, 25*ms)
@@ -250,18 +245,18 @@ func TestPacksInFlightAreBounded(t *testing.T) {
 
 func TestAnUploaderHoldsOnlySoManyBytes(t *testing.T) {
 	s := newSolo(t, 0, slices.Repeat([]fate{slow}, minPacks)...)
-	const room = maxWaitingBytes / maxSentRows
+	const room = maxWaitingBytes / megabyte
 	for id := range uint64(2 * room) {
-		s.step(Received{"peer", Message{IDs: []uint64{id}, Rows: [][]byte{allRows[:maxSentRows]}}})
+		s.step(Received{"peer", Message{IDs: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
 	}
 	if len(s.sends) != room || !s.sends[0].Message.Refused || !s.Busy() {
 		t.Errorf("%d were refused", len(s.sends))
 	}
-	for id := range uint64(4 * room) {
-		s.step(Submit{ID: id, Rows: allRows[:maxSentRows]})
+	for id := range uint64(5 * room) {
+		s.step(Submit{ID: id, Rows: allRows[:megabyte]})
 	}
-	if len(s.results) != room || s.uploader.waitingBytes != 4*maxWaitingBytes {
-		t.Errorf("%d of its own writes failed, and it holds %d bytes", len(s.results), s.uploader.waitingBytes)
+	if len(s.results) != room || s.bulk.waitingBytes != 4*maxWaitingBytes {
+		t.Errorf("%d of its own writes failed, and it holds %d bytes", len(s.results), s.bulk.waitingBytes)
 	}
 	s.run(time.Minute)
 	checkIdle(t, s.Machine)
@@ -269,9 +264,26 @@ func TestAnUploaderHoldsOnlySoManyBytes(t *testing.T) {
 
 func TestAnUnfitNodeRefusesOthersWrites(t *testing.T) {
 	s := newSolo(t, 0)
-	s.step(FitnessChanged{Fit: false})
+	s.step(HealthChanged{Fit: false})
 	s.step(Received{"peer", Message{IDs: []uint64{1}, Rows: [][]byte{allRows[:10]}}})
 	if len(s.sends) != 1 || !s.sends[0].Message.Refused || len(s.packs) > 0 {
 		t.Errorf("sent %+v and packs of %v", s.sends, s.packs)
+	}
+}
+
+func TestNothingIsCopiedOnceTheStoreIsGivenUp(t *testing.T) {
+	s := newSolo(t, 0, fate{sec, true}, fate{5 * ms, true})
+	s.write(1, 1000)
+	s.write(2, 2000)
+	s.run(2 * sec)
+	s.wantPacks(1000, 3000)
+}
+
+func TestAPeersSplitsAreBoundedByTheView(t *testing.T) {
+	s := newSolo(t, 0)
+	s.step(MembersChanged{[]string{"self", "peer"}})
+	s.step(Received{"peer", Message{IDs: []uint64{1}, Rows: [][]byte{allRows[:10]}, Splits: 64}})
+	if gap := s.shared.gap(); gap != 2*defaultGap {
+		t.Errorf("a gap of %v", gap)
 	}
 }
