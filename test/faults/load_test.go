@@ -77,27 +77,27 @@ func underLoad(t *testing.T, nodes int, faults ...string) {
 // others' rows in hand.
 func whileVerifying(t *testing.T, faults ...string) {
 	t.Parallel()
-	verifying(t, nil, faults)
+	verifying(t, lightLoad, nil, faults)
 }
 
 // whileMaintaining has epochs so short that an owner is making checkpoints, and garbage collection is
 // deleting packs, all through the faults.
 func whileMaintaining(t *testing.T, faults ...string) {
 	t.Parallel()
-	report := verifying(t, []string{"TURNTABLE_EPOCH_LENGTH=1s"}, faults)
+	report := verifying(t, lightLoad, []string{"TURNTABLE_EPOCH_LENGTH=1s"}, faults)
 	if report.Counters["checkpoints"] == 0 {
 		t.Error("no checkpoint was made, which proves nothing")
 	}
 }
 
-func verifying(t *testing.T, env, faults []string) *bench.Report {
+func verifying(t *testing.T, load func(*cluster.Cluster) bench.Config, env, faults []string) *bench.Report {
 	shape := slowCluster(4, "shared")
 	shape.StoreLatency, shape.Env = 25*time.Millisecond, env
 	// Reads and compactions mostly use the owner's copies, so only verify shows that each file is
 	// in the store where its uploader said. It must look before a checkpoint replaces the file.
 	shape.Dir = t.TempDir()
 	verified := 0
-	report := inject(t, shape, faults, func() {
+	report := injectUnder(t, load, shape, faults, func() {
 		out, err := exec.Command(cluster.Binary(t), "verify", "--dir", shape.Dir).CombinedOutput()
 		if verified++; err != nil {
 			t.Errorf("verify: %v: %s", err, out)
