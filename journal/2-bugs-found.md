@@ -101,6 +101,8 @@
 | A heartbeat's result waited for the write path's locks while it held the membership machine's, and so held up pings. | an independent check, by reading the code | Only a new epoch takes those locks. `TestAHeartbeatWithNoNewEpochDoesNotWaitForTheMachines` |
 | A flood of 4,500 clients got a node evicted for silence, on a machine with three times as much work as cores. It joined again within a second, and nothing was lost. | the independent check's `flood` | **Not fixed.** See [what is known](r2-4-overload.md#not-solved). |
 | When all nodes lost the store, a write that was under way got its 503 only after 6.2 s, and one sent just before after 7 s. New writes and `/readyz` were refused within the 5 s. | the independent check's `storeless-roles`, in one run of two, and again in the last run, at `a8678ce` (6.1 s) | **Not fixed,** and the scenario still demands 5 s. The last run had a load average of 29 on 32 cores, and the refusals name the PUT that timed out, so a starved machine is not the cause. Such a write waits for its PUTs to time out. A node that has lost the store could abandon its waiting writes instead. |
+| One client's 1 MB bodies on a slow link to the store got most other writes refused. | an independent check | Large writes go in [packs of their own](r3-2-uploads.md). `TestLargeWritesOnASlowLinkAtMostDoubleTheWaitOfSmallOnes`, and on real processes `TestLargeWritesOnASlowLinkGetNoSmallOneRefused` |
+| A lost message took a part of the PUT budget's debt with it, so the budget was exceeded without a report. | by reading, and then the simulator | Nodes send their totals. `18-budget-holds-while-messages-are-lost` |
 | Reading a data file with a large footer panicked, because the empty part that follows its groups was asked for its last row. | `TestLargeFooters` | An empty part does not move the read's position. |
 | When deletes and writes together needed more than `--put-budget`, two or three uploaders each ran up an overdraft, and the excess was reported too low. | 10,000 seeds of the simulator with deletes: 1926, 3261, 4888 and six more | A node that exhausts its overdraft reports that too. Several overdrafts of which none is exhausted would still go unreported. |
 | On a catalog that took about 500 ms, a table's changes took turns with its writes, and one waited for more than 15 s. | the same: seeds 432, 1582 and 5706 with alterations | A swap holds a table's writes and then one change. Changes of one table still land one to a swap. |
@@ -145,6 +147,8 @@
 | A holder whose GETs failed while its PUTs worked kept its turn, because a PUT cleared it of suspicion. | an independent check | Reads and writes are [watched apart](r3-2-one-machine.md#the-store). `bug-a-holder-whose-reads-fail-keeps-its-turn`, `TestAWorkingDirectionDoesNotExcuseTheOther`, and on real processes `TestWritesGoOnWhenTheHolderCanWriteToTheStoreButNotReadIt` |
 | A refused rename took its whole swap with it, so renames in a loop stopped the group's other tables. | an independent check | It has a swap of its own, and never two in a row. `TestRefusedRenamesCostOtherWritesAtMostEveryOtherSwap`, and on real processes `TestRefusedRenamesHoldUpNoOtherTable` |
 | When all nodes lost the store, a write that was under way got its 503 after 6 to 7 s. | the independent check's `storeless-roles` | A node that has lost the store gives up its uploads. `24-a-write-is-refused-in-time-when-all-lose-the-store` |
+| One client's 1 MB bodies on a slow link to the store got most other writes refused. | an independent check | Large writes go in [packs of their own](r3-2-uploads.md). `TestLargeWritesOnASlowLinkAtMostDoubleTheWaitOfSmallOnes`, and on real processes `TestLargeWritesOnASlowLinkGetNoSmallOneRefused` |
+| A lost message took a part of the PUT budget's debt with it, so the budget was exceeded without a report. | by reading, and then the simulator | Nodes send their totals. `18-budget-holds-while-messages-are-lost` |
 | A Kafka batch landed twice. Its answer was late, so it was refused, while the next was acknowledged and the one after that failed. The producer then renumbered it. The same gap could make a producer repeat five batches for ever. | the simulator's Kafka producers, seeds 275, 351 and 25 | No batch is acknowledged after a refused one. `TestSeedsWithKafkaProducers` |
 | In classic turns on a slow catalog a write waited over 15 s, with no fault at all. | simulator, seeds 1903, 2875 and 3262, which had been left out | A write that has waited 2.5 s is given to the nodes ahead in the line. The seeds are back. |
 | A write that waited for its own table, or a change behind other changes, was answered only after 20 s. | simulator, whose limit for them had been raised to 35 s | They are answered after 10 s, and the limit is 15 s again. |

@@ -137,3 +137,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Rejects](r3-1-rejects.md): a second table inside the first, which shares its versions and all its code.
 - [What a Kafka producer could still double](r3-1-kafka-repeats.md): the same faults against Kafka itself, streams kept for ever, and an epoch that wraps.
 - [One state machine for the write path](r3-2-one-machine.md): answers that wait for the next swap, one state of the store, and one meaning of unfit.
+- [Uploads](r3-2-uploads.md): large writes in packs of their own, a budget that needs no delivery, and every rule removed in turn.
