@@ -187,7 +187,8 @@ func advertised(host string, l net.Listener) string {
 // connect makes the node's parts. None of them waits for anything outside.
 func (n *Node) connect(clients *admission.Listener) (err error) {
 	c := n.config
-	n.account = admission.New(admission.Config{MaxBody: c.MaxBody, Slack: upload.SlowestGap(c.PutBudget), Unread: clients.Wait})
+	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
+	n.account = admission.New(admission.Config{MaxBody: c.MaxBody, Slack: uploads.SlowestGap(), Unread: clients.Wait})
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()
 	n.bucket, err = store.Open(n.ctx, store.Config{
@@ -217,7 +218,7 @@ func (n *Node) connect(clients *admission.Listener) (err error) {
 	}
 	n.writes = write.New(n.ctx, write.Config{
 		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, TurnLength: c.TurnLength},
-		Upload:  upload.Config{Self: n.me.Address, Budget: c.PutBudget},
+		Upload:  uploads,
 		Catalog: n.catalog, Store: n.bucket, Archive: n.archive, Mesh: n.mesh, Look: n.guard.Look,
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
 		Registerer: n.metrics.registry, Log: n.log,
