@@ -14,13 +14,22 @@ import (
 func Pick(v *member.View, job uint64, except table.Incarnation) (best member.Member) {
 	var highest uint64
 	job = mix(job)
-	for i := range v.Members {
+	for i := spared(len(v.Members)); i < len(v.Members); i++ {
 		m := &v.Members[i]
 		if score := mix(job + uint64(m.Incarnation)*0x9e3779b97f4a7c15); m.Incarnation != except && score >= highest {
 			best, highest = *m, score
 		}
 	}
 	return best
+}
+
+// spared returns how many of the oldest members get no jobs. The write path gives them the turns
+// and the uploads, which every write waits for. A small cluster needs all of its members' CPU.
+func spared(members int) int {
+	if members/3 <= table.Groups {
+		return 0
+	}
+	return min(table.Groups+members/4, members/3)
 }
 
 // Owner returns the member that does a table's maintenance, and caches its newest rows.
