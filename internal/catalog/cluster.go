@@ -10,9 +10,6 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// heartbeatTimeout is short because a failed heartbeat is also what finds a silent member.
-const heartbeatTimeout = time.Second
-
 // View reads who is alive.
 func (c *Client) View(ctx context.Context) (member.View, error) {
 	resp, err := c.do(ctx, get(viewKey))
@@ -53,7 +50,7 @@ func (c *Client) Heartbeat(ctx context.Context, h member.Heartbeat) (member.Hear
 	if h.Record != nil {
 		req.Success = append(req.Success, put(heartbeatKey(h.Self), table.Marshal(h.Record.Proto())))
 	}
-	resp, err := c.txn(ctx, heartbeatTimeout, req)
+	resp, err := c.txn(ctx, h.Timeout, req)
 	if err != nil {
 		return member.HeartbeatDone{Failed: true}, 0, err
 	}

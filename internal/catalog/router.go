@@ -95,6 +95,7 @@ func (r *router) dial(raw string) (*endpoint, error) {
 		security = credentials.NewTLS(r.config.TLS)
 	}
 	dialer := socket.NewDialer(r.config.LocalIP, 0)
+	dialer.Control = socket.ResendSoon
 	conn, err := grpc.NewClient("passthrough:///"+u.Host, append(loginOptions(r.config),
 		grpc.WithTransportCredentials(security),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {

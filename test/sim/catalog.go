@@ -10,11 +10,8 @@ import (
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
-// How long package catalog waits for an answer.
-const (
-	callTimeout      = 2 * time.Second
-	heartbeatTimeout = time.Second
-)
+// callTimeout is how long package catalog waits for an answer.
+const callTimeout = 2 * time.Second
 
 // catalogSteps is how often a call to the catalog queues for a CPU: to be written, to be read and
 // to be handed to its caller. A ping is answered by the goroutine that reads it.
@@ -39,6 +36,7 @@ type catalog struct {
 
 	// A sluggish catalog takes longer each way, and stands still for the first part of each period.
 	extra, standstill, period time.Duration
+	disk                      time.Duration // added to each write
 
 	stalled           bool
 	queue             []func() // what reached it during a stall
@@ -91,6 +89,7 @@ type request struct {
 	serve          func(*request) (reply func())
 	from           *process
 	held, answered bool
+	writes         bool
 }
 
 func newCatalog(w *world) catalog {
@@ -125,7 +124,7 @@ func (c *catalog) call(p *process, timeout time.Duration, cutOff bool, fail func
 	case c.chance(c.late):
 		c.after(c.between(callTimeout/4, 4*callTimeout), func() { c.arrive(r) })
 	default:
-		c.after(c.around(c.latency)+c.extra, func() { c.arrive(r) })
+		c.after(c.around(c.latency)+c.extra+p.host.farCatalog+c.network.resends(p.host, nil), func() { c.arrive(r) })
 	}
 	return r
 }
@@ -143,7 +142,13 @@ func (c *catalog) arrive(r *request) {
 			c.counts[LostReplies]++
 			return
 		}
-		delay := c.around(c.latency) + c.extra + catalogSteps*r.from.host.lag
+		delay := c.around(c.latency) + c.extra + catalogSteps*r.from.host.lag + r.from.host.farCatalog + c.network.resends(nil, r.from.host)
+		for range catalogSteps {
+			delay += c.cpuWait(r.from.host)
+		}
+		if r.writes {
+			delay += c.disk
+		}
 		if c.chance(c.lateReplies) {
 			delay = c.between(0, callTimeout/4)
 		}
@@ -175,7 +180,8 @@ func (c *catalog) heartbeat(p *process, e member.Heartbeat) {
 	if e.Record != nil || e.ReadRecords {
 		c.counts[HeartbeatWrites]++
 	}
-	c.call(p, heartbeatTimeout, p.host.noCatalog, fail, func(*request) func() {
+	c.call(p, e.Timeout, p.host.noCatalog, fail, func(r *request) func() {
+		r.writes = e.Record != nil || e.ReadRecords
 		reply := member.HeartbeatDone{Request: c.requests}
 		if view := c.view; view.ID != e.View {
 			reply.View = &view
@@ -282,7 +288,8 @@ func (c *catalog) load(by *incarnation, e commit.Load) {
 func (c *catalog) trialSwap(by *incarnation) {
 	c.counts[TrialSwaps]++
 	fail := func() { by.step(commit.TrialDone{Failed: true}) }
-	c.call(by.process, callTimeout, by.process.host.losesSwaps(), fail, func(*request) func() {
+	c.call(by.process, callTimeout, by.process.host.losesSwaps(), fail, func(r *request) func() {
+		r.writes = true
 		return func() { by.step(commit.TrialDone{}) }
 	})
 }
@@ -292,6 +299,7 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 	c.watch.onSwapSent(s)
 	fail := func() { by.step(c.Bug.onTimeout(s)) }
 	c.newest = c.call(p, callTimeout, p.host.losesSwaps(), fail, func(r *request) func() {
+		r.writes = true
 		if r.answered {
 			c.counts[LateSwaps]++
 		}

@@ -28,6 +28,7 @@ type clients struct {
 	attempts  map[table.Attempt]*attempt
 	producers []*producer
 	waits     []time.Duration
+	uploads   []time.Duration
 	size      int // of each write's rows, or 0 for a few dozen bytes
 }
 

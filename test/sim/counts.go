@@ -61,6 +61,7 @@ const (
 	Batches // of Kafka producers, that landed
 	Renumberings
 	Inquiries
+	SlowNodes // times that a node came to call itself slow
 	counters
 )
 
@@ -72,7 +73,7 @@ var counterNames = [counters]string{
 	"peer-uploads", "upload-messages", "heartbeat-writes", "trial-swaps", "slow-writes",
 	"alterations", "erasures", "names-taken", "stale",
 	"removals", "overlaps", "outdated",
-	"batches", "renumberings", "inquiries",
+	"batches", "renumberings", "inquiries", "slow-nodes",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -87,6 +87,17 @@ func (a *words) hostTest() func(*host) bool {
 		return func(h *host) bool { return h.evictions > 0 }
 	case "kept":
 		return func(h *host) bool { return h.evictions == 0 }
+	case "slow":
+		return func(h *host) bool { return h.process != nil && h.process.status.Slow }
+	case "quick":
+		return func(h *host) bool { return h.process != nil && !h.process.status.Slow }
+	case "relieved":
+		return func(h *host) bool {
+			holds := func(g group) bool {
+				return slices.ContainsFunc(g.holders, func(c *incarnation) bool { return c.process.host == h })
+			}
+			return a.now-h.asked > time.Second/2 && !slices.ContainsFunc(a.catalog.groups[:], holds)
+		}
 	case "gone":
 		return func(h *host) bool { return h.process == nil }
 	case "stall":

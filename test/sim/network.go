@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/sys/socket"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
@@ -15,6 +16,7 @@ type network struct {
 	*world
 	latency time.Duration
 	cuts    map[link]bool
+	blocked map[link]time.Duration // until when a connection waits for a lost packet
 	weather
 }
 
@@ -53,10 +55,35 @@ func (n *network) send(from *process, to *host, receive func(*process)) {
 			n.after(n.delay(), func() { from.do(func() { from.tellMember(member.Refused{Address: to.name}) }) })
 		}
 	}
-	n.after(n.delay()+to.lag, arrive)
+	n.after(n.delay()+to.lag+n.cpuWait(to)+from.host.farPeers+to.farPeers+n.resends(from.host, to), arrive)
 	if n.chance(n.repeats) {
 		n.after(n.between(0, longDelay), arrive)
 	}
+}
+
+// resends returns how long TCP holds a message up, for its own lost packets and for those before it.
+// A nil end is the catalog, which like a stock etcd waits 200 ms and doubles that each time. A node
+// waits as long as package socket asks, and doubles nothing.
+func (n *network) resends(from, to *host) time.Duration {
+	var drops float64
+	for _, end := range [...]*host{from, to} {
+		if end != nil {
+			drops = max(drops, end.drops)
+		}
+	}
+	if drops == 0 {
+		return 0
+	}
+	wait, timeout, factor := time.Duration(0), socket.ResendAfter, time.Duration(1)
+	if from == nil {
+		timeout, factor = 200*time.Millisecond, 2
+	}
+	for ; n.chance(drops); timeout *= factor {
+		wait += timeout
+	}
+	l := link{from, to}
+	n.blocked[l] = max(n.blocked[l], n.now+wait)
+	return n.blocked[l] - n.now
 }
 
 func (n *network) delay() time.Duration {
@@ -93,6 +120,9 @@ func (n *network) sendUploadMessage(from *process, s upload.Send) {
 		message, err := table.Unmarshal(frame, upload.MessageFromProto)
 		if err != nil {
 			n.violate(Protocol, "%s cannot decode %s: %v", p.host.name, describe(s), err)
+		}
+		if len(message.Rows) > 0 {
+			p.host.asked = n.now
 		}
 		p.step(upload.Received{From: from.host.name, Message: n.Bug.onUploadMessage(message)})
 	})

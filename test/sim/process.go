@@ -18,6 +18,7 @@ type host struct {
 	name    string   // n1, n2, ...; also its address
 	process *process // nil while none runs
 	faults
+	asked     time.Duration // when a peer last sent it rows to upload
 	evictions int           // of its incarnations
 	stall     time.Duration // the longest that an attempt here has waited
 }
@@ -30,8 +31,12 @@ type faults struct {
 	noReads   bool          // of the store, whose PUTs work
 	slowStore time.Duration // added to each request to the store
 	lag       time.Duration // how long whatever arrives waits for a CPU
-	hung      bool          // heartbeats reach the catalog, but commits' requests don't
-	swapsHang bool          // likewise, but loads do
+	starved   time.Duration // likewise, at most: each wait is drawn anew, and ticks wait too
+	// These are added each way to its messages, and to its calls to the catalog.
+	farPeers, farCatalog time.Duration
+	drops                float64 // the chance that a packet to or from it is lost, and TCP sends it again
+	hung                 bool    // heartbeats reach the catalog, but commits' requests don't
+	swapsHang            bool    // likewise, but loads do
 }
 
 func (f faults) losesSwaps() bool { return f.noCatalog || f.hung || f.swapsHang }
@@ -48,7 +53,8 @@ type process struct {
 	skew    time.Duration // of its wall clock
 
 	timerAt      time.Duration
-	requests     uint64 // PUTs so far
+	late         time.Duration // how long the tick that is due waits for a CPU
+	requests     uint64        // PUTs so far
 	incarnations []*incarnation
 	attempts     []*attempt // taken, and not yet answered
 
@@ -124,7 +130,7 @@ func (w *world) start(h *host, name string) {
 			w.after(member.TickInterval, tick)
 		}
 		if !p.dead && !p.paused {
-			p.tick()
+			p.tickWhenScheduled()
 		}
 	}
 	w.after(w.between(0, member.TickInterval), tick)
@@ -180,9 +186,30 @@ func (p *process) take(t *attempt) {
 	}
 }
 
+// cpuWait is how long one thing waits for a CPU on a host that is starved.
+func (w *world) cpuWait(h *host) time.Duration {
+	if h.starved == 0 {
+		return 0
+	}
+	return w.between(0, h.starved)
+}
+
+// tickWhenScheduled drops a tick while the last is still waiting, as a ticker does.
+func (p *process) tickWhenScheduled() {
+	if p.late > 0 {
+		return
+	}
+	if p.late = p.cpuWait(p.host); p.late == 0 {
+		p.tick()
+		return
+	}
+	p.after(p.late, func() { p.do(func() { p.tick(); p.late = 0 }) })
+}
+
 func (p *process) tick() {
 	p.step(machine.Tick{Requests: p.requests})
 	report := p.writes.Report()
+	report.Late = p.late
 	p.tellMember(report.Tick)
 	switch waited := p.now - p.drainStep; {
 	case p.drainStep == 0:
@@ -234,6 +261,7 @@ func (p *process) carryOut(effect machine.Effect) {
 	case machine.Committing:
 		for _, a := range e.Attempts {
 			p.clients.onCommitting(a)
+			p.clients.uploads = append(p.clients.uploads, p.now-a.Caller.(*attempt).began)
 		}
 	case machine.Send:
 		p.network.sendMessage(p, e)
@@ -305,8 +333,11 @@ func (p *process) tellMember(event member.Event) {
 }
 
 func (p *process) onStatus(s member.Status) {
-	p.tracef("%s is incarnation %d in view %d, isolated %v, no catalog %v",
-		p.host.name, s.Self, s.View.ID, s.Isolated, s.NoCatalog)
+	p.tracef("%s is incarnation %d in view %d, isolated %v, no catalog %v, slow %v",
+		p.host.name, s.Self, s.View.ID, s.Isolated, s.NoCatalog, s.Slow)
+	if s.Slow && !p.status.Slow {
+		p.counts[SlowNodes]++
+	}
 	p.status = s
 	p.step(machine.StatusChanged{Status: s})
 }

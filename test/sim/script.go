@@ -126,8 +126,8 @@ func (a *words) direct(verb string) bool {
 	case "expect":
 		a.expect()
 	case "reset":
-		a.stage.phases = append(a.stage.phases, Phase{a.counts, a.clients.waits, a.now})
-		a.counts, a.clients.waits = Counts{}, nil
+		a.stage.phases = append(a.stage.phases, Phase{a.counts, a.clients.waits, a.clients.uploads, a.now})
+		a.counts, a.clients.waits, a.clients.uploads = Counts{}, nil, nil
 		for _, h := range a.world.hosts {
 			h.evictions, h.stall = 0, 0
 		}
@@ -291,17 +291,23 @@ func (a *words) disturb(verb string) {
 		a.store.release()
 	case "slow":
 		if a.accept("catalog") {
-			a.catalog.extra = a.duration() / 2
+			if delay := a.duration(); a.accept("writes") {
+				a.catalog.disk = delay
+			} else {
+				a.catalog.extra = delay / 2
+			}
 			break
 		}
 		hosts, delay := a.hosts(), a.duration()
 		for _, h := range hosts {
 			h.slowStore = delay
 		}
-	case "lag":
-		hosts, delay := a.hosts(), a.duration()
+	case "lag", "starve", "move":
+		a.delayHosts(verb, a.hosts(), a.duration())
+	case "drop":
+		hosts, chance := a.hosts(), a.percent()
 		for _, h := range hosts {
-			h.lag = delay
+			h.drops = chance
 		}
 	case "break":
 		t := a.table()
@@ -317,18 +323,43 @@ func (a *words) disturb(verb string) {
 	}
 }
 
+func (a *words) delayHosts(verb string, hosts []*host, delay time.Duration) {
+	onlyPeers, onlyCatalog := a.accept("peers"), a.accept("catalog")
+	for _, h := range hosts {
+		switch {
+		case verb == "lag":
+			h.lag = delay
+		case verb == "starve":
+			h.starved = delay
+		case onlyPeers:
+			h.farPeers = delay / 2
+		case onlyCatalog:
+			h.farCatalog = delay / 2
+		default:
+			h.farPeers, h.farCatalog = delay/2, delay/2
+		}
+	}
+}
+
+func (a *words) percent() float64 {
+	n, err := strconv.Atoi(strings.TrimSuffix(a.word(), "%"))
+	if err != nil {
+		a.reject("no such command")
+	}
+	return float64(n) / 100
+}
+
 func (a *words) setChance(verb string) {
-	percent := a.word()
+	percent := a.percent()
 	chance := map[string]*float64{
 		"lose messages": &a.network.loss, "repeat messages": &a.network.repeats, "delay messages": &a.network.delays,
 		"lose replies": &a.catalog.lostReplies, "delay requests": &a.catalog.late, "lose views": &a.catalog.lostViews,
 		"fail objects": &a.store.failures, "delay objects": &a.store.slow, "delay replies": &a.catalog.lateReplies,
 	}[verb+" "+a.word()]
-	n, err := strconv.Atoi(strings.TrimSuffix(percent, "%"))
-	if chance == nil || err != nil {
+	if chance == nil {
 		a.reject("no such command")
 	}
-	*chance = float64(n) / 100
+	*chance = percent
 }
 
 func (a *words) cut() {
@@ -358,7 +389,7 @@ func (w *world) heal() {
 	w.network.cuts, w.network.weather = nil, weather{}
 	w.catalog.lostReplies, w.catalog.late, w.catalog.lostViews = 0, 0, 0
 	w.store.failures, w.store.slow = 0, 0
-	w.catalog.lateReplies, w.catalog.extra, w.catalog.period = 0, 0, 0
+	w.catalog.lateReplies, w.catalog.extra, w.catalog.disk, w.catalog.period = 0, 0, 0, 0
 	w.catalog.release()
 	w.store.release()
 	for _, t := range w.catalog.tables {

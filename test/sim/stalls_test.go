@@ -26,6 +26,10 @@ func TestStalls(t *testing.T) {
 		{"holder cannot receive", "cut all,-victim -> victim", "1s"},
 		{"holder cut from one peer", "cut victim n30", "1s"},
 		{"holder cut from the catalog", "cut victim catalog", "1s"},
+		{"holder's swaps hang", "hang victim swaps", "1s"},
+		{"holder's swaps and loads hang", "hang victim", "1s"},
+		{"holder loses a tenth of its packets", "drop victim 10%", "1s"},
+		{"uploader loses a tenth of its packets", "let victim uploader; drop victim 10%", "1s"},
 		{"holder cut from the store", "cut victim store", "1s"},
 		{"uploader cut from the store", "let victim uploader; cut victim store", "1s"},
 	} {

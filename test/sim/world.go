@@ -40,9 +40,10 @@ type Result struct {
 
 // Phase is what happened between two resets.
 type Phase struct {
-	Counts Counts
-	Waits  []time.Duration // of each acknowledged attempt
-	End    time.Duration
+	Counts  Counts
+	Waits   []time.Duration // of each acknowledged attempt
+	Uploads []time.Duration // how long each attempt took until its rows were durable
+	End     time.Duration
 }
 
 // Run plays a script, heals all faults and checks that the cluster recovers.
@@ -93,7 +94,7 @@ type world struct {
 func newWorld(o Options) *world {
 	w := &world{Options: o, rand: rand.New(rand.NewPCG(o.Seed, 0))}
 	w.turnLength = commit.DefaultTurnLength >> w.rand.IntN(7) // short ones renew often enough to meet faults
-	w.network = network{world: w, latency: w.between(100*time.Microsecond, 2*time.Millisecond)}
+	w.network = network{world: w, blocked: map[link]time.Duration{}, latency: w.between(100*time.Microsecond, 2*time.Millisecond)}
 	w.catalog = newCatalog(w)
 	w.store = store{world: w, objects: map[string]*object{}, latency: w.between(time.Millisecond, 40*time.Millisecond)}
 	w.clients.world, w.watch.world = w, w

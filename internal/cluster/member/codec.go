@@ -63,6 +63,7 @@ func (probe *Probe) Proto() *pb.Probe {
 	p := &pb.Probe{
 		Pong: probe.Pong, Process: probe.Process, View: probe.View, Sent: int64(probe.Sent),
 		Stuck: probe.Stuck, CatalogSilence: int64(probe.CatalogSilence),
+		PeerRoundTrip: int64(probe.Pace.Peer), CatalogRoundTrip: int64(probe.Pace.Catalog), Wrote: probe.Pace.Wrote, Lag: int64(probe.Pace.Lag),
 	}
 	for _, inc := range probe.Unheard {
 		p.Unheard = append(p.Unheard, uint64(inc))
@@ -75,6 +76,7 @@ func ProbeFromProto(p *pb.Probe) (Probe, error) {
 	probe := Probe{
 		Pong: p.Pong, Process: p.Process, View: p.View, Sent: time.Duration(p.Sent),
 		Stuck: p.Stuck, CatalogSilence: time.Duration(p.CatalogSilence),
+		Pace: Pace{time.Duration(p.PeerRoundTrip), time.Duration(p.CatalogRoundTrip), p.Wrote, time.Duration(p.Lag)},
 	}
 	for _, inc := range p.Unheard {
 		probe.Unheard = append(probe.Unheard, table.Incarnation(inc))

@@ -16,6 +16,10 @@ type (
 		Watched []table.Incarnation // peers that owe an answer for which no write waits yet
 		// CatalogWait is for how long this node's oldest swap or load has gone unanswered.
 		CatalogWait time.Duration
+		// TrialWait is the same for its trial swap alone, which is as small as a heartbeat.
+		TrialWait time.Duration
+		// Late is for how long the report has been due. The rest is from an older one if it has not come.
+		Late time.Duration
 	}
 	// Received is a peer's ping or pong.
 	Received struct {
@@ -66,6 +70,7 @@ type (
 		Record *HeartbeatRecord // to store as Self's, or nil
 		// ReadRecords reads every member's record, and leaves a request for new ones.
 		ReadRecords bool
+		Timeout     time.Duration
 	}
 	// Propose replaces view Next.ID-1 with Next, if that is still current.
 	Propose struct {
@@ -114,6 +119,7 @@ type Probe struct {
 	// answer is no.
 	Unheard []table.Incarnation
 	Stuck   bool // the sender cannot commit
-	// CatalogSilence is for how long the sender's heartbeats have gone unanswered.
+	// CatalogSilence is for how long the sender's heartbeats, or its trial swaps, have gone unanswered.
 	CatalogSilence time.Duration
+	Pace           Pace // the sender's
 }

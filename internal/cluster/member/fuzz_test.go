@@ -17,7 +17,10 @@ var (
 		},
 		Departures: []Departure{{Incarnation: 3, Name: "node-3", Reason: Silent, By: "node-1", View: 4}},
 	}
-	sampleProbe = Probe{Pong: true, Process: 2, View: 4, Sent: TickInterval, Unheard: []table.Incarnation{4}, Stuck: true, CatalogSilence: time.Second}
+	sampleProbe = Probe{
+		Pong: true, Process: 2, View: 4, Sent: TickInterval, Unheard: []table.Incarnation{4}, Stuck: true, CatalogSilence: time.Second,
+		Pace: Pace{Peer: 1, Catalog: 2, Wrote: true, Lag: 3},
+	}
 )
 
 func FuzzView(f *testing.F)  { pbtest.Fuzz(f, (*View).Proto, ViewFromProto, sampleView) }
@@ -43,7 +46,14 @@ func FuzzMachine(f *testing.F) {
 		m := New(Member{Process: 1, Address: "a"}, 0)
 		m.Step(0, ViewSeen{sampleView})
 		for i, step := range steps {
-			m.Step(time.Duration(i+1)*TickInterval, events[int(step)%len(events)])
+			event := events[int(step)%len(events)]
+			switch event.(type) { // The driver answers only what was asked.
+			case HeartbeatDone:
+				m.heartbeat()
+			case Proposed:
+				m.proposal = inFlight
+			}
+			m.Step(time.Duration(i+1)*TickInterval, event)
 		}
 	})
 }

@@ -13,6 +13,8 @@ import "time"
 const (
 	heartbeatEvery = 500 * time.Millisecond
 	keepWritingFor = 2 * time.Second
+	// heartbeatTimeout is short because a failed heartbeat is also what finds a silent member of the catalog.
+	heartbeatTimeout = time.Second
 
 	slowHeartbeat  = 400 * time.Millisecond
 	stuckAfter     = 1200 * time.Millisecond // without an answer: we tell peers
@@ -32,27 +34,38 @@ type heartbeats struct {
 	flowing    time.Duration // since when none has failed
 	prompt     time.Duration // since when each has also taken at most slowHeartbeat
 	count      uint64
+	writes     bool // the last one does
 
 	request    int64 // the last request for records that it saw
 	writeUntil time.Duration
 }
 
 func (m *Machine) stuck() bool {
-	return m.commitsWait >= StuckAfter || m.now-m.catalog.answered > stuckAfter
+	return max(m.tick.CatalogWait, m.tick.Late) >= StuckAfter || m.now-m.catalog.answered > stuckAfter+m.ownStarvation()
+}
+
+// ownStarvation is how much longer this node waits for the catalog, because it is short of CPU. With
+// the most that it can be, a node that has lost the catalog still answers every write within 5 s.
+func (m *Machine) ownStarvation() time.Duration { return min(starvation(m.pace.Lag), freshFor) }
+
+// catalogSilence is for how long a small request has gone unanswered. A swap or a load would not do,
+// since it may be slow only because it is large.
+func (m *Machine) catalogSilence() time.Duration {
+	return max(m.age(m.catalog.unanswered), m.tick.TrialWait)
 }
 
 func (m *Machine) catalogIsWell() bool {
-	return m.age(m.catalog.prompt) >= recoveryTakes && m.age(m.catalog.unanswered) <= slowHeartbeat
+	return m.age(m.catalog.prompt) >= recoveryTakes && m.catalogSilence() <= slowHeartbeat
 }
 
 // heartbeatIfDue sends one early if its fate would tell whether a node has lost the catalog:
 // this node, or one that it waits for.
 func (m *Machine) heartbeatIfDue() {
 	c, period := &m.catalog, heartbeatEvery
-	if m.commitsWait >= TickInterval || m.anyPeer(func(p *peer) bool { return p.awaited || p.trouble.stuck != never }) {
+	if m.tick.CatalogWait >= TickInterval || m.anyPeer(func(p *peer) bool { return p.awaited || p.trouble.stuck != never }) {
 		c.writeUntil = m.now + keepWritingFor
 	}
-	if m.commitsWait >= TickInterval || m.anyPeer(func(p *peer) bool { return m.mayHaveLostCatalog(p) && p.trouble.overtaken == never }) {
+	if m.tick.CatalogWait >= TickInterval || m.anyPeer(func(p *peer) bool { return m.mayHaveLostCatalog(p) && p.trouble.overtaken == never }) {
 		period = TickInterval
 	}
 	if m.due(c.sent, period) {
@@ -67,15 +80,17 @@ func (m *Machine) heartbeat() {
 	}
 	c.state, c.sent, c.count = inFlight, m.now, c.count+1
 	m.mark(&c.unanswered, true)
-	h := Heartbeat{Self: m.me.Incarnation, View: m.view.ID, ReadRecords: m.anyPeer(m.cannotHear)}
+	h := Heartbeat{Self: m.me.Incarnation, View: m.view.ID, ReadRecords: m.anyPeer(m.cannotHear), Timeout: heartbeatTimeout + m.ownStarvation()}
 	if h.Self != 0 && (h.ReadRecords || m.now < c.writeUntil) {
 		h.Record = &HeartbeatRecord{Count: c.count, Reach: uint64(m.reach())}
 	}
+	c.writes = h.Record != nil || h.ReadRecords
 	m.effects = append(m.effects, h)
 }
 
 func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	c := &m.catalog
+	assert(c.state == inFlight, "a heartbeat is answered once")
 	c.state = idle
 	if e.Failed || m.now-c.sent > slowHeartbeat {
 		c.prompt = m.now
@@ -103,6 +118,7 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 		m.mark(&t.overtaken, t.reported != never && c.sent >= t.reported)
 	}
 	c.answered, c.unanswered = m.now, never
+	m.pace.Catalog, m.pace.Wrote = m.now-c.sent, c.writes
 	if e.View != nil {
 		m.adopt(*e.View)
 		c.sent = never // no record was written

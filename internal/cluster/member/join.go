@@ -30,8 +30,9 @@ func (m *Machine) onFenced() {
 	if m.now-j.fenced > forgiveAfter {
 		j.probation = 0
 	}
+	hung := m.tick.CatalogWait >= StuckAfter || m.tick.TrialWait-m.age(m.catalog.unanswered) > slowHeartbeat
 	switch {
-	case m.commitsWait >= StuckAfter && m.age(m.catalog.flowing) >= stuckAfter:
+	case hung && m.age(m.catalog.flowing) >= stuckAfter:
 		j.probation = maxProbation
 	case m.now-m.woke < justWoken:
 		j.probation = 0

@@ -7,6 +7,7 @@
 //
 // A node learns about its peers from pings (peer.go and probe.go) and from the catalog
 // (heartbeat.go). verdict.go draws the conclusions, and join.go and outside.go get a node in.
+// slow.go tells a node that it is alive, but should leave the work to others.
 package member
 
 import (
@@ -86,11 +87,12 @@ type Machine struct {
 	isolated time.Duration // since when it has had no quorum of its peers, or never
 	shrunk   time.Duration // when the view last lost a member
 
-	// commitsWait is the CatalogWait of the last tick.
-	commitsWait time.Duration
-	catalog     heartbeats
-	proposal    request
-	join        admission
+	tick     Tick // the last one
+	catalog  heartbeats
+	proposal request
+	join     admission
+	pace     Pace
+	slow     slowness
 }
 
 // New returns a machine that will join as me, which has no incarnation yet.
@@ -99,6 +101,7 @@ func New(me Member, now time.Duration) *Machine {
 		me: me, now: now, woke: never, isolated: never,
 		catalog: heartbeats{sent: never, answered: never, unanswered: never, flowing: now, prompt: now},
 		join:    admission{reachable: never, fenced: never},
+		slow:    slowness{since: never, until: never},
 	}
 }
 
@@ -124,6 +127,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case HeartbeatDone:
 		m.onHeartbeatDone(e)
 	case Proposed:
+		assert(m.proposal == inFlight, "a proposal is answered once")
 		m.proposal = idle
 		if e.View != nil {
 			m.adopt(*e.View)
@@ -132,12 +136,15 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 		m.role = roleOf(m.me.Incarnation != 0, true)
 		m.decide()
 	}
+	m.check()
 	m.report()
 	return m.effects
 }
 
 func (m *Machine) onTick(t Tick) {
-	m.commitsWait = t.CatalogWait
+	m.tick = t
+	m.measure(t.Late)
+	m.judgePace()
 	for _, p := range m.peers {
 		_, p.awaited = slices.BinarySearch(t.Awaited, p.Incarnation)
 	}
@@ -244,13 +251,28 @@ func (m *Machine) peer(inc table.Incarnation) *peer {
 	return nil
 }
 
+// check asserts what holds after every step.
+func (m *Machine) check() {
+	inView := m.me.Incarnation != 0
+	assert(inView == (m.role == serving || m.role == leaving), "the role follows the view")
+	assert(inView || !m.probing() && m.isolated == never, "only a member probes, or is isolated")
+	assert(m.catalog.state == idle || m.catalog.unanswered != never, "a heartbeat in flight counts as unanswered")
+}
+
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic("member: broken invariant: " + invariant)
+	}
+}
+
 func (m *Machine) report() {
 	s := Status{
 		Self: m.me.Incarnation, View: m.view,
-		Isolated: m.isolated != never, NoCatalog: m.now-m.catalog.answered > noCatalogAfter,
+		Isolated: m.isolated != never, NoCatalog: m.now-m.catalog.answered > noCatalogAfter+m.ownStarvation(),
+		Slow: m.isSlow(),
 	}
 	old := m.status
-	if s.View.ID != old.View.ID || s.Isolated != old.Isolated || s.NoCatalog != old.NoCatalog {
+	if s.View.ID != old.View.ID || s.Isolated != old.Isolated || s.NoCatalog != old.NoCatalog || s.Slow != old.Slow {
 		m.status = s
 		m.effects = append(m.effects, Changed{Status: s})
 	}

@@ -28,12 +28,16 @@ type peer struct {
 	pinged     time.Duration // the latest ping
 	unanswered time.Duration // the oldest ping with no pong since, or never
 	heard      time.Duration // when the newest answered ping was sent
+	took       time.Duration // its round trip
 	slowest    time.Duration // round trip, as of slowestAt
 	slowestAt  time.Duration
 	refused    time.Duration       // since when its port is closed, or never
 	replaced   bool                // another process has its address. This is final.
 	accused    time.Duration       // when another's indirect probe last asked about it
 	unheard    []table.Incarnation // its testimony, as of heard
+
+	pace   Pace // as it said at paceAt
+	paceAt time.Duration
 
 	trouble trouble
 	record  seenRecord
@@ -84,14 +88,18 @@ func (m *Machine) hears(p *peer) bool { return m.now-p.heard <= freshFor && p.re
 
 // allowance is how long a peer may take to answer, even while writes wait for it.
 func (m *Machine) allowance(p *peer) time.Duration {
-	return max(answerWithin, slowestFactor*m.slowest(p))
+	return max(answerWithin+m.starvation(p), slowestFactor*m.slowest(p))
 }
 
 // catalogAllowance is how long its heartbeats may take. A peer that is short of CPU is slow with
 // its pongs, and slower still with a call to the catalog, which passes through several goroutines.
 func (m *Machine) catalogAllowance(p *peer) time.Duration {
-	return answerWithin + slowestFactor*m.slowest(p)
+	return answerWithin + max(m.starvation(p), slowestFactor*m.slowest(p))
 }
+
+// starvation allows for a peer that is short of CPU before any of its pongs has been slow, and for
+// this node's being so, since it then reads the pongs late.
+func (m *Machine) starvation(p *peer) time.Duration { return starvation(max(p.pace.Lag, m.pace.Lag)) }
 
 func (m *Machine) slowest(p *peer) time.Duration {
 	if m.now-p.slowestAt > slowestKept {
@@ -112,8 +120,9 @@ func (m *Machine) onPong(p *peer, pong Probe) {
 	if pong.Sent < p.pinged {
 		p.unanswered = p.pinged
 	}
-	if took := m.now - pong.Sent; pong.Sent >= m.woke && (took > p.slowest || m.now-p.slowestAt > slowestKept) {
-		p.slowest, p.slowestAt = took, m.now
+	p.took = m.now - pong.Sent
+	if pong.Sent >= m.woke && (p.took > p.slowest || m.now-p.slowestAt > slowestKept) {
+		p.slowest, p.slowestAt = p.took, m.now
 	}
 
 	t := &p.trouble

@@ -109,8 +109,8 @@ func (m *Machine) ping(p *peer, doubted []table.Incarnation) {
 }
 
 func (m *Machine) send(address string, probe Probe) {
-	probe.Process, probe.View = m.me.Process, m.view.ID
-	probe.Stuck, probe.CatalogSilence = m.stuck(), min(m.age(m.catalog.unanswered), m.now-m.woke)
+	probe.Process, probe.View, probe.Pace = m.me.Process, m.view.ID, m.pace
+	probe.Stuck, probe.CatalogSilence = m.stuck(), min(m.catalogSilence(), m.now-m.woke)
 	m.effects = append(m.effects, Send{Address: address, Probe: probe})
 }
 
@@ -132,11 +132,14 @@ func (m *Machine) onProbe(address string, probe Probe) {
 	if probe.View > m.view.ID && m.due(m.catalog.sent, TickInterval) {
 		m.heartbeat()
 	}
+	p := m.byAddr[address]
+	if p != nil {
+		p.pace, p.paceAt = probe.Pace, m.now
+	}
 	if !probe.Pong {
 		m.answer(address, probe)
 		return
 	}
-	p := m.byAddr[address]
 	if p == nil {
 		m.onFormerPong(address, probe)
 		return

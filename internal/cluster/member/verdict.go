@@ -50,12 +50,14 @@ func (m *Machine) decide() {
 func (m *Machine) evict(gone verdicts) { m.propose(m.view.without(gone, m.me.Name), gone) }
 
 func (m *Machine) propose(next View, gone verdicts) {
+	assert(m.proposal == idle && next.ID == m.view.ID+1, "one proposal at a time, and only of the next view")
 	p := Propose{Next: next}
 	for _, member := range m.view.Members {
 		if _, ok := gone[member.Incarnation]; ok {
 			p.Removed = append(p.Removed, member.Incarnation)
 		}
 	}
+	assert(len(p.Removed) == len(gone), "only members are evicted")
 	m.proposal = inFlight
 	m.effects = append(m.effects, p)
 }
@@ -129,8 +131,8 @@ func (m *Machine) convictions() verdicts {
 	return gone
 }
 
-// lostCatalog is the quick verdict on a peer that writes wait for. Its heartbeat must still have
-// been unanswered well after a later one of ours came back, which a blip of the catalog cannot cause.
+// lostCatalog is the quick verdict on a peer that writes wait for. Its heartbeat or trial swap must still
+// have been unanswered well after a later heartbeat of ours came back, which a blip of the catalog cannot cause.
 func (m *Machine) lostCatalog(p *peer) bool {
 	t := &p.trouble
 	return m.mayHaveLostCatalog(p) && m.hears(p) && t.silence > m.catalogAllowance(p) &&

@@ -153,16 +153,20 @@ func (x *Heartbeat) GetReach() uint64 {
 }
 
 type Probe struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Pong           bool                   `protobuf:"varint,1,opt,name=pong,proto3" json:"pong,omitempty"`
-	Process        uint64                 `protobuf:"fixed64,2,opt,name=process,proto3" json:"process,omitempty"`
-	View           uint64                 `protobuf:"varint,3,opt,name=view,proto3" json:"view,omitempty"`
-	Sent           int64                  `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
-	Unheard        []uint64               `protobuf:"varint,5,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
-	Stuck          bool                   `protobuf:"varint,6,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	CatalogSilence int64                  `protobuf:"varint,7,opt,name=catalog_silence,json=catalogSilence,proto3" json:"catalog_silence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Pong             bool                   `protobuf:"varint,1,opt,name=pong,proto3" json:"pong,omitempty"`
+	Process          uint64                 `protobuf:"fixed64,2,opt,name=process,proto3" json:"process,omitempty"`
+	View             uint64                 `protobuf:"varint,3,opt,name=view,proto3" json:"view,omitempty"`
+	Sent             int64                  `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
+	Unheard          []uint64               `protobuf:"varint,5,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	Stuck            bool                   `protobuf:"varint,6,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	CatalogSilence   int64                  `protobuf:"varint,7,opt,name=catalog_silence,json=catalogSilence,proto3" json:"catalog_silence,omitempty"`
+	PeerRoundTrip    int64                  `protobuf:"varint,8,opt,name=peer_round_trip,json=peerRoundTrip,proto3" json:"peer_round_trip,omitempty"`
+	CatalogRoundTrip int64                  `protobuf:"varint,9,opt,name=catalog_round_trip,json=catalogRoundTrip,proto3" json:"catalog_round_trip,omitempty"`
+	Wrote            bool                   `protobuf:"varint,10,opt,name=wrote,proto3" json:"wrote,omitempty"`
+	Lag              int64                  `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -240,6 +244,34 @@ func (x *Probe) GetStuck() bool {
 func (x *Probe) GetCatalogSilence() int64 {
 	if x != nil {
 		return x.CatalogSilence
+	}
+	return 0
+}
+
+func (x *Probe) GetPeerRoundTrip() int64 {
+	if x != nil {
+		return x.PeerRoundTrip
+	}
+	return 0
+}
+
+func (x *Probe) GetCatalogRoundTrip() int64 {
+	if x != nil {
+		return x.CatalogRoundTrip
+	}
+	return 0
+}
+
+func (x *Probe) GetWrote() bool {
+	if x != nil {
+		return x.Wrote
+	}
+	return false
+}
+
+func (x *Probe) GetLag() int64 {
+	if x != nil {
+		return x.Lag
 	}
 	return 0
 }
@@ -441,7 +473,7 @@ const file_member_proto_rawDesc = "" +
 	"\x04view\x18\x05 \x01(\x04R\x04view\"7\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x04R\x05reach\"\xb6\x01\n" +
+	"\x05reach\x18\x02 \x01(\x04R\x05reach\"\xb4\x02\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04pong\x18\x01 \x01(\bR\x04pong\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x12\n" +
@@ -449,7 +481,12 @@ const file_member_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x03R\x04sent\x12\x18\n" +
 	"\aunheard\x18\x05 \x03(\x04R\aunheard\x12\x14\n" +
 	"\x05stuck\x18\x06 \x01(\bR\x05stuck\x12'\n" +
-	"\x0fcatalog_silence\x18\a \x01(\x03R\x0ecatalogSilenceB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"\x0fcatalog_silence\x18\a \x01(\x03R\x0ecatalogSilence\x12&\n" +
+	"\x0fpeer_round_trip\x18\b \x01(\x03R\rpeerRoundTrip\x12,\n" +
+	"\x12catalog_round_trip\x18\t \x01(\x03R\x10catalogRoundTrip\x12\x14\n" +
+	"\x05wrote\x18\n" +
+	" \x01(\bR\x05wrote\x12\x10\n" +
+	"\x03lag\x18\v \x01(\x03R\x03lagB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_member_proto_rawDescOnce sync.Once

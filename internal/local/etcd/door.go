@@ -36,7 +36,7 @@ type door struct {
 
 func openDoor(address string, config *tls.Config, standing func() (standing, error)) (*door, error) {
 	config.NextProtos = []string{"h2", standingProtocol}
-	plain, err := socket.Listen(address)
+	plain, err := socket.ListenInCluster(address)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -9,17 +10,23 @@ import (
 	"github.com/turntable-db/turntable/internal/format/pb"
 )
 
-// liveness drives the membership machine, and tells the write service what that concludes.
+// reportPatience is how long a tick waits for the write service's report.
+const reportPatience = member.TickInterval / 2
+
+// liveness drives the membership machine, and tells the write service what that concludes. Clients
+// decide how busy that service is, so no ping, pong or heartbeat waits for it.
 type liveness struct {
 	node *Node
 
 	mu           sync.Mutex
 	machine      *member.Machine
 	catalogError string // the last one logged
+	// status holds the newest that the write service has yet to take. It can do without those in between.
+	status chan member.Status
 }
 
 func newLiveness(n *Node) *liveness {
-	l := &liveness{node: n, machine: member.New(n.me, time.Since(n.started))}
+	l := &liveness{node: n, machine: member.New(n.me, time.Since(n.started)), status: make(chan member.Status, 1)}
 	mesh.Handle(n.mesh, mesh.Probes, func(from string, p *pb.Probe) error {
 		probe, err := member.ProbeFromProto(p)
 		if err == nil {
@@ -31,7 +38,36 @@ func newLiveness(n *Node) *liveness {
 }
 
 func (l *liveness) run() {
-	l.node.every(member.TickInterval, func() { l.step(l.node.writes.Tick()) })
+	n := l.node
+	n.background.Go(l.passOnStatus)
+	tickWithoutWaiting(n.ctx, n.writes.Tick, func(t member.Tick) { l.step(t) })
+}
+
+// tickWithoutWaiting gives step each report, or the last one again while the next is late.
+func tickWithoutWaiting(ctx context.Context, report func() member.Tick, step func(member.Tick)) {
+	ticker := time.NewTicker(member.TickInterval)
+	defer ticker.Stop()
+	var last member.Tick
+	var asked time.Time // when the report that has yet to come was due, or zero
+	reports := make(chan member.Tick, 1)
+	for due := time.Now(); ; {
+		if asked.IsZero() {
+			asked = due
+			go func() { reports <- report() }()
+		}
+		select {
+		case last = <-reports:
+			last.Late, asked = time.Since(asked), time.Time{}
+		case <-time.After(reportPatience):
+			last.Late = time.Since(asked)
+		}
+		step(last)
+		select {
+		case <-ctx.Done():
+			return
+		case due = <-ticker.C:
+		}
+	}
 }
 
 func (l *liveness) onView(v member.View) { l.step(member.ViewSeen{View: v}) }
@@ -52,7 +88,11 @@ func (l *liveness) stepLocked(event member.Event) {
 		case member.Propose:
 			go l.propose(e)
 		case member.Changed:
-			l.onChanged(e.Status)
+			select {
+			case <-l.status:
+			default:
+			}
+			l.status <- e.Status
 		}
 	}
 }
@@ -60,13 +100,13 @@ func (l *liveness) stepLocked(event member.Event) {
 func (l *liveness) heartbeat(h member.Heartbeat) {
 	n := l.node
 	done, epoch, err := n.catalog.Heartbeat(n.ctx, h)
+	defer n.writes.SetEpoch(epoch)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil && n.ctx.Err() == nil && err.Error() != l.catalogError {
 		n.log.Warn("a heartbeat to the catalog failed", "error", err)
 		l.catalogError = err.Error()
 	}
-	n.writes.SetEpoch(epoch)
 	l.stepLocked(done)
 }
 
@@ -88,6 +128,17 @@ func (l *liveness) propose(p member.Propose) {
 	l.step(member.Proposed{View: &view})
 }
 
+func (l *liveness) passOnStatus() {
+	for {
+		select {
+		case <-l.node.ctx.Done():
+			return
+		case status := <-l.status:
+			l.onChanged(status)
+		}
+	}
+}
+
 func (l *liveness) onChanged(status member.Status) {
 	n := l.node
 	switch was := n.writes.Status().Self; {
@@ -96,6 +147,9 @@ func (l *liveness) onChanged(status member.Status) {
 		n.log.Warn("no longer a member", "incarnation", was, "view", status.View.ID)
 	default:
 		n.log.Info("joined", "incarnation", status.Self, "members", len(status.View.Members))
+	}
+	if status.Slow != n.writes.Status().Slow {
+		n.log.Warn("compared its round trips with its peers'; a slow node leaves its turns and uploads to them", "slow", status.Slow)
 	}
 	n.writes.SetStatus(status)
 }

@@ -54,6 +54,12 @@ func newMetrics(n *Node) *metrics {
 	m.toCatalog = meter("turntable_catalog_sent_bytes_total", "Bytes sent to the catalog, with the overhead of gRPC and TLS.")
 	m.fromCatalog = meter("turntable_catalog_received_bytes_total", "Bytes received from the catalog, likewise.")
 	gauge("turntable_members", "Members in this node's view.", func() float64 { return float64(len(n.writes.Status().View.Members)) })
+	gauge("turntable_slow", "1 while this node's round trips are clearly slower than its peers', so that it leaves its roles to them.", func() float64 {
+		if n.writes.Status().Slow {
+			return 1
+		}
+		return 0
+	})
 	gauge("turntable_cluster_format", "The cluster's format version, in this node's view.",
 		func() float64 { return float64(n.writes.Status().View.Format) })
 	gauge("turntable_newest_format", "The highest format version that this node's release has.",

@@ -14,6 +14,10 @@ import (
 	"time"
 )
 
+// ResendAfter is the least time after which TCP sends a lost packet again, on a connection that
+// ResendSoon has set up. It is above the 40 ms for which Linux may put off an acknowledgment.
+const ResendAfter = 50 * time.Millisecond
+
 // Dialer is a net.Dialer whose connections are Quiet.
 type Dialer struct{ net.Dialer }
 
@@ -33,8 +37,17 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 }
 
 // Listen is net.Listen for TCP, with connections that are Quiet.
-func Listen(address string) (net.Listener, error) {
-	l, err := net.Listen("tcp", address)
+func Listen(address string) (net.Listener, error) { return listen(&net.ListenConfig{}, address) }
+
+// ListenInCluster is Listen for a port that only nodes dial. Its connections inherit ResendSoon.
+func ListenInCluster(address string) (net.Listener, error) {
+	config := &net.ListenConfig{Control: ResendSoon}
+	config.SetMultipathTCP(false) // which takes few of TCP's options
+	return listen(config, address)
+}
+
+func listen(config *net.ListenConfig, address string) (net.Listener, error) {
+	l, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -159,6 +159,9 @@ func (g *group) tick() {
 	if g.flight != nil && g.flight.state == timedOut {
 		g.sendSwap()
 	}
+	if g.catalogWait() >= member.TickInterval && g.membership == active {
+		g.turns.trial.begin()
+	}
 	g.turns.tick()
 	for _, id := range g.outbox.giveUp() {
 		g.queue.cancel(id)

@@ -17,7 +17,7 @@ type Health struct {
 
 // Health reports as of the last Step. A peer that has kept this node waiting for a tick is worth a ping.
 func (m *Machine) Health() Health {
-	h := Health{Tick: member.Tick{CatalogWait: m.trial.wait()}}
+	h := Health{Tick: member.Tick{CatalogWait: m.trial.wait(), TrialWait: m.trial.wait()}}
 	m.each(func(g *group) {
 		h.OpenClaims += g.turns.Open()
 		h.Unanswered += g.outbox.open

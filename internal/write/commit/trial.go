@@ -6,6 +6,7 @@ import "time"
 // waiting until it is evicted, and the waits for several such nodes add up. So a node claims only
 // if a swap of its own has just been answered, and sends a trial swap first if none has. Nodes that
 // wait in a line repeat the trial, so that all who hang are found out together and not in turn.
+// A holder whose swap is late sends one too, which tells a swap that hangs from one that is only large.
 
 // provenFor is how long the answer to a swap entitles a node to claim.
 const provenFor = time.Second
@@ -35,11 +36,15 @@ func (t *trial) proven() bool {
 	if t.now < t.provenUntil || len(t.peers) == 0 { // a node alone keeps no one waiting
 		return true
 	}
+	t.begin()
+	return false
+}
+
+func (t *trial) begin() {
 	if t.state == notSent {
 		t.asked = t.now
 		t.send()
 	}
-	return false
 }
 
 func (t *trial) send() {

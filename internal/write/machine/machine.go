@@ -172,7 +172,12 @@ func (m *Machine) giveOutRoles(s *session, own Fitness) {
 		m.unfit = unfit
 		m.stepSession(s, commit.FitnessChanged{Unfit: unfit})
 	}
-	if uploaders := s.ByRank(); !slices.Equal(uploaders, m.uploaders) {
+	uploaders := s.ByRank()
+	// Every uploader is far from a slow node. Without a budget, it can afford packs of its own.
+	if m.status.Slow && m.config.Upload.Budget == 0 && m.store.state(m.now.Monotonic) == well {
+		uploaders = slices.Insert(slices.DeleteFunc(uploaders, func(p table.Incarnation) bool { return p == s.Self }), 0, s.Self)
+	}
+	if !slices.Equal(uploaders, m.uploaders) {
 		m.uploaders = uploaders
 		addresses := make([]string, len(uploaders))
 		for i, p := range uploaders {

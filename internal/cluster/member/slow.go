@@ -1,0 +1,89 @@
+package member
+
+import "time"
+
+// A node that is much further from its peers, or from the catalog, than they are would slow down
+// every write that depends on it. It finds that out by itself, from the round trips that every
+// probe reports, and says so in its Status. That costs it its roles, and never its membership.
+//
+// Only a comparison counts, so a network or a catalog that is slow for all makes no one slow.
+
+const (
+	// A round trip is clearly slower than another if it takes twice as long and slowMargin more,
+	// which is well above the distance between the zones of a region.
+	slowMargin = 20 * time.Millisecond
+	// A node is slow once its round trips have been so for slowAfter without a break, and for slowFor after that.
+	slowAfter, slowFor = 2 * time.Second, 10 * time.Second
+)
+
+// Pace is how quickly a node gets things done. A round trip is 0 if there has been none lately.
+type Pace struct {
+	Peer    time.Duration // the latest round trip to its nearest peer
+	Catalog time.Duration // that of its latest heartbeat
+	Wrote   bool          // that heartbeat was a write, which waits for the catalog's disks
+	// Lag is how late its ticks have lately been, which shows how short of CPU it is.
+	Lag time.Duration
+}
+
+// slowness is what a node has concluded about its own Pace.
+type slowness struct {
+	since time.Duration // when it fell behind most of its peers, or never
+	until time.Duration
+}
+
+func (m *Machine) isSlow() bool { return m.now < m.slow.until }
+
+// measure brings the node's Pace up to date, given how late this tick is.
+func (m *Machine) measure(late time.Duration) {
+	// An average, because one pause says little about the next moment.
+	m.pace.Lag += (min(late, longGap) - m.pace.Lag) / 4
+	m.pace.Peer = 0
+	for _, p := range m.peers {
+		if m.hears(p) && (m.pace.Peer == 0 || p.took < m.pace.Peer) {
+			m.pace.Peer = p.took
+		}
+	}
+	if m.now-m.catalog.answered > freshFor {
+		m.pace.Catalog = 0
+	}
+}
+
+func (m *Machine) judgePace() {
+	behind := m.slowerThanMost(m.pace.Peer, func(theirs Pace) time.Duration { return theirs.Peer }) ||
+		m.slowerThanMost(m.pace.Catalog, func(theirs Pace) time.Duration {
+			// A write that is slower than a read makes no node slow, since the catalog's disks may be
+			// slow for all. Nor does it show that a slow node has recovered.
+			if m.pace.Wrote && !theirs.Wrote && !m.isSlow() {
+				return 0
+			}
+			return theirs.Catalog
+		})
+	m.mark(&m.slow.since, behind)
+	if m.age(m.slow.since) >= slowAfter {
+		m.slow.until = m.now + slowFor
+	}
+}
+
+// slowerThanMost compares one of this node's round trips with the same one of each peer that has reported it.
+func (m *Machine) slowerThanMost(own time.Duration, of func(Pace) time.Duration) bool {
+	// Waiting for a CPU does not count. It may come with the role, and would then follow it from node to node.
+	own -= slowestFactor*m.pace.Lag + starvation(m.pace.Lag)
+	if m.isSlow() {
+		own += slowMargin / 2 // A node near the limit must not cross it again and again.
+	}
+	votes := 0
+	for _, p := range m.peers {
+		switch theirs := of(p.pace); {
+		case theirs == 0 || m.now-p.paceAt > freshFor:
+		case own > 2*theirs+slowMargin:
+			votes++
+		default:
+			votes--
+		}
+	}
+	return votes > 0
+}
+
+// starvation is the extra time that a node needs for an exchange, if it has this lag. The ticks of
+// any busy machine are a little late, and that must not slow down a verdict.
+func starvation(lag time.Duration) time.Duration { return slowestFactor * max(0, lag-TickInterval/4) }

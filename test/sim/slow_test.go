@@ -1,0 +1,72 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+const cloud = "turns shared 10s; latency 1ms 5ms 25ms; tables 8 apart; "
+
+func runSeeds(t *testing.T, script string) {
+	t.Parallel()
+	for n := range max(*seeds/1000, 2) {
+		if _, err := Run(script, options(*firstSeed+n)); err != nil {
+			t.Errorf("seed %d: %v", *firstSeed+n, err)
+		}
+	}
+}
+
+func TestASlowNodeLosesItsRoles(t *testing.T) {
+	for _, nodes := range []int{2, 3, 12} {
+		for _, role := range []string{"hot", "uploader"} {
+			for _, fault := range []string{"60ms", "200ms", "60ms peers", "60ms catalog", "200ms catalog"} {
+				if nodes == 2 && fault == "60ms peers" {
+					continue // Both ends of the one link are equally far from each other.
+				}
+				t.Run(fmt.Sprint(nodes, " ", role, " ", fault), func(t *testing.T) {
+					runSeeds(t, cloud+fmt.Sprintf("nodes %d; load 200; wait 3s; let victim %s; move victim %s; ", nodes, role, fault)+
+						"wait 4s; expect victim relieved; wait 1s; expect slow-nodes = 1; expect evictions = 0; reset; "+
+						"wait 30s; expect victim relieved; expect all,-victim stall <= 100ms; expect slow-nodes = 0; expect evictions = 0; "+
+						"heal; expect victim quick within 12s")
+				})
+			}
+		}
+	}
+}
+
+func TestNoNodeIsSlowUnlessItIsAlone(t *testing.T) {
+	for name, script := range map[string]string{
+		"a slow catalog":       "nodes 5; load 200; wait 3s; slow catalog 300ms",
+		"slow catalog disks":   "nodes 5; load 2; wait 3s; slow catalog 300ms writes; load 20",
+		"a stuttering catalog": "nodes 5; load 200; wait 3s; stutter catalog 1s in 3s",
+		"a slow network":       "nodes 5; load 200; wait 3s; move all 60ms",
+		"three zones":          "nodes 6; load 200; wait 3s; move n1 6ms; move n2,n3 3ms",
+		"two nodes far apart":  "nodes 2; load 200; wait 3s; move n1 60ms peers",
+		"all short of CPU":     "nodes 3; load 200; wait 3s; starve all 300ms",
+		"the holder overloads": "nodes 3; load 200; wait 3s; starve hot 200ms",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, cloud+script+"; wait 40s; expect slow-nodes = 0; expect evictions = 0")
+		})
+	}
+}
+
+// This has the load and the limits that pooled uploads were held to: 16,000 writes while the uploader
+// is first 40 ms away, and as many again later.
+func TestAnUploaderThatIsALittleFarAwayIsLeft(t *testing.T) {
+	t.Parallel()
+	result, err := Run(cloud+"nodes 12; load 750; wait 2s; let victim uploader; reset; move victim 40ms peers; wait 5s; expect victim relieved; "+
+		"wait 16s; reset; wait 21s; expect victim relieved; expect evictions = 0; reset; heal; expect victim quick within 12s", options(*firstSeed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, later := result.Phases[1].Uploads, slices.Sorted(slices.Values(result.Phases[2].Uploads))
+	longest, p99 := slices.Max(first), later[len(later)*99/100]
+	if t.Logf("longest at first %v, p99 later %v", longest, p99); longest > 350*time.Millisecond || p99 > 70*time.Millisecond {
+		t.Error("want at most 350 ms and 70 ms")
+	}
+}
