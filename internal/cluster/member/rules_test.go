@@ -129,7 +129,7 @@ func TestOwnTrouble(t *testing.T) {
 		},
 		"request-for-records": func(r *rig) {
 			r.request++
-			r.run(600 * ms)
+			r.run(200 * ms)
 			r.expect(slices.ContainsFunc(r.heartbeats, func(h Heartbeat) bool { return h.Record != nil }), "it writes its record at once")
 		},
 		"newer-view": func(r *rig) {
@@ -138,6 +138,8 @@ func TestOwnTrouble(t *testing.T) {
 			r.step(Received{"n2", Probe{View: r.view.ID}})
 			r.run(10 * ms)
 			r.expect(r.status.View.ID == r.view.ID, "it fetches the view that a peer has")
+			r.run(100 * ms)
+			r.expect(len(r.heartbeats) == 1, "it repeats the heartbeat, which did nothing else")
 		},
 	}.run(t, 3)
 }
@@ -263,9 +265,9 @@ func TestProofsOfDeath(t *testing.T) {
 		},
 		"slow-catalog": func(r *rig) {
 			allDie(r)
-			r.catalog = 900 * ms
-			r.proposesNothing(4500 * ms)
-			r.evicts(2, NoHeartbeat, 2*sec)
+			r.catalog = 990 * ms
+			r.proposesNothing(5500 * ms)
+			r.evicts(2, NoHeartbeat, sec)
 		},
 	}.run(t, 3)
 }
@@ -381,7 +383,7 @@ func TestJoining(t *testing.T) {
 			r.view = r.view.without(verdicts{2: Outnumbered}, "n3")
 			r.view.admit(Member{Process: 3, Address: "n3"})
 			r.step(ViewSeen{r.view})
-			r.proposes(200 * ms)
+			r.proposes(TickInterval)
 		},
 	}.run(t, 3)
 }

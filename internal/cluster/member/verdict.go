@@ -135,7 +135,7 @@ func (m *Machine) convictions() verdicts {
 // have been unanswered well after a later heartbeat of ours came back, which a blip of the catalog cannot cause.
 func (m *Machine) lostCatalog(p *peer) bool {
 	t := &p.trouble
-	return m.mayHaveLostCatalog(p) && m.hears(p) && t.silence > m.catalogAllowance(p) &&
+	return m.mayHaveLostCatalog(p) && t.silence > m.catalogAllowance(p) &&
 		t.overtaken != never && p.heard-t.overtaken >= overtakenFor
 }
 
