@@ -74,12 +74,13 @@ func (n *network) resends(from, to *host) time.Duration {
 	if drops == 0 {
 		return 0
 	}
-	wait, timeout, factor := time.Duration(0), socket.ResendAfter, time.Duration(1)
-	if from == nil {
-		timeout, factor = 200*time.Millisecond, 2
-	}
-	for ; n.chance(drops); timeout *= factor {
-		wait += timeout
+	var wait time.Duration
+	for n.chance(drops) {
+		if from == nil {
+			wait = 2*wait + 200*time.Millisecond
+		} else {
+			wait += socket.ResendAfter
+		}
 	}
 	l := link{from, to}
 	n.blocked[l] = max(n.blocked[l], n.now+wait)
