@@ -44,9 +44,10 @@ func (m *Machine) stuck() bool {
 	return max(m.tick.CatalogWait, m.tick.Late) >= StuckAfter || m.now-m.catalog.answered > stuckAfter+m.ownStarvation()
 }
 
-// ownStarvation is how much longer this node waits for the catalog, because it is short of CPU. With
+// ownStarvation is how much longer this node waits for the catalog, because it is short of CPU. It is
+// generous, since giving up on a heartbeat too soon gains nothing. With
 // the most that it can be, a node that has lost the catalog still answers every write within 5 s.
-func (m *Machine) ownStarvation() time.Duration { return min(starvation(m.pace.Lag), freshFor) }
+func (m *Machine) ownStarvation() time.Duration { return min(2*starvation(m.pace.Lag), freshFor) }
 
 // catalogSilence is for how long a small request has gone unanswered. A swap or a load would not do,
 // since it may be slow only because it is large.

@@ -88,13 +88,13 @@ func (m *Machine) hears(p *peer) bool { return m.now-p.heard <= freshFor && p.re
 
 // allowance is how long a peer may take to answer, even while writes wait for it.
 func (m *Machine) allowance(p *peer) time.Duration {
-	return max(answerWithin+m.starvation(p), slowestFactor*m.slowest(p))
+	return max(answerWithin, slowestFactor*m.slowest(p)) + m.starvation(p)
 }
 
 // catalogAllowance is how long its heartbeats may take. A peer that is short of CPU is slow with
 // its pongs, and slower still with a call to the catalog, which passes through several goroutines.
 func (m *Machine) catalogAllowance(p *peer) time.Duration {
-	return answerWithin + max(m.starvation(p), slowestFactor*m.slowest(p))
+	return answerWithin + slowestFactor*m.slowest(p)
 }
 
 // starvation allows for a peer that is short of CPU before any of its pongs has been slow, and for

@@ -61,6 +61,14 @@ func TestStuckPeers(t *testing.T) {
 			r.tick.TrialWait, r.nodes[2].lost = 500*ms, r.now
 			r.proposesNothing(2 * sec)
 		},
+		"starved-peer": func(r *rig) {
+			r.await(2)
+			r.nodes[2].pong.Pace.Lag, r.nodes[2].lost = 100*ms, r.now
+			r.proposesNothing(2 * sec)
+			r.nodes[2].pong.Stuck = true
+			r.proposesNothing(1200 * ms)
+			r.evicts(2, CannotCommit, 400*ms)
+		},
 		"two-silences": func(r *rig) {
 			r.await(2)
 			r.nodes[2].lost = r.now

@@ -133,9 +133,10 @@ func (m *Machine) convictions() verdicts {
 
 // lostCatalog is the quick verdict on a peer that writes wait for. Its heartbeat or trial swap must still
 // have been unanswered well after a later heartbeat of ours came back, which a blip of the catalog cannot cause.
+// A lack of CPU can, so a starved peer is left to cannotCommit.
 func (m *Machine) lostCatalog(p *peer) bool {
 	t := &p.trouble
-	return m.mayHaveLostCatalog(p) && t.silence > m.catalogAllowance(p) &&
+	return m.mayHaveLostCatalog(p) && m.starvation(p) == 0 && t.silence > m.catalogAllowance(p) &&
 		t.overtaken != never && p.heard-t.overtaken >= overtakenFor
 }
 
@@ -146,7 +147,7 @@ func (m *Machine) cannotCommit(p *peer) bool {
 	case !m.hears(p) || m.stuck():
 		return false
 	case p.awaited && m.catalogIsWell():
-		return m.age(t.stuck) >= stuckFor
+		return m.age(t.stuck) >= stuckFor+m.starvation(p)
 	case p.awaited && m.age(m.catalog.flowing) >= recoveryTakes:
 		return t.stuckAlone >= sluggishStuckFor
 	default:
