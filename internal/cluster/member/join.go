@@ -17,6 +17,7 @@ type admission struct {
 	reachable time.Duration // since when no member is unheard, or never
 	probation time.Duration
 	fenced    time.Duration // when we last were, or never
+	viewSeen  time.Duration // when the view last changed
 	// tookFrom is the size of the view that we last took over, until ours has outgrown it.
 	tookFrom int
 	took     time.Duration
@@ -64,6 +65,11 @@ func (m *Machine) tryJoin() {
 	m.mark(&m.join.reachable, reachable)
 	// Probation protects the members, so with none left there is nothing to wait for.
 	if !reachable || !allHeard || len(dead) < len(m.peers) && m.age(m.join.reachable) < m.join.probation {
+		return
+	}
+	// Each join has the swaps in flight refused, so on a slow catalog a run of them stops all writes.
+	// Nodes that may well still hang leave time for a swap between one and the next.
+	if m.join.probation == maxProbation && m.now-m.join.viewSeen < slowestFactor*m.pace.Catalog {
 		return
 	}
 	next := m.view.without(dead, m.me.Name)

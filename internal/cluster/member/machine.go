@@ -125,7 +125,11 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case ViewSeen:
 		m.adopt(e.View)
 	case HeartbeatDone:
+		overdue := now-m.catalog.sent >= heartbeatTimeout
 		m.onHeartbeatDone(e)
+		if overdue { // On a starved node the next tick may be long in coming.
+			m.heartbeat()
+		}
 	case Proposed:
 		assert(m.proposal == inFlight, "a proposal is answered once")
 		m.proposal = idle
@@ -212,6 +216,7 @@ func (m *Machine) adopt(v View) {
 		m.shrunk = m.now
 	}
 	old := m.peers
+	m.join.viewSeen = m.now
 	m.view, m.peers, m.byAddr, m.role = v, peers, byAddr, roleOf(m.me.Incarnation != 0, m.role >= leaving)
 	m.noteFormer(old)
 	if n := len(peers); at >= 0 && n > 0 {

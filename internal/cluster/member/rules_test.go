@@ -108,6 +108,11 @@ func TestOwnTrouble(t *testing.T) {
 			r.catalog = 1300 * ms
 			r.run(10 * sec)
 			r.expect(!r.status.NoCatalog, "it takes writes")
+			r.catalog = 1310 * ms
+			for range 2000 {
+				r.run(ms)
+				r.expect(r.m.catalog.state == inFlight, "each heartbeat follows the last without waiting for a tick")
+			}
 		},
 		"short-pause": func(r *rig) {
 			r.await(2)
@@ -363,6 +368,16 @@ func TestJoining(t *testing.T) {
 			r.tick.TrialWait = 600 * ms
 			r.run(100 * ms)
 			r.expect(rejoin(r) >= maxProbation, "it serves the longest probation")
+		},
+		"hung-nodes-take-turns": func(r *rig) {
+			r.tick.TrialWait = 600 * ms
+			r.run(100 * ms)
+			r.evict(verdicts{1: LostCatalog}, "n2")
+			r.catalog = 500 * ms
+			r.run(maxProbation - sec/2)
+			r.evict(verdicts{}, "n2")
+			r.proposesNothing(1400 * ms)
+			r.proposes(300 * ms)
 		},
 		"paused": func(r *rig) {
 			r.pause(sec)
