@@ -33,6 +33,12 @@ func TestStuckPeers(t *testing.T) {
 			r.proposesNothing(2 * sec)
 			r.evicts(2, CannotCommit, 1500*ms)
 		},
+		"together": func(r *rig) {
+			r.nodes[2].pong.Stuck = true
+			r.run(2 * sec)
+			r.nodes[3].pong.Stuck = true
+			r.evicts(3, CannotCommit, 3*sec)
+		},
 		"stuck-judge": func(r *rig) {
 			r.nodes[2].pong.Stuck, r.tick.CatalogWait = true, StuckAfter
 			r.proposesNothing(10 * sec)

@@ -107,6 +107,7 @@ func (m *Machine) provenDead(p *peer) (Reason, bool) {
 // In an even split both halves convict, and the catalog takes the first.
 func (m *Machine) convictions() verdicts {
 	var gone verdicts
+	var anyStuck bool
 	for _, p := range m.peers {
 		reason, guilty := m.provenDead(p)
 		switch {
@@ -126,6 +127,13 @@ func (m *Machine) convictions() verdicts {
 				gone = verdicts{}
 			}
 			gone[p.Incarnation] = reason
+			anyStuck = anyStuck || reason == CannotCommit
+		}
+	}
+	// Each change of the view has the swaps in flight refused, so peers that hang together go together.
+	for _, p := range m.peers {
+		if anyStuck && gone[p.Incarnation] == "" && m.hears(p) && p.trouble.stuckAlone > stuckFor {
+			gone[p.Incarnation] = CannotCommit
 		}
 	}
 	return gone
