@@ -161,3 +161,7 @@
 | A client whose writes were blocked, behind a Kafka gap or a slow dedup index, got other depots refused, since admission blamed whoever sent most. | an independent check | [Tokens and tables are charged for what they hold.](r3-2-account.md) `TestKafkaBatchesWhosePredecessorNeverComes`, `TestOldKeysReplayedToATableWhoseGetsAreSlow` |
 | Polling the Iceberg endpoint spent five times the budget of PUTs. | an independent check | Loads wait for a quarter of it. `TestPollingTheIcebergEndpointUnderABudget` |
 | One client's scans or deletes made others' writes 20 times slower, and its listings of wide tables evicted a node. | `test/neighbours` | They yield the CPU, and take turns at the catalog. `TestHeavyScans`, `TestManyDeletes`, `TestListingWideTables` |
+| A holder or an uploader whose packets were late kept its role for ever. | an independent check | It [finds itself slow](r3-2-slow-and-hung.md), and its peers take over. `TestASlowNodeLosesItsRoles`, `TestAnUploaderThatIsALittleFarAwayIsLeft` |
+| A backlog in the write service held up a node's pings and heartbeats, and could hold up its pongs. | timing each step in a flood | They wait for it no more. `TestTicksGoOnWhileTheWriteServiceIsBacklogged` |
+| A node that was short of CPU could be evicted, or refuse writes for want of the catalog. | an independent check's flood | It reports how late its ticks are, and gets more time. `16-a-starved-node-stays`, `16-a-starved-cluster-stays` |
+| With many nodes hanging on a slow catalog, their evictions and returns had one swap after another refused, and classic turns took over 15 s. | simulator, seeds 1903 and 3262 | They are evicted together, and space their joins. `TestStuckPeers/together`, `TestJoining/hung-nodes-take-turns` |

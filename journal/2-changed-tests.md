@@ -171,7 +171,7 @@ These were weaker:
 | `21-a-closed-epoch-stalls-no-other-table` | Judged likewise, it catches both bugs that were planted for it. But the other table's write begins a second after the refusal. | In `21-a-closed-epoch-holds-up-no-write-behind-it` that write is already waiting. |
 | `storeless`, `one-storeless` | The test was wrong to demand a refusal of a write that peers make durable. But nothing checked that what the *uploader* acknowledges in those 15 s is in the store. | The step that kills every node at once now runs for the uploader too, and `one-storeless` passes. |
 | `TestAPassengerNoticesThatItHasLostTheStore` | Only the independent check still covered this, and CI does not run that scenario. **It is still weaker:** the limit is 15 s where it was 2 s after some writes, and the node now looks with a GET, not a PUT. | `TestEachNodeNoticesThatItHasLostTheStore`, on real processes. |
-| `TestNodesDoWithoutABadUploader`, 400 ms for 40 | **The system is worse, and stays so.** With an uploader 40 ms away, p99 is 83 ms where the old test allowed 70. The old design met that by having every node upload for itself, which is the cost that this one exists to avoid. No promise is at stake. | `TestAnUploaderThatIsALittleFarAwayCostsOnlyItsRoundTrip` keeps the case and its 350 ms at worst, and allows a p99 of 90 ms. |
+| `TestNodesDoWithoutABadUploader`, 400 ms for 40 | **The system is worse, and stays so.** With an uploader 40 ms away, p99 is 83 ms where the old test allowed 70. The old design met that by having every node upload for itself, which is the cost that this one exists to avoid. No promise is at stake. | `TestAnUploaderThatIsALittleFarAwayCostsOnlyItsRoundTrip` keeps the case and its 350 ms at worst, and allows a p99 of 90 ms. The 70 ms have since been restored, in the simulator's `TestAnUploaderThatIsALittleFarAwayIsLeft`. |
 | `TestAnAbandonedFileIsNotSent` | **Weaker, rightly.** No single write can be withdrawn any more, and rows that are uploaded in vain are never committed. | Nothing. |
 | `TestOverloadEvictsNoOne` | The test was wrong, and is now stricter about evictions. A missing metric still fails it. Nothing checks any longer that `/metrics` answers within 2 s under overload, which was never promised. | Nothing. |
 

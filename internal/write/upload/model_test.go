@@ -111,7 +111,7 @@ func TestNodesDoWithoutABadUploader(t *testing.T) {
 	}
 }
 
-// An uploader that is only a little far away is not worth leaving, and must cost no more than its distance.
+// An uploader that is only a little far away must cost no more than its distance, until it finds itself slow.
 func TestAnUploaderThatIsALittleFarAwayCostsOnlyItsRoundTrip(t *testing.T) {
 	c := warm(t, 48, 0, cloud, once)
 	faults["lag40"](c)

@@ -1,0 +1,52 @@
+# Slow nodes, hung swaps, lost packets and a lack of CPU
+
+**Problem.** A holder whose packets were 200 ms late kept its turn for ever. One whose swaps hung cost 2.5 s, and one that lost a tenth of its packets 1.1 to 3.8 s.
+A flood could evict a live node. And half of the first 26 rules that we took out of `member` were missed by the simulator's scripts and 200 of its seeds.
+
+## A slow node
+
+| option | why, or why not |
+| --- | --- |
+| A fixed limit on round trips | A network or a catalog that is slow for all would make every node slow. |
+| Each origin judges its holder by its writes' waits | A long queue looks the same, and origins would disagree. |
+| **A node compares its own round trips with those that its peers' probes report** | Chosen. It needs no new message, and one node decides. |
+
+It compares its nearest peer, and its heartbeat. With two nodes only the heartbeat can tell them apart, so a slow link between them moves nothing.
+On three real nodes a holder that was 60 or 200 ms late, and an uploader 40 ms away, last had a role after 2.6 s.
+
+- We first compared any two heartbeats. A busy holder's are writes and an idle node's are reads, so slow disks would have sent the turn round the cluster.
+- We first left a slow node's own writes with the uploader. Their p99 took that of twelve nodes to 71 ms, against the 70 that [a test had once demanded](2-changed-tests.md).
+  Without a budget it now uploads them itself, and the p99 is 37 ms. With a budget they still pay for the distance.
+- Waiting for a CPU is left out, because a role causes it. So a node that is starved by another program keeps its roles. Nor does a node lose them for lost packets.
+
+## Hung swaps
+
+A holder whose swap has waited a tick sends a trial swap, and reports that trial's wait as it does a heartbeat's. The quick verdict on a node without the catalog then applies: 805 ms in `TestStalls`, in place of 2,457.
+
+**Not done:** a holder whose swaps hang while its trials pass still costs 2.5 s, and one lost swap 2 s. We built a resend of any swap that a trial has overtaken, which gave 707 and 256 ms.
+But two scripts demand that a held swap stay unanswered for longer than that, and a third that late replies cause no refusal, so it was left out.
+
+With twelve of 24 nodes hanging on a catalog 500 ms away, classic turns took over 15 s under many seeds. Each change of the view has the swap in flight refused, and there was one for each eviction and each return.
+Peers that hang together are now evicted together, and leave time for a swap between their joins. Of 60 seeds each, two such scripts failed under 16 and 8 before, and 1 and 0 after. **That one is not fixed.**
+
+## Lost packets
+
+The stall was TCP's, which waits 200 ms to resend and doubles that each time. Links between nodes, and both ends of those to the bundled catalog, now wait 50 ms (from Linux 6.15) and do not double it.
+
+| `TestCutSomePackets`, shared turns, a busy machine | longest stall of others, in ms |
+| --- | --- |
+| before | 1,117; 1,399; 1,938; 3,777 |
+| the nodes' ends only, as with your own etcd | 701; 752; 835; 840; 844; 1,157 |
+| both ends | 352; 380; 381; 451; 480; 558; 788; 793; 877; 955 |
+
+## A lack of CPU
+
+Ticks, pongs and heartbeats used to wait for the write service's queue, and no longer do. Each node reports how late its ticks are on average. Above 25 ms, three times the excess is added to what it is allowed
+and what it allows. It gets no quick verdict on the catalog, and waits up to 0.8 s longer for a heartbeat. On a machine with CPU to spare nothing changes: a paused holder costs 568 ms, as before.
+
+Our first version only lengthened the quick verdict on the catalog, and still evicted a starved holder under 6 seeds of 50. The gain is shown only in the simulator (`16-a-starved-*`).
+Two floods of real nodes, one of them on a single core, evicted no one and made no one slow, but the old build evicted no one in them either.
+
+## Every rule has a test
+
+`rules_test.go` plays one machine against scripted peers, a case for each rule, and `test/planted/member-*.patch` takes each rule out. One condition was deleted: that a peer which has lost the catalog is still heard, which its pong has just shown.
