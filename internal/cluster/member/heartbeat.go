@@ -45,8 +45,8 @@ func (m *Machine) stuck() bool {
 }
 
 // ownStarvation is how much longer this node waits for the catalog, because it is short of CPU. It is
-// generous, since giving up on a heartbeat too soon gains nothing. With
-// the most that it can be, a node that has lost the catalog still answers every write within 5 s.
+// generous, since giving up on a heartbeat too soon gains nothing. With the most that it can be, a node
+// that has lost the catalog still answers every write within 5 s.
 func (m *Machine) ownStarvation() time.Duration { return min(2*starvation(m.pace.Lag), freshFor) }
 
 // catalogSilence is for how long a small request has gone unanswered. A swap or a load would not do,
