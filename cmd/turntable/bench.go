@@ -124,6 +124,7 @@ func (f *benchFlags) registerCluster(flags *pflag.FlagSet) {
 	flags.IntVar(&f.up.CatalogMembers, "catalog-members", 1, "1, 3 or 5")
 	flags.DurationVar(&f.up.StoreLatency, "store-latency", 0, "as for up")
 	flags.StringVar(&f.up.StoreProfile, "store-profile", "", "as for up; with --cloud, in place of its store latency")
+	flags.IntVar(&f.up.PackStores, "pack-stores", 0, "as for up")
 	flags.Float64Var(&f.up.StoreThrottle.PutsPerSecond, "store-max-puts", 0, "the store answers 503 SlowDown beyond this many PUTs a second")
 	flags.Float64Var(&f.up.StoreThrottle.MiBPerSecond, "store-max-mib", 0, "the same, beyond this many MiB a second")
 	flags.DurationVar(&f.up.CatalogLatency, "catalog-latency", 0, "as for up; with --catalog, added to a plain commit's swap")
@@ -291,6 +292,9 @@ func (f *benchFlags) startCluster(ctx context.Context) (stop func(), err error) 
 func conditions(c up.Config) string {
 	text := fmt.Sprintf("%s turns, %d in the catalog, latency: store %s, catalog %v, peers %v",
 		cmp.Or(c.Turns, "default"), c.CatalogMembers, cmp.Or(c.StoreProfile, c.StoreLatency.String()), c.CatalogLatency, c.PeerLatency)
+	if c.PackStores > 0 {
+		text += "; three pack stores"
+	}
 	if c.NodeCores > 0 {
 		text += fmt.Sprintf("; %d cores a node", c.NodeCores)
 	}

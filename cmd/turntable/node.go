@@ -11,6 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/node"
+	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
@@ -39,6 +40,9 @@ func nodeCommand() *cobra.Command {
 			}
 			if !(config.PutBudget >= 0 && config.PutBudget <= 1e6) {
 				return errors.New("--put-budget must be a number of requests a second, up to a million")
+			}
+			if n := len(config.PackStores); n != 0 && n != packs.Zones {
+				return errors.New("--pack-stores must name three stores")
 			}
 			if !utf8.ValidString(config.Name + config.Advertise) {
 				return errors.New("--name and --advertise must be UTF-8")
@@ -89,6 +93,9 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")
 	flags.StringVar(&config.Store, "store", "", "the store: s3://BUCKET[/PREFIX], or http[s]://HOST:PORT[/BUCKET[/PREFIX]]")
+	flags.StringSliceVar(&config.PackStores, "pack-stores", nil,
+		"three stores for the packs, one in each zone, the same on all nodes; a pack is durable once two have it (default: --store alone)")
+	flags.BoolVar(&config.EagerPacks, "eager-packs", false, "send each pack to all three pack stores at once, and not to the third only when another is late")
 	flags.StringVar(&config.Token, "token", "", "the admin token (default: derived from the secret); set it as TURNTABLE_TOKEN")
 	flags.StringVar(&turns, "turns", string(commit.Shared), "how nodes take turns, the same on all: shared, or classic")
 	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")

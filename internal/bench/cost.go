@@ -15,6 +15,17 @@ const (
 	monthSeconds   = 30 * 24 * 60 * 60
 )
 
+// Those of S3 Express One Zone, for pack stores.
+const (
+	expressPutPrice, expressGetPrice = 1.13 / 1e6, 0.03 / 1e6
+	expressUploadPrice               = 0.0032 // a GB
+	expressReadPrice                 = 0.0006 // a GB
+	expressMonthPrice                = 0.11   // a GB
+	// packSeconds is about how long a pack is kept: until its epoch has closed, the slowest
+	// table has had a checkpoint, and the grace period has passed.
+	packSeconds = 330
+)
+
 // bill returns the parts of what a month would cost that went on as the measured time did.
 // A part whose counters the cluster lacks is named in unmeasured instead.
 func (r *Report) bill() (parts Summary, unmeasured []string) {
@@ -33,6 +44,12 @@ func (r *Report) bill() (parts Summary, unmeasured []string) {
 	}
 	add("puts", putPrice, "puts")
 	add("gets", getPrice, "gets")
+	if _, zonal := r.Counters["pack_puts"]; zonal {
+		add("pack puts", expressPutPrice, "pack_puts")
+		add("pack gets", expressGetPrice, "pack_gets")
+		// Reads are not counted in bytes. As if each pack were read once, they are half of the two copies.
+		add("pack bytes", (expressUploadPrice+expressReadPrice/2+expressMonthPrice*packSeconds/monthSeconds)/1e9, "pack_bytes")
+	}
 	// The store's CPU is in the price of its requests, and the generator's is the clients'.
 	add("cpu", corePrice*1.0/monthSeconds, "node_cpu_seconds", "catalog_cpu_seconds")
 	add("traffic", crossingShare*gbAcrossPrice/1e9, "peer_bytes", "catalog_bytes")

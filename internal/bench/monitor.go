@@ -22,26 +22,29 @@ const (
 // counters maps the nodes' counters to their names in a report. Those of one name are added up.
 // An older node may lack some.
 var counters = map[string]string{
-	landedWrites:                                    "writes",
-	"turntable_swaps_total":                         "swaps",
-	"turntable_swap_refusals_total":                 "swap_refusals",
-	"turntable_evictions_total":                     "evictions",
-	delegatedUploads:                                "delegated_uploads",
-	packsSent:                                       "packs",
-	"turntable_checkpoints_total":                   "checkpoints",
-	"turntable_peer_messages_sent_total":            "peer_messages",
-	"turntable_catalog_calls_total":                 "catalog_calls",
-	`turntable_store_requests_total{method="PUT"}`:  "puts",
-	`turntable_store_requests_total{method="GET"}`:  "gets",
-	`turntable_store_requests_total{method="POST"}`: "puts",
-	`turntable_store_requests_total{method="LIST"}`: "puts",
-	`turntable_store_requests_total{method="HEAD"}`: "gets",
-	"turntable_store_sent_bytes_total":              "uploaded_bytes",
-	"turntable_peer_sent_bytes_total":               "peer_bytes",
-	"turntable_catalog_sent_bytes_total":            "catalog_bytes",
-	"turntable_catalog_received_bytes_total":        "catalog_bytes",
-	"turntable_follow_catch_ups_total":              "follow_catch_ups",
-	"process_cpu_seconds_total":                     "node_cpu_seconds",
+	landedWrites:                                      "writes",
+	"turntable_swaps_total":                           "swaps",
+	"turntable_swap_refusals_total":                   "swap_refusals",
+	"turntable_evictions_total":                       "evictions",
+	delegatedUploads:                                  "delegated_uploads",
+	packsSent:                                         "packs",
+	"turntable_checkpoints_total":                     "checkpoints",
+	"turntable_peer_messages_sent_total":              "peer_messages",
+	"turntable_catalog_calls_total":                   "catalog_calls",
+	"turntable_store_sent_bytes_total":                "uploaded_bytes",
+	`turntable_store_sent_bytes_total{store="packs"}`: "pack_bytes",
+	"turntable_peer_sent_bytes_total":                 "peer_bytes",
+	"turntable_catalog_sent_bytes_total":              "catalog_bytes",
+	"turntable_catalog_received_bytes_total":          "catalog_bytes",
+	"turntable_follow_catch_ups_total":                "follow_catch_ups",
+	"process_cpu_seconds_total":                       "node_cpu_seconds",
+}
+
+func init() {
+	for method, name := range map[string]string{"PUT": "puts", "POST": "puts", "LIST": "puts", "GET": "gets", "HEAD": "gets"} {
+		series := `turntable_store_requests_total{method="` + method + `"`
+		counters[series+`}`], counters[series+`,store="main"}`], counters[series+`,store="packs"}`] = name, name, "pack_"+name
+	}
 }
 
 const (

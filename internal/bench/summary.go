@@ -55,6 +55,9 @@ func (r *Report) Summary() (s Summary) {
 	if puts, ok := r.Counters["puts"]; ok {
 		add("puts_per_s", puts/r.Duration)
 	}
+	if puts, ok := r.Counters["pack_puts"]; ok {
+		add("pack_puts_per_s", puts/r.Duration)
+	}
 	if calls, ok := r.Counters["catalog_calls"]; ok {
 		add("catalog_calls_per_s", calls/r.Duration)
 	}

@@ -66,6 +66,8 @@ type State struct {
 	table.Position
 	Joined    bool     // some node has
 	LastTable table.ID // as LastID returns it
+	// PackStores is the setting table.PackStoresSetting, which is empty if the packs are in the main store.
+	PackStores string
 }
 
 // State reads the catalog's state, even while other calls are barred. It fails with
@@ -74,6 +76,7 @@ type State struct {
 func (c *Client) State(ctx context.Context) (State, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
 		get(idBaseKey), get(idCounterKey), get(clusterKey), get(formatKey), get(epochKey), get(viewKey), get(groupsKey),
+		get(packStoresKey),
 	}})
 	if err != nil {
 		return State{}, err
@@ -92,7 +95,7 @@ func (c *Client) State(ctx context.Context) (State, error) {
 		Cluster:   string(valueOf(resp, 2)),
 		Position:  table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), Revision: resp.Header.Revision},
 		Joined:    valueOf(resp, 5) != nil,
-		LastTable: lastID(resp),
+		LastTable: lastID(resp), PackStores: string(valueOf(resp, 7)),
 	}, nil
 }
 
@@ -126,11 +129,20 @@ func checkIdentity(cluster, format, groups []byte) error {
 	return nil
 }
 
-// Christen gives the catalog a cluster's id unless it has one, even while other calls are barred.
-func (c *Client) Christen(ctx context.Context, cluster string) error {
+// Christen gives the catalog a cluster's id and pack stores unless it has an id, even while other calls are barred.
+func (c *Client) Christen(ctx context.Context, cluster string, packStores []byte) error {
 	_, err := c.send(ctx, callTimeout, &pb.TxnRequest{
 		Compare: []*pb.Compare{is(clusterKey, nil)},
-		Success: append(putFormatsReached(table.OldestFormat), putIdentity(cluster)...),
+		Success: append(append(putFormatsReached(table.OldestFormat), putOrRemove(packStoresKey, packStores)), putIdentity(cluster)...),
 	})
 	return err
+}
+
+const packStoresKey = settingPrefix + table.PackStoresSetting
+
+// SwapPackStores is SwapSetting for State.PackStores, even while other calls are barred: a node
+// that starts may have to note that a store is empty before it can check the catalog against the packs.
+func (c *Client) SwapPackStores(ctx context.Context, old, next []byte) (bool, error) {
+	resp, err := c.send(ctx, callTimeout, swapOf(packStoresKey, old, next))
+	return err == nil && resp.Succeeded, err
 }

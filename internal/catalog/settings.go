@@ -35,13 +35,19 @@ func (c *Client) Settings(ctx context.Context, prefix string) (map[string][]byte
 // SwapSetting replaces a setting if it still has the value old. Nil means absent, on
 // either side. After an error the outcome is unknown.
 func (c *Client) SwapSetting(ctx context.Context, key string, old, next []byte) (bool, error) {
-	key = settingPrefix + key
-	change := put(key, next)
-	if next == nil {
-		change = remove(key, "")
-	}
-	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Compare: []*pb.Compare{is(key, old)}, Success: []*pb.RequestOp{change}})
+	resp, err := c.txn(ctx, callTimeout, swapOf(settingPrefix+key, old, next))
 	return err == nil && resp.Succeeded, err
+}
+
+func swapOf(key string, old, next []byte) *pb.TxnRequest {
+	return &pb.TxnRequest{Compare: []*pb.Compare{is(key, old)}, Success: []*pb.RequestOp{putOrRemove(key, next)}}
+}
+
+func putOrRemove(key string, value []byte) *pb.RequestOp {
+	if value == nil {
+		return remove(key, "")
+	}
+	return put(key, value)
 }
 
 // Floor does one plain compare-and-swap that writes a scratch key: the least that any

@@ -79,17 +79,9 @@ func (c *collector) step(ctx context.Context) (err error) {
 // references to objects that were closed when the first read began, but never gain one. Nor
 // can a table that is created later.
 func (c *collector) mark(ctx context.Context, owner bool) error {
-	last, began, err := c.Catalog.LastID(ctx)
-	if err != nil {
-		return err
-	}
-	c.epoch = began
-	ids := make([]table.ID, last)
-	for i := range ids {
-		ids[i] = table.ID(i + 1)
-	}
-	snaps, err := c.Catalog.Heads(ctx, ids)
-	if err != nil || last == 0 {
+	began, snaps, err := c.allHeads(ctx)
+	c.epoch = max(c.epoch, began)
+	if err != nil || snaps == nil {
 		return err
 	}
 	ended := began
@@ -121,6 +113,41 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 		}
 	}
 	return nil
+}
+
+// allHeads returns the epoch in which it began, and every table's head. They are nil if there has never been a table.
+func (m *Maintainer) allHeads(ctx context.Context) (table.Epoch, []table.Snapshot, error) {
+	last, began, err := m.Catalog.LastID(ctx)
+	if err != nil || last == 0 {
+		return began, nil, err
+	}
+	ids := make([]table.ID, last)
+	for i := range ids {
+		ids[i] = table.ID(i + 1)
+	}
+	snaps, err := m.Catalog.Heads(ctx, ids)
+	return began, snaps, err
+}
+
+// AwaitCheckpoints returns once no table refers to a pack of epoch e or an earlier one, nor ever will.
+func (m *Maintainer) AwaitCheckpoints(ctx context.Context, e table.Epoch) error {
+	var p pendingMark
+	for sleep(ctx, m.EpochLength/haste) {
+		if !e.ClosedAt(m.Node.Epoch()) {
+			continue
+		}
+		_, snaps, err := m.allHeads(ctx)
+		if err != nil {
+			return err
+		}
+		if p.waiting == nil {
+			p = newPendingMark(e, snaps)
+		}
+		if p.update(snaps); len(p.waiting) == 0 {
+			return nil
+		}
+	}
+	return ctx.Err()
 }
 
 // trimQuiet makes up for a node that died between a table's last checkpoint and its trim.

@@ -81,7 +81,9 @@ type Config struct {
 	EraseWithin time.Duration
 	Indexer     Indexer // without one, no lookup index is made
 	// OnArchived, if set, is told of the records that a checkpoint by this node has archived.
-	OnArchived  func(id table.ID, records []table.Record)
+	OnArchived func(id table.ID, records []table.Record)
+	// Exposed, if set, reports whether some packs have a single copy. Checkpoints then come sooner.
+	Exposed     func() bool
 	Limits      Limits
 	EpochLength time.Duration
 	Registerer  prometheus.Registerer
@@ -219,6 +221,10 @@ func (m *Maintainer) table(id table.ID) *tableState {
 // A node that has lost a table to a new owner still makes the checkpoint that it had in mind,
 // since it has the copies of those writes.
 func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
+	unit := m.EpochLength // in which a tail's age is counted
+	if m.Exposed != nil && m.Exposed() {
+		unit /= haste
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
@@ -228,7 +234,7 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 			m.startRepair(ctx, t, now)
 		}
 		if !t.checkpointing && !t.backoff.until.After(now) &&
-			(m.Limits.due(&t.backlog, now, m.EpochLength) || t.small.expiring(epoch)) {
+			(m.Limits.due(&t.backlog, now, unit) || t.small.expiring(epoch)) {
 			due = append(due, t)
 		}
 	}

@@ -20,6 +20,9 @@ import (
 // together would make their checkpoints together for ever.
 const jitter = 0.4
 
+// haste is how many times as fast tails age while some packs have a single copy.
+const haste = 10
+
 // backlog is the work that waits for a table's next checkpoint.
 type backlog struct {
 	since    time.Time // zero if there is none

@@ -67,7 +67,7 @@ type S3 struct {
 
 	keys, fallback aws.CredentialsProvider
 	fallenBack     atomic.Bool
-	required       atomic.Pointer[[]string] // the value of RequiresHeader
+	required       atomic.Pointer[requirement]
 	signer         *v4.Signer
 	transport      *http.Transport
 	onRequest      func(method string, bodyBytes int)

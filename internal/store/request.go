@@ -201,8 +201,8 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack
 	for name, values := range r.header {
 		header[name] = values
 	}
-	if required := s.required.Load(); required != nil && r.method == http.MethodPut {
-		header[RequiresHeader] = *required
+	if required := s.required.Load(); required != nil && r.method == http.MethodPut && r.key != required.key {
+		header[RequiresHeader] = required.header
 	}
 	header["X-Amz-Content-Sha256"] = []string{payloadHash}
 	req := (&http.Request{

@@ -41,8 +41,15 @@ func Checksum(crc uint32) string {
 const RequiresHeader = "Turntable-Requires"
 
 // Require makes every later upload depend on an object still being there, so that a
-// bundled store that has come back with the wrong disk acknowledges nothing.
-func (s *S3) Require(key string) { s.required.Store(&[]string{url.QueryEscape(s.prefix + key)}) }
+// bundled store that has come back with the wrong disk acknowledges nothing. That object itself may be put again.
+func (s *S3) Require(key string) {
+	s.required.Store(&requirement{s.prefix + key, []string{url.QueryEscape(s.prefix + key)}})
+}
+
+type requirement struct {
+	key    string
+	header []string // the value of RequiresHeader
+}
 
 // Put implements Store. The signature covers the body, so the store refuses one damaged on the way.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {

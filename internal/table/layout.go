@@ -12,6 +12,9 @@ import (
 // of one or more writes, of any tables, side by side.
 const PackPrefix = "packs/"
 
+// PackStoresSetting is the catalog's setting that lists the stores of the packs, if they are not in the main store.
+const PackStoresSetting = "pack-stores"
+
 // PackPrefixOf returns the prefix of one epoch's packs. Epochs sort as their prefixes do.
 func PackPrefixOf(e Epoch) string { return fmt.Sprintf("%s%08x/", PackPrefix, uint64(e)) }
 

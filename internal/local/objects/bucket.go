@@ -2,6 +2,7 @@ package objects
 
 import (
 	"encoding/base64"
+	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -52,6 +53,9 @@ func (s *Server) list(c *call) error {
 	if err != nil {
 		return err
 	}
+	if s.unordered && (!second || c.query.Has("start-after")) {
+		return errNotImplemented
+	}
 	encode := func(key string) string { return key }
 	if c.query.Get("encoding-type") == "url" {
 		encode = func(key string) string { return httpbinding.EscapePath(key, false) }
@@ -70,6 +74,9 @@ func (s *Server) list(c *call) error {
 		o.LastModified = modified(item.Info).Format("2006-01-02T15:04:05.000Z")
 		o.ETag.Text = "&quot;" + etag(item.Info)[1:33] + "&quot;"
 		answer.Contents = append(answer.Contents, o)
+	}
+	if keys := answer.Contents; s.unordered { // within each page, since mixing the pages would take a walk over all keys for each
+		rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	}
 	if answer.IsTruncated {
 		if last := page[len(page)-1].Key; second {

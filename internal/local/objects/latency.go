@@ -14,6 +14,16 @@ import (
 // gains much less.
 const ProfileS3 = "s3"
 
+// ProfileExpress imitates S3 Express One Zone, whose listings come in no order and cannot start after a key.
+const ProfileExpress = "s3-express"
+
+// The figures of ProfileExpress. It has the slow moments of ProfileS3, but each store at its own time.
+const (
+	expressPutMedian, expressPutSpread     = 7 * time.Millisecond, 0.3
+	expressOtherMedian, expressOtherSpread = 4 * time.Millisecond, 0.4
+	expressPerMiB                          = 10 * time.Millisecond
+)
+
 // The figures of ProfileS3. The spreads are the σ of a log-normal distribution.
 const (
 	s3PutMedian, s3PutSpread     = 60 * time.Millisecond, 0.29
@@ -29,8 +39,8 @@ const (
 // CheckLatency reports what is wrong with a Config's Latency and Profile.
 func CheckLatency(latency time.Duration, profile string) error {
 	switch {
-	case profile != "" && profile != ProfileS3:
-		return fmt.Errorf("there is no store profile %q: the only one is %s", profile, ProfileS3)
+	case profile != "" && profile != ProfileS3 && profile != ProfileExpress:
+		return fmt.Errorf("there is no store profile %q: there are %s and %s", profile, ProfileS3, ProfileExpress)
 	case profile != "" && latency != 0:
 		return errors.New("give the store a profile or a latency, not both")
 	}
@@ -42,6 +52,8 @@ func (s *Server) delay(r *http.Request) time.Duration {
 	switch {
 	case s.profile == ProfileS3:
 		return drawS3Latency(r.Method, r.ContentLength, time.Since(s.started))
+	case s.profile == ProfileExpress:
+		return drawExpressLatency(r.Method, r.ContentLength, time.Since(s.started)+s.phase)
 	case s.latency > 0:
 		return drawLatency(s.latency)
 	}
@@ -56,9 +68,25 @@ func drawLatency(median time.Duration) time.Duration {
 func drawS3Latency(method string, size int64, uptime time.Duration) time.Duration {
 	d := logNormal(s3OtherMedian, s3OtherSpread)
 	if method == http.MethodPut {
-		// The size is the client's word, and is not checked yet.
-		d = logNormal(s3PutMedian, s3PutSpread) + time.Duration(min(max(size, 0), 5<<30))*s3PerMiB>>20
+		d = logNormal(s3PutMedian, s3PutSpread) + timeFor(size, s3PerMiB)
 	}
+	return slowed(d, uptime)
+}
+
+func drawExpressLatency(method string, size int64, uptime time.Duration) time.Duration {
+	d := logNormal(expressOtherMedian, expressOtherSpread)
+	if method == http.MethodPut {
+		d = logNormal(expressPutMedian, expressPutSpread) + timeFor(size, expressPerMiB)
+	}
+	return slowed(d, uptime)
+}
+
+// timeFor takes a size that is the client's word, and is not checked yet.
+func timeFor(size int64, perMiB time.Duration) time.Duration {
+	return time.Duration(min(max(size, 0), 5<<30)) * perMiB >> 20
+}
+
+func slowed(d, uptime time.Duration) time.Duration {
 	if (uptime+s3SlowEvery-s3FirstSlow)%s3SlowEvery < s3SlowFor {
 		d *= s3SlowFactor
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -35,9 +36,11 @@ type Config struct {
 	// Latency imitates cloud storage: each request takes this much longer at the median,
 	// log-normal, and five times this at p99.
 	Latency time.Duration
-	// Profile, in place of Latency, imitates a real store. The only one is ProfileS3.
-	Profile  string
-	Throttle Throttle
+	// Profile, in place of Latency, imitates a real store. It is ProfileS3 or ProfileExpress.
+	Profile string
+	// OrderedListings leaves ProfileExpress only its latency, so that it can be a main store.
+	OrderedListings bool
+	Throttle        Throttle
 }
 
 // Server is an open store.
@@ -48,6 +51,9 @@ type Server struct {
 	profile  string
 	throttle throttle
 	started  time.Time
+	phase    time.Duration // sets its slow moments apart from other stores'
+	// unordered makes it list as a directory bucket does.
+	unordered bool
 }
 
 // Open recovers the store in c.Dir, or makes an empty one.
@@ -57,6 +63,7 @@ func Open(c Config) (*Server, error) {
 	}
 	s := &Server{
 		latency: c.Latency, profile: c.Profile, throttle: newThrottle(c.Throttle), started: time.Now(),
+		phase: rand.N(s3SlowEvery), unordered: c.Profile == ProfileExpress && !c.OrderedListings,
 		accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, true)},
 	}
 	if c.ReadOnlyKeys != (Keys{}) {

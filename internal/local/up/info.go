@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // The roles of a cluster's parts.
@@ -14,6 +15,8 @@ const (
 	RoleNode    = "node"
 	RoleCatalog = "catalog"
 	RoleStore   = "store"
+	// RolePackStore runs the same command as RoleStore.
+	RolePackStore = "pack-store"
 )
 
 const (
@@ -102,10 +105,10 @@ func FindInfo(dir string) (Info, error) {
 	}
 }
 
-// Role returns the parts with one role, in the order of their numbers.
-func (i Info) Role(role string) (parts []Process) {
+// Role returns the parts with any of these roles, in the order of their numbers.
+func (i Info) Role(roles ...string) (parts []Process) {
 	for _, p := range i.Processes {
-		if p.Role == role {
+		if slices.Contains(roles, p.Role) {
 			parts = append(parts, p)
 		}
 	}
@@ -113,8 +116,11 @@ func (i Info) Role(role string) (parts []Process) {
 }
 
 // NodeURLs returns the base URL of each node's API.
-func (i Info) NodeURLs() (urls []string) {
-	for _, p := range i.Role(RoleNode) {
+func (i Info) NodeURLs() []string { return i.URLs(RoleNode) }
+
+// URLs returns that of each part with one role.
+func (i Info) URLs(role string) (urls []string) {
+	for _, p := range i.Role(role) {
 		urls = append(urls, p.URL)
 	}
 	return urls

@@ -16,6 +16,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/objects"
+	"github.com/turntable-db/turntable/internal/store/packs"
 )
 
 // Config describes a cluster. Only Dir is needed.
@@ -30,6 +31,7 @@ type Config struct {
 	Turns          string
 	StoreLatency   time.Duration
 	StoreProfile   string
+	PackStores     int // 0 or 3; by default as many as Dir has
 	StoreThrottle  objects.Throttle
 	CatalogLatency time.Duration
 	PeerLatency    time.Duration
@@ -61,7 +63,7 @@ const (
 	nodeOffset    = 0
 	kafkaOffset   = 200
 	catalogOffset = 400 // two for each member
-	storeOffset   = 500
+	storeOffset   = 500 // the pack stores follow it
 	peerOffset    = 600
 	portSpan      = 1000
 )
@@ -87,7 +89,14 @@ func (c *Config) setDefaults() (err error) {
 		}
 	}
 	c.Nodes, c.CatalogMembers = cmp.Or(c.Nodes, 3), cmp.Or(c.CatalogMembers, existing, 1)
+	for i := range packs.Zones {
+		if _, err := os.Stat(filepath.Join(c.Dir, partName(RolePackStore, i))); err == nil {
+			c.PackStores = cmp.Or(c.PackStores, packs.Zones)
+		}
+	}
 	switch {
+	case c.PackStores != 0 && c.PackStores != packs.Zones:
+		return errors.New("--pack-stores must be 3")
 	case c.Nodes < 1 || c.Nodes > MaxNodes:
 		return fmt.Errorf("--nodes must be 1 to %d", MaxNodes)
 	case !slices.Contains([]int{1, 3, 5}, c.CatalogMembers):
@@ -125,7 +134,10 @@ func (c *Config) offsets() (offsets []int) {
 	for i := range 2 * c.CatalogMembers {
 		offsets = append(offsets, catalogOffset+i)
 	}
-	return append(offsets, storeOffset)
+	for i := range 1 + c.PackStores {
+		offsets = append(offsets, storeOffset+i)
+	}
+	return offsets
 }
 
 // host returns the address of the part that owns a port. An own address spells the part's
@@ -223,8 +235,8 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 			Argv: append([]string{c.Binary, role, "--listen", c.address(offset)}, args...),
 			Env:  environment(slices.Concat(common, env)), Cores: c.cores.rest,
 		}
-		if role == RoleStore {
-			p.Argv[0] = c.StoreBinary
+		if role == RoleStore || role == RolePackStore {
+			p.Argv[0], p.Argv[1] = c.StoreBinary, RoleStore
 		}
 		if role == RoleNode && c.NodeCores != 0 {
 			p.Cores = c.cores.nodes[offset-nodeOffset]
@@ -257,10 +269,20 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 	if c.StoreProfile != "" {
 		storeArgs = append(storeArgs, "--store-profile", c.StoreProfile)
 	}
+	if c.StoreProfile == objects.ProfileExpress {
+		storeArgs = append(storeArgs, "--ordered-listings")
+	}
 	if t := c.StoreThrottle; t != (objects.Throttle{}) {
 		storeArgs = append(storeArgs, fmt.Sprint("--max-puts=", t.PutsPerSecond), fmt.Sprint("--max-mib=", t.MiBPerSecond))
 	}
 	add(RoleStore, RoleStore, "http", storeOffset, forStore, storeArgs...)
+	var packArgs []string
+	if c.StoreProfile != "" || c.StoreLatency != 0 {
+		packArgs = []string{"--store-profile", objects.ProfileExpress}
+	}
+	for i := range c.PackStores {
+		add(RolePackStore, partName(RolePackStore, i), "http", storeOffset+1+i, forStore, packArgs...)
+	}
 	return info
 }
 
@@ -290,6 +312,13 @@ func (c *Config) nodeArgs(i int, info Info) []string {
 	args := []string{
 		"--name", partName(RoleNode, i), "--peer-listen", c.address(peerOffset + i), "--advertise", host,
 		"--catalog", strings.Join(info.Catalog.Endpoints, ","), "--store", info.Store.Endpoint,
+	}
+	var packStores []string
+	for j := range c.PackStores {
+		packStores = append(packStores, "http://"+c.address(storeOffset+1+j))
+	}
+	if packStores != nil {
+		args = append(args, "--pack-stores", strings.Join(packStores, ","))
 	}
 	if c.OwnAddresses {
 		args = append(args, "--dial-from", host)

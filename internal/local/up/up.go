@@ -80,7 +80,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	// Nodes would wait for the others by themselves, but with a back-off that is slower than this.
-	for _, parts := range [][]Process{append(c.info.Role(RoleCatalog), c.info.Role(RoleStore)...), c.info.Role(RoleNode)} {
+	for _, parts := range [][]Process{c.info.Role(RoleCatalog, RoleStore, RolePackStore), c.info.Role(RoleNode)} {
 		if c.cfg.WithoutNodes && parts[0].Role == RoleNode {
 			return nil
 		}
@@ -236,7 +236,7 @@ func (c *Cluster) ready(ctx context.Context, client *http.Client, p Process) boo
 		return false
 	}
 	response.Body.Close()
-	return p.Role == RoleStore || response.StatusCode == http.StatusOK // any answer shows that the store is up
+	return p.Role != RoleNode || response.StatusCode == http.StatusOK // any answer shows that the store is up
 }
 
 // Stop ends every part, those restarted by hand too, and returns when all are gone. Nodes go
@@ -248,7 +248,7 @@ func (c *Cluster) Stop() {
 		c.mu.Unlock()
 		os.Remove(filepath.Join(c.cfg.Dir, infoFile))
 		c.stopAll(c.info.Role(RoleNode))
-		c.stopAll(append(c.info.Role(RoleCatalog), c.info.Role(RoleStore)...))
+		c.stopAll(c.info.Role(RoleCatalog, RoleStore, RolePackStore))
 		for _, release := range slices.Backward(c.releases) {
 			release()
 		}

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -32,10 +33,17 @@ var errNoClusterID = errors.New("the store no longer holds this cluster's data; 
 
 const remedy = "put the right catalog back, or run `turntable restore`"
 
+// Packs is what a Guard needs of package packs, which Guard.Store leads to once they are admitted.
+type Packs interface {
+	Propose(ctx context.Context) (list []byte, err error)
+	Admit(ctx context.Context, state catalog.State) error
+}
+
 // Guard keeps one node from acting on the wrong catalog.
 type Guard struct {
 	Catalog *catalog.Client // opened with Held
 	Store   store.Store
+	Packs   Packs // may be nil
 	// Keeps tells whether this node should leave the cluster's markers now.
 	Keeps func() bool
 	// Position returns the highest that the node has seen.
@@ -87,6 +95,11 @@ func (g *Guard) admit(ctx context.Context) error {
 			return err
 		}
 	}
+	if before.Cluster != "" && g.Packs != nil {
+		if err := g.Packs.Admit(ctx, before); err != nil {
+			return err
+		}
+	}
 	pack, err := PackAbove(ctx, g.Store, before.Position)
 	if err != nil {
 		return err
@@ -97,13 +110,8 @@ func (g *Guard) admit(ctx context.Context) error {
 		return err
 	case len(markers) == 0 && before.Joined: // every node leaves one before it joins
 		return fmt.Errorf("%w: the catalog has been in use, but this store has no trace of it; check --store", ErrMismatch)
-	case state.Cluster == "":
-		if err := g.Catalog.Christen(ctx, strings.ToLower(rand.Text()[:12])); err != nil {
-			return err
-		}
-		if state, err = g.Catalog.State(ctx); err != nil {
-			return err
-		}
+	case before.Cluster == "":
+		return g.christen(ctx)
 	}
 	g.cluster = state.Cluster
 	if !state.Joined { // a new cluster starts at the format of its first member
@@ -119,8 +127,25 @@ func (g *Guard) admit(ctx context.Context) error {
 	return Leave(ctx, g.Store, Marker{state.Position, state.LastTable, g.cluster})
 }
 
+// christen makes a new cluster, unless another node is quicker, and admits this node to it.
+func (g *Guard) christen(ctx context.Context) (err error) {
+	var list []byte
+	if g.Packs != nil {
+		list, err = g.Packs.Propose(ctx)
+	}
+	if err == nil {
+		err = g.Catalog.Christen(ctx, strings.ToLower(rand.Text()[:12]), list)
+	}
+	// What Propose held against the stores may have been the traces of that other node.
+	state, unread := g.Catalog.State(ctx)
+	if unread != nil || state.Cluster == "" {
+		return cmp.Or(unread, err, catalog.ErrRewound)
+	}
+	return g.admit(ctx)
+}
+
 // ClusterIDKey returns the key of the cluster-id object, once Admit has succeeded.
-func (g *Guard) ClusterIDKey() string { return g.clusterID().key() }
+func (g *Guard) ClusterIDKey() string { return g.clusterID().Key() }
 
 func (g *Guard) clusterID() Marker { return Marker{Cluster: g.cluster} }
 
@@ -152,7 +177,7 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Marker, cat
 	}
 	for _, m := range markers {
 		if m.Cluster != state.Cluster || state.Less(m.Position) {
-			if err := confirm(ctx, g.Store, m.key()); err != nil {
+			if err := confirm(ctx, g.Store, m.Key()); err != nil {
 				return nil, state, err
 			}
 		}
@@ -218,7 +243,7 @@ func (g *Guard) tend(ctx context.Context) {
 	var old []string
 	for _, m := range markers[:len(markers)-keep/2] {
 		if m != g.clusterID() {
-			old = append(old, m.key())
+			old = append(old, m.Key())
 		}
 	}
 	_ = g.Store.Delete(ctx, old)

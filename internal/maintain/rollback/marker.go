@@ -36,7 +36,8 @@ type Marker struct {
 	Cluster   string
 }
 
-func (m Marker) key() string {
+// Key returns the name of its object.
+func (m Marker) Key() string {
 	return fmt.Sprintf("%s%s-%d-%s", prefix, m.Position, m.LastTable, m.Cluster)
 }
 
@@ -51,7 +52,7 @@ func parseMarker(key string) (Marker, bool) {
 }
 
 // Leave stores m.
-func Leave(ctx context.Context, s store.Store, m Marker) error { return s.Put(ctx, m.key(), nil) }
+func Leave(ctx context.Context, s store.Store, m Marker) error { return s.Put(ctx, m.Key(), nil) }
 
 // List returns the store's markers, lowest first. It fails with table.ErrOldFormat if the
 // store is the first release's.

@@ -17,11 +17,11 @@ type metrics struct {
 	registry *prometheus.Registry
 
 	peerMessages, catalogCalls, evictions prometheus.Counter
-	storeRequests                         *prometheus.CounterVec
+	requests, sent                        *prometheus.CounterVec
 	// putPriced counts the requests that the store charges for as it does for a PUT.
 	putPriced atomic.Uint64
 
-	toStore, toPeers, toCatalog, fromCatalog func(bytes int)
+	toPeers, toCatalog, fromCatalog func(bytes int)
 }
 
 func newMetrics(n *Node) *metrics {
@@ -43,13 +43,14 @@ func newMetrics(n *Node) *metrics {
 	m.peerMessages = counter("turntable_peer_messages_sent_total", "Messages to peers, heartbeats included.")
 	m.catalogCalls = counter("turntable_catalog_calls_total", "Transactions sent to the catalog.")
 	m.evictions = counter("turntable_evictions_total", "Members that this node voted out.")
-	m.storeRequests = with.NewCounterVec(prometheus.CounterOpts{
+	m.requests = with.NewCounterVec(prometheus.CounterOpts{
 		Name: "turntable_store_requests_total", Help: "Requests to the store, hedges and retries included.",
-	}, []string{"method"})
-	for _, method := range store.Methods {
-		m.storeRequests.WithLabelValues(method)
-	}
-	m.toStore = meter("turntable_store_sent_bytes_total", "Bytes in the bodies of those requests.")
+	}, []string{"method", "store"})
+	m.sent = with.NewCounterVec(prometheus.CounterOpts{
+		Name: "turntable_store_sent_bytes_total", Help: "Bytes in the bodies of those requests.",
+	}, []string{"store"})
+	gauge("turntable_pack_stores_degraded", "Pack stores that are away, or may lack packs that are still needed.",
+		func() float64 { return float64(n.packs.Degraded()) })
 	m.toPeers = meter("turntable_peer_sent_bytes_total", "Bytes sent to peers, with the overhead of TLS.")
 	m.toCatalog = meter("turntable_catalog_sent_bytes_total", "Bytes sent to the catalog, with the overhead of gRPC and TLS.")
 	m.fromCatalog = meter("turntable_catalog_received_bytes_total", "Bytes received from the catalog, likewise.")
@@ -69,10 +70,17 @@ func (m *metrics) handler() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
 }
 
-func (m *metrics) storeRequest(method string, bodyBytes int) {
-	m.storeRequests.WithLabelValues(method).Inc()
-	m.toStore(bodyBytes)
-	if method != http.MethodGet && method != http.MethodHead && method != http.MethodDelete {
-		m.putPriced.Add(1)
+// storeRequests returns what counts the requests to the stores with that label.
+func (m *metrics) storeRequests(label string) func(method string, bodyBytes int) {
+	requests, sent := map[string]prometheus.Counter{}, m.sent.WithLabelValues(label)
+	for _, method := range store.Methods {
+		requests[method] = m.requests.WithLabelValues(method, label)
+	}
+	return func(method string, bodyBytes int) {
+		requests[method].Inc()
+		sent.Add(float64(bodyBytes))
+		if method != http.MethodGet && method != http.MethodHead && method != http.MethodDelete {
+			m.putPriced.Add(1)
+		}
 	}
 }

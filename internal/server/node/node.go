@@ -32,6 +32,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/socket"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -54,8 +55,11 @@ type Config struct {
 	TLS     *tls.Config    // towards clients; nil for plain HTTP
 	Catalog catalog.Config // where it is, and how to get in
 	Store   string
-	Trust   *trust.Trust
-	Token   string // defaults to the one that Trust derives
+	// PackStores are three stores for the packs, or none. EagerPacks sends each pack to all three at once.
+	PackStores []string
+	EagerPacks bool
+	Trust      *trust.Trust
+	Token      string // defaults to the one that Trust derives
 
 	Turns          commit.Mode
 	TurnLength     time.Duration
@@ -84,6 +88,7 @@ type Node struct {
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
 	bucket     *store.S3
+	packs      *packs.Stores
 	mesh       *mesh.Mesh
 	archive    *archive.Archive
 	guard      *rollback.Guard
@@ -178,6 +183,9 @@ func (n *Node) start() {
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
+	n.background.Go(func() {
+		n.packs.Run(n.ctx, packs.Node{Epoch: n.writes.Epoch, Keeps: n.ownsClusterJobs, AwaitCheckpoints: n.maintainer.AwaitCheckpoints})
+	})
 }
 
 func advertised(host string, l net.Listener) string {
@@ -188,13 +196,22 @@ func advertised(host string, l net.Listener) string {
 func (n *Node) connect(clients *admission.Listener) (err error) {
 	c := n.config
 	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
+	if len(c.PackStores) > 0 { // the third store does the hedging
+		uploads.Copies, uploads.RequestsPerPack = 1, packs.Copies
+		if c.EagerPacks {
+			uploads.RequestsPerPack = packs.Zones
+		}
+	}
 	n.account = admission.New(admission.Config{MaxBody: c.MaxBody, Slack: uploads.SlowestGap(), Unread: clients.Wait})
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()
-	n.bucket, err = store.Open(n.ctx, store.Config{
-		URL: c.Store, LocalIP: c.DialFrom, FallbackAccessKey: access, FallbackSecretKey: secret,
-		OnRequest: n.metrics.storeRequest, OnThrottled: func() { n.account.Throttled(); n.writes.Throttled() },
-	})
+	open := func(url, label string, onThrottled func()) (*store.S3, error) {
+		return store.Open(n.ctx, store.Config{
+			URL: url, LocalIP: c.DialFrom, FallbackAccessKey: access, FallbackSecretKey: secret,
+			OnRequest: n.metrics.storeRequests(label), OnThrottled: onThrottled,
+		})
+	}
+	n.bucket, err = open(c.Store, "main", func() { n.account.Throttled(); n.writes.Throttled() })
 	if err != nil {
 		return err
 	}
@@ -211,15 +228,21 @@ func (n *Node) connect(clients *admission.Listener) (err error) {
 		Refused: func(address string) { n.liveness.step(member.Refused{Address: address}) },
 	})
 	n.liveness = newLiveness(n)
-	reader := store.Hedge(n.bucket)
+	n.packs = packs.New(packs.Config{
+		URLs: c.PackStores, Eager: c.EagerPacks, Main: n.bucket, Catalog: n.catalog, Log: n.log,
+		// A pack store that throttles is only slow, and the other two take its share.
+		Open: func(url string) (*store.S3, error) { return open(url, "packs", nil) },
+	})
+	objects, reader := n.packs.Over(n.bucket), n.packs.Over(store.Hedge(n.bucket))
 	n.archive = archive.New(reader)
 	n.guard = &rollback.Guard{
-		Catalog: n.catalog, Store: n.bucket, Keeps: n.ownsClusterJobs, Position: func() table.Position { return n.writes.Position() }, Log: n.log,
+		Catalog: n.catalog, Store: objects, Packs: n.packs, Keeps: n.ownsClusterJobs, Position: func() table.Position { return n.writes.Position() }, Log: n.log,
 	}
 	n.writes = write.New(n.ctx, write.Config{
 		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, TurnLength: c.TurnLength},
 		Upload:  uploads,
-		Catalog: n.catalog, Store: n.bucket, Archive: n.archive, Mesh: n.mesh, Look: n.guard.Look,
+		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
+		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
 		Registerer: n.metrics.registry, Log: n.log,
 	})
@@ -232,8 +255,8 @@ func (n *Node) connect(clients *admission.Listener) (err error) {
 	n.scanner = scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
 	n.remover = remove.New(remove.Config{Scanner: n.scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket})
 	n.maintainer = maintain.New(maintain.Config{
-		Name: n.me.Name, Node: maintained{n.writes}, Catalog: n.catalog, Store: n.bucket, Archive: n.archive, Compactor: n.scanner,
-		Rows: removals{n.scanner, n.remover}, EraseWithin: c.EraseWithin,
+		Name: n.me.Name, Node: maintained{n.writes}, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: n.scanner,
+		Rows: removals{n.scanner, n.remover}, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
 		Indexer: n.scanner, OnArchived: n.peerCache.Release, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair

@@ -1,0 +1,163 @@
+package packs
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A store is known by the id object in it and not by its address, which may change, or differ
+// from node to node. That object is a rollback marker for the cluster CLUSTER.NAME, so one
+// listing tells a pack store of ours from an empty bucket and from any store of any other cluster.
+
+// Member is one of the cluster's pack stores.
+type Member struct {
+	Name string `json:"name"` // made from the URL that it first had
+	URL  string `json:"url"`
+	// LackingSince is set while the store may lack packs that still need it. It is the catalog's
+	// revision at which that was found, so that each such finding differs from the last.
+	LackingSince int64 `json:"lacking_since,omitempty"`
+}
+
+// List is the cluster's pack stores as the catalog has them: three, or none.
+type List []Member
+
+// ParseList reads the catalog's setting.
+func ParseList(setting string) (l List, err error) {
+	if setting != "" && (json.Unmarshal([]byte(setting), &l) != nil || len(l) != Zones) {
+		return nil, fmt.Errorf("the list of pack stores: %w", table.ErrMalformed)
+	}
+	return l, nil
+}
+
+// Setting returns what ParseList reads.
+func (l List) Setting() []byte {
+	if len(l) == 0 {
+		return nil
+	}
+	b, _ := json.Marshal(l) // strings and numbers can always be encoded
+	return b
+}
+
+// URLs returns each store's.
+func (l List) URLs() (urls []string) {
+	for _, m := range l {
+		urls = append(urls, m.URL)
+	}
+	return urls
+}
+
+func (l List) index(name string) int {
+	return slices.IndexFunc(l, func(m Member) bool { return m.Name == name })
+}
+
+func (l List) lacking() bool {
+	return slices.ContainsFunc(l, func(m Member) bool { return m.LackingSince != 0 })
+}
+
+func idOf(cluster, name string) rollback.Marker {
+	return rollback.Marker{Cluster: cluster + "." + name}
+}
+
+func mismatch(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", rollback.ErrMismatch, fmt.Sprintf(format, args...))
+}
+
+// nameIn returns the name in a store's id object, or "" if it has none.
+func nameIn(ctx context.Context, s store.Store, url, cluster string) (string, error) {
+	markers, err := rollback.List(ctx, s)
+	if len(markers) == 0 {
+		return "", err
+	}
+	name, ours := strings.CutPrefix(markers[0].Cluster, cluster+".")
+	if !ours || len(markers) > 1 {
+		return "", mismatch("%s is another cluster's store, or a main store; a pack store needs a bucket or a prefix of its own", url)
+	}
+	return name, nil
+}
+
+// identify returns the stores at these addresses. One that is empty or silent is taken for the
+// one that was first known by its address.
+func (s *Stores) identify(ctx context.Context, cluster string, urls []string) (List, error) {
+	if len(urls) != 0 && len(urls) != Zones {
+		return nil, mismatch("there must be %d pack stores, not %d", Zones, len(urls))
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	l := make(List, len(urls))
+	var group errgroup.Group
+	for i, url := range urls {
+		l[i] = Member{Name: fmt.Sprintf("%.6x", sha256.Sum256([]byte(url))), URL: url}
+		group.Go(func() error {
+			bucket, err := s.config.Open(url)
+			if err != nil {
+				return mismatch("a pack store: %v", err)
+			}
+			defer bucket.Close()
+			name, err := nameIn(ctx, bucket, url, cluster)
+			if name != "" {
+				l[i].Name = name
+			}
+			if errors.Is(err, rollback.ErrMismatch) {
+				return err
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for i, m := range l {
+		if first := l.index(m.Name); first != i {
+			return nil, sameStore(l[first].URL, m.URL)
+		}
+	}
+	return l, nil
+}
+
+func sameStore(a, b string) error { return mismatch("%s and %s are the same store", a, b) }
+
+// vet returns a list that may become the cluster's: all its stores answer, and no two addresses
+// lead to one store, the main one included. Empty stores can be told apart only by writing to them.
+func (s *Stores) vet(ctx context.Context, cluster string, urls []string) (List, error) {
+	l, err := s.identify(ctx, cluster, urls)
+	if err != nil || len(l) == 0 {
+		return nil, err
+	}
+	key := table.PackPrefixOf(0) + rand.Text() // garbage from the start, should it stay behind
+	stores := []store.Store{s.config.Main}
+	for _, url := range urls {
+		bucket, err := s.config.Open(url)
+		if err != nil {
+			return nil, err
+		}
+		defer bucket.Close()
+		if _, err := nameIn(ctx, bucket, url, cluster); err != nil {
+			return nil, err
+		}
+		stores = append(stores, bucket)
+	}
+	for i, url := range append([]string{"--store"}, urls...) {
+		if other, err := stores[i].Get(ctx, key, 0, -1); err == nil {
+			return nil, sameStore(string(other), url)
+		} else if !errors.Is(err, store.ErrNotFound) {
+			return nil, err
+		}
+		if err := stores[i].Put(ctx, key, []byte(url)); err != nil {
+			return nil, err
+		}
+		defer stores[i].Delete(ctx, []string{key}) //nolint:errcheck // see key
+	}
+	return l, nil
+}

@@ -1,0 +1,325 @@
+package packs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// Together these leave the write path time to refuse writes within 5 s of two stores hanging.
+	lookEvery, lookTimeout = time.Second, 1500 * time.Millisecond
+	// staleEpochs is by how much a pack's epoch may lie ahead of that in which its node read the list.
+	// So however long a node is paused, the packs that it sends to a former store have a last epoch.
+	staleEpochs = 1
+)
+
+// Catalog is what pack stores need of *catalog.Client.
+type Catalog interface {
+	State(ctx context.Context) (catalog.State, error)
+	SwapPackStores(ctx context.Context, old, next []byte) (bool, error)
+}
+
+// Config says where the stores are.
+type Config struct {
+	URLs    []string // as the operator gave them: three, or none
+	Open    func(url string) (*store.S3, error)
+	Main    store.Store
+	Catalog Catalog
+	// Eager sends each pack to all three stores at once, and not to the third only when another is late.
+	Eager bool
+	Log   *slog.Logger
+}
+
+// Node is what Run needs of the node that it runs in.
+type Node struct {
+	Epoch func() table.Epoch
+	// Keeps tells whether this node does the cluster's jobs now.
+	Keeps func() bool
+	// AwaitCheckpoints returns once no table needs a pack of that epoch or an earlier one, nor ever will.
+	AwaitCheckpoints func(context.Context, table.Epoch) error
+}
+
+// Stores is one process's access to the pack stores.
+type Stores struct {
+	config Config
+	mu     sync.Mutex // is held to replace the view
+	view   atomic.Pointer[view]
+}
+
+// view is the list as of one read of the catalog, with a client for each store. It never changes.
+type view struct {
+	catalog.State
+	list  List
+	zones []*zone
+}
+
+func (v *view) standings() (s [Zones]Standing) {
+	for i, z := range v.zones {
+		s[i] = Standing{Away: z.away.Load(), Lacking: v.list[i].LackingSince != 0, Behind: z.behind.Load()}
+	}
+	return s
+}
+
+// New sends no request. Until Admit or Borrow, packs are looked for in the main store.
+func New(c Config) *Stores {
+	s := &Stores{config: c}
+	s.view.Store(&view{})
+	return s
+}
+
+// Propose returns the list for a cluster that is yet to be made.
+func (s *Stores) Propose(ctx context.Context) ([]byte, error) {
+	l, err := s.vet(ctx, "", s.config.URLs)
+	return l.Setting(), err
+}
+
+// Admit fails with rollback.ErrMismatch unless the stores that the node was given are the cluster's.
+func (s *Stores) Admit(ctx context.Context, state catalog.State) error {
+	l, err := ParseList(state.PackStores)
+	if err != nil {
+		return err
+	}
+	given, err := s.identify(ctx, state.Cluster, s.config.URLs)
+	if err != nil {
+		return err
+	}
+	if len(given) != len(l) || slices.ContainsFunc(given, func(m Member) bool { return l.index(m.Name) < 0 }) {
+		return mismatch("the cluster's pack stores are %v, and --pack-stores has %v; `turntable pack-stores` changes the cluster's", l.URLs(), given.URLs())
+	}
+	if err := s.adopt(state, given); err != nil {
+		return err
+	}
+	s.lookAtAll(ctx, s.tend)
+	return nil
+}
+
+// adopt takes the list in state. given has this process's own addresses for the stores.
+func (s *Stores) adopt(state catalog.State, given List) error {
+	l, err := ParseList(state.PackStores)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.view.Load()
+	switch {
+	case err != nil || state.Revision < old.Revision:
+		return err
+	case old.Cluster != "" && len(l) != len(old.list):
+		return errors.New("the cluster has been moved to or from pack stores; start this node again with the right --pack-stores")
+	}
+	v := &view{State: state, list: l}
+	for _, m := range l {
+		if i := old.list.index(m.Name); i >= 0 {
+			v.zones = append(v.zones, old.zones[i])
+			continue
+		}
+		if i := given.index(m.Name); i >= 0 {
+			m = given[i]
+		}
+		z := &zone{url: m.URL, idKey: idOf(state.Cluster, m.Name).Key()}
+		if z.S3, err = s.config.Open(m.URL); err != nil {
+			return err
+		}
+		z.Require(z.idKey)
+		z.away.Store(true)
+		z.reads.Store(int64(firstPatience))
+		z.writes.Store(int64(firstPatience))
+		v.zones = append(v.zones, z)
+	}
+	s.view.Store(v)
+	return nil
+}
+
+func (s *Stores) refresh(ctx context.Context) error {
+	state, err := s.config.Catalog.State(ctx)
+	if err != nil {
+		return err
+	}
+	return s.adopt(state, nil)
+}
+
+// freshFor reads the list again if it is too old for a pack. Run sees to it that it seldom is.
+func (s *Stores) freshFor(ctx context.Context, key string) error {
+	if e, ok := table.EpochOf(key); ok && strings.HasPrefix(key, table.PackPrefix) && e > s.view.Load().Epoch+staleEpochs {
+		return s.refresh(ctx)
+	}
+	return nil
+}
+
+// Away returns the addresses of the stores that are away.
+func (s *Stores) Away() (urls []string) {
+	for _, z := range s.view.Load().zones {
+		if z.away.Load() {
+			urls = append(urls, z.url)
+		}
+	}
+	return urls
+}
+
+// Ready fails if no pack could be made durable.
+func (s *Stores) Ready() error {
+	if away := s.Away(); len(away) > Zones-Copies {
+		return fmt.Errorf("%w: %v", ErrAway, away)
+	}
+	return nil
+}
+
+// Degraded counts the stores that are away or lacking. While there are any, some packs have a single copy.
+func (s *Stores) Degraded() (n int) {
+	for _, store := range s.view.Load().standings() {
+		if store.Away || store.Lacking {
+			n++
+		}
+	}
+	return n
+}
+
+// Run follows Admit, and works until ctx ends.
+func (s *Stores) Run(ctx context.Context, n Node) {
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	repeat := func(job func(v *view) error) {
+		jobs.Go(func() {
+			ticker := time.NewTicker(lookEvery)
+			defer ticker.Stop()
+			for ctx.Err() == nil {
+				_ = job(s.view.Load()) // it is tried again, and writes that fail for the same reason are louder
+				select {
+				case <-ticker.C:
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	repeat(func(v *view) error {
+		if len(v.list) == 0 && v.Epoch >= n.Epoch() {
+			return nil
+		}
+		return s.refresh(ctx)
+	})
+	repeat(func(v *view) error {
+		if !v.list.lacking() || !n.Keeps() {
+			return nil
+		}
+		return s.catchUp(ctx, v, n)
+	})
+	for i := range s.view.Load().zones {
+		var missed bool
+		repeat(func(v *view) error {
+			err := s.look(ctx, v, i, s.tend)
+			// Nothing shows whether a store has come back old, so each that comes back is taken to have.
+			if err == nil && missed && n.Keeps() {
+				err = s.noteLacking(ctx, v.list[i].Name)
+			}
+			missed = err != nil
+			return err
+		})
+	}
+}
+
+// catchUp counts the stores as whole again once the packs that they may lack are needed no more.
+// If another loss has been noted meanwhile, the list has changed and the swap is refused.
+func (s *Stores) catchUp(ctx context.Context, v *view, n Node) error {
+	if err := n.AwaitCheckpoints(ctx, v.Epoch+staleEpochs); err != nil {
+		return err
+	}
+	whole := slices.Clone(v.list)
+	for i := range whole {
+		whole[i].LackingSince = 0
+	}
+	return s.swap(ctx, v, whole)
+}
+
+// A check fails unless one of a view's stores is there and is the cluster's.
+type check func(ctx context.Context, v *view, i int) error
+
+func (s *Stores) lookAtAll(ctx context.Context, c check) {
+	var looks sync.WaitGroup
+	v := s.view.Load()
+	for i := range v.zones {
+		looks.Go(func() { _ = s.look(ctx, v, i, c) }) // Away has the outcome
+	}
+	looks.Wait()
+}
+
+func (s *Stores) look(ctx context.Context, v *view, i int, c check) error {
+	limited, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	z, err := v.zones[i], c(limited, v, i)
+	if was := z.away.Swap(err != nil); !was && err != nil && ctx.Err() == nil {
+		s.config.Log.Warn("a pack store is away", "store", z.url, "error", err)
+	} else if was && err == nil {
+		s.config.Log.Info("a pack store is there", "store", z.url)
+	}
+	return err
+}
+
+// hasID is the check that changes nothing.
+func hasID(ctx context.Context, v *view, i int) error {
+	_, err := v.zones[i].Get(ctx, v.zones[i].idKey, 0, -1)
+	return err
+}
+
+// tend is hasID, but gives an empty store its id object, once the catalog says that it lacks packs.
+func (s *Stores) tend(ctx context.Context, v *view, i int) error {
+	if err := hasID(ctx, v, i); !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	z, name := v.zones[i], v.list[i].Name
+	z.away.Store(true)
+	switch found, err := nameIn(ctx, z, z.url, v.Cluster); {
+	case err != nil || found == name: // another node was quicker
+		return err
+	case found != "":
+		return mismatch("%s leads to another of the pack stores", z.url)
+	case v.Joined: // before that there were no packs
+		s.config.Log.Warn("a pack store is empty, and will count for new packs only", "store", z.url)
+		if err := s.noteLacking(ctx, name); err != nil {
+			return err
+		}
+	}
+	if err := rollback.Leave(ctx, z, idOf(v.Cluster, name)); err != nil {
+		return err
+	}
+	// Two addresses may have come to lead to one empty store. Whichever is second sees both ids.
+	_, err := nameIn(ctx, z, z.url, v.Cluster)
+	if errors.Is(err, rollback.ErrMismatch) {
+		return errors.Join(err, z.Delete(ctx, []string{z.idKey}))
+	}
+	return err
+}
+
+func (s *Stores) noteLacking(ctx context.Context, name string) error {
+	if err := s.refresh(ctx); err != nil {
+		return err
+	}
+	v := s.view.Load()
+	l := slices.Clone(v.list)
+	if i := l.index(name); i >= 0 {
+		l[i].LackingSince = v.Revision
+	}
+	return s.swap(ctx, v, l)
+}
+
+// swap replaces the catalog's list if it is still that of v.
+func (s *Stores) swap(ctx context.Context, v *view, next List) error {
+	var old []byte
+	if v.PackStores != "" {
+		old = []byte(v.PackStores)
+	}
+	swapped, err := s.config.Catalog.SwapPackStores(ctx, old, next.Setting())
+	if err == nil && !swapped {
+		return errors.New("the list of pack stores has just changed; try again")
+	}
+	return err
+}
