@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -12,6 +14,7 @@ import (
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -19,6 +22,7 @@ import (
 // themselves, and so work with no node running.
 type backendFlags struct {
 	dir, store string
+	packStores []string
 	catalog    catalogFlags
 	secret     secretFlags
 }
@@ -27,57 +31,81 @@ func (b *backendFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&b.dir, "dir", up.DefaultDir, "the directory of a local cluster, used unless --catalog is given")
 	b.catalog.register(flags)
 	flags.StringVar(&b.store, "store", "", "the store, as the nodes are given it")
+	flags.StringSliceVar(&b.packStores, "pack-stores", nil, "the pack stores, as the nodes are given them (default: those that the catalog or the backup lists)")
 	b.secret.registerMember(flags)
 }
 
+// backends are a cluster's catalog and stores. store has the packs too, once packs has been told where they are.
+type backends struct {
+	catalog    *catalog.Client
+	store      store.Store
+	packs      *packs.Stores
+	packStores []string // as the user or cluster.json gave them
+	close      func()
+}
+
+func (b *backends) describePacks(w io.Writer) {
+	for _, line := range b.packs.Describe() {
+		fmt.Fprintln(w, line)
+	}
+}
+
 // open returns clients that the caller must close.
-func (b *backendFlags) open(ctx context.Context) (*catalog.Client, *store.S3, error) {
+func (b *backendFlags) open(ctx context.Context) (*backends, error) {
 	if b.catalog.urls == nil {
 		if err := up.CheckFormat(b.dir); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		info, err := up.FindInfo(b.dir)
 		if err != nil {
-			return nil, nil, fmt.Errorf("found no local cluster, so give --dir, or --catalog, --store and the secret: %w", err)
+			return nil, fmt.Errorf("found no local cluster, so give --dir, or --catalog, --store and the secret: %w", err)
 		}
 		return openLocal(ctx, info)
 	}
 	if b.store == "" {
-		return nil, nil, errors.New("--catalog needs --store too")
+		return nil, errors.New("--catalog needs --store too")
 	}
 	return b.connect(ctx, store.Config{URL: b.store})
 }
 
-func openLocal(ctx context.Context, info up.Info) (*catalog.Client, *store.S3, error) {
-	local := backendFlags{catalog: catalogFlags{urls: info.Catalog.Endpoints}, secret: secretFlags{secret: info.Secret}}
+func openLocal(ctx context.Context, info up.Info) (*backends, error) {
+	local := backendFlags{catalog: catalogFlags{urls: info.Catalog.Endpoints}, secret: secretFlags{secret: info.Secret}, packStores: info.URLs(up.RolePackStore)}
 	return local.connect(ctx, store.Config{URL: info.Store.Endpoint, AccessKey: info.Store.AccessKey, SecretKey: info.Store.SecretKey})
 }
 
-func (b *backendFlags) connect(ctx context.Context, config store.Config) (*catalog.Client, *store.S3, error) {
+func (b *backendFlags) connect(ctx context.Context, config store.Config) (*backends, error) {
 	trust, err := b.secret.trust()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	catalogConfig, err := b.catalog.config(trust)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	config.FallbackAccessKey, config.FallbackSecretKey = trust.StoreKeys()
 	bucket, err := store.Open(ctx, config)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	client, err := catalog.Open(catalogConfig)
 	if err != nil {
 		bucket.Close()
-		return nil, nil, err
+		return nil, err
 	}
+	stores := packs.New(packs.Config{
+		URLs: b.packStores, Main: bucket, Catalog: client, Log: slog.New(slog.DiscardHandler),
+		Open: func(url string) (*store.S3, error) {
+			other := config
+			other.URL = url
+			return store.Open(ctx, other)
+		},
+	})
+	opened := &backends{client, stores.Over(bucket), stores, b.packStores, func() { client.Close(); bucket.Close() }}
 	if err := checkFormat(ctx, client, bucket); err != nil {
-		client.Close()
-		bucket.Close()
-		return nil, nil, err
+		opened.close()
+		return nil, err
 	}
-	return client, bucket, nil
+	return opened, nil
 }
 
 // checkFormat refuses an earlier release's catalog or store. A store that does not answer is

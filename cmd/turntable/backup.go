@@ -10,23 +10,22 @@ import (
 )
 
 func backupCommand() *cobra.Command {
-	var backends backendFlags
+	var flags backendFlags
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save the catalog to a file",
-		Long: "Save the catalog to a file: tables, their recent versions, and tokens. It is safe beside writers.\n\n" +
+		Long: "Save the catalog to a file: tables, their recent versions, tokens, and the list of pack stores. It is safe beside writers.\n\n" +
 			"The rows are in the store, and are not copied.",
 		Example: "  turntable backup catalog.backup\n" +
 			"  turntable backup catalog.backup --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			catalog, bucket, err := backends.open(cmd.Context())
+			at, err := flags.open(cmd.Context())
 			if err != nil {
 				return err
 			}
-			defer catalog.Close()
-			defer bucket.Close()
-			b, err := backup.Take(cmd.Context(), catalog)
+			defer at.close()
+			b, err := backup.Take(cmd.Context(), at.catalog)
 			if err != nil {
 				return err
 			}
@@ -38,6 +37,6 @@ func backupCommand() *cobra.Command {
 			return nil
 		},
 	}
-	backends.register(cmd.Flags())
+	flags.register(cmd.Flags())
 	return cmd
 }

@@ -49,7 +49,7 @@ func rootCommand() *cobra.Command {
 		tablesCommand(), describeCommand(), historyCommand(), statusCommand())
 	group("Change a table:", alterCommands()...)
 	group("Look after it:", tokenCommand(), certsCommand(), verifyCommand(), backupCommand(), restoreCommand(),
-		finishUpgradeCommand(), benchCommand())
+		packStoresCommand(), finishUpgradeCommand(), benchCommand())
 	root.AddCommand(versionCommand())
 	return root
 }

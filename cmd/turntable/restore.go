@@ -12,17 +12,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/maintain/backup"
-	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/store/packs"
 )
 
 func restoreCommand() *cobra.Command {
 	var (
-		backends backendFlags
-		options  backup.Options
-		asJSON   bool
+		flags   backendFlags
+		options backup.Options
+		asJSON  bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore [FILE]",
@@ -32,6 +31,7 @@ func restoreCommand() *cobra.Command {
 			"Later writes are lost, and their version numbers will be used again. If a delete is among them, its\n" +
 			"rows come back, and a warning says so. Without FILE the store alone is used,\n" +
 			"which loses the tokens and any table that has had no checkpoint.\n\n" +
+			"Pack stores must all answer. Give --pack-stores if there is no FILE, or if one has been replaced or lost since.\n\n" +
 			"It names each table that it leaves out, and each lost change to a table's columns. It names each\n" +
 			"retention rule too, and turns it off until you confirm it with `turntable retain`.",
 		Example: "  turntable restore catalog.backup --dir ./turntable-data\n" +
@@ -48,22 +48,31 @@ func restoreCommand() *cobra.Command {
 					return fmt.Errorf("%s: %w", path, err)
 				}
 			}
-			open := backends.open
-			if backends.catalog.urls == nil {
-				local, err := startWithoutNodes(cmd.Context(), &backends)
+			open := flags.open
+			if flags.catalog.urls == nil {
+				local, err := startWithoutNodes(cmd.Context(), &flags)
 				if err != nil {
 					return err
 				}
 				defer local.Stop()
-				open = func(ctx context.Context) (*catalog.Client, *store.S3, error) { return openLocal(ctx, local.Info()) }
+				open = func(ctx context.Context) (*backends, error) { return openLocal(ctx, local.Info()) }
 			}
-			catalog, bucket, err := open(cmd.Context())
+			at, err := open(cmd.Context())
 			if err != nil {
 				return err
 			}
-			defer catalog.Close()
-			defer bucket.Close()
-			report, err := backup.Restore(cmd.Context(), catalog, bucket, saved, options)
+			defer at.close()
+			options.PackStores = func(ctx context.Context, cluster, setting string) ([]byte, error) {
+				known, err := packs.ParseList(setting)
+				if err != nil {
+					return nil, err
+				}
+				if at.packStores == nil {
+					at.packStores = known.URLs()
+				}
+				return at.packs.Enlist(ctx, cluster, at.packStores)
+			}
+			report, err := backup.Restore(cmd.Context(), at.catalog, at.store, saved, options)
 			if err != nil {
 				return err
 			}
@@ -73,7 +82,7 @@ func restoreCommand() *cobra.Command {
 			return printRestored(cmd.OutOrStdout(), report)
 		},
 	}
-	backends.register(cmd.Flags())
+	flags.register(cmd.Flags())
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace what the catalog holds now")
 	cmd.Flags().BoolVar(&options.KeepRetention, "keep-retention", false, "confirm the restored retention rules, which are otherwise turned off")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")

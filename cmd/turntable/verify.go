@@ -12,8 +12,8 @@ import (
 
 func verifyCommand() *cobra.Command {
 	var (
-		backends backendFlags
-		asJSON   bool
+		flags  backendFlags
+		asJSON bool
 	)
 	cmd := &cobra.Command{
 		Use:   "verify [TABLE…]",
@@ -23,14 +23,17 @@ func verifyCommand() *cobra.Command {
 		Example: "  turntable verify scans\n" +
 			"  turntable verify --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
 		RunE: func(cmd *cobra.Command, names []string) error {
-			catalog, bucket, err := backends.open(cmd.Context())
+			at, err := flags.open(cmd.Context())
 			if err != nil {
 				return err
 			}
-			defer catalog.Close()
-			defer bucket.Close()
+			defer at.close()
+			if err := at.packs.Borrow(cmd.Context()); err != nil {
+				return err
+			}
+			at.describePacks(cmd.ErrOrStderr())
 			if len(names) == 0 {
-				all, err := catalog.Tables(cmd.Context())
+				all, err := at.catalog.Tables(cmd.Context())
 				if err != nil {
 					return err
 				}
@@ -39,7 +42,7 @@ func verifyCommand() *cobra.Command {
 				}
 			}
 			damaged := 0
-			for report, err := range verify.Tables(cmd.Context(), catalog, bucket, names) {
+			for report, err := range verify.Tables(cmd.Context(), at.catalog, at.store, names) {
 				if err != nil {
 					return err
 				}
@@ -56,7 +59,7 @@ func verifyCommand() *cobra.Command {
 			return nil
 		},
 	}
-	backends.register(cmd.Flags())
+	flags.register(cmd.Flags())
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object for each table")
 	return cmd
 }

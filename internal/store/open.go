@@ -60,10 +60,10 @@ type Config struct {
 // It uses the AWS SDK's signer and credential chain over plain net/http. The SDK's own S3
 // client costs twice the CPU for each request: see journal/1-store-client.md.
 type S3 struct {
-	endpoint       url.URL // scheme and host
-	host, root     string  // of requests: the bucket is named in one or the other
-	bucket, prefix string
-	region         string
+	endpoint        url.URL // scheme and host
+	host, root      string  // of requests: the bucket is named in one or the other
+	bucket, prefix  string
+	region, service string // that requests are signed for
 
 	keys, fallback aws.CredentialsProvider
 	fallenBack     atomic.Bool
@@ -91,6 +91,7 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 	}
 	s := &S3{
 		region:      cmp.Or(c.Region, chain.Region, DefaultRegion),
+		service:     "s3",
 		keys:        chain.Credentials,
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		transport:   newTransport(c.LocalIP),
@@ -113,6 +114,9 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		s.fallback = credentials.NewStaticCredentialsProvider(c.FallbackAccessKey, c.FallbackSecretKey, "")
 		// The metadata service is the chain's last resort, and off EC2 asking it takes seconds.
 		s.fallenBack.Store(aws.IsCredentialsProvider(s.keys, (*ec2rolecreds.Provider)(nil)))
+	}
+	if u.Scheme == "s3" && isDirectoryBucket(s.bucket) {
+		return s, s.signInToDirectoryBucket(ctx, chain)
 	}
 	return s, nil
 }

@@ -204,6 +204,9 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack
 	if required := s.required.Load(); required != nil && r.method == http.MethodPut && r.key != required.key {
 		header[RequiresHeader] = required.header
 	}
+	if s.service != "s3" {
+		header[sessionHeader], keys.SessionToken = []string{keys.SessionToken}, ""
+	}
 	header["X-Amz-Content-Sha256"] = []string{payloadHash}
 	req := (&http.Request{
 		Method: r.method, Header: header, ContentLength: int64(len(r.body)),
@@ -212,7 +215,7 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack
 			Path: path, RawPath: httpbinding.EscapePath(path, false), RawQuery: r.query,
 		},
 	}).WithContext(ctx)
-	return req, s.signer.SignHTTP(ctx, keys, req, payloadHash, "s3", s.region, time.Now())
+	return req, s.signer.SignHTTP(ctx, keys, req, payloadHash, s.service, s.region, time.Now())
 }
 
 func readRefusal(resp *http.Response) error {

@@ -54,7 +54,7 @@ func NeedFirewall(specs []Spec) bool {
 func Help() string {
 	var lines []string
 	for _, k := range kinds {
-		lines = append(lines, fmt.Sprintf("  %-16s %s", k.name, k.help))
+		lines = append(lines, fmt.Sprintf("  %-17s %s", k.name, k.help))
 	}
 	return strings.Join(lines, "\n")
 }

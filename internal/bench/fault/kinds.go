@@ -3,6 +3,8 @@ package fault
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -40,6 +42,12 @@ var kinds = []kind{
 	{name: "pause-catalog", help: "freeze the whole catalog; stalls count from when it wakes", do: outage(up.RoleCatalog, (*strike).pause)},
 	{name: "pause-store", help: "freeze the store; likewise", do: outage(up.RoleStore, (*strike).pause)},
 	{name: "kill-store", help: "kill -9 the store, and start it again afterwards; likewise", do: outage(up.RoleStore, (*strike).kill)},
+	{name: "kill-pack-store", help: "kill -9 a pack store, and start it again afterwards", do: onPackStores(1, (*strike).kill)},
+	{name: "pause-pack-store", help: "freeze a pack store", do: onPackStores(1, (*strike).pause)},
+	{name: "slow-pack-store", help: "start a pack store again with a latency of 300 ms, and afterwards without", do: onPackStores(1, (*strike).slow)},
+	{name: "empty-pack-store", help: "kill -9 a pack store, and start it again afterwards with no data", do: onPackStores(1, (*strike).empty)},
+	{name: "kill-pack-stores", help: "kill -9 two pack stores; stalls count from their return", do: onPackStores(2, (*strike).kill)},
+	{name: "pause-pack-stores", help: "freeze two pack stores; likewise", do: onPackStores(2, (*strike).pause)},
 	{name: "blip-catalog", help: "freeze the whole catalog for 1.5 s; likewise", do: outage(up.RoleCatalog, (*strike).pause), length: blip},
 
 	{name: "cut-node", help: "cut a node off from its peers", do: cutOff(one), firewall: true},
@@ -89,6 +97,32 @@ func outage(role string, how func(*strike, []string) error) action {
 	}
 }
 
+// onPackStores strikes count of them, and begins with the next one each time.
+func onPackStores(count int, how func(*strike, []string) error) action {
+	return func(_ context.Context, s *strike, _ []string) error {
+		stores := s.parts(up.RolePackStore)
+		if stores == nil {
+			return errors.New("that fault needs --pack-stores 3")
+		}
+		err := how(s, slices.Repeat(stores, 2)[len(s.log)%len(stores):][:count])
+		s.Victims, s.Outage = nil, count > 1
+		return err
+	}
+}
+
+func (s *strike) slow(stores []string) error {
+	restart := func(args ...string) func(string) error {
+		return func(name string) error { return errors.Join(s.cluster.Kill(name), s.cluster.Restart(name, args...)) }
+	}
+	return s.stop(stores, restart("--store-profile=", "--latency=300ms"), restart())
+}
+
+func (s *strike) empty(stores []string) error {
+	return s.stop(stores, s.cluster.Kill, func(name string) error {
+		return errors.Join(os.RemoveAll(filepath.Join(s.cluster.Config().Dir, name)), s.start(name))
+	})
+}
+
 // successive strikes each holder as soon as it is seen to have made a version.
 func successive(how func(*strike, []string) error) action {
 	return func(ctx context.Context, s *strike, nodes []string) (err error) {
@@ -128,8 +162,8 @@ func (s *strike) cut(add func(*firewall)) error {
 	return f.apply()
 }
 
-func (s *strike) parts(role string) (names []string) {
-	for _, p := range s.cluster.Info().Role(role) {
+func (s *strike) parts(roles ...string) (names []string) {
+	for _, p := range s.cluster.Info().Role(roles...) {
 		names = append(names, p.Name)
 	}
 	return names
@@ -183,7 +217,7 @@ func cutFrom(role string) action {
 
 func cutAll(_ context.Context, s *strike, nodes []string) error {
 	s.Victims, s.CutOff = nodes[:1], true
-	return s.sever(nodes[:1], slices.Concat(nodes[1:], s.parts(up.RoleCatalog), s.parts(up.RoleStore)))
+	return s.sever(nodes[:1], slices.Concat(nodes[1:], s.parts(up.RoleCatalog, up.RoleStore, up.RolePackStore)))
 }
 
 func spoil(percent int, verdict string) action {

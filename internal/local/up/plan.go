@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net"
 	"os"
@@ -89,12 +90,13 @@ func (c *Config) setDefaults() (err error) {
 		}
 	}
 	c.Nodes, c.CatalogMembers = cmp.Or(c.Nodes, 3), cmp.Or(c.CatalogMembers, existing, 1)
-	for i := range packs.Zones {
-		if _, err := os.Stat(filepath.Join(c.Dir, partName(RolePackStore, i))); err == nil {
-			c.PackStores = cmp.Or(c.PackStores, packs.Zones)
-		}
+	packDirs, _ := fs.Glob(os.DirFS(c.Dir), RolePackStore+"-*") // the pattern is well formed
+	if packDirs != nil {
+		c.PackStores = cmp.Or(c.PackStores, packs.Zones)
 	}
 	switch {
+	case c.PackStores != 0 && existing != 0 && packDirs == nil:
+		return fmt.Errorf("%s was made without --pack-stores, which cannot be changed", c.Dir)
 	case c.PackStores != 0 && c.PackStores != packs.Zones:
 		return errors.New("--pack-stores must be 3")
 	case c.Nodes < 1 || c.Nodes > MaxNodes:

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,9 @@ type Options struct {
 	// KeepRetention leaves retention rules on. Otherwise they are turned off, since a rule that was
 	// lifted in a lost version would take rows as soon as a node starts.
 	KeepRetention bool
+	// PackStores, if set, makes the store lead to the cluster's packs. It is given the last known
+	// table.PackStoresSetting, and returns the one that the catalog is to have.
+	PackStores func(ctx context.Context, cluster, known string) ([]byte, error)
 }
 
 // Restore fills the catalog from b and the store. With b nil it uses the store alone, and
@@ -81,10 +85,22 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	case !o.Overwrite:
 		return nil, errors.New("the catalog is not empty: take a backup of it, and then pass --overwrite")
 	default:
-		if err := checkNoNodeRuns(ctx, c); err != nil {
+		if err := CheckNoNodeRuns(ctx, c); err != nil {
 			return nil, err
 		}
 	}
+
+	settings := map[string][]byte{}
+	maps.Copy(settings, b.Settings)
+	if o.PackStores != nil {
+		known := cmp.Or(state.PackStores, string(settings[table.PackStoresSetting]))
+		if settings[table.PackStoresSetting], err = o.PackStores(ctx, b.Cluster, known); err != nil {
+			return nil, err
+		}
+	}
+	maps.DeleteFunc(settings, func(key string, value []byte) bool {
+		return value == nil && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
+	})
 
 	epoch, err := unusedEpoch(ctx, s, b, table.Position{Epoch: max(state.Epoch, last.Epoch)})
 	if err != nil {
@@ -93,10 +109,8 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	first := table.Incarnation(epoch) * incarnationsPerEpoch
 	contents := catalog.Contents{
 		Cluster: b.Cluster, Epoch: epoch, View: member.View{ID: uint64(first), Issued: first, Format: report.Format},
-		Settings: map[string][]byte{},
+		Settings: settings,
 	}
-	maps.Copy(contents.Settings, b.Settings)
-	maps.DeleteFunc(contents.Settings, func(key string, _ []byte) bool { return strings.HasPrefix(key, publicationSettings) })
 	// A new table with a used id would take over what the store still holds under it.
 	lastID := max(b.LastTable, state.LastTable)
 	for _, m := range markers {
@@ -128,7 +142,8 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	return report, c.Overwrite(ctx, contents)
 }
 
-func checkNoNodeRuns(ctx context.Context, c *catalog.Client) error {
+// CheckNoNodeRuns fails if a node answers.
+func CheckNoNodeRuns(ctx context.Context, c *catalog.Client) error {
 	runs, err := c.AnyNodeRuns(ctx, quietFor)
 	if runs {
 		return errors.New("nodes are using this catalog: stop them all first")

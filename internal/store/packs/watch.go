@@ -1,6 +1,7 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -311,13 +312,17 @@ func (s *Stores) noteLacking(ctx context.Context, name string) error {
 	return s.swap(ctx, v, l)
 }
 
-// swap replaces the catalog's list if it is still that of v.
+// swap replaces the catalog's list if it is still that of v, and reads it again.
 func (s *Stores) swap(ctx context.Context, v *view, next List) error {
+	return cmp.Or(s.swapSetting(ctx, v, next.Setting()), s.refresh(ctx))
+}
+
+func (s *Stores) swapSetting(ctx context.Context, v *view, next []byte) error {
 	var old []byte
 	if v.PackStores != "" {
 		old = []byte(v.PackStores)
 	}
-	swapped, err := s.config.Catalog.SwapPackStores(ctx, old, next.Setting())
+	swapped, err := s.config.Catalog.SwapPackStores(ctx, old, next)
 	if err == nil && !swapped {
 		return errors.New("the list of pack stores has just changed; try again")
 	}
