@@ -73,3 +73,11 @@ groups:
         annotations:
           summary: The cluster's epoch is not advancing.
           description: Garbage collection waits for epochs, so nothing is being deleted from the store.
+
+      - alert: TurntablePackStoreAway
+        expr: max by (job) (turntable_pack_stores_degraded) > 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: A pack store is away, and writes will stop if a second one goes.
+          description: Run `turntable pack-stores` to see which. Bring it back, or replace it.

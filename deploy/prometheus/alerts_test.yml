@@ -25,6 +25,7 @@ tests:
       - {series: 'up{job="turntable",instance="dead"}', values: 0x90}
       - {series: 'turntable_ready{job="turntable",instance="a"}', values: 0x90}
       - {series: 'turntable_epoch{job="turntable",instance="a"}', values: 7x90}
+      - {series: 'turntable_pack_stores_degraded{job="turntable",instance="a"}', values: 1x90}
       - {series: 'turntable_writes_total{job="turntable",instance="a"}', values: 0+6000x90}
       - {series: 'turntable_checkpoints_total{job="turntable",instance="a"}', values: 3x90}
       - {series: 'turntable_evictions_total{job="turntable",instance="a"}', values: 0+1x90}
@@ -34,7 +35,7 @@ tests:
       - {series: 'turntable_write_stage_seconds_bucket{job="turntable",instance="a",stage="total",le="2"}', values: 0+6000x90}
       - {series: 'turntable_write_stage_seconds_bucket{job="turntable",instance="a",stage="total",le="+Inf"}', values: 0+6000x90}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 90m, exp_samples: [{labels: "{}", value: 9}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 90m, exp_samples: [{labels: "{}", value: 10}]}
       - {expr: 'count(ALERTS{alertname="TurntableNodeNotReady"})', eval_time: 90m, exp_samples: [{labels: "{}", value: 2}]}
 
   - name: with every node dead there is no turntable_ready, and still a page

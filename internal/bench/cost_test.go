@@ -94,3 +94,12 @@ func TestOnlyTheRightReceiptIsUsual(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBillForPackStores(t *testing.T) {
+	r := oneSecond()
+	r.Counters["pack_puts"], r.Counters["pack_gets"], r.Counters["pack_bytes"] = 250, 100, 10e6
+	// To the 2695 above come 732 for the PUTs, 8 for the GETs and 91 for the bytes.
+	if summary := r.Summary().String(); !strings.Contains(summary, "usd_per_month=3526 ") {
+		t.Error(summary)
+	}
+}

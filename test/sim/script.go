@@ -83,6 +83,8 @@ func (a *words) direct(verb string) bool {
 		a.Mode, a.turnLength = commit.Mode(a.word()), a.duration()
 	case "tables":
 		a.addTables()
+	case "pack-stores":
+		a.usePackStores()
 	case "budget":
 		a.budget = float64(a.number())
 	case "tail":
@@ -260,6 +262,8 @@ func (a *words) disturb(verb string) {
 				h.hung, h.swapsHang = h.hung || !onlySwaps, true
 			}
 		}
+	case "hang-pack-stores":
+		a.hangPackStores()
 	case "stutter":
 		a.need("catalog")
 		a.catalog.standstill = a.duration()
@@ -358,6 +362,7 @@ func (w *world) heal() {
 	w.network.cuts, w.network.weather = nil, weather{}
 	w.catalog.lostReplies, w.catalog.late, w.catalog.lostViews = 0, 0, 0
 	w.store.failures, w.store.slow = 0, 0
+	w.store.packs.heal()
 	w.catalog.lateReplies, w.catalog.extra, w.catalog.period = 0, 0, 0
 	w.catalog.release()
 	w.store.release()

@@ -25,6 +25,8 @@ type store struct {
 	latency        time.Duration
 	failures, slow float64 // chances
 
+	packs *packStores // if there are any
+
 	objects     map[string]*object
 	uncollected []*object
 	manifests   map[string]*manifest
@@ -102,19 +104,26 @@ func (s *store) put(p *process, epoch table.Epoch, body []byte, done func(key st
 	s.objects[o.key], s.uncollected = o, append(s.uncollected, o)
 	p.requests++
 	s.watch.onPut()
-	delay, ok := s.draw(p, uploadTimeout)
-	var end func()
+	var (
+		ok, durable bool
+		end         func()
+	)
 	end = func() {
 		if o.held {
 			s.held = append(s.held, func() { o.held = false; end() })
 			return
 		}
 		key := ""
-		if o.durable = ok || !p.host.noStore && s.chance(0.5); ok || s.Bug == HopefulPut {
+		if o.durable = durable || s.packs == nil && (ok || !p.host.noStore && s.chance(0.5)); ok || s.Bug == HopefulPut {
 			key = o.key
 		}
 		p.do(func() { done(key) })
 	}
+	if s.packs != nil {
+		s.packs.put(p, o.key, func(decided, taken bool) { ok, durable = decided, taken; end() })
+		return o
+	}
+	delay, ok := s.draw(p, uploadTimeout)
 	s.after(delay, end)
 	return o
 }
@@ -130,7 +139,7 @@ func (s *store) probe(p *process, e machine.Probe) {
 	if e.Write {
 		s.put(p, e.Epoch, nil, func(key string) { done(key != "") })
 	} else {
-		s.call(p, lookTimeout, done)
+		s.call(p, lookTimeout, func(ok bool) { done(ok && !s.packs.out()) })
 	}
 }
 

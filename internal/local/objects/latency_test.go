@@ -52,3 +52,16 @@ func TestAStoreWithTheS3ProfileDelaysItsRequests(t *testing.T) {
 		t.Error("an unknown profile, or a profile with a latency, was accepted")
 	}
 }
+
+func TestTheExpressProfile(t *testing.T) {
+	for method, want := range map[string][2]float64{http.MethodPut: {17, 24.1}, http.MethodGet: {4, 10.1}} {
+		draws := make([]float64, 200_000)
+		for i := range draws {
+			draws[i] = drawExpressLatency(method, 1<<20, 0).Seconds() * 1000
+		}
+		slices.Sort(draws)
+		if p50, p99 := draws[len(draws)/2], draws[len(draws)*99/100]; math.Abs(p50/want[0]-1) > 0.02 || math.Abs(p99/want[1]-1) > 0.04 {
+			t.Errorf("%s: p50 is %.1f and p99 %.1f", method, p50, p99)
+		}
+	}
+}

@@ -135,7 +135,8 @@ func (s *Stores) vet(ctx context.Context, cluster string, urls []string) (List, 
 	if err != nil || len(l) == 0 {
 		return nil, err
 	}
-	key := table.PackPrefixOf(0) + rand.Text() // garbage from the start, should it stay behind
+	// With the lowest position it is garbage, should it stay behind, and no evidence against the catalog.
+	key := table.PackPrefix + table.Position{}.String() + "-" + rand.Text()
 	stores := []store.Store{s.config.Main}
 	for _, url := range urls {
 		bucket, err := s.config.Open(url)

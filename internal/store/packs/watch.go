@@ -64,6 +64,9 @@ type view struct {
 	catalog.State
 	list  List
 	zones []*zone
+	// current ends when the list changes.
+	current context.Context
+	outdate context.CancelFunc
 }
 
 func (v *view) standings() (s [Zones]Standing) {
@@ -76,7 +79,9 @@ func (v *view) standings() (s [Zones]Standing) {
 // New sends no request. Until Admit or Borrow, packs are looked for in the main store.
 func New(c Config) *Stores {
 	s := &Stores{config: c}
-	s.view.Store(&view{})
+	v := &view{}
+	v.current, v.outdate = context.WithCancel(context.Background())
+	s.view.Store(v)
 	return s
 }
 
@@ -95,6 +100,11 @@ func (s *Stores) Admit(ctx context.Context, state catalog.State) error {
 	given, err := s.identify(ctx, state.Cluster, s.config.URLs)
 	if err != nil {
 		return err
+	}
+	for i, m := range given { // a store that is empty or silent may have had another address at first
+		if at := slices.Index(l.URLs(), m.URL); at >= 0 && l.index(m.Name) < 0 && given.index(l[at].Name) < 0 {
+			given[i].Name = l[at].Name
+		}
 	}
 	if len(given) != len(l) || slices.ContainsFunc(given, func(m Member) bool { return l.index(m.Name) < 0 }) {
 		return mismatch("the cluster's pack stores are %v, and --pack-stores has %v; `turntable pack-stores` changes the cluster's", l.URLs(), given.URLs())
@@ -118,7 +128,7 @@ func (s *Stores) adopt(state catalog.State, given List) error {
 	case old.Cluster != "" && len(l) != len(old.list):
 		return errors.New("the cluster has been moved to or from pack stores; start this node again with the right --pack-stores")
 	}
-	v := &view{State: state, list: l}
+	v := &view{State: state, list: l, current: old.current, outdate: old.outdate}
 	for _, m := range l {
 		if i := old.list.index(m.Name); i >= 0 {
 			v.zones = append(v.zones, old.zones[i])
@@ -136,6 +146,10 @@ func (s *Stores) adopt(state catalog.State, given List) error {
 		z.reads.Store(int64(firstPatience))
 		z.writes.Store(int64(firstPatience))
 		v.zones = append(v.zones, z)
+	}
+	if v.PackStores != old.PackStores {
+		defer old.outdate()
+		v.current, v.outdate = context.WithCancel(context.Background())
 	}
 	s.view.Store(v)
 	return nil
@@ -229,9 +243,12 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 }
 
 // catchUp counts the stores as whole again once the packs that they may lack are needed no more.
-// If another loss has been noted meanwhile, the list has changed and the swap is refused.
+// If another loss has been noted meanwhile, the list has changed, and this fails.
 func (s *Stores) catchUp(ctx context.Context, v *view, n Node) error {
-	if err := n.AwaitCheckpoints(ctx, v.Epoch+staleEpochs); err != nil {
+	wait, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(v.current, cancel)()
+	if err := n.AwaitCheckpoints(wait, v.Epoch+staleEpochs); err != nil {
 		return err
 	}
 	whole := slices.Clone(v.list)

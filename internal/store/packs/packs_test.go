@@ -1,0 +1,205 @@
+package packs_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/store/packs"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/test/cluster"
+)
+
+// front stands before one store.
+type front struct {
+	target           atomic.Pointer[url.URL]
+	hangs            atomic.Bool
+	open, puts, gets atomic.Int64
+}
+
+func (f *front) lead(to string) {
+	u, _ := url.Parse(to)
+	f.target.Store(u)
+}
+
+func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if strings.Contains(r.URL.Path, table.PackPrefix) {
+		map[bool]*atomic.Int64{true: &f.puts, false: &f.gets}[r.Method == http.MethodPut].Add(1)
+	}
+	if f.hangs.Load() {
+		f.open.Add(1)
+		defer f.open.Add(-1)
+		_, _ = httputil.DumpRequest(r, true) // a server notices a hang-up only once it has read the body
+		<-r.Context().Done()
+		return
+	}
+	httputil.NewSingleHostReverseProxy(f.target.Load()).ServeHTTP(w, r)
+}
+
+type fixedCatalog struct{ state catalog.State }
+
+func (c *fixedCatalog) State(context.Context) (catalog.State, error) { return c.state, nil }
+
+func (*fixedCatalog) SwapPackStores(context.Context, []byte, []byte) (bool, error) {
+	return false, errors.New("the list is fixed")
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// evidence fails the test if a starting node could take a key for a sign that the catalog has been rewound.
+type evidence struct {
+	store.Memory
+	t *testing.T
+}
+
+func (e *evidence) Put(ctx context.Context, key string, body []byte) error {
+	if !strings.HasPrefix(key, table.PackPrefix+table.Position{}.String()) {
+		e.t.Errorf("%s was put into the main store", key)
+	}
+	return e.Memory.Put(ctx, key, body)
+}
+
+func start(t *testing.T, eager bool) (store.Store, *[packs.Zones]front) {
+	fronts, fixed := new([packs.Zones]front), new(fixedCatalog)
+	config := packs.Config{
+		Main: &evidence{t: t}, Catalog: fixed, Eager: eager, Log: slog.Default(),
+		Open: func(url string) (*store.S3, error) { return objectstest.Client(t, url, objectstest.Keys), nil },
+	}
+	for i := range fronts {
+		fronts[i].lead(objectstest.Start(t))
+		server := httptest.NewServer(&fronts[i])
+		t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+		config.URLs = append(config.URLs, server.URL)
+	}
+	s := packs.New(config)
+	list, err := s.Propose(t.Context())
+	check(t, err)
+	fixed.state = catalog.State{Cluster: "ours", PackStores: string(list)}
+	check(t, s.Admit(t.Context(), fixed.state))
+	for i := range fronts {
+		fronts[i].puts.Store(0)
+		fronts[i].gets.Store(0)
+	}
+	return s.Over(config.Main), fronts
+}
+
+func key(i int) string { return fmt.Sprintf("%s%04d", table.PackPrefixOf(1), i) }
+
+func TestPacksAreSpreadAndReadWhereTheyWereWritten(t *testing.T) {
+	const n = 300
+	s, fronts := start(t, false)
+	for i := range n {
+		check(t, s.Put(t.Context(), key(i), []byte("rows")))
+	}
+	var listed []string
+	for o, err := range s.List(t.Context(), table.PackPrefix, key(9)) {
+		check(t, err)
+		listed = append(listed, o.Key)
+		_, err = s.Get(t.Context(), o.Key, 0, -1)
+		check(t, err)
+	}
+	if len(listed) != n-10 || !slices.IsSorted(listed) {
+		t.Errorf("listed %v", listed)
+	}
+	for i := range fronts {
+		// A third of the packs each is first for, and two thirds it gets. The rest is for late requests.
+		if puts, gets := fronts[i].puts.Load(), fronts[i].gets.Load(); puts < n/3 || puts >= n || gets > n/2 {
+			t.Errorf("store %d had %d PUTs and %d GETs", i, puts, gets)
+		}
+	}
+	check(t, s.Delete(t.Context(), listed))
+	if _, err := s.Get(t.Context(), listed[0], 0, -1); !errors.Is(err, store.ErrNotFound) {
+		t.Errorf("a deleted pack gave %v", err)
+	}
+}
+
+// No look runs here, so the store is never found away, as one that hangs only its PUTs would not be.
+func TestRequestsDoNotPileUpAtAStoreThatHangs(t *testing.T) {
+	for _, eager := range []bool{false, true} {
+		s, fronts := start(t, eager)
+		fronts[0].hangs.Store(true)
+		done := make(chan error)
+		for i := range 100 {
+			go func() { done <- s.Put(t.Context(), key(i), []byte("rows")) }()
+		}
+		for range 100 {
+			check(t, <-done)
+		}
+		for i := range 100 {
+			check(t, s.Put(t.Context(), key(100+i), []byte("rows")))
+			if i == 0 { // sooner than the requests' own time limit would end them
+				cluster.Eventually(t, time.Second, func() error {
+					return map[bool]error{true: errors.New("requests have piled up")}[fronts[0].open.Load() > 16]
+				})
+			}
+		}
+		if puts := fronts[0].puts.Load(); puts > 180 {
+			t.Errorf("eager %v: %d of 200 packs were sent to the store that hangs", eager, puts)
+		}
+	}
+}
+
+func TestAnotherClustersPacksAreNotListed(t *testing.T) {
+	s, fronts := start(t, false)
+	theirs := objectstest.Start(t)
+	check(t, objectstest.Client(t, theirs, objectstest.Keys).Put(t.Context(), key(1), nil))
+	fronts[1].lead(theirs)
+	for o, err := range s.List(t.Context(), table.PackPrefix, "") {
+		t.Errorf("listed %v, %v", o, err)
+	}
+}
+
+func TestWhatTheStoresAnswersProve(t *testing.T) {
+	const ok, failed, absent = packs.Succeeded, packs.Failed, packs.Absent
+	type (
+		stores  = [packs.Zones]packs.Standing
+		answers = [packs.Zones]packs.Answer
+	)
+	for _, c := range []struct {
+		start   func(string, stores) *packs.Quorum
+		stores  stores
+		answers answers
+		want    packs.Answer
+	}{
+		{packs.Write, stores{}, answers{ok, failed, ok}, ok},
+		{packs.Write, stores{}, answers{ok, failed, failed}, failed},
+		{packs.Write, stores{{Away: true}}, answers{ok, ok, failed}, failed},
+		{packs.Write, stores{{Lacking: true}}, answers{ok, ok, failed}, ok},
+		{packs.Read, stores{{Away: true}}, answers{ok, absent, absent}, ok},
+		{packs.Read, stores{}, answers{absent, failed, failed}, failed},
+		{packs.Read, stores{}, answers{absent, absent, failed}, absent},
+		{packs.Read, stores{{Lacking: true}}, answers{absent, absent, failed}, failed},
+		{packs.Read, stores{{Away: true}}, answers{absent, absent, failed}, failed},
+		{packs.Read, stores{{Lacking: true}, {Lacking: true}}, answers{absent, absent, absent}, absent},
+	} {
+		for k := range 12 { // every order
+			q := c.start(key(k), c.stores)
+			got, decided := q.Outcome()
+			for ; !decided; got, decided = q.Outcome() {
+				i, _ := q.Next()
+				q.Answered(i, c.answers[i])
+			}
+			if got != c.want {
+				t.Errorf("%v answering %v gave %v, want %v", c.stores, c.answers, got, c.want)
+			}
+		}
+	}
+}
