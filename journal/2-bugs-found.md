@@ -112,6 +112,7 @@
 
 | bug | layer that found it | fix |
 | --- | --- | --- |
+| The scratch object that tells new pack stores apart could be read as a pack of a later revision, so a second starting node refused the catalog. | real processes: `TestPackStoresEmptiedOneAfterAnother` | It is named for position zero. Every test in `store/packs` that starts stores checks that. |
 | `delete --where` read `<>`, `=>` and quotes as part of the value, and deleted rows that were meant to stay. So did `and`, `null` and an empty value. | an independent check | A filter is read as in SQL or refused, and the prompt shows it. `TestAFilterIsReadAsSQLWouldOrRefused`, `TestTheCommandDeletesWhatSQLWould` |
 | A repeated delete emptied the table that had taken the name, and the command could count one table and delete from another. A retried retention rule could land on that table too. | an independent check; the rule by reading | Deletes obey `Turntable-Generation`, and the clients send it. `test/removal/generation_test.go`, `test_a_retry_spares_the_table_that_took_the_name` |
 | A restore turned a lifted retention rule back on, and undid changes to columns, without a word. | an independent check | Rules are off until confirmed, and lost changes are named. `TestARestoreLeavesRetentionOffAndNamesWhatItUndoes`, `TestARuleThatARestoreTurnedOffStaysOff` |

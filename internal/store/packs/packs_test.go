@@ -17,16 +17,17 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
-// front stands before one store.
+// front stands before one store, and may take PUTs without regard to store.RequiresHeader, as any but the bundled one does.
 type front struct {
 	target           atomic.Pointer[url.URL]
-	hangs            atomic.Bool
+	hangs, takesAll  atomic.Bool
 	open, puts, gets atomic.Int64
 }
 
@@ -44,6 +45,9 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		defer f.open.Add(-1)
 		_, _ = httputil.DumpRequest(r, true) // a server notices a hang-up only once it has read the body
 		<-r.Context().Done()
+		return
+	}
+	if r.Method == http.MethodPut && f.takesAll.Load() {
 		return
 	}
 	httputil.NewSingleHostReverseProxy(f.target.Load()).ServeHTTP(w, r)
@@ -77,7 +81,7 @@ func (e *evidence) Put(ctx context.Context, key string, body []byte) error {
 	return e.Memory.Put(ctx, key, body)
 }
 
-func start(t *testing.T, eager bool) (store.Store, *[packs.Zones]front) {
+func start(t *testing.T, eager bool) (store.Store, *[packs.Zones]front, *packs.Stores) {
 	fronts, fixed := new([packs.Zones]front), new(fixedCatalog)
 	config := packs.Config{
 		Main: &evidence{t: t}, Catalog: fixed, Eager: eager, Log: slog.Default(),
@@ -98,14 +102,14 @@ func start(t *testing.T, eager bool) (store.Store, *[packs.Zones]front) {
 		fronts[i].puts.Store(0)
 		fronts[i].gets.Store(0)
 	}
-	return s.Over(config.Main), fronts
+	return s.Over(config.Main), fronts, s
 }
 
 func key(i int) string { return fmt.Sprintf("%s%04d", table.PackPrefixOf(1), i) }
 
 func TestPacksAreSpreadAndReadWhereTheyWereWritten(t *testing.T) {
 	const n = 300
-	s, fronts := start(t, false)
+	s, fronts, _ := start(t, false)
 	for i := range n {
 		check(t, s.Put(t.Context(), key(i), []byte("rows")))
 	}
@@ -134,7 +138,7 @@ func TestPacksAreSpreadAndReadWhereTheyWereWritten(t *testing.T) {
 // No look runs here, so the store is never found away, as one that hangs only its PUTs would not be.
 func TestRequestsDoNotPileUpAtAStoreThatHangs(t *testing.T) {
 	for _, eager := range []bool{false, true} {
-		s, fronts := start(t, eager)
+		s, fronts, _ := start(t, eager)
 		fronts[0].hangs.Store(true)
 		done := make(chan error)
 		for i := range 100 {
@@ -157,13 +161,26 @@ func TestRequestsDoNotPileUpAtAStoreThatHangs(t *testing.T) {
 	}
 }
 
-func TestAnotherClustersPacksAreNotListed(t *testing.T) {
-	s, fronts := start(t, false)
+func TestAnotherClustersStoreIsNeitherListedNorCounted(t *testing.T) {
+	s, fronts, stores := start(t, false)
 	theirs := objectstest.Start(t)
 	check(t, objectstest.Client(t, theirs, objectstest.Keys).Put(t.Context(), key(1), nil))
+	check(t, rollback.Leave(t.Context(), objectstest.Client(t, theirs, objectstest.Keys), rollback.Marker{Cluster: "theirs"}))
 	fronts[1].lead(theirs)
+	fronts[1].takesAll.Store(true)
 	for o, err := range s.List(t.Context(), table.PackPrefix, "") {
 		t.Errorf("listed %v, %v", o, err)
+	}
+
+	stopped := make(chan struct{})
+	t.Cleanup(func() { <-stopped })
+	go func() { stores.Run(t.Context(), packs.Node{}); close(stopped) }()
+	cluster.Eventually(t, time.Minute, func() error {
+		return map[bool]error{true: errors.New("it is not away")}[stores.Degraded() == 0]
+	})
+	fronts[2].lead("http://127.0.0.1:1")
+	if s.Put(t.Context(), key(2), nil) == nil {
+		t.Error("it counted as one of two copies")
 	}
 }
 
