@@ -17,7 +17,8 @@ A single estimate for all, as hedged reads have, would be pulled up by the one s
 That store needs no state of its own either: stores are sorted by how many of their requests are still running after the outcome was decided, and it is tried again when those end.
 At most 16 such requests are left to finish, since cancelling one costs its connection.
 
-The first run at 1× on three nodes sent 522 PUT-priced requests a second to the pack stores for 250 packs, or 2.09 a pack.
+In single runs of 15 s on a busy machine, at 1× on three nodes and 250 packs a second, a late third cost 521 requests a second for a p99 of 55 ms, and
+three at once 750 for 45 ms. With 48 nodes, killing, freezing and slowing one store held writers for at most 92, 60 and 99 ms.
 
 ## Knowing a store
 
