@@ -18,6 +18,8 @@ type Event interface{ event() }
 type (
 	// Tick comes every member.TickInterval.
 	Tick struct{}
+	// Wake comes at the time that Machine.Next returned.
+	Wake struct{}
 	// Submit asks for durable writes, or changes, to be committed. Each gets one Result.
 	// Their serial numbers must rise, from one Submit to the next as well.
 	Submit struct{ Entries []Entry }
@@ -70,6 +72,7 @@ type (
 )
 
 func (Tick) event()           {}
+func (Wake) event()           {}
 func (Submit) event()         {}
 func (Received) event()       {}
 func (ViewChanged) event()    {}

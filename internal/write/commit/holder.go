@@ -9,12 +9,19 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+// The writes of one pack reach the holder from many origins within a millisecond or so. Were the first to
+// start a swap, all the others would wait for that swap before their own. So the first waits for the
+// others, for one part in gatherShare of the time that a swap takes.
+const gatherShare = 8
+
 // holder is what a group keeps from one swap to the next.
 type holder struct {
 	// flight is the one swap that has had no definite answer yet, or nil.
 	flight *flight
 	// landed is the swap that has landed in this step, if it is small enough to pass on with the turn.
 	landed *table.Swap
+	// swapTime is how long the quicker swaps take. gathered, unless it is 0, is when the next may go.
+	swapTime, gathered time.Duration
 	// badView is a view in which a swap was refused because a newer one exists.
 	badView uint64
 	// namingDue says that the next draft is for a change of a name. Two are never in a row while anything else waits.
@@ -52,6 +59,7 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 		// Most of the work of judging it can be done now, while the previous swap is in flight.
 		t.index.ruleOut(e.Write.Name, &w.own)
 		repeated = !g.queue.add(w) || repeated
+		g.gathered = cmp.Or(g.gathered, g.now+g.swapTime/gatherShare)
 	}
 	// These would wait as long on any other node. An answer keeps their origin from taking the turn for them.
 	serving := g.turns.holding() && g.membership == active && g.roles.fit(g.Self) && g.catalogWait() < member.StuckAfter
@@ -71,10 +79,11 @@ func (g *group) serve() {
 		g.turns.outbid(g.copies.head.Ticket)
 	}
 	ticket, held := g.turns.Held()
-	if !held || g.flight != nil || g.membership != active || g.badView == g.view.ID {
+	if !held || g.flight != nil || g.membership != active || g.badView == g.view.ID || g.now < g.gathered {
 		g.load(false)
 		return
 	}
+	g.gathered = 0
 	d := g.choose()
 	if len(d.versions) > 0 {
 		g.flight = &flight{Swap: d.swap(ticket), versions: d.versions, asked: g.now, stamp: g.copies.nextStamp()}
@@ -177,6 +186,7 @@ func (g *group) onSwapped(e Swapped) {
 		return
 	}
 	g.flight, g.copies.swapping = nil, false
+	g.swapTime = min(g.since(f.asked), g.swapTime+g.swapTime/gatherShare+time.Millisecond)
 	g.turns.trial.prove()
 	g.turns.tell(g.turns.EndSwap())
 	if e.Refusal == table.NotRefused {

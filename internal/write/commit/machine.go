@@ -22,6 +22,7 @@ package commit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -133,6 +134,8 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		m.groups[e.Table.Group()].onNamesLoaded(e)
 	case LookedUp:
 		m.groups[e.Lookup.Table.Group()].onLookedUp(e)
+	case Wake:
+		m.each((*group).advance)
 	case Tick:
 		m.tick()
 	case ViewChanged:
@@ -149,6 +152,17 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		m.emit(Answer{m.answers})
 	}
 	return m.effects
+}
+
+// Next returns when the machine needs a Wake, unless another event comes first.
+func (m *Machine) Next() time.Duration {
+	next := time.Duration(math.MaxInt64)
+	for i := range m.groups {
+		if g := &m.groups[i]; g.flight == nil && g.gathered > m.now {
+			next = min(next, g.gathered)
+		}
+	}
+	return next
 }
 
 func (m *Machine) each(do func(*group)) {

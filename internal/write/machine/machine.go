@@ -83,6 +83,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.stepUploads(e)
 	case Wake:
 		m.stepUploads(upload.Wake{})
+		m.stepSessions(commit.Wake{})
 	case upload.Stored:
 		m.store.writes.ended(e.Object != "")
 		m.stepUploads(e)
@@ -260,7 +261,12 @@ func (m *Machine) fail(a *Attempt, err error) {
 func (m *Machine) emit(e Effect) { m.effects = append(m.effects, e) }
 
 // Next returns when the machine needs a Wake, unless another event comes first.
-func (m *Machine) Next() time.Duration { return m.uploads.Next() }
+func (m *Machine) Next() time.Duration {
+	if s := m.sessions.current; s != nil {
+		return min(m.uploads.Next(), s.Next())
+	}
+	return m.uploads.Next()
+}
 
 // Ready is nil while the node takes writes, and otherwise says why it does not.
 func (m *Machine) Ready() error { return m.refusal }
