@@ -3,14 +3,18 @@ package neighbours
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/producer"
 	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/sys/socket"
 )
 
 // address returns that of the nth node's HTTP door, going round.
@@ -21,7 +25,7 @@ func (s *street) address(n int) string {
 
 // dial returns a connection that is closed when the neighbour stops, or nil.
 func (s *street) dial(address string) net.Conn {
-	conn, err := new(net.Dialer).DialContext(s.ctx, "tcp", address)
+	conn, err := (&net.Dialer{LocalAddr: s.from}).DialContext(s.ctx, "tcp", address)
 	if err != nil {
 		s.note("no connection")
 		time.Sleep(100 * time.Millisecond)
@@ -75,8 +79,50 @@ func TestManyKafkaConnections(t *testing.T) {
 	})
 }
 
+// connectEachTime makes the depots open a new connection for each write.
+func (s *street) connectEachTime() {
+	for _, depot := range s.depots {
+		depot.Client.Transport.(*http.Transport).DisableKeepAlives = true
+	}
+}
+
+// Both doors count against one bound, so together they leave the node descriptors of its own.
+func TestOneTokenTakesEveryConnectionOfBothDoors(t *testing.T) {
+	each := min(socket.DescriptorLimit()-2000, 36_000) / 2 // The node has the same limit, and keeps more from clients.
+	s := start(t, up.Config{})
+	s.create("idle", 2)
+	s.connectEachTime()
+	var full atomic.Bool
+	s.beside("closed", func() {
+		s.producers(each, func(p *producer.Conn) { _, _ = io.Copy(io.Discard, p.Conn) })
+		s.loops(each, func(int) {
+			if conn := s.dial(s.address(0)); conn != nil {
+				defer conn.Close()
+				fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\n", rowsOf("idle"), s.neighbour.Token)
+				_, _ = io.Copy(io.Discard, conn)
+				s.note("closed")
+				full.Store(true)
+				time.Sleep(time.Second)
+			}
+		})
+		for i := 0; !full.Load(); i++ {
+			s.measure(fmt.Sprint("in second ", i, " of the filling"), time.Second)
+		}
+	})
+}
+
 func TestHandshakesThatAreNeverFinished(t *testing.T) {
+	start(t, up.Config{TLS: true}).besideHandshakes()
+}
+
+func TestHandshakesFromAnotherAddressWhileDepotsNeedTheirOwn(t *testing.T) {
 	s := start(t, up.Config{TLS: true})
+	s.from = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
+	s.connectEachTime()
+	s.besideHandshakes()
+}
+
+func (s *street) besideHandshakes() {
 	// The same first message can be sent again and again, which costs the client nothing.
 	near, far := net.Pipe()
 	defer far.Close()

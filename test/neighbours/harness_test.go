@@ -14,6 +14,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -49,6 +50,8 @@ type street struct {
 	depots []*cluster.Caller
 	// neighbour may do anything, with a token of its own.
 	neighbour *cluster.Caller
+	// from is where its own sockets are dialled from. If it is nil, that is the depots' address.
+	from net.Addr
 
 	// ctx ends when the neighbour is to stop.
 	ctx     context.Context

@@ -2,8 +2,8 @@
 // turns errors into statuses. It decides nothing about order or durability.
 //
 // routes.go lists what is served, write.go is the main path, and problem.go is the one
-// place where an error becomes a status. conn.go, open.go and the account bound what a client
-// can hold by never finishing a request. park.go and handshake.go make thousands of connections cheap.
+// place where an error becomes a status. server.go and response.go speak HTTP/1 on the connections
+// of package door.
 package httpapi
 
 import (
@@ -12,7 +12,6 @@ import (
 	"iter"
 	"log/slog"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/follow"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -119,6 +119,7 @@ type Config struct {
 	Page    http.Handler // / and /ui/, open to all: it must hold no data itself
 
 	MaxBody    int64                 // of a write; DefaultMaxBody if zero
+	Watchlist  *door.Watchlist       // optional
 	Registerer prometheus.Registerer // optional
 	Log        *slog.Logger          // optional
 }
@@ -140,8 +141,6 @@ type handler struct {
 	reads, deletes *limit.Limit
 	followers      *follow.Hub
 	gaveWay        prometheus.Counter
-	open           *openRequests
-	lastRefusal    atomic.Pointer[canned]
 	problems       *prometheus.CounterVec
 }
 
@@ -151,10 +150,9 @@ func New(c Config) http.Handler { return newHandler(c).mux() }
 func newHandler(c Config) *handler {
 	c.MaxBody = cmp.Or(c.MaxBody, DefaultMaxBody)
 	c.Log = cmp.Or(c.Log, slog.Default())
-	requests := &openRequests{auth: c.Auth}
+	c.Watchlist = cmp.Or(c.Watchlist, &door.Watchlist{Auth: c.Auth})
 	h := &handler{
 		Config:  c,
-		open:    requests,
 		reads:   admission.Places("reads", maxReads),
 		deletes: admission.Places("deletes", maxDeletes),
 		problems: promauto.With(c.Registerer).NewCounterVec(prometheus.CounterOpts{

@@ -206,7 +206,7 @@ func TestABodyCutOffAtALineEndLandsNothing(t *testing.T) {
 func TestASlowBodyHitsTheLimit(t *testing.T) {
 	t.Parallel()
 	f, config := newFake()
-	server := NewServer(New(config))
+	server := newServer(New(config))
 	server.ReadTimeout /= 100
 	_, finish := startUpload(t, listen(t, server), 1000)
 	finish().expect(t, 400, "incomplete_body")

@@ -103,8 +103,7 @@ func tooLarge(limit int64) error {
 // done the request holds nothing but its buffer, and afterwards its token must be checked again.
 // Before each large step, wanted may refuse the rest.
 func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, most int64, wanted func(size int64) error) error {
-	token, headers := bearer(r), int64(connOf(r).headerBytes())
-	request := h.open.add(token, w, nil)
+	headers, request := int64(headerBytes(r)), h.begin(w, r, nil)
 	var large *limit.Hold
 	var steps int
 	err := b.fill(r.Body, r.ContentLength, most, func(size int64) error {
@@ -119,13 +118,13 @@ func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, most 
 			return nil
 		}
 		if large == nil {
-			large = &limit.Hold{Client: clientOf(r), Request: &limit.Request{Abort: func(cause error) { h.open.interrupt(request, cause) }}}
+			large = &limit.Hold{Client: clientOf(r), Request: &limit.Request{Abort: request.interrupt}}
 		}
 		if size > mediumBody {
 			if err := wanted(size); err != nil {
 				return err
 			}
-			h.open.allowTimeFor(request, size)
+			request.allowTimeFor(size)
 		}
 		large.Request.WaitsSince(time.Now())
 		return h.Account.Arriving().Resize(large, size+headers)
@@ -133,7 +132,7 @@ func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, most 
 	if large != nil {
 		_ = h.Account.Arriving().Resize(large, 0) // which cannot fail
 	}
-	if cause := h.open.remove(request); cause != nil {
+	if cause := h.done(request); cause != nil {
 		w.Header().Set("Connection", "close") // The interruption may have hit the connection's next read.
 		return cause
 	}

@@ -8,10 +8,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/server/door"
 )
 
 func TestStrangersWithLargeHeadersPushOutOnlyEachOther(t *testing.T) {
@@ -25,16 +26,11 @@ func TestStrangersWithLargeHeadersPushOutOnlyEachOther(t *testing.T) {
 			t.Parallel()
 			f, c := newFake()
 			f.handler = newHandler(c)
-			l, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				t.Fatal(err)
-			}
-			server := NewServer(f.handler.mux())
+			server := NewServer(f.handler.mux(), door.New(door.Config{TLS: config}))
 			server.ReadHeaderTimeout = time.Hour // so that only the budget closes connections
-			go server.Serve(Listen(l, config))
-			defer server.Close()
+			address := strings.TrimPrefix(listen(t, server), "http://")
 			say := func(text string) net.Conn {
-				conn, err := net.Dial("tcp", l.Addr().String())
+				conn, err := net.Dial("tcp", address)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -71,23 +67,6 @@ func TestStrangersWithLargeHeadersPushOutOnlyEachOther(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-// A TLS record that holds a whole write may take several reads, and on a busy node those are far apart.
-func TestATLSRecordCostsNothingUntilItIsWhole(t *testing.T) {
-	stream := append([]byte{22, 3, 1, 0, 100}, make([]byte, 100)...)
-	stream = append(stream, applicationData, 3, 3, 0, 0, applicationData, 3, 3, 0x40, 0)
-	stream = append(stream, make([]byte, 0x4000-1)...)
-	for _, size := range []int{1, 3, 104, 4096, len(stream)} {
-		var r records
-		var cost int
-		for piece := range slices.Chunk(stream, size) {
-			cost += r.cost(piece)
-		}
-		if last := r.cost([]byte{0}); cost != 100*handshakeByteCost || last != 0x4000*headerByteCost {
-			t.Errorf("in pieces of %d: %d before the last byte, and %d for it", size, cost, last)
-		}
 	}
 }
 

@@ -54,7 +54,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	}
 	// The token may be revoked during a long search.
 	result, err := h.Remover.Delete(r.Context(), tbl, r.Header.Get(generationHeader), content, where, name,
-		func() error { return h.open.stillValid(bearer(r)) })
+		func() error { return h.stillValid(bearer(r)) })
 	if err != nil {
 		return err
 	}

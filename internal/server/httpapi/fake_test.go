@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +17,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -89,16 +90,22 @@ func serve(t *testing.T) *fake {
 	t.Parallel()
 	f, config := newFake()
 	f.handler = newHandler(config)
-	f.url = listen(t, NewServer(f.handler.mux()))
+	f.url = listen(t, newServer(f.handler.mux()))
 	return f
 }
 
-func listen(t *testing.T, s *http.Server) string {
-	server := httptest.NewUnstartedServer(nil)
-	server.Config, server.Listener = s, Listen(server.Listener, nil)
-	server.Start()
-	t.Cleanup(server.Close)
-	return server.URL
+// newServer has a door of its own.
+func newServer(h http.Handler) *Server { return NewServer(h, door.New(door.Config{})) }
+
+// listen serves until the test ends, and returns the server's URL.
+func listen(t testing.TB, s *Server) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go s.Serve(l)
+	t.Cleanup(s.Close)
+	return "http://" + l.Addr().String()
 }
 
 // with runs change under the lock.

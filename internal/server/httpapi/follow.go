@@ -14,11 +14,11 @@ import (
 func (h *handler) follow(ctx context.Context, s *stream, name string, q scan.Query, marks bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if closing, ok := ctx.Value(closingKey{}).(context.Context); ok {
-		defer context.AfterFunc(closing, cancel)()
+	if c := connOf(s.r); c != nil {
+		defer context.AfterFunc(c.server.closing, cancel)()
 	}
-	request := follow.Request{Table: name, Query: q, Marks: marks, Bytes: connOf(s.r).headerBytes()}
-	err := h.followers.Follow(ctx, request, followed{s, h.open.whileValid(s.r, s)})
+	request := follow.Request{Table: name, Query: q, Marks: marks, Bytes: headerBytes(s.r)}
+	err := h.followers.Follow(ctx, request, followed{s, h.whileValid(s.r, s)})
 	if errors.Is(err, errOnlyHeaders) {
 		err = nil
 	}

@@ -95,7 +95,7 @@ func expectLines(t *testing.T, stream *bufio.Reader, want ...string) {
 func TestFollow(t *testing.T) {
 	t.Parallel()
 	f, config := newFake()
-	server := NewServer(New(config))
+	server := newServer(New(config))
 	// A stream must outlive the limits on ordinary requests.
 	server.ReadTimeout, server.WriteTimeout = 500*time.Millisecond, 500*time.Millisecond
 	f.url = listen(t, server)
@@ -132,7 +132,7 @@ func TestReadsBeyondTheBoundAreRefusedAndWritesAreNot(t *testing.T) {
 	f, config := newFake()
 	stuck := stuckArchive{entered: make(chan struct{})}
 	config.Archive = stuck
-	f.url = listen(t, NewServer(New(config)))
+	f.url = listen(t, newServer(New(config)))
 	f.send(t, postRows, oneRow).expect(t, 200)
 	for range maxReads {
 		dial(t, f.url, "GET /v1/tables/scans/versions HTTP/1.1", "\r\n")

@@ -40,7 +40,7 @@ func serveRevocable(t *testing.T, change func(*Config)) (f *fake, revoke func(er
 	config.Auth = tokens
 	change(&config)
 	f.handler = newHandler(config)
-	f.url = listen(t, NewServer(f.handler.mux()))
+	f.url = listen(t, newServer(f.handler.mux()))
 	return f, func(err error) { tokens.verdict.Store(&err) }
 }
 
@@ -57,9 +57,7 @@ func await(t *testing.T, what string, done func() bool) {
 func (f *fake) awaitOpen(t *testing.T, n int) {
 	t.Helper()
 	await(t, fmt.Sprint(n, " requests are open"), func() bool {
-		f.handler.open.mu.Lock()
-		defer f.handler.open.mu.Unlock()
-		return len(f.handler.open.all) == n
+		return f.handler.Watchlist.Len() == n
 	})
 }
 

@@ -147,7 +147,7 @@ const lingerTime = 2 * time.Second
 // clear refusal into a broken pipe, whose outcome they must take as unknown.
 func linger(w http.ResponseWriter, r *http.Request, most int64) {
 	c := http.NewResponseController(w)
-	if errors.Join(c.EnableFullDuplex(), c.SetReadDeadline(time.Now().Add(lingerTime)), c.Flush()) == nil {
+	if errors.Join(c.SetReadDeadline(time.Now().Add(lingerTime)), c.Flush()) == nil {
 		_, _ = io.CopyN(io.Discard, r.Body, most)
 	}
 }

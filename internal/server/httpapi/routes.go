@@ -125,10 +125,6 @@ func (h *handler) mux() *http.ServeMux {
 }
 
 func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[string]route) error {
-	headerBytes, ok := measureHeaders(w, r)
-	if !ok {
-		return nil
-	}
 	rt, ok := methods[r.Method]
 	if !ok {
 		if rt, ok = methods[anyMethod]; !ok {
@@ -147,12 +143,14 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	if err := h.Auth.Authorize(bearer(r), rt.right, name); err != nil {
 		return err
 	}
-	connOf(r).trust(headerBytes)
+	if c := connOf(r); c != nil {
+		c.Trust(bearer(r))
+	}
 	if rt.right != auth.Append { // A write names its client at each charge, which spares it this copy.
 		r = r.WithContext(limit.WithRequest(r.Context(), clientOf(r), nil))
 	}
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
-		return h.open.serveWatched(w, r, rt.serve)
+		return h.serveWatched(w, r, rt.serve)
 	}
 	return rt.serve(w, r)
 }

@@ -1,73 +1,300 @@
 package httpapi
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // What a slow client may cost. The limits on whole requests suit small ones; a large body
 // or a stream moves its own deadline for as long as it makes progress.
 const (
-	headerWait    = 10 * time.Second
-	requestWait   = 30 * time.Second
+	requestWait   = door.RequestWait
 	answerWait    = 2 * time.Minute
 	idleWait      = 5 * time.Minute
 	slowestBody   = admission.SlowestRate
 	maxHeaderSize = 64 << 10
-	// maxHeaderLines keeps the memory of a request's headers close to their size.
-	maxHeaderLines = 256
+	// maxHeaderLines keeps the memory of a request's headers close to their size. Each takes lineCost besides.
+	maxHeaderLines, lineCost = 256, 64
 )
 
-// closingKey finds, in a request's context, a context that ends when the server shuts down.
-type closingKey struct{}
+// longAgo is a deadline that ends a read or a write at once.
+var longAgo = time.Unix(1, 0)
 
-// NewServer returns a server for h with limits on slow clients, for a listener from Listen.
-// Its Shutdown breaks off the reads that follow a table, which would never end by themselves.
-func NewServer(h http.Handler) *http.Server {
-	closing, cancel := context.WithCancel(context.Background())
-	base := context.WithValue(context.Background(), closingKey{}, closing)
-	server := &http.Server{
-		BaseContext:       func(net.Listener) context.Context { return base },
-		ConnContext:       withConn,
-		ConnState:         onConnState,
-		Handler:           h,
-		ReadHeaderTimeout: headerWait,
-		ReadTimeout:       requestWait,
-		WriteTimeout:      answerWait,
-		IdleTimeout:       idleWait,
-		MaxHeaderBytes:    maxHeaderSize,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
-	}
-	server.RegisterOnShutdown(cancel)
-	return server
+// Server serves HTTP/1 on a door's connections. Requests are parsed by net/http, but its server is not
+// used: that costs a goroutine and two wake-ups for each request, and keeps 8 KiB of buffers for each
+// idle connection (journal/r3-4-connections.md). FuzzServer holds this one to its behaviour.
+//
+// Setting a deadline fails only on a closed connection, which the next read or write reports.
+// So this file and response.go ignore those errors.
+type Server struct {
+	// These count from a request's first byte.
+	ReadHeaderTimeout, ReadTimeout, WriteTimeout time.Duration
+
+	handler http.Handler
+	door    *door.Door
+	// closing ends when the server takes no more requests, and closed when it breaks off those that it has.
+	closing, closed context.Context
+	stop, abort     context.CancelFunc
+	running         sync.WaitGroup
 }
 
-// measureHeaders returns about how much memory a request's headers hold. If they have too many
-// lines, it refuses the request as net/http refuses headers that are too long.
-func measureHeaders(w http.ResponseWriter, r *http.Request) (size int, ok bool) {
-	const lineCost = 64
-	size, lines := len(r.RequestURI)+len(r.Host), 0
+// NewServer returns a server for h.
+func NewServer(h http.Handler, d *door.Door) *Server {
+	s := &Server{ReadHeaderTimeout: door.GreetingWait, ReadTimeout: requestWait, WriteTimeout: answerWait, handler: h, door: d}
+	s.closed, s.abort = context.WithCancel(context.Background())
+	s.closing, s.stop = context.WithCancel(s.closed)
+	s.running.Add(1) // for Serve
+	return s
+}
+
+// Serve must be called once. It closes l when the server shuts down, and then returns.
+func (s *Server) Serve(l net.Listener) error {
+	defer s.running.Done()
+	context.AfterFunc(s.closing, func() { _ = l.Close() })
+	for {
+		accepted, err := s.door.Accept(s.closed, l)
+		if err != nil {
+			return err
+		}
+		s.running.Add(1)
+		go (&conn{Conn: accepted, server: s}).serve()
+	}
+}
+
+// Shutdown closes the idle connections, and lets the others finish their requests until ctx ends.
+// It breaks off the reads that follow a table, which would never end by themselves.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer context.AfterFunc(ctx, s.abort)()
+	s.stop()
+	go func() {
+		s.running.Wait()
+		s.abort()
+	}()
+	<-s.closed.Done()
+	return ctx.Err()
+}
+
+// Close breaks off everything.
+func (s *Server) Close() { s.abort() }
+
+// conn is a connection that speaks HTTP.
+type conn struct {
+	*door.Conn
+	server *Server
+	// base is the parent of its requests' contexts.
+	base      context.Context
+	idle      atomic.Bool
+	afterPost bool
+	began     time.Time // of the current request
+
+	// These count what the parser has been given of a request's head, and perhaps of what follows.
+	inHead, tooLong      bool
+	headBytes, headLines int
+	chargedLines         int
+	// headerBytes is about how much memory the current request's headers hold.
+	headerBytes int
+}
+
+type connKey struct{}
+
+// connOf returns nil for a request that did not come through a Server.
+func connOf(r *http.Request) *conn {
+	c, _ := r.Context().Value(connKey{}).(*conn)
+	return c
+}
+
+// headerBytes returns about how much memory a request's headers hold.
+func headerBytes(r *http.Request) int {
+	if c := connOf(r); c != nil {
+		return c.headerBytes
+	}
+	return 0
+}
+
+func (c *conn) serve() {
+	defer c.server.running.Done()
+	defer c.Close()
+	c.idle.Store(true)
+	defer context.AfterFunc(c.server.closing, func() {
+		if c.idle.Load() {
+			c.Abort()
+		}
+	})()
+	if c.Handshake("HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n") != nil {
+		return
+	}
+	c.base = context.WithValue(context.Background(), connKey{}, c)
+	c.BeforeRead, c.OnRead = c.checkHead, c.countHead
+	_ = c.SetReadDeadline(time.Now().Add(c.server.ReadHeaderTimeout))
+	for c.server.closing.Err() == nil && c.Await() == nil {
+		c.idle.Store(false)
+		if !c.serveRequest() {
+			return
+		}
+		c.Distrust()
+		c.idle.Store(true)
+		_ = c.SetReadDeadline(time.Now().Add(idleWait))
+	}
+}
+
+// serveRequest reports whether the connection can take another.
+func (c *conn) serveRequest() bool {
+	c.began = time.Now()
+	_ = c.SetWriteDeadline(c.began.Add(c.server.WriteTimeout))
+	r, status := c.readRequest()
+	if r == nil {
+		if status != 0 {
+			_, _ = fmt.Fprintf(c, "HTTP/1.1 %[1]d %[2]s\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n%[1]d %[2]s", status, http.StatusText(status))
+			c.hangUp()
+		}
+		return false
+	}
+	ctx, cancel := context.WithCancel(c.base)
+	defer cancel()
+	*r = *r.WithContext(ctx)
+	w := newResponse(c, r)
+	defer w.recycle()
+	if r.ContentLength == 0 {
+		defer c.watch(cancel)()
+	} else if r.ContentLength < 0 || r.ContentLength > int64(c.In.Buffered()) {
+		_ = c.SetReadDeadline(c.began.Add(c.server.ReadTimeout))
+	}
+	return c.handle(w, r) && w.finish()
+}
+
+// handle reports false if the handler has broken the response off.
+func (c *conn) handle(w *response, r *http.Request) (ended bool) {
+	defer func() {
+		if ended {
+			return
+		}
+		if cause := recover(); cause != http.ErrAbortHandler { //nolint:errorlint // it is that very value
+			slog.Error("a request panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+		}
+		w.breakOff()
+	}()
+	c.server.handler.ServeHTTP(w, r)
+	return true
+}
+
+// watch calls gone if the client hangs up before stop is called. It is only for requests without a body,
+// which may last for ever. The others end soon by themselves, and a write is to land even so.
+func (c *conn) watch(gone func()) (stop func()) {
+	_ = c.SetReadDeadline(time.Time{})
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if _, err := c.In.Peek(1); err != nil {
+			gone()
+		}
+	}()
+	return func() {
+		_ = c.SetReadDeadline(longAgo)
+		<-ended
+	}
+}
+
+// hangUp gives a client that is still sending the time to read its answer, which closing would destroy.
+func (c *conn) hangUp() {
+	c.CloseWrite()
+	select {
+	case <-time.After(lingerTime / 4):
+	case <-c.Context().Done():
+	}
+}
+
+var errLongHead = errors.New("the request's headers are too long")
+
+func (c *conn) countHead(p []byte) {
+	if c.inHead {
+		c.headBytes, c.headLines = c.headBytes+len(p), c.headLines+bytes.Count(p, []byte("\n"))
+	}
+}
+
+// checkHead is called when the parser wants more. Only that shows that all it was given belongs to the head.
+func (c *conn) checkHead() error {
+	if !c.inHead {
+		return nil
+	}
+	c.tooLong = c.headBytes > maxHeaderSize || c.headLines > maxHeaderLines+1
+	if c.tooLong {
+		return errLongHead
+	}
+	_ = c.SetReadDeadline(c.began.Add(c.server.ReadHeaderTimeout))
+	c.Charge((c.headLines - c.chargedLines) * lineCost)
+	c.chargedLines = c.headLines
+	return nil
+}
+
+// readRequest returns a request, or the status that refuses it, or neither if the client has gone or is too slow.
+func (c *conn) readRequest() (*http.Request, int) {
+	c.inHead, c.headBytes, c.headLines, c.chargedLines = true, 0, 0, 0
+	buffered, _ := c.In.Peek(c.In.Buffered())
+	c.countHead(buffered)
+	if c.afterPost { // Old clients send an empty line after its body.
+		next, _ := c.In.Peek(len("\r\n\r\n"))
+		_, _ = c.In.Discard(len(next) - len(bytes.TrimLeft(next, "\r\n")))
+	}
+	r, err := http.ReadRequest(c.In)
+	c.inHead = false
+	if _, failed := errors.AsType[*net.OpError](err); failed || errors.Is(err, io.EOF) {
+		return nil, 0
+	}
+	switch {
+	case c.tooLong:
+		return nil, http.StatusRequestHeaderFieldsTooLarge
+	case err != nil && strings.Contains(err.Error(), "transfer encoding"):
+		return nil, http.StatusNotImplemented
+	case err != nil:
+		return nil, http.StatusBadRequest
+	}
+	c.afterPost = r.Method == http.MethodPost
+	if status := c.vet(r); status != 0 {
+		return nil, status
+	}
+	return r, 0
+}
+
+// vet makes the checks that http.ReadRequest leaves to a server.
+func (c *conn) vet(r *http.Request) (status int) {
+	size, lines := len(r.RequestURI)+len(r.Host), len(r.Trailer)
 	for name, values := range r.Header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			status = http.StatusBadRequest
+		}
 		size, lines = size+len(name), lines+len(values)
 		for _, value := range values {
-			size += len(value) + lineCost
+			size += len(value)
 		}
 	}
-	if lines+len(r.Trailer) <= maxHeaderLines {
-		return size, true
+	c.headerBytes = size + lines*lineCost
+	c.Charge(lines * lineCost)
+	switch expect := r.Header["Expect"]; {
+	case r.ProtoMajor != 1:
+		return http.StatusHTTPVersionNotSupported
+	case r.Host == "" && r.ProtoAtLeast(1, 1), !httpguts.ValidHostHeader(r.Host):
+		return http.StatusBadRequest
+	case lines > maxHeaderLines:
+		return http.StatusRequestHeaderFieldsTooLarge
+	case len(expect) > 0 && expect[0] != "" && !strings.EqualFold(expect[0], "100-continue"):
+		return cmp.Or(status, http.StatusExpectationFailed)
 	}
-	abandonBody(w)
-	http.Error(w, "431 Request Header Fields Too Large", http.StatusRequestHeaderFieldsTooLarge)
-	return size, false
-}
-
-// abandonBody keeps net/http from waiting for the rest of a body, while it holds the request.
-func abandonBody(w http.ResponseWriter) {
-	w.Header().Set("Connection", "close")
-	_ = http.NewResponseController(w).SetReadDeadline(time.Unix(1, 0)) // fails only on a closed connection
+	return status
 }

@@ -33,7 +33,7 @@ type stream struct {
 // it is given up if the client stalls while others wait.
 func newStream(w http.ResponseWriter, r *http.Request) (context.Context, *stream) {
 	request := &limit.Request{Abort: func(error) {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // fails only on a closed connection
+		_ = http.NewResponseController(w).SetWriteDeadline(longAgo) // fails only on a closed connection
 	}}
 	return limit.WithRequest(r.Context(), clientOf(r), request), &stream{w: w, r: r, request: request}
 }
@@ -78,7 +78,7 @@ func (s *stream) flush() error {
 func (h *handler) send(ctx context.Context, s *stream, produce func(*bufio.Writer) error) error {
 	var err error
 	if s.r.Method != http.MethodHead {
-		buffer := bufio.NewWriterSize(h.open.whileValid(s.r, s), streamBuffer)
+		buffer := bufio.NewWriterSize(h.whileValid(s.r, s), streamBuffer)
 		if err = produce(buffer); err == nil {
 			err = buffer.Flush()
 		}
@@ -98,26 +98,7 @@ func (h *handler) end(ctx context.Context, s *stream, err error) error {
 		} else if ctx.Err() == nil {
 			h.Log.Warn("stream aborted", "path", s.r.URL.Path, "error", err)
 		}
-		if !s.r.ProtoAtLeast(1, 1) {
-			reset(s.w)
-		}
 		panic(http.ErrAbortHandler)
 	}
 	return err
-}
-
-// reset breaks a connection where closing it would do no good: in HTTP/1.0, which proxies
-// still speak, a close is how a whole response ends.
-func reset(w http.ResponseWriter) {
-	conn, _, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		return
-	}
-	if f := unwrap(conn); f != nil {
-		conn = f.below
-	}
-	if tcp, ok := conn.(interface{ SetLinger(int) error }); ok {
-		_ = tcp.SetLinger(0) // fails only if the client has gone
-	}
-	conn.Close()
 }

@@ -150,7 +150,7 @@ func (h *handler) receiveJSON(w http.ResponseWriter, r *http.Request, v any, exa
 	if err := h.receive(w, r, &b, maxJSONBody, func(int64) error { return nil }); err != nil {
 		return err
 	}
-	if err := h.open.stillValid(bearer(r)); err != nil {
+	if err := h.stillValid(bearer(r)); err != nil {
 		return err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(b.bytes))

@@ -30,7 +30,10 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := h.screen(r); err != nil {
+	if err := h.Writes.Ready(); err != nil {
+		return err
+	}
+	if err := h.Account.Screen(clientOf(r)); err != nil {
 		return err
 	}
 	var b body
@@ -92,7 +95,7 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 			b.drop()
 		}
 		// The token may have been revoked while the body came, or waited to be parsed.
-		if err := h.open.stillValid(bearer(r)); err != nil {
+		if err := h.stillValid(bearer(r)); err != nil {
 			return err
 		}
 		receipt, err := h.Writes.Append(prepared)

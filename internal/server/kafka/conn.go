@@ -1,14 +1,11 @@
 package kafka
 
 import (
-	"bufio"
-	"container/list"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
-	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,18 +13,18 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
-// What a slow or a strange client may cost. The times are those of the HTTP door.
+// What a slow or a strange client may cost.
 const (
-	signInWait  = 10 * time.Second
-	requestWait = 30 * time.Second
 	// idleWait is a Kafka broker's, a minute longer than Java's producer keeps an idle connection.
 	idleWait = 10 * time.Minute
 
-	// strangerBytes is all that a connection may send before its token, the TLS handshake included.
+	// strangerBytes is all that a connection may send before its token.
 	strangerBytes = 16 << 10
 	// maxOtherRequest bounds any request but Produce, since kmsg's structs are far larger than their bytes.
 	maxOtherRequest = 128 << 10
@@ -43,22 +40,19 @@ var (
 	errLongRequest = errors.New("the request is too long")
 )
 
-// conn is one client's connection. One goroutine reads its requests and starts their writes, and
-// another answers them in order.
+// conn is one client's connection. One goroutine reads its requests and starts their writes. While any
+// are unanswered, another answers them in order.
 type conn struct {
 	*Server
-	ctx    context.Context
-	cancel context.CancelFunc
-	raw    *meteredConn
-	wire   net.Conn // raw, or TLS over it
-	reader *bufio.Reader
-
-	// Guarded by the server's lock, but for the reading goroutine's own use of token.
-	token    string
-	stranger *list.Element
+	ctx  context.Context
+	wire *door.Conn
+	// token is set once, by the reading goroutine, and from then on watch checks it.
+	token string
+	watch door.Watch
 
 	// Only the reading goroutine uses these.
 	sasl        saslState
+	anonymous   int64 // bytes that it has sent without a token
 	owner       owner
 	streams     map[streamKey]*stream
 	keptStreams int         // the last time that some were forgotten
@@ -66,7 +60,9 @@ type conn struct {
 
 	ordering sync.Mutex // see batch
 
-	replies   chan *reply
+	mu        sync.Mutex
+	replies   []*reply // the first is being answered
+	answering sync.WaitGroup
 	room      *semaphore.Weighted
 	openItems atomic.Int64 // of all unsent replies
 }
@@ -84,84 +80,73 @@ type reply struct {
 	silent   bool // acks=0
 }
 
-// meteredConn fails once it has given all that a stranger may send.
-type meteredConn struct {
-	net.Conn
-	left    int
-	trusted bool
-}
-
-func (m *meteredConn) Read(p []byte) (int, error) {
-	if m.trusted {
-		return m.Conn.Read(p)
-	}
-	if m.left == 0 {
-		return 0, errNotSignedIn
-	}
-	n, err := m.Conn.Read(p[:min(len(p), m.left)])
-	m.left -= n
-	return n, err
-}
-
-func newConn(s *Server, raw net.Conn) *conn {
-	c := &conn{
-		Server: s, raw: &meteredConn{Conn: raw, left: strangerBytes}, streams: map[streamKey]*stream{},
-		replies: make(chan *reply, maxOpenRequests), room: semaphore.NewWeighted(maxOpenBatches),
-	}
-	c.ctx, c.cancel = context.WithCancel(s.ctx)
-	if c.wire = c.raw; s.TLS != nil {
-		c.wire = tls.Server(c.raw, s.TLS)
-	}
-	c.reader = bufio.NewReaderSize(c.wire, 4<<10)
-	return c
+func (s *Server) newConn(wire *door.Conn) *conn {
+	return &conn{Server: s, ctx: wire.Context(), wire: wire, streams: map[streamKey]*stream{}, room: semaphore.NewWeighted(maxOpenBatches)}
 }
 
 // close does not block. Writes that have begun go on.
-func (c *conn) close() {
-	c.cancel()
-	_ = c.raw.Close() // it may be closed already
+func (c *conn) close() { c.wire.Abort() }
+
+// trust says that the connection has shown a token.
+func (c *conn) trust(token string) {
+	c.token, c.watch = token, door.Watch{Token: token, Failed: c}
+	c.wire.Trust(token)
+	c.Watchlist.Add(&c.watch)
+}
+
+// TokenFailed is for door.Watch. Each request checks its token too, so this only takes back what idle
+// connections and unfinished requests hold.
+func (c *conn) TokenFailed(cause error) {
+	if errors.Is(cause, auth.ErrUnauthenticated) {
+		c.close()
+	}
 }
 
 func (c *conn) serve() {
-	defer c.forget(c)
+	c.connections.Add(1)
+	defer c.connections.Add(-1)
+	defer c.wire.Close()
 	defer c.releaseItems()
-	defer c.close()
-	answered := make(chan struct{})
-	go func() {
-		defer close(answered)
-		c.answer()
-	}()
-	// Setting a deadline fails only on a closed connection, which the next read reports.
-	_ = c.wire.SetDeadline(time.Now().Add(signInWait))
-	var err error
+	// The handshake's deadline also bounds the signing in.
+	err := c.wire.Handshake("")
 	for err == nil {
 		err = c.next()
 	}
 	if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
-		c.Log.Debug("closing a Kafka connection", "client", c.raw.RemoteAddr(), "reason", err)
+		c.Log.Debug("closing a Kafka connection", "client", c.wire.RemoteAddr(), "reason", err)
 	}
 	c.remembered.Add(-int64(len(c.streams)))
-	close(c.replies)
-	<-answered
+	c.answering.Wait()
+	if c.token != "" {
+		c.Watchlist.Remove(&c.watch)
+	}
 }
 
 // next reads one request, and starts on its answer.
 func (c *conn) next() error {
 	if c.token != "" {
+		c.wire.Unused()
+		// Setting a deadline fails only on a closed connection, which the next read reports.
 		_ = c.wire.SetReadDeadline(time.Now().Add(idleWait))
 	}
+	if err := c.wire.Await(); err != nil {
+		return err
+	}
 	var prefix [4]byte
-	if _, err := io.ReadFull(c.reader, prefix[:]); err != nil {
+	if _, err := io.ReadFull(c.wire.In, prefix[:]); err != nil {
 		return err
 	}
 	size := int64(binary.BigEndian.Uint32(prefix[:]))
+	if c.token == "" {
+		c.anonymous += int64(len(prefix)) + size
+	}
 	switch {
-	case c.token == "" && size > strangerBytes:
+	case c.anonymous > strangerBytes:
 		return errNotSignedIn
 	case size > 2*c.MaxBody+maxOtherRequest: // Up to here, a batch that is too large is told so.
 		return errLongRequest
 	case c.token != "":
-		_ = c.wire.SetReadDeadline(time.Now().Add(requestWait + time.Duration(size/admission.SlowestRate)*time.Second))
+		_ = c.wire.SetReadDeadline(time.Now().Add(door.RequestWait + time.Duration(size/admission.SlowestRate)*time.Second))
 	}
 	var upload *limit.Hold
 	if size > admission.SmallBody {
@@ -189,7 +174,7 @@ func (c *conn) readFrame(upload *limit.Hold, size int64) (frame []byte, err erro
 			frame = append(make([]byte, 0, room), frame...)
 		}
 		end := min(len(frame)+admission.SlowestRate, cap(frame))
-		if _, err := io.ReadFull(c.reader, frame[len(frame):end]); err != nil {
+		if _, err := io.ReadFull(c.wire.In, frame[len(frame):end]); err != nil {
 			return nil, err
 		}
 		frame = frame[:end]
@@ -200,15 +185,36 @@ func (c *conn) readFrame(upload *limit.Hold, size int64) (frame []byte, err erro
 	return frame, nil
 }
 
-// reserve waits until the connection has room for a reply, which must then be sent to c.replies.
+// reserve waits until the connection has room for a reply, which must then be passed to queue.
 func (c *conn) reserve(correlation int32, batches int) (*reply, error) {
 	r := &reply{correlation: correlation, weight: int64(max(batches, maxOpenBatches/maxOpenRequests))}
 	return r, c.room.Acquire(c.ctx, r.weight)
 }
 
-// answer sends the replies in order. After a failure it only gives back their room.
-func (c *conn) answer() {
-	for r := range c.replies {
+// queue has r sent after the earlier replies.
+func (c *conn) queue(r *reply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.replies = append(c.replies, r)
+	if len(c.replies) == 1 {
+		c.answering.Go(func() { c.answer(r) })
+	}
+}
+
+// dequeue drops the first reply, and returns the next if there is one.
+func (c *conn) dequeue() *reply {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.replies = slices.Delete(c.replies, 0, 1)
+	if len(c.replies) == 0 {
+		return nil
+	}
+	return c.replies[0]
+}
+
+// answer sends the replies in order, until none is left. After a failure it only gives back their room.
+func (c *conn) answer(r *reply) {
+	for ; r != nil; r = c.dequeue() {
 		failed := c.settle(r)
 		if r.silent && failed || !r.silent && c.send(r) != nil {
 			c.close() // which is how a broker tells a producer that asked for no answers
@@ -225,7 +231,7 @@ func (c *conn) send(r *reply) error {
 		frame = r.response.AppendTo(binary.BigEndian.AppendUint32(frame, uint32(r.correlation)))
 	}
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-4))
-	_ = c.wire.SetWriteDeadline(time.Now().Add(requestWait))
+	_ = c.wire.SetWriteDeadline(time.Now().Add(door.RequestWait))
 	_, err := c.wire.Write(frame)
 	return err
 }

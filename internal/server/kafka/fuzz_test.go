@@ -19,6 +19,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
@@ -59,8 +60,14 @@ func (*fake) FormerTables(context.Context, *write.Write, table.Epoch) ([]table.I
 func newServer(f *fake) *Server {
 	return New(Config{
 		Writes: f, Account: admission.New(admission.Config{}), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
+		Door: door.New(door.Config{}), Watchlist: &door.Watchlist{Auth: auth.AdminToken("token")},
 		Brokers: func() []member.Member { return []member.Member{{Incarnation: 1, Kafka: "host:1"}} },
 	})
+}
+
+func (s *Server) open(raw net.Conn) *conn {
+	accepted, _ := s.Door.Open(s.ctx, raw) // which fails only once the server is closed
+	return s.newConn(accepted)
 }
 
 // script is a connection on which a client has sent some bytes.
@@ -120,7 +127,7 @@ func FuzzConnection(f *testing.F) {
 				t.Fatal("a batch has kept its admission")
 			}
 		}
-		if s.connections() != 0 || s.signedIn != 0 || s.strangers.Len() != 0 || s.Account.Arriving().Held() != 0 || s.remembered.Load() != 0 {
+		if s.connections.Load() != 0 || s.Door.Conns() != 0 || s.Watchlist.Len() != 0 || s.Account.Arriving().Held() != 0 || s.remembered.Load() != 0 {
 			t.Error("a closed connection still holds something")
 		}
 	})
@@ -170,18 +177,6 @@ func TestEveryCodecStopsAtTheLimit(t *testing.T) {
 				t.Errorf("codec %d, %d bytes: got %d in %d, and %v", codec, size, len(got), reserved, err)
 			}
 		}
-	}
-}
-
-func TestTheOldestStrangerMakesRoom(t *testing.T) {
-	s := newServer(new(fake))
-	known, oldest, next := s.open(script{}), s.open(script{}), s.open(script{})
-	s.trust(known, "token")
-	for range s.strangerLimit - 1 {
-		s.open(script{})
-	}
-	if known.ctx.Err() != nil || oldest.ctx.Err() == nil || next.ctx.Err() != nil {
-		t.Error("another connection than the oldest stranger was closed")
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"runtime"
-	"slices"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -57,26 +56,6 @@ func TestManyConnectionsOfOneTokenHoldBoundedMemory(t *testing.T) {
 				t.Errorf("an ordinary producer got code %d, %v", answer.ErrorCode, err)
 			}
 		})
-	}
-}
-
-func TestATokenWithManyConnectionsMakesRoomForOthers(t *testing.T) {
-	s := newServer(new(fake))
-	s.signedInLimit = 10
-	signIn := func(token string) *conn {
-		c := s.open(script{})
-		s.trust(c, token)
-		return c
-	}
-	before := signIn("depot")
-	var flood []*conn
-	for range 100 {
-		flood = append(flood, signIn("flood"))
-	}
-	after := signIn("another depot")
-	flood = slices.DeleteFunc(flood, func(c *conn) bool { return c.ctx.Err() != nil })
-	if len(flood) != 8 || before.ctx.Err() != nil || after.ctx.Err() != nil {
-		t.Errorf("the flood has %d connections, and the depots' have ended with %v and %v", len(flood), before.ctx.Err(), after.ctx.Err())
 	}
 }
 

@@ -61,7 +61,7 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 		}
 		response.Topics = append(response.Topics, topic)
 	}
-	c.replies <- r
+	c.queue(r)
 	return nil
 }
 

@@ -68,7 +68,7 @@ func (c *conn) handle(frame []byte) error {
 		}
 	}
 	if r.response != nil {
-		c.replies <- r
+		c.queue(r)
 	}
 	return err
 }
@@ -155,7 +155,7 @@ func (c *conn) authenticate(q *kmsg.SASLAuthenticateRequest) (kmsg.Response, err
 func (c *conn) signInBare(message []byte) error {
 	err := c.signIn(message)
 	if err == nil {
-		c.replies <- &reply{}
+		c.queue(&reply{})
 	}
 	return err
 }
@@ -170,8 +170,8 @@ func (c *conn) signIn(message []byte) error {
 	if err := c.knownToken(token); err != nil {
 		return err
 	}
-	c.trust(c, token)
-	c.sasl, c.raw.trusted, c.owner = signedIn, true, ownerOf(c.Secret, token)
+	c.trust(token)
+	c.sasl, c.owner = signedIn, ownerOf(c.Secret, token)
 	return nil
 }
 

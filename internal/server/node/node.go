@@ -29,6 +29,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/console"
+	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/store"
@@ -83,6 +84,8 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
+	door       *door.Door
+	watchlist  *door.Watchlist
 	bucket     *store.S3
 	mesh       *mesh.Mesh
 	archive    *archive.Archive
@@ -113,8 +116,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer func() { _ = peers.Close() }()
 
-	paced := admission.NewListener(clients)
-	scheme, clients := "http://", httpapi.Listen(paced, c.TLS)
+	scheme := "http://"
 	if c.TLS != nil {
 		scheme = "https://"
 	}
@@ -131,11 +133,11 @@ func Run(ctx context.Context, c Config) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	n := &Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
-	if err := n.connect(paced); err != nil {
+	if err := n.connect(); err != nil {
 		return err
 	}
 	if producers != nil {
-		defer n.serveKafka(paced.Beside(producers)).Close()
+		defer n.serveKafka(producers).Close()
 	}
 	n.background.Go(n.writes.Run)
 	n.mesh.Serve(peers)
@@ -153,7 +155,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 	})
 
-	server := httpapi.NewServer(n.handler())
+	server := httpapi.NewServer(n.handler(), n.door)
 	go func() { failed <- server.Serve(clients) }()
 	n.log.Info("serving", "url", me.URL, "peers", me.Address, "turns", c.Turns)
 	select {
@@ -185,8 +187,9 @@ func advertised(host string, l net.Listener) string {
 }
 
 // connect makes the node's parts. None of them waits for anything outside.
-func (n *Node) connect(clients *admission.Listener) (err error) {
-	c := n.config
+func (n *Node) connect() (err error) {
+	c, clients := n.config, admission.NewListener()
+	n.door = door.New(door.Config{TLS: c.TLS, Listener: clients})
 	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
 	n.account = admission.New(admission.Config{MaxBody: c.MaxBody, Slack: uploads.SlowestGap(), Unread: clients.Wait})
 	n.metrics = newMetrics(n)
@@ -205,6 +208,7 @@ func (n *Node) connect(clients *admission.Listener) (err error) {
 		return err
 	}
 	n.keyring = auth.NewKeyring(auth.AdminToken(cmp.Or(c.Token, c.Trust.AdminToken())), c.Trust.TokenKey(), n.catalog)
+	n.watchlist = &door.Watchlist{Auth: n.keyring}
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
 		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log, OnMessage: n.metrics.peerMessages.Inc, OnSent: n.metrics.toPeers,
@@ -259,7 +263,7 @@ func (n *Node) handler() http.Handler {
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster, Iceberg: n.iceberg,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: n.metrics.handler(), Registerer: n.metrics.registry,
-		MaxBody: n.config.MaxBody, Log: n.log,
+		MaxBody: n.config.MaxBody, Watchlist: n.watchlist, Log: n.log,
 		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
 	})
 }
@@ -283,7 +287,7 @@ const leaveWait, finishReadsWait = 2 * time.Second, time.Second
 // drain leaves without making anyone wait: it refuses new writes, passes its turns on,
 // finishes the writes that it has, and takes itself out of the view before it stops
 // answering its peers.
-func (n *Node) drain(server *http.Server) {
+func (n *Node) drain(server *httpapi.Server) {
 	n.log.Info("draining")
 	n.writes.Drain()
 	waitUntil(machine.DrainWait, func() bool { return n.writes.Report().Drained || n.writes.Status().View.ID == 0 })
@@ -291,9 +295,7 @@ func (n *Node) drain(server *http.Server) {
 	waitUntil(leaveWait, func() bool { return n.writes.Status().Self == 0 })
 	ctx, cancel := context.WithTimeout(n.ctx, finishReadsWait)
 	defer cancel()
-	if err := server.Shutdown(ctx); errors.Is(err, context.DeadlineExceeded) {
-		_ = server.Close()
-	}
+	_ = server.Shutdown(ctx) // which breaks off what is left
 }
 
 func waitUntil(limit time.Duration, done func() bool) {

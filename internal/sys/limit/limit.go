@@ -44,6 +44,21 @@ func (l *Limit) SetSize(size, spare int64) *Limit {
 	return l
 }
 
+// SetIdle sets Room.Idle. It must be called before any other method.
+func (l *Limit) SetIdle(idle time.Duration) *Limit {
+	l.room.Idle = idle
+	return l
+}
+
+// Move charges what h holds to c from now on.
+func (l *Limit) Move(h *Hold, c Client) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.room.Add(h.Client, -h.n)
+	h.Client = c
+	l.room.Add(c, h.n)
+}
+
 // Resize lets h hold n in all, at once or not at all. With n = 0 it never fails.
 func (l *Limit) Resize(h *Hold, n int64) error {
 	l.mu.Lock()

@@ -10,10 +10,15 @@ import (
 // Otherwise a backlog of large bodies would lock out the small ones of the same client.
 const largeHold = 256 << 10
 
+// sampleSize is how many holds are looked at to find one that gives way, if a large holder is among them.
+const sampleSize = 256
+
 // Room decides who gets how much of one thing. It has no lock, clock or goroutine: Limit adds those.
 type Room struct {
 	// Size is what all may fill. Beyond it there is Spare for those that are not large holders.
 	Size, Spare int64
+	// Idle is set where a hold may be kept unused, as a connection is. It gives way once it has been silent so long.
+	Idle time.Duration
 
 	// The ledger counts what is waited for as well as what is held.
 	Ledger
@@ -60,21 +65,34 @@ func (r *Room) Resize(now time.Time, h *Hold, n int64) (ok bool, revoked []*Requ
 	return true, revoked
 }
 
-// victim chooses who gives way so that h can grow to n: of the token that holds most, the request whose
-// client has been silent longest. Several clients may share a token, so h's own token gives way too.
-// But large bodies that are all arriving must not end one another, or none might ever finish.
+// victim chooses who gives way so that h can grow to n: of the token that holds most, and of its table that
+// holds most, the request whose client has been silent longest. Among thousands, it is the best of a sample.
 func (r *Room) victim(now time.Time, h *Hold, n int64) (victim *Hold) {
-	wanted := r.Token(h.Client.Token) + n - h.n
-	var most int64
-	var longest time.Duration
+	wanted, seen := r.Token(h.Client.Token)+n-h.n, 0
+	var best [3]int64
 	for other := range r.revocable {
 		held, silent := r.Token(other.Client.Token), other.Request.silence(now)
-		own := other.Client.Token == h.Client.Token && other != h
-		if (held > wanted || own && (n <= largeHold || silent >= StalledAfter)) && (held > most || held == most && silent > longest) {
-			victim, most, longest = other, held, silent
+		rank := [3]int64{held, r.clients[other.Client], int64(silent)}
+		if other != h && (held > wanted || r.yields(other, h, n, silent)) && slices.Compare(rank[:], best[:]) > 0 {
+			victim, best = other, rank
+		}
+		seen++
+		if seen%sampleSize == 0 && victim != nil && r.Large(victim.Client, 0) {
+			break
 		}
 	}
 	return victim
+}
+
+// yields reports whether other gives way to h although its token does not hold more. Several clients may
+// share a token, so h's own gives way too. But large bodies that are all arriving must not end one another,
+// or none might ever finish. Nor must a few new connections.
+func (r *Room) yields(other, h *Hold, n int64, silent time.Duration) bool {
+	own := other.Client.Token == h.Client.Token
+	if r.Idle > 0 {
+		return silent >= r.Idle || own && r.Token(h.Client.Token) > r.Size/2
+	}
+	return own && (n <= largeHold || silent >= StalledAfter)
 }
 
 func (r *Room) set(h *Hold, n int64) {

@@ -1,49 +1,52 @@
 package admission
 
 import (
+	"context"
 	"errors"
-	"net"
 	"testing"
 	"testing/synctest"
+
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
-// talkative is a connection that always has bytes to read.
-type talkative struct{ tcpConn }
-
-func (talkative) Read(p []byte) (int, error) { return len(p), nil }
-func (talkative) Close() error               { return nil }
+// blocked returns a listener that someone else is passing, until leave is called.
+func blocked(t *testing.T) (l *Listener, leave func()) {
+	l = NewListener()
+	leave, err := l.inside.Take(t.Context(), int64(tuning.Cores))
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.paused.Store(true)
+	return l, leave
+}
 
 func TestAClosedConnectionLeavesTheQueueAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		door := NewListener(nil)
-		for range cap(door.inside) {
-			door.inside <- struct{}{} // Someone else is passing, and never finishes.
-		}
-		conn := &clientConn{tcpConn: talkative{}, listener: door, closed: make(chan struct{})}
+		l, _ := blocked(t)
+		conn, closeIt := context.WithCancel(t.Context())
 		go func() {
 			synctest.Wait()
-			conn.Close()
+			closeIt()
 		}()
-		if n, err := conn.Read(make([]byte, 10)); n != 0 || !errors.Is(err, net.ErrClosed) {
-			t.Errorf("read %d bytes: %v", n, err)
+		if err := l.Pass(conn, limit.Client{}); !errors.Is(err, context.Canceled) {
+			t.Errorf("got %v", err)
 		}
 	})
 }
 
 func TestAQueueOfVeryManyCountsAsLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		door, closed := NewListener(nil), make(chan struct{})
-		for range cap(door.inside) {
-			door.inside <- struct{}{}
-		}
+		l, _ := blocked(t)
+		conns, closeAll := context.WithCancel(t.Context())
 		for range manyWaiting + 1 {
-			go door.pass(closed)
+			go l.Pass(conns, limit.Client{})
 		}
 		synctest.Wait()
-		crowded := door.Wait()
-		close(closed)
-		if synctest.Wait(); crowded != longWait || door.Wait() != 0 {
-			t.Errorf("the wait was %v, and then %v", crowded, door.Wait())
+		crowded := l.Wait()
+		closeAll()
+		if synctest.Wait(); crowded != longWait || l.Wait() != 0 {
+			t.Errorf("the wait was %v, and then %v", crowded, l.Wait())
 		}
 	})
 }

@@ -6,26 +6,22 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/server/door"
 )
 
 // servePlaces starts a server with room for so many connections, and returns a way to open one.
-func servePlaces(t *testing.T, limit int) (f *fake, server *http.Server, say func(string) net.Conn) {
+func servePlaces(t *testing.T, limit int) (f *fake, server *Server, say func(string) net.Conn) {
 	f, c := newFake()
 	f.handler = newHandler(c)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	door := Listen(l, nil).(*listener)
-	door.places.limit = limit
-	server = NewServer(f.handler.mux())
+	server = NewServer(f.handler.mux(), door.New(door.Config{MaxConns: limit}))
 	server.ReadHeaderTimeout, server.ReadTimeout = time.Hour, time.Hour // so that only the bound closes connections
-	go server.Serve(door)
-	t.Cleanup(func() { server.Close() })
+	address := strings.TrimPrefix(listen(t, server), "http://")
 	return f, server, func(text string) net.Conn {
-		conn, err := net.Dial("tcp", l.Addr().String())
+		conn, err := net.Dial("tcp", address)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -71,7 +67,7 @@ func TestNewcomersWaitWhileEveryConnectionIsInUse(t *testing.T) {
 	inUse := say(write[:len(write)-1])
 	f.awaitOpen(t, 1)
 	newcomer := say(write)
-	if !isSilent(newcomer, keptFor+time.Second) {
+	if !isSilent(newcomer, 5*time.Second) {
 		t.Fatal("a connection beyond the bound was served or closed")
 	}
 	inUse.Close()
@@ -81,14 +77,7 @@ func TestNewcomersWaitWhileEveryConnectionIsInUse(t *testing.T) {
 
 	io.WriteString(newcomer, write[:len(write)-1])
 	f.awaitOpen(t, 1)
-	isSilent(say(write), searchEvery)
-	server.Close() // This waits for Accept, and so hangs unless it ends the wait for a place.
-}
-
-func TestClientsLeaveTheNodeDescriptorsOfItsOwn(t *testing.T) {
-	for descriptors, want := range map[int]int{1024: 512, 10240: 6144, 1 << 20: maxConns} {
-		if got := connLimit(descriptors); got != want {
-			t.Errorf("of %d descriptors clients get %d, want %d", descriptors, got, want)
-		}
-	}
+	isSilent(say(write), 100*time.Millisecond)
+	server.Close()
+	server.running.Wait() // This hangs unless the wait for a place ends.
 }

@@ -1,0 +1,303 @@
+package door
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/delay"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/write/admission"
+)
+
+const (
+	// BufferSize is that of a connection's reader, and takes an ordinary write in one system call.
+	BufferSize = 8 << 10
+	// keptBuffers is how many plain connections may keep theirs between requests.
+	keptBuffers = 4096
+	// A byte that has been read may be kept by TLS, in a parser's growing buffer, and in what the parser made of it.
+	byteCost = 4
+	// handshakeCost is the memory of a handshake that has been answered and awaits the client.
+	handshakeCost = 24 << 10
+	// No handshake or head of a request costs more. Later bytes are a refused body, which is not kept.
+	maxCost = 256 << 10
+	// A request that has been let in need not queue again for so many reads. Most take two or three,
+	// and half of one is of no use to anyone.
+	freeReads = 8
+)
+
+var errClosed = &net.OpError{Op: "read", Net: "tcp", Err: net.ErrClosed}
+
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, BufferSize) }}
+
+// Conn is a client's connection. One goroutine reads from it, and must call Close in the end.
+type Conn struct {
+	net.Conn // above TLS, if there is any
+	wire     *wire
+	// In is what to read from. It is valid from one call of Await to the next.
+	In *bufio.Reader
+	// BeforeRead, if set, is called whenever In has run out of bytes, and may refuse it more.
+	BeforeRead func() error
+	// OnRead, if set, sees the bytes that In is given.
+	OnRead func([]byte)
+
+	first  [1]byte
+	peeked bool // first has yet to be passed on to In
+}
+
+// wire is a connection below TLS.
+type wire struct {
+	net.Conn
+	door   *Door
+	ctx    context.Context
+	cancel context.CancelFunc
+	reads  atomic.Int32 // that it may still make without queueing
+
+	use   limit.Request
+	place limit.Hold
+	// endHandshake gives back a place among the handshakes. Until those end, only one goroutine uses the connection.
+	endHandshake func()
+
+	mu      sync.Mutex
+	trusted bool  // its current request has shown a token
+	cost    int64 // of what it has sent for this request without one
+	charge  limit.Hold
+	owing   limit.Request // since when it has been charged
+	charged bool
+}
+
+func (d *Door) newConn(ctx context.Context, raw net.Conn) *Conn {
+	w := &wire{Conn: raw, door: d}
+	w.ctx, w.cancel = context.WithCancel(ctx)
+	context.AfterFunc(w.ctx, func() { _ = raw.Close() })
+	w.use.Abort = func(error) { w.cancel() }
+	w.place = limit.Hold{Client: strangerAt(raw.RemoteAddr()), Request: &w.use}
+	w.owing.Abort = w.use.Abort
+	w.charge = limit.Hold{Client: w.place.Client, Request: &w.owing}
+	if d.tls != nil {
+		return &Conn{Conn: tls.Server(w, d.tls), wire: w}
+	}
+	return &Conn{Conn: w, wire: w}
+}
+
+// Context ends when the connection does.
+func (c *Conn) Context() context.Context { return c.wire.ctx }
+
+// Abort closes the connection from any goroutine, and does not block.
+func (c *Conn) Abort() { c.wire.cancel() }
+
+// Reset aborts the connection in a way that its client cannot take for an orderly end.
+func (c *Conn) Reset() {
+	if tcp, ok := c.wire.Conn.(interface{ SetLinger(int) error }); ok {
+		_ = tcp.SetLinger(0) // fails only if the client has gone
+	}
+	_ = c.wire.Conn.Close()
+}
+
+// CloseWrite tells the client that nothing more will be sent.
+func (c *Conn) CloseWrite() {
+	for _, layer := range []net.Conn{c.Conn, c.wire.Conn} {
+		if half, ok := layer.(interface{ CloseWrite() error }); ok {
+			_ = half.CloseWrite() // fails only if the client has gone
+		}
+	}
+}
+
+// Close gives back all that the connection holds.
+func (c *Conn) Close() error {
+	err := c.Conn.Close()
+	c.dropBuffer()
+	c.wire.cancel()
+	c.wire.setTrusted(false)
+	_ = c.wire.door.conns.Resize(&c.wire.place, 0) // which cannot fail
+	return err
+}
+
+// Handshake does that of TLS, if the door has it. A client that speaks plain text is sent hint.
+func (c *Conn) Handshake(hint string) error {
+	_ = c.SetDeadline(time.Now().Add(GreetingWait)) // fails only on a closed connection, which the next read reports
+	secure, ok := c.Conn.(*tls.Conn)
+	if !ok {
+		return nil
+	}
+	err := secure.Handshake()
+	c.wire.leaveHandshakes()
+	c.wire.setTrusted(false)
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		_, _ = plain.Conn.Write([]byte(hint))
+	}
+	return err
+}
+
+// Await waits for the first byte of the next request, as a rule without a buffer. Under TLS that costs
+// nothing. A plain connection pays with a system call, so a few thousand of them keep theirs.
+func (c *Conn) Await() error {
+	if c.In != nil && c.In.Buffered() > 0 {
+		return nil
+	}
+	d := c.wire.door
+	if d.tls == nil && d.keeping.Load() < keptBuffers {
+		d.keeping.Add(1)
+		defer d.keeping.Add(-1)
+	} else {
+		c.dropBuffer()
+		if n, err := c.Conn.Read(c.first[:]); n == 0 {
+			return err
+		}
+		c.peeked = true
+	}
+	if c.In == nil {
+		c.In = readers.Get().(*bufio.Reader)
+		c.In.Reset((*source)(c))
+	}
+	_, err := c.In.Peek(1)
+	return err
+}
+
+func (c *Conn) dropBuffer() {
+	if c.In != nil {
+		c.In.Reset(nil)
+		readers.Put(c.In)
+		c.In = nil
+	}
+}
+
+// source is what In reads from.
+type source Conn
+
+func (s *source) Read(p []byte) (n int, err error) {
+	if s.BeforeRead != nil {
+		if err := s.BeforeRead(); err != nil {
+			return 0, err
+		}
+	}
+	if s.peeked {
+		n, s.peeked = copy(p, s.first[:]), false
+	} else {
+		n, err = s.Conn.Read(p)
+	}
+	if s.OnRead != nil {
+		s.OnRead(p[:n])
+	}
+	return n, err
+}
+
+// Trust says that the current request has shown a valid token, to which the connection is charged from now on.
+func (c *Conn) Trust(token string) {
+	w := c.wire
+	w.use.WaitsSince(time.Time{})
+	w.setTrusted(true)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.place.Client.Token != token {
+		w.door.conns.Move(&w.place, limit.Client{Token: strings.Clone(token)})
+	}
+}
+
+// Distrust says that a request is over, and that the next must show a token of its own.
+func (c *Conn) Distrust() {
+	if c.wire.setTrusted(false) {
+		c.Unused()
+	}
+}
+
+// Unused starts the time after which the connection makes room for a new one.
+func (c *Conn) Unused() { c.wire.use.WaitsSince(time.Now()) }
+
+// Charge adds memory that the current request holds besides its bytes, if it has shown no token.
+func (c *Conn) Charge(bytes int) { c.wire.add(bytes) }
+
+func (w *wire) add(cost int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.trusted {
+		w.cost = min(w.cost+int64(cost), maxCost)
+	}
+}
+
+// setTrusted also forgives what the connection was charged.
+func (w *wire) setTrusted(trusted bool) (was bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.charged {
+		_ = w.door.anonymous.Resize(&w.charge, 0) // which cannot fail
+	}
+	was = w.trusted
+	w.trusted, w.cost, w.charged = trusted, 0, false
+	return was
+}
+
+// settle charges for what the connection holds, before it waits. An ordinary request shows its token
+// without having waited, and so never touches what the strangers share.
+func (w *wire) settle() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.cost <= BufferSize/2 {
+		return
+	}
+	if !w.charged {
+		w.charged = true
+		w.owing.WaitsSince(time.Now())
+	}
+	if w.door.anonymous.Resize(&w.charge, w.cost) != nil {
+		w.cancel()
+	}
+}
+
+func (w *wire) Read(p []byte) (int, error) {
+	w.leaveHandshakes()
+	w.settle()
+	if w.ctx.Err() != nil {
+		return 0, errClosed
+	}
+	n, err := w.Conn.Read(p)
+	// A long read counts as several.
+	if n > 0 && w.reads.Add(-int32(1+n/admission.SmallBody)) < 0 {
+		w.mu.Lock()
+		client := w.place.Client
+		w.mu.Unlock()
+		if w.door.listener.Pass(w.ctx, client) != nil {
+			return 0, errClosed
+		}
+		w.reads.Store(freeReads)
+	}
+	w.add(n * byteCost)
+	return n, err
+}
+
+// Write ends the free reads, since what follows an answer is a new request.
+func (w *wire) Write(p []byte) (int, error) {
+	w.leaveHandshakes()
+	w.reads.Store(0)
+	return w.Conn.Write(p)
+}
+
+// beginHandshake is called once the client's hello is whole. Its place is given back before
+// the next read or write, so a client that stalls never holds one.
+func (w *wire) beginHandshake() (err error) {
+	w.settle()
+	rush := w.door.handshakes.Held() > 0
+	if rush {
+		defer tuning.Busy()()
+	}
+	w.endHandshake, err = w.door.handshakes.TakeFor(w.ctx, w.charge.Client, 1)
+	if rush && err == nil {
+		delay.Sleep(time.Nanosecond) // to the back of the runtime's poller, behind all that can run now
+	}
+	w.add(handshakeCost)
+	return err
+}
+
+func (w *wire) leaveHandshakes() {
+	if w.endHandshake != nil {
+		w.endHandshake()
+		w.endHandshake = nil
+	}
+}

@@ -1,0 +1,134 @@
+// Package door is the connection layer that the HTTP door and the Kafka door share. It accepts
+// connections, does their TLS handshakes, and bounds what they hold.
+//
+// A connection is charged to the last token that it has shown. Until then it is a stranger's, and
+// strangers count as one token whose tables are their addresses. So a flood from one address gives way
+// before other strangers do, and a flood from many cannot outvote the clients that have tokens.
+package door
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/socket"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/write/admission"
+)
+
+const (
+	// GreetingWait is how long a client has for a handshake, and for showing its token.
+	GreetingWait = 10 * time.Second
+	// RequestWait is how long it has for a small request. A large one gets more, at admission.SlowestRate.
+	RequestWait = 30 * time.Second
+
+	// A node that runs out of file descriptors can dial neither its peers, the catalog nor the store.
+	// So ownDescriptors are kept from clients, or half of all if the limit is low.
+	maxConns       = 1 << 15
+	ownDescriptors = 4096
+	// Any connection that has been unused for keptFor makes room for a new one. That is longer than
+	// a request waits to be read under overload, so that none is pushed out just before its turn.
+	keptFor = 4 * time.Second
+	// acceptPause is how long a door rests when it has no room or no descriptor for a newcomer.
+	acceptPause = 100 * time.Millisecond
+	// anonymousBytes bounds the memory of all handshakes and requests that have yet to show a token.
+	anonymousBytes = 128 << 20
+)
+
+var errFull = errors.New("the node has no room for this connection")
+
+// Config is what a Door is made from. All of it is optional.
+type Config struct {
+	TLS      *tls.Config // nil for plain text
+	Listener *admission.Listener
+	// MaxConns is by default what the limit on open files allows.
+	MaxConns int
+}
+
+// Door has the limits that all of a node's clients share. It is safe for concurrent use.
+type Door struct {
+	tls                          *tls.Config
+	listener                     *admission.Listener
+	conns, anonymous, handshakes *limit.Limit
+	keeping                      atomic.Int32 // connections that wait with a buffer
+}
+
+// New returns a door with no connections.
+func New(c Config) *Door {
+	d := &Door{
+		listener:  cmp.Or(c.Listener, admission.NewListener()),
+		conns:     limit.New(int64(cmp.Or(c.MaxConns, connLimit(socket.DescriptorLimit()))), 0, errFull).SetIdle(keptFor),
+		anonymous: limit.New(anonymousBytes, 0, errFull),
+		// A handshake costs as much CPU as a few writes, and when a node dies thousands of its clients
+		// arrive at the others together. Half of the cores are kept for the clients that are here already.
+		handshakes: limit.New(int64(max(tuning.Cores/2, 1)), GreetingWait, errFull),
+	}
+	if c.TLS != nil {
+		d.tls = c.TLS.Clone()
+		d.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if err := hello.Conn.(*wire).beginHandshake(); err != nil || c.TLS.GetConfigForClient == nil {
+				return nil, err
+			}
+			return c.TLS.GetConfigForClient(hello)
+		}
+	}
+	return d
+}
+
+func connLimit(descriptors int) int {
+	return min(maxConns, max(descriptors/2, descriptors-ownDescriptors))
+}
+
+// Conns returns how many connections are open.
+func (d *Door) Conns() int { return int(d.conns.Held()) }
+
+// Accept returns l's next connection, which is closed when ctx ends. While there is no room for it,
+// later ones wait in the kernel's queue, where they cost the node nothing.
+func (d *Door) Accept(ctx context.Context, l net.Listener) (*Conn, error) {
+	for {
+		raw, err := l.Accept()
+		if err == nil {
+			return d.Open(ctx, raw)
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return nil, err
+		}
+		slog.Warn("cannot accept a connection", "error", err) // most likely for want of file descriptors
+		time.Sleep(acceptPause)
+	}
+}
+
+// Open is Accept for a connection that is there already. It fails only if ctx ends.
+func (d *Door) Open(ctx context.Context, raw net.Conn) (*Conn, error) {
+	d.listener.Accepted()
+	c := d.newConn(ctx, raw)
+	for d.conns.Resize(&c.wire.place, 1) != nil {
+		if ctx.Err() != nil {
+			_ = c.Close()
+			return nil, ctx.Err()
+		}
+		time.Sleep(acceptPause)
+	}
+	c.Unused()
+	return c, nil
+}
+
+// strangerAt returns who is charged for a connection that has shown no token.
+func strangerAt(remote net.Addr) limit.Client {
+	tcp, ok := remote.(*net.TCPAddr)
+	if !ok {
+		return limit.Client{}
+	}
+	address := tcp.AddrPort().Addr().Unmap()
+	if address.Is6() {
+		address = netip.PrefixFrom(address.WithZone(""), 64).Masked().Addr() // One subscriber has all of these.
+	}
+	return limit.Client{Table: address.String()}
+}
