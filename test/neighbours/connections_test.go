@@ -94,14 +94,17 @@ func TestOneTokenTakesEveryConnectionOfBothDoors(t *testing.T) {
 	s.connectEachTime()
 	var full atomic.Bool
 	s.beside("closed", func() {
-		s.producers(each, func(p *producer.Conn) { _, _ = io.Copy(io.Discard, p.Conn) })
+		hold := func(conn net.Conn) {
+			_, _ = io.Copy(io.Discard, conn)
+			s.note("closed")
+			full.Store(true)
+		}
+		s.producers(each, func(p *producer.Conn) { hold(p.Conn) })
 		s.loops(each, func(int) {
 			if conn := s.dial(s.address(0)); conn != nil {
 				defer conn.Close()
 				fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\n", rowsOf("idle"), s.neighbour.Token)
-				_, _ = io.Copy(io.Discard, conn)
-				s.note("closed")
-				full.Store(true)
+				hold(conn)
 				time.Sleep(time.Second)
 			}
 		})

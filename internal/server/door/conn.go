@@ -13,6 +13,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/sys/delay"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/socket"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
@@ -263,7 +264,8 @@ func (w *wire) Read(p []byte) (int, error) {
 		w.mu.Lock()
 		client := w.place.Client
 		w.mu.Unlock()
-		if w.door.listener.Pass(w.ctx, client) != nil {
+		if !w.door.listener.Pass(w.ctx, client, func() bool { return socket.HungUp(w.Conn) }) {
+			w.cancel()
 			return 0, errClosed
 		}
 		w.reads.Store(freeReads)

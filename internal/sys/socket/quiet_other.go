@@ -9,3 +9,6 @@ func Quiet(conn net.Conn) net.Conn { return conn }
 
 // LimitUnsent does nothing here, so a slow reader is more easily taken for a stalled one.
 func LimitUnsent(net.Listener) {}
+
+// HungUp cannot tell on this system.
+func HungUp(net.Conn) bool { return false }

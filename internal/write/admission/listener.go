@@ -30,8 +30,9 @@ const (
 type Listener struct {
 	// inside has a place for each core, for which clients queue by token after a pause. With a single one, each
 	// would have to be scheduled before the next could pass, and the other cores would stand idle.
-	inside  *limit.Limit
-	waited  atomic.Int64 // by the latest to pass
+	inside *limit.Limit
+	// longest is the longest wait of those that have just passed. Small holders pass sooner than the rest.
+	longest atomic.Int64
 	passed  atomic.Int64
 	waiting atomic.Int64
 
@@ -39,31 +40,44 @@ type Listener struct {
 	pause     sync.Mutex
 	paused    atomic.Bool
 	batchEnds time.Time // at the earliest
+	longestAt time.Time
 	queue     standing
 }
 
 // NewListener returns a listener with no one waiting.
 func NewListener() *Listener { return &Listener{inside: limit.New(int64(tuning.Cores), 0, nil)} }
 
-// Pass returns when it is c's turn to be heard, or ctx has ended. A door calls it when a request's first bytes have come.
-func (l *Listener) Pass(ctx context.Context, c limit.Client) error {
-	var waited time.Duration
-	if l.paused.Load() || l.waiting.Load() > 0 {
-		began := time.Now()
-		l.waiting.Add(1)
-		leave, err := l.inside.TakeFor(ctx, c, 1)
-		l.waiting.Add(-1)
-		if err != nil {
-			return err
-		}
-		defer leave()
-		l.pause.Lock()
-		waited = time.Since(began)
-		l.pause.Unlock()
+// Pass returns when it is c's turn to be heard. A door calls it when a request's first bytes have come.
+// It reports false if ctx has ended, or if the wait was long and hungUp says that the client has given up.
+// Working for clients that have gone would keep the queue long, and so make the next ones give up too.
+func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool) bool {
+	if !l.paused.Load() && l.waiting.Load() == 0 {
+		l.longest.Store(0)
+		l.count(0)
+		return true
 	}
-	l.waited.Store(int64(waited))
+	began := time.Now()
+	l.waiting.Add(1)
+	leave, err := l.inside.TakeFor(ctx, c, 1)
+	l.waiting.Add(-1)
+	if err != nil {
+		return false
+	}
+	defer leave()
+	l.pause.Lock()
+	now := time.Now()
+	waited := now.Sub(began)
+	gone := waited > burstTime && hungUp()
+	if gone {
+		waited = max(waited, longWait) // It was too long for this client.
+	}
+	if waited > time.Duration(l.longest.Load()) || now.Sub(l.longestAt) > longestBatch {
+		l.longestAt = now
+		l.longest.Store(int64(waited))
+	}
+	l.pause.Unlock()
 	l.count(waited)
-	return nil
+	return !gone
 }
 
 // Accepted counts a new connection in the batch, since it is work before it has a byte to queue with. It
@@ -93,7 +107,7 @@ func (l *Listener) count(waited time.Duration) {
 // Wait returns how long clients are queueing before the node even reads their requests.
 // A queue of very many counts as long however quickly it moves, because of its memory.
 func (l *Listener) Wait() time.Duration {
-	waited := time.Duration(l.waited.Load())
+	waited := time.Duration(l.longest.Load())
 	if l.waiting.Load() > manyWaiting {
 		return max(waited, longWait)
 	}

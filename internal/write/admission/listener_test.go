@@ -2,9 +2,9 @@ package admission
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
@@ -29,8 +29,8 @@ func TestAClosedConnectionLeavesTheQueueAtOnce(t *testing.T) {
 			synctest.Wait()
 			closeIt()
 		}()
-		if err := l.Pass(conn, limit.Client{}); !errors.Is(err, context.Canceled) {
-			t.Errorf("got %v", err)
+		if l.Pass(conn, limit.Client{}, patient) {
+			t.Error("it passed")
 		}
 	})
 }
@@ -40,7 +40,7 @@ func TestAQueueOfVeryManyCountsAsLong(t *testing.T) {
 		l, _ := blocked(t)
 		conns, closeAll := context.WithCancel(t.Context())
 		for range manyWaiting + 1 {
-			go l.Pass(conns, limit.Client{})
+			go l.Pass(conns, limit.Client{}, patient)
 		}
 		synctest.Wait()
 		crowded := l.Wait()
@@ -49,4 +49,20 @@ func TestAQueueOfVeryManyCountsAsLong(t *testing.T) {
 			t.Errorf("the wait was %v, and then %v", crowded, l.Wait())
 		}
 	})
+}
+
+func patient() bool { return false }
+
+func TestAClientThatGaveUpWhileItQueuedIsNotServedAndCountsAsALongWait(t *testing.T) {
+	for _, wait := range []time.Duration{burstTime / 2, 2 * burstTime} {
+		synctest.Test(t, func(t *testing.T) {
+			l, leave := blocked(t)
+			time.AfterFunc(wait, leave)
+			// After a short wait it has more likely closed only its own side.
+			short := wait < burstTime
+			if passed := l.Pass(t.Context(), limit.Client{}, func() bool { return true }); passed != short || short == (l.Wait() == longWait) {
+				t.Errorf("after %v: %v, and the wait counts as %v", wait, passed, l.Wait())
+			}
+		})
+	}
 }
