@@ -183,7 +183,7 @@ func TestAQueueToBeReadIsRefusedOnceItStandsButNeverWholly(t *testing.T) {
 	if o := m.run(sec, flood(8)); len(o.refused) > 0 {
 		t.Errorf("a burst: %+v", o)
 	}
-	if o := m.run(sec, flood(8)); o.refused["f"] != 4000 {
+	if o := m.run(sec, flood(8)); o.refused["f"] != 1000 {
 		t.Errorf("a standing queue: %+v", o)
 	}
 	m.unread = 5 * sec

@@ -13,11 +13,11 @@ const (
 	maxBytes    = 64 << 20
 	leastCharge = 4 << 10
 
-	// Refusing costs CPU too, and a flood can take all of it. So a node that is short of CPU refuses no
-	// more writes than it takes, and lets the queue hold the clients back. Once requests wait longWait to
-	// be read, and their clients are near to giving up, it refuses mostRefusals for each.
-	longWait     = 2500 * time.Millisecond
-	mostRefusals = 7
+	// A refusal costs a third of a write, and a flood can take all the CPU. So a node that is short of it
+	// takes lopsided writes for each that it refuses, and lets the queue hold the clients back. Once requests
+	// wait longWait to be read, and their clients are near to giving up, it refuses lopsided for each that it takes.
+	longWait = 3 * time.Second
+	lopsided = 7
 )
 
 // These are made once, so that a refusal costs little.
@@ -38,6 +38,7 @@ type Gate struct {
 	pace   pace
 
 	unread  standing
+	taken   int // since a write was last refused for want of CPU
 	refused int // for want of CPU, since a write was last taken
 	// A refused write is charged for queueTime, as if it had been queued. Otherwise a flood that is
 	// being refused would soon hold less than its neighbours.
@@ -71,13 +72,13 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 	g.pace.notice(now, c)
 	behind := g.queue.offer(now, g.writes)
 	noCPU := g.unread.lasted(now, unread > burstTime/4) >= stallTime && g.writes >= minQueue/4 &&
-		(g.refused == 0 || g.refused < mostRefusals && unread >= longWait)
+		(g.taken >= lopsided || g.refused < lopsided && unread >= longWait)
 	for len(g.refusals) > 0 && (now.Sub(g.refusals[0].at) > queueTime || len(g.refusals) >= maxBytes/leastCharge) {
 		g.room.Add(g.refusals[0].Client, -leastCharge)
 		g.refusals = g.refusals[1:]
 	}
 	if !behind && !noCPU || !g.room.Large(c, leastCharge) {
-		g.refused = 0
+		g.refused, g.taken = 0, g.taken+1
 		return nil
 	}
 	c.Table = strings.Clone(c.Table) // which may be part of a long request
@@ -86,7 +87,7 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 	if behind {
 		return errBehind
 	}
-	g.refused++
+	g.refused, g.taken = g.refused+1, 0
 	return errNoCPU
 }
 
