@@ -252,7 +252,7 @@ func (c *conn) readRequest() (*http.Request, int) {
 		next, _ := c.In.Peek(len("\r\n\r\n"))
 		_, _ = c.In.Discard(len(next) - len(bytes.TrimLeft(next, "\r\n")))
 	}
-	r, err := c.parse()
+	r, err := http.ReadRequest(c.In)
 	c.inHead = false
 	if _, failed := errors.AsType[*net.OpError](err); failed || errors.Is(err, io.EOF) {
 		return nil, 0
