@@ -161,3 +161,5 @@
 | A client whose writes were blocked, behind a Kafka gap or a slow dedup index, got other depots refused, since admission blamed whoever sent most. | an independent check | [Tokens and tables are charged for what they hold.](r3-2-account.md) `TestKafkaBatchesWhosePredecessorNeverComes`, `TestOldKeysReplayedToATableWhoseGetsAreSlow` |
 | Polling the Iceberg endpoint spent five times the budget of PUTs. | an independent check | Loads wait for a quarter of it. `TestPollingTheIcebergEndpointUnderABudget` |
 | One client's scans or deletes made others' writes 20 times slower, and its listings of wide tables evicted a node. | `test/neighbours` | They yield the CPU, and take turns at the catalog. `TestHeavyScans`, `TestManyDeletes`, `TestListingWideTables` |
+| Each door had its own bound on connections, and together they allowed more than the node had descriptors. Kafka's handshakes were not paced. | review | One bound and one queue for both. `TestOneTokenTakesEveryConnectionOfBothDoors` |
+| Under a flood of clients that gave up after a second, nodes worked only for clients that had gone, and did not recover when it ended. | `bench --flood --impatience 1s` | Such a request is dropped, and counts as a long wait. `TestAClientThatGaveUpWhileItQueuedIsNotServedAndCountsAsALongWait` |

@@ -139,3 +139,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One state machine for the write path](r3-2-one-machine.md): answers that wait for the next swap, one state of the store, and one meaning of unfit.
 - [One account of work in progress](r3-2-account.md): who gives way, pacing a client that slows others, and what depots get beside twenty bad neighbours.
 - [Uploads](r3-2-uploads.md): large writes in packs of their own, a budget that needs no delivery, and every rule removed in turn.
+- [One connection layer](r3-4-connections.md): one bound for both doors, net/http's parser without its server, and floods of clients that give up.

@@ -26,7 +26,7 @@ Now the grace starts again whenever the node catches up, and refusals begin only
 quarter of a second, and refuse only those near or above the max-min fair level. The level first came from the writes taken, so while the flood was wholly refused the
 next largest token became the heavy one. It now comes from the rate of finishing too. The benchmark has one token, so 30,000 are tested only in a model.
 
-**A cheaper refusal.** The decision now comes before the body is read. After one refusal, a connection's next writes are [refused below net/http](../internal/server/httpapi/refuse.go).
+**A cheaper refusal.** The decision now comes before the body is read. After one refusal, a connection's next writes are refused below net/http (`refuse.go`, [since removed](r3-4-connections.md)).
 That is a small parser of our own, which can only refuse, and is fuzzed against net/http's. Hijacking the connection would have cost a new goroutine for each write that is then taken.
 We did not measure this change alone. What is left is mostly four system calls, of which the write took about 18 µs on a busy machine.
 
