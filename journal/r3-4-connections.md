@@ -31,6 +31,7 @@ Package `door` has one `limit.Limit` for connections, one for handshakes, and on
 If each address were a token, a thousand of them with one connection each could push out a pool of depots that share one.
 Headers are now counted before they are parsed, so a byte is charged 4 and not 24, and TLS records need not be followed. An idle connection has no buffer, but for 4,096 plain ones.
 A Kafka connection has a second goroutine only while it owes answers.
+One node with 15,000 TLS depots peaked at 591 MiB before and at 644 after, because each kept the stack of its last write. A connection that is seldom used now waits in a new goroutine, and the peak is 564 (one run each).
 
 | beside one client that (`test/neighbours`, one run each) | the depots' p99, times what it is alone | a node's peak, MiB |
 | --- | --- | --- |

@@ -25,9 +25,11 @@ import (
 // What a slow client may cost. The limits on whole requests suit small ones; a large body
 // or a stream moves its own deadline for as long as it makes progress.
 const (
-	requestWait   = door.RequestWait
-	answerWait    = 2 * time.Minute
-	idleWait      = 5 * time.Minute
+	requestWait = door.RequestWait
+	answerWait  = 2 * time.Minute
+	idleWait    = 5 * time.Minute
+	// A connection whose requests are further apart than seldom is made to wait in as little memory as it can.
+	seldom        = time.Second
 	slowestBody   = admission.SlowestRate
 	maxHeaderSize = 64 << 10
 	// maxHeaderLines keeps the memory of a request's headers close to their size. Each takes lineCost besides.
@@ -101,6 +103,7 @@ type conn struct {
 	// base is the parent of its requests' contexts.
 	base      context.Context
 	idle      atomic.Bool
+	unwatch   func() bool // the server's shutdown
 	afterPost bool
 	began     time.Time // of the current request
 
@@ -129,29 +132,44 @@ func headerBytes(r *http.Request) int {
 }
 
 func (c *conn) serve() {
-	defer c.server.running.Done()
-	defer c.Close()
 	c.idle.Store(true)
-	defer context.AfterFunc(c.server.closing, func() {
+	c.unwatch = context.AfterFunc(c.server.closing, func() {
 		if c.idle.Load() {
 			c.Abort()
 		}
-	})()
+	})
 	if c.Handshake("HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n") != nil {
+		c.end()
 		return
 	}
 	c.base = context.WithValue(context.Background(), connKey{}, c)
 	c.BeforeRead, c.OnRead = c.checkHead, c.countHead
 	_ = c.SetReadDeadline(time.Now().Add(c.server.ReadHeaderTimeout))
+	c.serveRequests()
+}
+
+func (c *conn) serveRequests() {
 	for c.server.closing.Err() == nil && c.Await() == nil {
 		c.idle.Store(false)
+		previous := c.began
 		if !c.serveRequest() {
-			return
+			break
 		}
 		c.Distrust()
 		c.idle.Store(true)
 		_ = c.SetReadDeadline(time.Now().Add(idleWait))
+		if c.began.Sub(previous) > seldom {
+			go c.serveRequests() // A request leaves a deep stack behind, and a new goroutine waits in less.
+			return
+		}
 	}
+	c.end()
+}
+
+func (c *conn) end() {
+	c.unwatch()
+	_ = c.Close()
+	c.server.running.Done()
 }
 
 // serveRequest reports whether the connection can take another.
