@@ -166,3 +166,5 @@
 | A backlog in the write service held up a node's pings and heartbeats, and could hold up its pongs. | timing each step in a flood | They wait for it no more. `TestTicksGoOnWhileTheWriteServiceIsBacklogged` |
 | A node that was short of CPU could be evicted, or refuse writes for want of the catalog. | an independent check's flood | It reports how late its ticks are, and gets more time. `16-a-starved-node-stays`, `16-a-starved-cluster-stays` |
 | With many nodes hanging on a slow catalog, their evictions and returns had one swap after another refused, and classic turns took over 15 s. | simulator, seeds 1903 and 3262 | They are evicted together, and space their joins. `TestStuckPeers/together`, `TestJoining/hung-nodes-take-turns` |
+| Each door had its own bound on connections, and together they allowed more than the node had descriptors. Kafka's handshakes were not paced. | review | One bound and one queue for both. `TestOneTokenTakesEveryConnectionOfBothDoors` |
+| Under a flood of clients that gave up after a second, nodes worked only for clients that had gone, and did not recover when it ended. | `bench --flood --impatience 1s` | Such a request is dropped, and counts as a long wait. `TestAClientThatGaveUpWhileItQueuedIsNotServedAndCountsAsALongWait` |
