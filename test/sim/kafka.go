@@ -38,7 +38,7 @@ type producer struct {
 	draining, renumber bool
 
 	batches    int
-	lastLanded int
+	lastLanded *batch
 	writes     map[placeIn]*write
 }
 
@@ -53,7 +53,7 @@ type batch struct {
 	serial   int
 	first    table.Place
 	tooLarge bool
-	landed   bool
+	landedIn *history
 }
 
 // connection is what a node keeps for one of a producer's.
@@ -140,9 +140,9 @@ func (p *producer) onAnswer(c *connection, b *batch, err error) {
 	}
 	p.inFlight--
 	switch {
-	case err == nil && !b.landed:
+	case err == nil && b.landedIn == nil:
 		p.violate(ExactlyOnce, "batch %d of %s is acknowledged, and has not landed", b.serial, p.stream)
-	case order.Fails(err) && (b.landed || !b.tooLarge):
+	case order.Fails(err) && (b.landedIn != nil || !b.tooLarge):
 		p.violate(TrueAnswers, "batch %d of %s fails with %q", b.serial, p.stream, err)
 	case order.Fails(err):
 		p.draining, p.renumber = true, true
@@ -160,15 +160,16 @@ func (p *producer) onAnswer(c *connection, b *batch, err error) {
 	p.pump()
 }
 
-func (b *batch) onLanding() {
+// onLanding counts no landing in a table that has since been erased: those versions are gone, and the batch is in none.
+func (b *batch) onLanding(in *history) {
 	switch p := b.producer; {
-	case b.landed:
+	case b.landedIn != nil && !b.landedIn.root.Erased:
 		p.violate(ExactlyOnce, "batch %d of %s lands twice", b.serial, p.stream)
-	case b.serial < p.lastLanded:
-		p.violate(InOrder, "batch %d of %s lands after batch %d", b.serial, p.stream, p.lastLanded)
+	case p.lastLanded != nil && b.serial < p.lastLanded.serial && !p.lastLanded.landedIn.root.Erased:
+		p.violate(InOrder, "batch %d of %s lands after batch %d", b.serial, p.stream, p.lastLanded.serial)
 	}
 	b.producer.tracef("batch %d of %s lands", b.serial, b.producer.stream)
-	b.landed, b.producer.lastLanded = true, b.serial
+	b.landedIn, b.producer.lastLanded = in, b
 	b.producer.counts[Batches]++
 }
 

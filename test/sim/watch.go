@@ -245,8 +245,7 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 		w.violate(ExactlyOnce, "version %d of %s has %+v, which no one sent", r.Version, t.name, landing)
 	case attempt.write.landed != nil:
 		w.violate(ExactlyOnce, "%s is in versions %d and %d of %s", landing.Name, attempt.write.landed.landedIn, r.Version, t.name)
-	case attempt.outcome != 0 && attempt.outcome != commit.Unknown && attempt.outcome != commit.Outdated &&
-		(attempt.outcome != commit.Superseded || attempt.write.batch == nil): // Its producer is asked to send that again.
+	case attempt.outcome != 0 && !attempt.mayLandDespite(attempt.outcome):
 		w.violate(TrueAnswers, "attempt %v of %s lands after outcome %d", attempt.id, landing.Name, attempt.outcome)
 	case r.Kind == table.Append && (attempt.generation != t.root.Generation || t.root.Dropped != 0 ||
 		attempt.lastField != 0 && attempt.lastField != t.root.LastField):
@@ -261,7 +260,7 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 		w.violate(InOrder, "%s lands before %s", landing.Name, attempt.write.before.name)
 	}
 	if b := attempt.write.batch; b != nil {
-		b.onLanding()
+		b.onLanding(t)
 	}
 	if attempt.write.before != nil {
 		w.counts[Ordered]++
@@ -272,8 +271,17 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 	attempt.write.landed, attempt.write.landedAt, attempt.landedIn = attempt, w.now, r.Version
 }
 
+// mayLandDespite reports whether an outcome promises nothing. A Kafka producer never hears of
+// Superseded: it is asked to send the batch again, and kafka.go holds that to its promises.
+func (t *attempt) mayLandDespite(o commit.Outcome) bool {
+	return o == commit.Unknown || o == commit.Outdated || o == commit.Superseded && t.write.batch != nil
+}
+
 func (w *watch) onAnswer(t *attempt, r commit.Result) {
 	write, landed := t.write, t.write.landed
+	if t.mayLandDespite(r.Outcome) {
+		return
+	}
 	switch r.Outcome {
 	case commit.Landed, commit.Duplicate:
 		if landed == nil || landed.landedIn != r.Version || landed.digest != t.digest {
@@ -290,8 +298,6 @@ func (w *watch) onAnswer(t *attempt, r commit.Result) {
 			w.violate(OneChain, "%s began at version %d and is in version %d", write.name, write.after, r.Version)
 		}
 		return
-	case commit.Unknown, commit.Outdated:
-		return
 	case commit.NotWritten, commit.Blocked:
 	case commit.Backlogged:
 		if long := write.table.long; long == 0 || w.now-max(long, w.disturbed) > recoversWithin {
@@ -306,7 +312,7 @@ func (w *watch) onAnswer(t *attempt, r commit.Result) {
 			w.violate(TrueAnswers, "%s was not used for another body", write.name)
 		}
 	case commit.Superseded, commit.ColumnExists, commit.Invalid:
-		if _, err := write.table.root.Apply(write.change); err == nil && write.batch == nil {
+		if _, err := write.table.root.Apply(write.change); err == nil {
 			w.violate(TrueAnswers, "%+v has outcome %d, but fits", write.change, r.Outcome)
 		}
 	}
