@@ -8,6 +8,7 @@ package sim
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -91,22 +92,30 @@ func TestSeeds(t *testing.T) {
 // filling, and rival checkpoints go on racing, while the cluster recovers.
 func TestRecoveryWithSlackCheckpoints(t *testing.T) {
 	t.Parallel()
-	all := []uint64{2176, 9469} // these outlasted the limit at this pace
-	for n := range *seeds {
-		all = append(all, *firstSeed+n)
-	}
 	var ran atomic.Bool
-	onEveryCore(uint64(len(all)), func(n uint64) {
-		if script, o := Draw(all[n]), options(all[n]); strings.Contains(script, "tail ") {
+	play := func(script string, seed uint64) {
+		if o := options(seed); strings.Contains(script, "tail ") {
 			o.Slack = true
 			ran.Store(true)
 			if _, err := Run(script, o); err != nil {
 				t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
 			}
 		}
+	}
+	onEveryCore(*seeds, func(n uint64) {
+		play(Draw(*firstSeed+n), *firstSeed+n)
+		play(drawWithDeletes(*firstSeed+n), *firstSeed+n)
 	})
 	if !ran.Load() {
 		t.Error("no script had a bound on tails")
+	}
+	// These once outlasted the limit. Their scripts are kept, since a seed draws another whenever Draw changes.
+	for _, seed := range []uint64{2176, 9469} {
+		script, err := os.ReadFile(fmt.Sprintf("testdata/seeds/%d.script", seed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		play(string(script), seed)
 	}
 }
 

@@ -408,11 +408,42 @@ func (w *world) finish() {
 	for _, t := range w.catalog.tables[:min(len(w.catalog.tables), 4)] {
 		w.clients.persist(w.clients.newWrite(t, table.ByKey), w.clients.anyProcess())
 	}
-	for w.Slack && w.clients.open > 0 {
-		open := w.clients.open
-		w.await(Recovers, "one more write is acknowledged", func() bool { return w.clients.open < open })
+	if w.Slack {
+		w.awaitEachWrite()
 	}
 	w.await(Recovers, "every write is acknowledged, and no claim is open", w.idle)
+}
+
+// awaitEachWrite gives each write the promised time, but stops its clock while the model holds it up.
+// The clock of the claims stops while any write's does, and that of progress never.
+func (w *world) awaitEachWrite() {
+	waited, claims, progress := map[*write]time.Duration{}, w.now, w.now
+	for open := w.clients.open; !w.idle(); w.runUntil(member.TickInterval, nil) {
+		if w.clients.open < open {
+			open, progress = w.clients.open, w.now
+		}
+		var stopped, longest time.Duration
+		for _, write := range w.clients.writes {
+			if write.retried && w.watch.heldUp(write) {
+				stopped = member.TickInterval
+			} else if write.retried {
+				longest = max(longest, waited[write])
+				waited[write] += member.TickInterval
+			}
+		}
+		if max(longest, w.now-claims, w.now-progress) >= recoversWithin {
+			w.violate(Recovers, "a write has waited %v, the claims since %v, and the last acknowledgment was at %v", longest, claims, progress)
+		}
+		claims += stopped
+	}
+}
+
+// heldUp reports whether a write waits for the one before it, for a checkpoint, or for its client's
+// back-off after a full tail. The cluster can hurry none of those.
+func (w *watch) heldUp(write *write) bool {
+	t := write.table
+	return write.before != nil && write.before.landed == nil || w.tailReaches(t, 4) ||
+		write.pending == 0 && t.long != 0 && w.now-t.long <= patience*3/2
 }
 
 // await looks ten times a second.

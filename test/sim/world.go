@@ -26,7 +26,7 @@ type Options struct {
 	Trace io.Writer // if not nil, gets a line for every step but ticks and heartbeats
 	Bug   Bug       // planted to test the checks
 	// Slack keeps the model's checkpoints and its clients' retries as slow after the script as
-	// during it. They then set the pace of recovery, so its limit counts from the last progress.
+	// during it. The time for which they then hold up a write is not held against the cluster.
 	Slack bool
 }
 
