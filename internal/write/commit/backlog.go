@@ -41,11 +41,6 @@ type backlog struct {
 	announced time.Duration
 }
 
-func (b *backlog) has(id table.ID, now time.Duration) bool {
-	_, found := slices.BinarySearch(b.tables, id)
-	return found && now < b.announced+backlogLasts
-}
-
 // set notes whether a table's tail is too long, and reports whether that is news.
 func (b *backlog) set(id table.ID, long bool) bool {
 	i, found := slices.BinarySearch(b.tables, id)
@@ -66,4 +61,6 @@ func (b *backlog) lapse(now time.Duration) {
 }
 
 // Backlogged reports whether new writes to a table are refused, because its checkpoints are too far behind.
-func (m *Machine) Backlogged(id table.ID) bool { return m.groups[id.Group()].backlog.has(id, m.now) }
+func (m *Machine) Backlogged(id table.ID) bool {
+	return slices.Contains(m.groups[id.Group()].backlog.tables, id)
+}

@@ -96,8 +96,10 @@ func (c *copies) current(t *tableCopy) bool {
 	return c.follows(t) && c.known <= c.head.Sequence && c.checked >= c.needed
 }
 
-// usable reports whether a table's entries can be judged.
-func (c *copies) usable(t *tableCopy) bool { return c.current(t) && t.index.complete() }
+// usable reports whether a table's entries can be judged. An erased table has no names to wait for.
+func (c *copies) usable(t *tableCopy) bool {
+	return c.current(t) && (t.index.complete() || t.root.Erased)
+}
 
 // troubled reports whether a table's entries wait for something that concerns it alone.
 func (t *tableCopy) troubled() bool { return t.restUntil != 0 || !t.index.complete() }
@@ -262,7 +264,7 @@ func (c *copies) onNamesLoaded(e NamesLoaded) {
 	}
 }
 
-// tick forgets the copies that are no longer used. Whoever still needs one must have called get.
+// tick forgets the copies that are no longer used.
 func (c *copies) tick(holder, needed bool) {
 	if c.loads == 0 && !needed {
 		c.loadsAsked = 0

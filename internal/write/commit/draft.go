@@ -30,6 +30,7 @@ type draft struct {
 	queue   *queue
 	copies  *copies
 	lookups *lookups
+	maySwap bool
 	naming  bool
 
 	versions []version
@@ -94,13 +95,13 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	}
 	switch r := j.rule(w); {
 	case r.action == admit:
-		return d.add(j, w, r.change)
+		return d.maySwap && d.add(j, w, r.change)
 	case w.state == parked:
 	case r.action == lookUp:
 		d.lookups.add(w, r.name, &j.index)
 	case r.action == reload:
 		j.valid = false
-	case r.outcome != Landed && d.copies.checked <= w.stamp:
+	case d.copies.checked <= w.stamp:
 		// A swap proves that the copy was current. For any other ruling that is still to be shown: a
 		// holder may have been replaced without knowing it. The answer to the next swap does, at no cost.
 		d.unchecked = true

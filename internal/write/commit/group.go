@@ -80,7 +80,7 @@ func (g *group) forward(attempts []*attempt, to table.Incarnation) {
 	// The successor may not have heard of the claim or the death that we have, and would drop
 	// these. A node that has only just joined has heard of nothing, and gives the holder time.
 	last := g.turns.Last()
-	gone := last.Incarnation != to && (!last.IsZero() || g.since(g.outbox.moved) >= resendAfter)
+	gone := last.Incarnation != to && !last.IsZero()
 	for chunk := range slices.Chunk(entries, maxMessageWrites) {
 		g.send(to, Message{Kind: Forward, Entries: chunk, HolderGone: gone})
 	}
@@ -92,7 +92,7 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 		g.onClaim(from, msg.Ticket)
 	case Ack:
 		if s := msg.Swap; s != nil && g.flight == nil && s.Parent == g.copies.head {
-			g.apply(s)
+			g.copies.apply(s)
 		}
 		g.copies.known = max(g.copies.known, msg.Sequence)
 		g.turns.tell(g.turns.OnAck(from, msg.Ticket))
@@ -136,9 +136,6 @@ func (g *group) onView(joined, gone []table.Incarnation) {
 		g.copies.doubt() // The last holder may be among them, and will never say how far it got.
 	}
 	g.turns.tell(g.turns.OnView(joined, gone))
-	if len(joined) > 0 && len(g.backlog.tables) > 0 {
-		g.announce()
-	}
 }
 
 // onFenced turns the group to settling. None of our attempts can land any more, so a copy that is
@@ -149,7 +146,6 @@ func (g *group) onFenced() {
 	for _, w := range g.queue.entries {
 		g.queue.drop(w)
 	}
-	g.outbox.giveUp()
 	g.outbox.direct(g.Self, false)
 	g.forward(g.outbox.attempts, g.Self)
 	g.advance()
@@ -168,9 +164,6 @@ func (g *group) tick() {
 	}
 	g.chase()
 	g.queue.tick(g.now)
-	for _, q := range g.queue.order {
-		g.copies.get(q.id) // This keeps the copy.
-	}
 	g.tickBacklog()
 	g.copies.tick(g.turns.Claims() > 0, len(g.queue.entries) > 0)
 	g.relieve()
@@ -187,7 +180,7 @@ func (g *group) chase() {
 	// A classic line takes a round trip to the catalog for each node in it, which can be more than
 	// the promised wait. So writes that have waited long are given to the nodes that are ahead.
 	if g.Mode == Classic && g.membership == active {
-		overdue = slices.DeleteFunc(overdue, func(a *attempt) bool { return a.blocked || g.since(a.began) < patience })
+		overdue = slices.DeleteFunc(overdue, func(a *attempt) bool { return g.since(a.began) < patience })
 		for _, ahead := range g.turns.Missing() {
 			g.forward(overdue, ahead)
 		}
@@ -198,9 +191,7 @@ func (g *group) chase() {
 func (g *group) advance() {
 	switch {
 	case g.membership == fenced:
-		d := g.choose()
-		assert(len(d.versions) == 0, "a fenced node swaps nothing")
-		g.load(d.unchecked)
+		g.load(g.choose(false).unchecked)
 	case g.Mode == Classic:
 		g.advanceClassic()
 	default:

@@ -75,16 +75,14 @@ func (g *group) serve() {
 	if g.turns.Claims() == 0 {
 		return
 	}
-	if g.flight == nil {
-		g.turns.outbid(g.copies.head.Ticket)
-	}
-	ticket, held := g.turns.Held()
-	if !held || g.flight != nil || g.membership != active || g.badView == g.view.ID || g.now < g.gathered {
+	if g.flight != nil || g.now < g.gathered {
 		g.load(false)
 		return
 	}
 	g.gathered = 0
-	d := g.choose()
+	g.turns.outbid(g.copies.head.Ticket)
+	ticket, held := g.turns.Held()
+	d := g.choose(held && g.membership == active && g.badView != g.view.ID)
 	if len(d.versions) > 0 {
 		g.flight = &flight{Swap: d.swap(ticket), versions: d.versions, asked: g.now, stamp: g.copies.nextStamp()}
 		g.copies.swapping = true
@@ -99,19 +97,20 @@ func (g *group) serve() {
 	g.load(d.unchecked)
 }
 
-// choose answers the queued entries that must not land, and returns the draft of the next swap.
-func (g *group) choose() (d draft) {
+// choose answers the queued entries that must not land, which takes no turn: in a classic line the
+// next one may be far off. If this node may swap, it also returns the draft of that swap.
+func (g *group) choose(maySwap bool) (d draft) {
 	var results []Result
 	unchecked := false
 	for _, naming := range [...]bool{g.namingDue, !g.namingDue} {
-		d = draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, naming: naming, names: g.names}
+		d = draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: naming, names: g.names}
 		d.fill()
 		results, unchecked = append(results, d.results...), unchecked || d.unchecked
 		if len(d.versions) > 0 || !d.passedOver {
 			break
 		}
 	}
-	d.unchecked, g.namingDue = unchecked, len(d.versions) > 0 && !d.naming && d.passedOver
+	d.unchecked, g.namingDue = unchecked, !d.naming && d.passedOver
 	g.queue.tidy()
 	g.conclude(results)
 	return d
@@ -121,7 +120,6 @@ func (g *group) choose() (d draft) {
 func (g *group) load(check bool) {
 	for _, q := range g.queue.order {
 		t := g.copies.get(q.id)
-		t.long = t.long || g.backlog.has(t.id, g.now)
 		g.copies.want(t)
 		if len(q.parked) > 0 {
 			g.checkBacklog(t)
@@ -138,19 +136,6 @@ func (g *group) load(check bool) {
 	g.copies.sendLoad(check)
 }
 
-func (g *group) onLoaded(e *Loaded) {
-	g.copies.onLoaded(e)
-	for _, t := range e.Load.Tables {
-		g.queue.wake(t.Table)
-	}
-	g.advance()
-}
-
-func (g *group) onNamesLoaded(e NamesLoaded) {
-	g.copies.onNamesLoaded(e)
-	g.advance()
-}
-
 func (g *group) onLookedUp(e LookedUp) {
 	if w := g.queue.entries[e.Lookup.Attempt]; w != nil && w.state == lookingUp {
 		about := &w.own
@@ -160,7 +145,7 @@ func (g *group) onLookedUp(e LookedUp) {
 		if e.Failed {
 			g.queue.tables[w.Table].park(w)
 		} else {
-			about.learn(e.Lookup.Through, e.Landing)
+			*about = archived{e.Lookup.Through, e.Landing}
 			g.queue.restore(w)
 		}
 	}
@@ -198,7 +183,7 @@ func (g *group) onSwapped(e Swapped) {
 }
 
 func (g *group) onLanded(f *flight) {
-	g.apply(f.Swap)
+	g.copies.apply(f.Swap)
 	g.copies.observe(f.Head(), f.stamp)
 	var results []Result
 	for i, v := range f.versions {
@@ -217,13 +202,6 @@ func (g *group) onLanded(f *flight) {
 	}
 	g.conclude(results)
 	g.turns.onLanded()
-}
-
-func (g *group) apply(s *table.Swap) {
-	g.copies.apply(s)
-	for _, v := range s.Versions {
-		g.queue.wake(v.Table)
-	}
 }
 
 // onRefused puts a swap's entries back. An earlier copy of it may be what moved the head;

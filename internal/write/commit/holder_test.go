@@ -127,7 +127,7 @@ func TestLookupsAreBoundedAndHangingOnesStopNoOtherTable(t *testing.T) {
 		for range each {
 			began = append(began, all[Lookup](a.submit(a.entry(s.ID)))...)
 		}
-		if own := a.groups[0].lookups.tables[s.ID].inFlight; own == 0 || own > maxLookups/2 {
+		if own := a.groups[0].lookups.tables[s.ID].inFlight; own == 0 || own > maxLookups/2 || s.ID == scans && own < maxLookups/2-tables {
 			t.Errorf("one table has %d in flight", own)
 		}
 	}

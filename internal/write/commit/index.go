@@ -35,13 +35,6 @@ type archived struct {
 	found table.Landing
 }
 
-// learn takes the answer to a lookup in the versions up to through. Its Version is 0 if it found nothing.
-func (a *archived) learn(through uint64, found table.Landing) {
-	if through >= a.notUpTo {
-		*a = archived{through, found}
-	}
-}
-
 // indexOf returns the index of a snapshot whose tail is whole.
 func indexOf(s *table.Snapshot) *index {
 	x, names := &index{from: s.Root.Through, since: s.Root.Through}, 0
@@ -104,10 +97,8 @@ func (x *index) find(name table.Name, a *archived) (landing table.Landing, known
 
 // adoptOlder takes a newer set of archived names, and forgets the recent ones that it covers.
 func (x *index) adoptOlder(root table.Root, names table.OlderNames) {
-	if root.Through >= x.olderRoot.Through {
-		x.older, x.olderRoot = names, root
-		x.forget(root.Through)
-	}
+	x.older, x.olderRoot = names, root
+	x.forget(root.Through)
 }
 
 // newerThan reports whether at least so many of the recent names landed above a version.

@@ -122,22 +122,27 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	case Submit:
 		m.submit(e.Entries)
 	case Received:
-		m.receive(e.From, &e.Message)
+		if m.membership != fenced && e.From != m.Self && m.alive(e.From) {
+			m.groups[e.Message.Group].receive(e.From, &e.Message)
+		}
 	case Swapped:
 		m.groups[e.Group].onSwapped(e)
 	case TrialDone:
 		m.trial.onDone(e.Failed)
 		m.each((*group).advance)
 	case Loaded:
-		m.groups[e.Load.Group].onLoaded(&e)
+		m.groups[e.Load.Group].copies.onLoaded(&e)
+		m.groups[e.Load.Group].advance()
 	case NamesLoaded:
-		m.groups[e.Table.Group()].onNamesLoaded(e)
+		m.groups[e.Table.Group()].copies.onNamesLoaded(e)
+		m.groups[e.Table.Group()].advance()
 	case LookedUp:
 		m.groups[e.Lookup.Table.Group()].onLookedUp(e)
 	case Wake:
 		m.each((*group).advance)
 	case Tick:
-		m.tick()
+		m.trial.tick()
+		m.each((*group).tick)
 	case ViewChanged:
 		m.adopt(e)
 	case QuorumChanged:
@@ -191,21 +196,6 @@ func (m *Machine) submit(entries []Entry) {
 	}
 }
 
-func (m *Machine) receive(from table.Incarnation, msg *Message) {
-	if m.membership == fenced || from == m.Self || !m.alive(from) {
-		return
-	}
-	m.groups[msg.Group].receive(from, msg)
-	if msg.Kind == Claim {
-		m.each((*group).advance) // Who succeeds a holder depends on who holds the other turns.
-	}
-}
-
-func (m *Machine) tick() {
-	m.trial.tick()
-	m.each((*group).tick)
-}
-
 func (m *Machine) onQuorum(has bool) {
 	next := cutOff
 	if has {
@@ -213,7 +203,6 @@ func (m *Machine) onQuorum(has bool) {
 	}
 	if m.membership != fenced && m.membership != next {
 		m.membership, m.changed = next, m.now
-		m.tick()
 	}
 }
 

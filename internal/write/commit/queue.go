@@ -38,7 +38,7 @@ type waitingState uint8
 const (
 	// ready: it is in its table's list of that name, and the next draft judges it.
 	ready waitingState = iota
-	// parked: likewise, but it is judged again only once its table has changed, or at the next tick.
+	// parked: likewise, but it is judged again only at the next tick, or behind its stream's write before it.
 	parked
 	// lookingUp: it is in no list, until the store has been asked about its name.
 	lookingUp
@@ -89,19 +89,6 @@ func (t *tableQueue) park(w *waiting) {
 	}
 }
 
-// wake has a table's parked entries judged again.
-func (q *queue) wake(id table.ID) {
-	t := q.tables[id]
-	if t == nil || len(t.parked) == 0 {
-		return
-	}
-	woken := slices.DeleteFunc(t.parked, func(w *waiting) bool { return w.state != parked })
-	for _, w := range woken {
-		w.state = ready
-	}
-	t.ready, t.parked, t.early = append(woken, t.ready...), nil, nil
-}
-
 // restore takes back an entry that was in no list.
 func (q *queue) restore(w *waiting) {
 	assert(w.state == lookingUp || w.state == swapping, "an entry is in one list at most")
@@ -142,11 +129,16 @@ func (q *queue) tidy() {
 	})
 }
 
-// tick drops the entries whose origins have given up on them by now, and wakes the others.
+// tick drops the entries whose origins have given up on them by now, and has the parked ones judged
+// again. Nothing else does that, so that what they cost does not grow with the rate of swaps.
 func (q *queue) tick(now time.Duration) {
 	q.cancelUpTo(now - writeDeadline)
 	for _, t := range q.order {
-		q.wake(t.id)
+		woken := slices.DeleteFunc(t.parked, func(w *waiting) bool { return w.state != parked })
+		for _, w := range woken {
+			w.state = ready
+		}
+		t.ready, t.parked, t.early = append(woken, t.ready...), nil, nil
 		t.ready = slices.DeleteFunc(t.ready, func(w *waiting) bool { return w.state != ready })
 	}
 }

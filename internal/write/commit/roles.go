@@ -86,7 +86,7 @@ func (r *roles) successor(g table.Group) table.Incarnation {
 
 // relieves reports whether this node should take a turn from a holder that is alive but unfit.
 func (r *roles) relieves(g table.Group) bool {
-	return !r.fit(r.holder(g)) && r.fit(r.Self) && r.successor(g) == r.Self
+	return !r.fit(r.holder(g)) && r.successor(g) == r.Self
 }
 
 // balances reports whether this node should take a turn from a holder that has too many. It takes

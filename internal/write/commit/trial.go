@@ -66,7 +66,7 @@ func (t *trial) onDone(failed bool) {
 }
 
 func (t *trial) tick() {
-	if t.state == timedOut && t.membership != fenced {
+	if t.state == timedOut {
 		t.send()
 	}
 }

@@ -67,7 +67,6 @@ func (m *Machine) onStatus(status member.Status) {
 	s := m.sessions.current
 	s.view = status.View
 	m.stepSession(s, view)
-	m.stepSession(s, commit.EpochSeen{Epoch: m.epoch})
 	m.stepSession(s, commit.QuorumChanged{HasQuorum: status.HasQuorum()})
 	early := m.sessions.early
 	m.sessions.early = nil
@@ -112,9 +111,9 @@ func (m *Machine) commit(attempts []*Attempt) {
 func (m *Machine) onReturned(e Returned) {
 	switch answer := e.Event.(type) {
 	case commit.NamesLoaded:
-		m.store.reads.ended(answer.Names != nil)
+		m.store.onRead(answer.Names != nil)
 	case commit.LookedUp:
-		m.store.reads.ended(!answer.Failed)
+		m.store.onRead(!answer.Failed)
 	}
 	if s := m.sessions.find(e.Session); s != nil {
 		m.stepSession(s, e.Event)

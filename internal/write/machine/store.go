@@ -9,7 +9,7 @@ import (
 
 // A node can lose its reads of the store, its writes, or both, so the two are watched apart and in
 // the same way. A request that is late or fails proves nothing, since it may be large or its object
-// damaged. It only has that direction probed, until any request succeeds. Most nodes never upload
+// damaged. It only has that direction probed, until the store has answered. Most nodes never upload
 // and seldom read, so reads are also probed at rest.
 
 const (
@@ -48,6 +48,7 @@ type storeHealth struct {
 type direction struct {
 	open     bool          // a request has been sent since the last success
 	waited   time.Duration // since that one
+	probing  bool          // one of those was a probe
 	failures int           // of probes, since then
 	probed   time.Duration // how long ago
 }
@@ -85,7 +86,7 @@ func (d *direction) tick(patience time.Duration, atRest bool) bool {
 	}
 	doubted := d.waited >= patience || d.failures > 0
 	if doubted && d.probed >= lateAfter || atRest && d.probed >= probeEvery {
-		d.open, d.probed = true, 0
+		d.open, d.probing, d.probed = true, true, 0
 	}
 	return d.probed == 0
 }
@@ -98,6 +99,9 @@ func (s *storeHealth) tick(now time.Duration) (probeReads, probeWrites bool) {
 
 // probeSoon has the next tick probe the reads.
 func (s *storeHealth) probeSoon() { s.reads.probed = probeEvery }
+
+// onRead takes the end of a read for a write. A cache may have answered it, so it can spare a probe but not answer one.
+func (s *storeHealth) onRead(succeeded bool) { s.reads.ended(succeeded && !s.reads.probing) }
 
 func (s *storeHealth) onProbed(e Probed, now time.Duration) {
 	d := &s.reads

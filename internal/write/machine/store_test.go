@@ -31,10 +31,11 @@ type lone struct {
 	reads, writes answer
 	replies       map[time.Duration][]Event
 	answered      []*Attempt
+	log           []Effect
 }
 
 func newLone() *lone {
-	l := &lone{Machine: New(Config{Upload: upload.Config{Self: "self"}}), replies: map[time.Duration][]Event{}}
+	l := &lone{Machine: New(Config{Commit: commit.Config{Mode: commit.Shared}, Upload: upload.Config{Self: "self"}}), replies: map[time.Duration][]Event{}}
 	l.step(EpochSeen{1})
 	l.step(StatusChanged{member.Status{Self: 1, View: member.View{ID: 1, Issued: 1, Members: []member.Member{{Incarnation: 1, Address: "self"}}}}})
 	l.wait(member.TickInterval) // The next probe is now as far off as it can be.
@@ -44,6 +45,7 @@ func newLone() *lone {
 func (l *lone) step(event Event) {
 	reply := func(a answer, e Event) { l.replies[l.clock+a.after] = append(l.replies[l.clock+a.after], e) }
 	for _, effect := range l.Step(commit.Now{Monotonic: l.clock}, event) {
+		l.log = append(l.log, effect)
 		switch e := effect.(type) {
 		case Probe:
 			a := map[bool]answer{false: l.reads, true: l.writes}[e.Write]

@@ -123,3 +123,15 @@ func TestRaces(t *testing.T) {
 		})
 	}
 }
+
+func TestAClaimThatComesAgainChangesNothing(t *testing.T) {
+	l := NewLine(1)
+	l.Claim(nil)
+	older, newer := table.Ticket{Counter: 2, Incarnation: 2}, table.Ticket{Counter: 3, Incarnation: 3}
+	for _, ticket := range []table.Ticket{older, newer, older} {
+		l.OnClaim(ticket)
+	}
+	if l.Last() != newer || len(l.Deferred()) != 2 {
+		t.Errorf("the line ends at %v, and %v wait", l.Last(), l.Deferred())
+	}
+}

@@ -1,0 +1,138 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// scattered returns so many row ids, of which no two are neighbours.
+func scattered(first table.RowID, n int) table.RowSet {
+	var ids table.RowSetBuilder
+	for i := range table.RowID(n) {
+		ids.Add(first + 32*i)
+	}
+	return ids.Finish()
+}
+
+// swapOf returns the swap that a holder makes of entries that have waited for another.
+func (r *rig) swapOf(entries ...Entry) *table.Swap {
+	r.forward(r.write(scans, ofPeer))
+	r.submit(entries...)
+	r.land()
+	return r.land()
+}
+
+func TestASwapHasFewEnoughOperationsAndNoTableIsLeftOutTwice(t *testing.T) {
+	r := newHolder(t)
+	r.submit(r.write(scans))
+	r.submit(r.writes(200)...)
+	served := map[table.ID]bool{}
+	for range 3 {
+		r.submit(r.writes(200)...)
+		s := r.land()
+		r.check(len(s.Versions) < 128, "etcd refuses so many operations")
+		for _, v := range s.Versions {
+			served[v.Table] = true
+		}
+	}
+	r.check(len(served) == 201, "the same tables are served again while others wait")
+}
+
+func TestASwapHasFewEnoughBytes(t *testing.T) {
+	wide := scansRoot
+	wide.Schema = slices.Repeat(table.Schema{{Name: strings.Repeat("c", 200)}}, 500)
+	for name, edit := range map[string]func(*Entry){
+		"keys":     func(e *Entry) { e.Write.File.Object = strings.Repeat("k", 16<<10) },
+		"roots":    changing(table.Change{Kind: table.Checkpoint, Manifest: "m"}),
+		"removals": removing(table.Removal{Rows: scattered(0, 4000), Seen: 1}),
+	} {
+		r := newHolder(t)
+		entries := r.writes(map[bool]int{false: 110, true: 50}[name == "roots"], edit)
+		for _, e := range entries {
+			r.store(e.Table, wide, appended(table.Write{Rows: 1_000_000}))
+		}
+		r.check(len(r.swapOf(entries...).Versions) < len(entries), "there is no bound on "+name)
+	}
+}
+
+func TestASwapIsAsOldAsItsOldestEntry(t *testing.T) {
+	r := newHolder(t)
+	entries := r.writes(3, func(e *Entry) { e.Epoch = 2 })
+	entries[1].Epoch = 1
+	r.check(r.swapOf(entries...).Oldest == 1, "garbage collection may take the second table's pack first")
+}
+
+func TestASwapChangesOneName(t *testing.T) {
+	r := newHolder(t)
+	entries := r.writes(2, func(e *Entry) {
+		e.Change = table.Change{Kind: table.RenameTable, Alteration: table.Alteration{OldName: "scans", Name: fmt.Sprint("t", e.Table)}}
+	})
+	r.check(len(r.swapOf(entries...).Versions) == 1, "a refusal would not say which name is taken")
+}
+
+func TestAParkedWriteFollowsItsPredecessorIntoASwapUnlessItWasGivenUp(t *testing.T) {
+	for givenUp, want := range map[bool]int{false: 2, true: 1} {
+		r := newHolder(t)
+		second := r.write(scans, atRow(20))
+		r.submit(second, r.write(scans, atRow(100)))
+		if givenUp {
+			r.groups[0].queue.cancel(second.Write.Attempt)
+		}
+		r.submit(r.write(scans, atRow(0)))
+		r.check(len(r.land().Versions[0].Record.Writes) == want, fmt.Sprint("want ", want))
+	}
+}
+
+func TestAParkedWriteThatStillCannotLandIsParkedOnce(t *testing.T) {
+	r := newHolder(t)
+	r.submit(r.write(scans, atRow(20), func(e *Entry) { e.Generation = 1 }))
+	r.submit(r.write(scans, atRow(0)))
+	r.check(len(r.groups[0].queue.tables[scans].parked) == 1, "it is in its list twice")
+}
+
+// One goroutine serves all tables, so whatever grows with one client's parked writes slows everyone.
+func TestASwapCostsNoMoreBesideParkedWrites(t *testing.T) {
+	cost := func(parked int32) float64 {
+		r := newHolder(t)
+		for i := range parked {
+			r.submit(r.write(scans, atRow(100+i)))
+			r.log = nil
+		}
+		return testing.AllocsPerRun(20, func() {
+			r.submit(r.write(scans))
+			r.land()
+		})
+	}
+	if alone, beside := cost(0), cost(5000); beside > alone+5 {
+		t.Errorf("a swap takes %v allocations alone, and %v beside parked writes", alone, beside)
+	}
+}
+
+func TestTheQueueIsBoundedButTakesACheckpointAndAnswers(t *testing.T) {
+	r := newHolder(t)
+	r.holds = is[Load]
+	entries := make([]Entry, maxQueued/2+1)
+	for i := range entries {
+		entries[i] = r.write(2*scans, ofPeer)
+	}
+	r.forward(entries...)
+	r.check(r.Turn(0).Queued[2*scans] == maxQueued/2, "one table has more than half")
+	r.check(len(r.sent(Results)) == 1, "the origin will take the turn, which would not help")
+	r.submit(r.write(2*scans, changing(table.Change{Kind: table.Checkpoint})))
+	r.check(r.Turn(0).Queued[2*scans] == maxQueued/2+1, "the checkpoint is dropped")
+}
+
+func TestEntriesOfATableThatCannotBeLoadedDoNotPileUp(t *testing.T) {
+	r := newHolder(t)
+	r.holds = is[Load]
+	r.forward(r.write(2*scans, ofPeer))
+	r.wait(member.TickInterval)
+	r.forward(r.write(2*scans, ofPeer))
+	r.wait(writeDeadline - member.TickInterval)
+	r.check(len(r.groups[0].queue.tables[2*scans].ready) == 1, "the first is still kept")
+}

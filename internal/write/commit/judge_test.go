@@ -1,0 +1,93 @@
+package commit
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func TestRulings(t *testing.T) {
+	const waits Outcome = 0
+	key := table.Name{Kind: table.ByKey, Key: "landed"}
+	altered := func(s *table.Snapshot) { s.Root.Generation = 1 }
+	erased := func(s *table.Snapshot) { s.Root.Erased, s.Root.Dropped = true, 1 }
+	addColumn := changing(table.Change{Kind: table.AddColumn, Column: scansRoot.Schema[0]})
+	for name, c := range map[string]struct {
+		table func(*table.Snapshot)
+		entry func(*Entry)
+		want  Outcome
+	}{
+		"from before an erasure":       {erased, nil, Unknown},
+		"from after an erasure":        {erased, func(e *Entry) { e.Epoch = 20 }, Stale},
+		"of a closed epoch":            {func(s *table.Snapshot) { s.Epoch = 1 + table.OpenEpochs }, nil, NotWritten},
+		"whose name may be forgotten":  {func(s *table.Snapshot) { s.Epoch = table.NameEpochs }, nil, Unknown},
+		"of a newer generation":        {nil, func(e *Entry) { e.Generation = 1 }, waits},
+		"of an older generation":       {altered, nil, Stale},
+		"an inquiry":                   {nil, func(e *Entry) { e.Inquiry = true }, Stale},
+		"an old inquiry":               {altered, func(e *Entry) { e.Inquiry, e.Write.Name = true, key }, Duplicate},
+		"a stream that resumes behind": {nil, func(e *Entry) { e.Write.Name, e.ResumesBefore = table.StreamName("s", table.PlaceOf(1, 5)), 2 }, Landed},
+		"a stream's old generation":    {nil, atRow(0), Superseded},
+		"a stale change":               {altered, addColumn, Stale},
+		"a column that exists":         {nil, addColumn, ColumnExists},
+		"a checkpoint past the head":   {nil, changing(table.Change{Kind: table.Checkpoint, Manifest: "m", Through: 2}), Invalid},
+		"rows that never were":         {nil, removing(table.Removal{Rows: table.RowRange(0, 1<<20), Seen: 1}), Invalid},
+		"rows that are not yet due":    {nil, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 1, Due: 1}), waits},
+		"too many rows for a record":   {nil, removing(table.Removal{Rows: scattered(0, 20_000), Seen: 1}), Outdated},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Shared)
+			r.store(scans, scansRoot, appended(table.Write{Name: key, Rows: 1_000_000}, table.Write{Name: table.StreamName("s", table.PlaceOf(1, 0)), Rows: 20}))
+			s, e := r.stored[scans], r.write(scans)
+			if c.table != nil {
+				c.table(&s)
+			}
+			if c.entry != nil {
+				c.entry(&e)
+			}
+			r.stored[scans] = s
+			r.submit(e)
+			if len(all[Swap](r.log)) > 0 {
+				r.land()
+			}
+			r.check(r.outcome(e) == c.want, fmt.Sprintf("got outcome %d, want %d", r.outcome(e), c.want))
+		})
+	}
+}
+
+func TestACheckpointNeedsNoLookup(t *testing.T) {
+	r := newRig(t, Shared)
+	r.names = anyName{}
+	r.store(scans, archivedRoot(1))
+	r.submit(r.write(scans, changing(table.Change{Kind: table.Checkpoint, Base: "m", Manifest: "repaired", Through: 1})))
+	r.land()
+}
+
+func TestRemovalsLeaveATailsLastPlaceToWrites(t *testing.T) {
+	r := newRig(t, Shared)
+	r.MaxTail = TailSize{4, 4}
+	r.submit(r.write(scans))
+	for range 5 {
+		r.submit(r.write(scans, removing(table.Removal{})))
+	}
+	r.submit(r.write(scans))
+	r.land()
+	r.check(len(r.land().Versions) == 4, "the tail is longer than a quarter above its bound")
+}
+
+func TestALargeRemovalIsLeftOutOfLaterOnes(t *testing.T) {
+	r := newRig(t, Shared)
+	r.store(scans, scansRoot, appended(table.Write{Rows: 1_000_000}))
+	large := func() Entry {
+		return r.write(scans, removing(table.Removal{Rows: scattered(0, 20_000), Seen: 1, Large: true}), func(e *Entry) { e.Write.File.Length = 1 })
+	}
+	first, second := large(), large()
+	r.submit(first, second)
+	r.check(r.outcome(second) == 0, "its origin is to look again, though the first has not landed")
+	r.land()
+	r.wait(member.TickInterval)
+	r.check(r.outcome(second) == Outdated, "what it must leave out fits into no record")
+	r.submit(r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 2), Seen: 1})))
+	r.check(r.land().Versions[0].Record.Removed() == 1, "a row is counted twice")
+}

@@ -1,0 +1,193 @@
+package machine
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/upload"
+)
+
+func statusOf(self table.Incarnation, members ...table.Incarnation) StatusChanged {
+	issued := slices.Max(members)
+	s := member.Status{Self: self, View: member.View{ID: uint64(issued), Issued: issued}}
+	for _, p := range members {
+		s.View.Members = append(s.View.Members, member.Member{Incarnation: p, Address: map[bool]string{true: "self", false: "peer"}[p == self]})
+	}
+	return StatusChanged{s}
+}
+
+// newPair is incarnation 1, with a peer that never answers.
+func newPair() *lone {
+	l := newLone()
+	l.step(statusOf(1, 1, 2))
+	l.log = nil
+	return l
+}
+
+func logged[E Effect](l *lone) (found []E) {
+	for _, effect := range l.log {
+		if e, ok := effect.(E); ok {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+func claim(from, to table.Incarnation) commit.Envelope {
+	return commit.Envelope{To: to, Received: commit.Received{From: from, Message: commit.Message{Kind: commit.Claim, Ticket: table.Ticket{Counter: 1, Incarnation: from}}}}
+}
+
+func change() *Attempt {
+	return &Attempt{Entry: commit.Entry{Table: table.Groups, Change: table.Change{Kind: table.Checkpoint}, Epoch: 1}}
+}
+
+func check(t *testing.T, holds bool, otherwise string) {
+	t.Helper()
+	if !holds {
+		t.Fatal(otherwise)
+	}
+}
+
+func TestMessagesThatOvertakeTheirViewWaitForItWithinABound(t *testing.T) {
+	l := newLone()
+	for range maxEarlyMessages + 1 {
+		l.step(claim(2, 1))
+	}
+	l.step(statusOf(1, 1, 2))
+	check(t, len(logged[Send](l)) == maxEarlyMessages, "they are dropped, or have no bound")
+}
+
+func TestAnEarlierIncarnationIsForgottenAndItsMessagesToo(t *testing.T) {
+	l := newPair()
+	l.step(statusOf(3, 2, 3))
+	l.step(claim(2, 1))
+	l.wait(member.TickInterval)
+	check(t, len(logged[Send](l)) == 0 && l.Session(1) == nil, "it is not")
+}
+
+func TestASessionHearsOfEpochs(t *testing.T) {
+	l := newLone()
+	l.step(EpochSeen{2})
+	l.step(change())
+	loaded := commit.Loaded{Load: logged[Call](l)[0].Effect.(commit.Load)}
+	loaded.Tables = []table.Snapshot{{ID: table.Groups, Root: table.NewRoot("scans", table.Schema{{Name: "parcel"}}), Epoch: 1}}
+	l.step(Returned{1, loaded})
+	check(t, logged[Call](l)[1].Effect.(commit.Swap).Versions[0].Record.Epoch == 2, "it does not")
+}
+
+func TestADrainWaitsForAllThatDependsOnTheNode(t *testing.T) {
+	takeTurn := commit.Envelope{To: 1, Received: commit.Received{From: 2, Message: commit.Message{Kind: commit.Forward, HolderGone: true}}}
+	isolated := statusOf(1, 1, 2)
+	isolated.Isolated = true
+	for name, c := range map[string]struct {
+		events  []Event
+		drained bool
+	}{
+		"nothing":                  {nil, true},
+		"an upload":                {[]Event{&Attempt{Rows: []byte("rows")}}, false},
+		"a commit":                 {[]Event{change()}, false},
+		"a fenced session":         {[]Event{change(), statusOf(3, 2, 3)}, false},
+		"a turn":                   {[]Event{takeTurn, Returned{1, commit.TrialDone{}}}, false},
+		"a turn that no one takes": {[]Event{takeTurn, Returned{1, commit.TrialDone{}}, isolated}, true},
+	} {
+		l := newPair()
+		for _, event := range append(c.events, Drain{}) {
+			l.step(event)
+		}
+		check(t, l.Report().Drained == c.drained, "wrong with "+name)
+	}
+}
+
+func TestASlowNodeKeepsSayingSoAndUploadsLast(t *testing.T) {
+	l, slow := newPair(), statusOf(1, 1, 2)
+	slow.Slow = true
+	l.step(slow)
+	l.wait(noticeEvery)
+	check(t, len(logged[Notify](l)) == 2 && slices.Equal(l.uploaders, []table.Incarnation{2, 1}), "it does not")
+	l.step(Notice{2, Unfit})
+	l.wait(member.TickInterval)
+	check(t, l.unfit == nil, "no one is left for the roles")
+}
+
+func TestANoticeCountsOnlyAfterAGoodProbeAndForAWhile(t *testing.T) {
+	l := newPair()
+	l.step(Notice{2, Refusing})
+	l.step(Probed{Err: errors.New("503")})
+	check(t, l.unfit == nil && len(l.Report().Refusing) == 1, "the store may have failed for everyone")
+	l.wait(member.TickInterval)
+	check(t, len(l.unfit) == 1, "it is not believed")
+	l.wait(noticeLasts)
+	check(t, l.unfit == nil, "it never lapses")
+}
+
+func TestAThrottlingStoreIsNeitherLostNorProbed(t *testing.T) {
+	l := newLone()
+	l.writes, l.log = failing, nil
+	l.step(&Attempt{Rows: []byte("rows")})
+	for range 100 {
+		l.step(Throttled{})
+		l.store.writes.failures = 1 // of a probe that was already on its way
+		l.wait(member.TickInterval)
+	}
+	check(t, l.Ready() == nil && !slices.ContainsFunc(logged[Probe](l), func(p Probe) bool { return p.Write }), "it is")
+	check(t, len(l.answered) == 1 && errors.Is(l.answered[0].Err, table.ErrBusy), "the client is not told to slow down")
+}
+
+func TestNothingIsStoredBeforeAnEpochIsKnown(t *testing.T) {
+	for _, effect := range New(Config{Upload: upload.Config{Self: "self"}}).Step(commit.Now{}, Tick{}) {
+		check(t, !effect.(Probe).Write, "it would be garbage at once")
+	}
+}
+
+func TestAFailedProbeIsRepeatedSoon(t *testing.T) {
+	l := newLone()
+	l.store.usual, l.reads = time.Second, failing
+	l.step(Probed{Err: failing.err})
+	l.wait(2 * lateAfter)
+	check(t, l.Ready() != nil, "it is not")
+}
+
+func TestAStoreThatIsAlwaysSlowMakesNoNodeUnfit(t *testing.T) {
+	l := newLone()
+	l.reads = answer{after: 800 * time.Millisecond}
+	l.wait(10 * time.Second)
+	l.log = nil
+	l.wait(10 * time.Second)
+	check(t, len(logged[Notify](l)) == 0, "it does")
+}
+
+// The archive answers from its cache whenever it can, which says nothing of the store.
+func TestAReadSparesAProbeButDoesNotAnswerOne(t *testing.T) {
+	for _, read := range []commit.Event{commit.LookedUp{}, commit.NamesLoaded{Names: cached{}}} {
+		l := newLone()
+		l.reads, l.log = hanging, nil
+		for i := range 40 {
+			check(t, i > 5 || len(logged[Probe](l)) == 0, "a read that was answered is doubted")
+			l.store.reads.began()
+			l.step(Returned{Event: read})
+			l.wait(member.TickInterval)
+		}
+		check(t, l.Ready() != nil, "4 s after it lost its reads, the node still takes writes")
+	}
+}
+
+type cached struct{}
+
+func (cached) MayHold(table.Name) bool { return false }
+
+func TestAThrottledUploadIsTriedForLonger(t *testing.T) {
+	l := newLone()
+	l.writes = failing
+	l.step(Throttled{})
+	l.step(&Attempt{Rows: []byte("rows")})
+	for range 25 {
+		l.wait(member.TickInterval)
+		l.step(Wake{})
+	}
+	check(t, len(l.answered) == 0, "the uploader has not been told")
+}
