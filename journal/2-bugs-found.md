@@ -168,3 +168,7 @@
 | With many nodes hanging on a slow catalog, their evictions and returns had one swap after another refused, and classic turns took over 15 s. | simulator, seeds 1903 and 3262 | They are evicted together, and space their joins. `TestStuckPeers/together`, `TestJoining/hung-nodes-take-turns` |
 | Each door had its own bound on connections, and together they allowed more than the node had descriptors. Kafka's handshakes were not paced. | review | One bound and one queue for both. `TestOneTokenTakesEveryConnectionOfBothDoors` |
 | Under a flood of clients that gave up after a second, nodes worked only for clients that had gone, and did not recover when it ended. | `bench --flood --impatience 1s` | Such a request is dropped, and counts as a long wait. `TestAClientThatGaveUpWhileItQueuedIsNotServedAndCountsAsALongWait` |
+| In classic turns a repeat that needed a lookup or a check was answered only in a later turn. With 24 nodes and a catalog 490 ms away it waited over 15 s. | an independent check, with a new script | Answering takes no turn. `bug-a-repeat-waits-for-a-second-classic-turn`, `TestARepeatIsAnsweredWithoutTheTurn` |
+| Every swap of a table had all its parked writes judged again, on the goroutine that serves all tables. | an independent check, by reading | Only a tick does. `TestASwapCostsNoMoreBesideParkedWrites` |
+| Lookups that a cache answered counted as reads of the store, so a holder that had lost its reads could stay fit and ready. | the same | Only a probe ends the doubt that a probe began. `TestAReadSparesAProbeButDoesNotAnswerOne` |
+| A table that was erased before a node had loaded its archived names could never be judged there. In classic turns that node kept the group's turn meanwhile. | the simulator, once another rule had been deleted | An erased table needs no names. `TestATableThatIsErasedBeforeItsNamesAreLoadedHoldsUpNothing` |

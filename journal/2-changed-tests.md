@@ -300,3 +300,29 @@ Someone who wrote none of these changes read each against the test before it.
 The check changed one test itself, so that change has had no second reader.
 `TestAnExpiredStreamGoesOnAndDoublesNothing` demanded that an old producer's first batch on a connection be asked for again, which was [a bug](2-bugs-found.md#round-3).
 Three such answers must now be acknowledgments. The one batch that follows a gap must still be refused first, and the rows are the same.
+
+### An independent check of the one machine
+
+Someone who wrote none of it read each test against that of `e278847`, and [planted bugs](r3-2-planted-bugs.md).
+
+| test | verdict | what was done |
+| --- | --- | --- |
+| `21-ordered-write-whose-first-never-comes`, and the bound on waits | Stricter. The answer is due after 11 s and not 21, the turn must still stay put for as long, and no attempt is excused from the 15 s any more. | Nothing. |
+| `bug-a-slow-upload-outlives-its-name` | As strict. Only the origin differs. | A patch shows that it fails without `Covers`. |
+| The planted bug `OriginsEpoch` | **Weaker.** It is now another and coarser bug, which gives every forwarded entry the holder's epoch. | The old one is back as two patches to the shipped code. A written script and the drawn ones must each catch it. |
+| The tests of store health | As strict, and a lost store must be noticed in 4 s and not 5. Reads that hang while PUTs work are now demanded to make a node unfit, on purpose. Throttling, and reads that succeed, had no test. | Those have tests, and one found a bug. |
+| `TestLookupsAreBoundedAndHangingOnesStopNoOtherTable` | **Weaker.** Exact counts became ranges, and it passed without the rule that its name states. | It demands that the first table gets about half. `TestEveryTableGetsALookupAndNoDroppedEntryDoes` fails without the rule. |
+| `TestARepeatIsNotAnsweredFromATableThatHasLostTheName` | As strict. Its cases of a name that leads elsewhere and nowhere are one case now, a drop, and it also demands that nothing is answered before the check. | Two patches show that it can fail. |
+| `TestAnUnreachableStoreIsReportedAndAnEmptyOneHoldsTheCatalog` | As strict about one look. That looks are repeated is now the machine's work, which its own tests and `TestStoreBackWithAnEmptyDisk` cover. | A patch shows that reads are probed at rest. |
+| `TestASuccessorHasPrefetchedWhatItsFirstWriteNeeds` | Gone rightly, with a feature that no promise needs. A new holder now has to read the store, and `TestATakeoverDoesNotWaitForTheWholeIndex` bounds how much. | Nothing. |
+| Classic turns under the slowest catalog | The draws are as strict as at first. But **the system still failed** the case for which they had been narrowed, 24 nodes at 490 ms, which the draws hardly ever reach. | The system was fixed, and that case is a script. |
+| `TestEachNodeNoticesThatItHasLostTheStore`, and the stuck table under the race detector | Restored to what they first were. | Nothing. |
+| The simulator's recovery after seeds 2176 and 9469 | The original test was wrong, and its replacement **weaker**. See below. | The replacement is stricter. |
+
+The original demanded every write within 15 s, at the model's slack pace. It was run again. It passes 10,000 plain seeds, but fails the script that 2176 once drew,
+and 12 of 10,000 seeds with deletes. In the two that were traced, the model sets the pace. It frees a tail of about 9 three times a second, and
+a client that is rightly refused waits up to 4.5 s, with its whole stream behind it. In 2176 the cluster has nothing to do for the last 3.5 s.
+
+But `TestRecoveryWithSlackCheckpoints` allowed 15 s from each acknowledgment to the next, and so any time in all. Now each write has the original 15 s, and its clock stops only while its
+table's tail is full, its predecessor has not landed, or its client backs off after a full tail. Where none of that happens, it is the original test. It also plays the seeds with deletes, and
+the two scripts themselves, which their seeds no longer need to draw. No one else has checked this change.
