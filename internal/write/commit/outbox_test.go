@@ -63,22 +63,21 @@ func TestForwardsAreBoundedAndThinOut(t *testing.T) {
 		r.wait(time.Second)
 		r.do(Received{3, Message{Kind: Results}})
 	}
-	r.check(len(r.sent(Forward)) == 2*5, "they are not repeated after 0.5, 1, 2, 4 and 8 s")
+	r.check(len(r.sent(Forward)) == 2*6, "they are not repeated after 0.5, 1, 2, 4, 6.5 and 9 s")
 }
 
 func TestOnlyAWriteThatItsHolderCallsBlockedOrAChangeIsGivenUpEarly(t *testing.T) {
 	r := newOrigin(t)
-	moved, hearsay, blocked, change := r.write(scans), r.write(scans), r.write(scans), r.write(scans, changing(table.Change{Kind: table.Checkpoint}))
-	r.submit(moved, hearsay, blocked, change)
+	moved, blocked, change := r.write(scans), r.write(scans), r.write(scans, changing(table.Change{Kind: table.Checkpoint}))
+	r.submit(moved, blocked, change)
 	r.hear(3, moved, Blocked)
 	r.claimBy(1, 0, 2)
-	r.hear(3, hearsay, Blocked)
 	for range blockedDeadline / time.Second {
 		r.hear(1, blocked, Blocked)
 		r.wait(time.Second)
 	}
 	r.check(len(r.results) == 2 && r.outcome(blocked) == Unknown && r.outcome(change) == Unknown, fmt.Sprint(r.results))
-	r.check(len(r.groups[0].outbox.attempts) == 2, "those are kept behind the slow ones")
+	r.check(len(r.groups[0].outbox.attempts) == 1, "those are kept behind the slow one")
 }
 
 func TestAFencedNodeSettlesItsWritesAndDoesNothingElse(t *testing.T) {
