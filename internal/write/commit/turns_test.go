@@ -100,7 +100,8 @@ func TestAClassicTurnIsForOneSwapAndItsAnswerSparesTheTrial(t *testing.T) {
 	r.submit(r.write(scans))
 	r.submit(r.write(scans))
 	r.wait(provenFor)
-	r.check(r.land().Ticket != r.land().Ticket && len(take[TrialSwap](r)) == 1, "it is not so")
+	first, second := r.land(), r.land()
+	r.check(first.Ticket != second.Ticket && len(take[TrialSwap](r)) == 1, "it is not so")
 }
 
 func TestAClassicTurnIsNotKeptForWhatCannotBeSwapped(t *testing.T) {
