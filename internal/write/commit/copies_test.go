@@ -209,3 +209,14 @@ func TestATableThatIsErasedBeforeItsNamesAreLoadedHoldsUpNothing(t *testing.T) {
 	r.check(r.groups[0].copies.tables[scans].root.Erased, "the test has not erased it")
 	r.check(r.outcome(e) == Unknown && r.Turn(0).Held.IsZero(), "the node keeps the turn for as long as the write waits")
 }
+
+func TestANodeThatNoLongerNeedsItsLoadIsNotStuck(t *testing.T) {
+	r := newHolder(t)
+	r.holds = is[Load]
+	r.forward(r.write(2*scans, ofPeer))
+	r.wait(member.StuckAfter)
+	r.claimBy(3, 0, 9)
+	r.do(Loaded{Load: effectOf[Load](t, r.log), Failed: true})
+	r.wait(member.TickInterval)
+	r.check(r.Health().CatalogWait == 0, "it will be evicted for a load that no one waits for")
+}
