@@ -99,7 +99,7 @@ func TestAClassicTurnIsForOneSwapAndItsAnswerSparesTheTrial(t *testing.T) {
 	r := newRig(t, Classic)
 	r.submit(r.write(scans))
 	r.submit(r.write(scans))
-	r.wait(provenFor)
+	r.clock += provenFor
 	first, second := r.land(), r.land()
 	r.check(first.Ticket != second.Ticket && len(take[TrialSwap](r)) == 1, "it is not so")
 }

@@ -105,7 +105,7 @@ func TestADrainWaitsForAllThatDependsOnTheNode(t *testing.T) {
 
 func TestASlowNodeKeepsSayingSoAndUploadsLast(t *testing.T) {
 	l, slow := newPair(), statusOf(1, 1, 2)
-	slow.Slow = true
+	slow.Slow, l.config.Upload.Budget = true, 60 // Without a budget it would upload for itself.
 	l.step(slow)
 	l.wait(noticeEvery)
 	check(t, len(logged[Notify](l)) == 2 && slices.Equal(l.uploaders, []table.Incarnation{2, 1}), "it does not")
