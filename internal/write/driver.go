@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
@@ -48,6 +49,7 @@ func handle[E, M any, P mesh.Message[M]](s *Service, c mesh.Channel, decode func
 func (s *Service) Run() {
 	timer, timerAt := time.AfterFunc(upload.Never, func() { s.post(machine.Wake{}) }), upload.Never
 	defer timer.Stop()
+	var told *member.Status
 	for {
 		var event machine.Event
 		select {
@@ -57,36 +59,33 @@ func (s *Service) Run() {
 		}
 		clock := time.Now()
 		now := commit.Now{Monotonic: clock.Sub(s.started), Wall: clock.UnixMicro()}
-		for _, effect := range s.machine.Step(now, event) {
-			s.carryOut(effect)
+		if status := s.Status(); status != told {
+			told = status
+			s.step(now, machine.StatusChanged{Status: *status})
 		}
+		s.step(now, event)
 		if next := s.machine.Next(); next < timerAt || event == (machine.Wake{}) {
 			timerAt = next
 			timer.Reset(next - now.Monotonic)
 		}
-		s.publish(event)
 	}
 }
 
-// publish shows the machine's state to other goroutines.
-func (s *Service) publish(after machine.Event) {
+// step also shows the machine's state to other goroutines.
+func (s *Service) step(now commit.Now, event machine.Event) {
+	for _, effect := range s.machine.Step(now, event) {
+		s.carryOut(effect)
+	}
 	if was, is := *s.refusal.Load(), s.machine.Ready(); was != is { //nolint:errorlint // any change counts
 		s.refusal.Store(new(is))
 		if was == nil {
 			s.config.Log.Warn("refusing writes", "reason", is)
 		}
 	}
-	if _, ticked := after.(machine.Tick); !ticked {
-		return
+	if _, ticked := event.(machine.Tick); ticked {
+		s.report.Store(new(s.machine.Report()))
+		s.ticked <- s.Report()
 	}
-	r := &Report{Report: s.machine.Report()}
-	if session := s.machine.Session(s.Status().Self); session != nil {
-		for g := range table.Group(table.Groups) {
-			r.Turns = append(r.Turns, session.Turn(g))
-		}
-	}
-	s.report.Store(r)
-	s.ticked <- r
 }
 
 func (s *Service) carryOut(effect machine.Effect) {

@@ -10,6 +10,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/time/rate"
 
+	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -30,36 +31,28 @@ type metrics struct {
 }
 
 func newMetrics(s *Service) *metrics {
-	with := promauto.With(s.config.Registerer)
-	counter := func(name, help string) prometheus.Counter {
-		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
-	}
-	gauge := func(name, help string, value func() int) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
-	}
+	r := s.config.Registerer
 	m := &metrics{
 		log: s.config.Log, ofBudget: rate.Sometimes{Interval: logEvery}, ofRejects: rate.Sometimes{Interval: logEvery},
 
-		rejects:      counter("turntable_rejected_rows_total", "Bad rows that were kept as rejects, in the writes that landed through this node."),
-		writes:       counter("turntable_writes_total", "Writes that landed through this node."),
-		duplicates:   counter("turntable_duplicate_writes_total", "Repeats of writes that had landed before."),
-		rows:         counter("turntable_rows_total", "Rows in the writes that landed through this node."),
-		swaps:        counter("turntable_swaps_total", "Swaps that this node landed. One may make a version of many tables."),
-		versions:     counter("turntable_versions_total", "Versions that this node made."),
-		unknownSwaps: counter("turntable_unanswered_swaps_total", "Swaps that got no answer, and were sent again."),
-		packs:        counter("turntable_packs_total", "Packs that this node sent to the store."),
-		delegated:    counter("turntable_delegated_uploads_total", "Writes of this node whose rows another node uploaded."),
-		overBudget:   counter("turntable_put_budget_exceeded_total", "Requests to the store that did not fit in --put-budget."),
-		refusals: with.NewCounterVec(prometheus.CounterOpts{
-			Name: "turntable_swap_refusals_total", Help: "Swaps that the catalog refused.",
-		}, []string{"reason"}),
+		rejects:      metric.Counter(r, "turntable_rejected_rows_total", "Bad rows that were kept as rejects, in the writes that landed through this node."),
+		writes:       metric.Counter(r, "turntable_writes_total", "Writes that landed through this node."),
+		duplicates:   metric.Counter(r, "turntable_duplicate_writes_total", "Repeats of writes that had landed before."),
+		rows:         metric.Counter(r, "turntable_rows_total", "Rows in the writes that landed through this node."),
+		swaps:        metric.Counter(r, "turntable_swaps_total", "Swaps that this node landed. One may make a version of many tables."),
+		versions:     metric.Counter(r, "turntable_versions_total", "Versions that this node made."),
+		unknownSwaps: metric.Counter(r, "turntable_unanswered_swaps_total", "Swaps that got no answer, and were sent again."),
+		packs:        metric.Counter(r, "turntable_packs_total", "Packs that this node sent to the store."),
+		delegated:    metric.Counter(r, "turntable_delegated_uploads_total", "Writes of this node whose rows another node uploaded."),
+		overBudget:   metric.Counter(r, "turntable_put_budget_exceeded_total", "Requests to the store that did not fit in --put-budget."),
+		refusals:     metric.Counters(r, "turntable_swap_refusals_total", "Swaps that the catalog refused.", "reason"),
 	}
 	for reason := table.ViewMoved; reason <= table.EpochClosed; reason++ {
 		m.refusals.WithLabelValues(reason.String())
 	}
 
-	gauge("turntable_open_claims", "Claims that are waiting or deferred here.", func() int { return s.Report().OpenClaims })
-	gauge("turntable_held_turns", "Groups of tables whose turn this node holds.", func() (held int) {
+	metric.Gauge(r, "turntable_open_claims", "Claims that are waiting or deferred here.", func() int { return s.Report().OpenClaims })
+	metric.Gauge(r, "turntable_held_turns", "Groups of tables whose turn this node holds.", func() (held int) {
 		for _, t := range s.Report().Turns {
 			if !t.Held.IsZero() {
 				held++
@@ -67,15 +60,10 @@ func newMetrics(s *Service) *metrics {
 		}
 		return held
 	})
-	gauge("turntable_epoch", "The cluster's epoch.", func() int { return int(s.Epoch()) })
-	gauge("turntable_ready", "1 while this node takes writes.", func() int {
-		if s.Ready() == nil {
-			return 1
-		}
-		return 0
-	})
+	metric.Gauge(r, "turntable_epoch", "The cluster's epoch.", func() int { return int(s.Epoch()) })
+	metric.Flag(r, "turntable_ready", "1 while this node takes writes.", func() bool { return s.Ready() == nil })
 
-	stages := with.NewHistogramVec(prometheus.HistogramOpts{
+	stages := promauto.With(r).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "turntable_write_stage_seconds",
 		Help: "Time in each stage of a write: parse, then upload, then commit. Total is upload and commit; " +
 			"swap is one catalog transaction.",

@@ -67,7 +67,7 @@ type Service struct {
 
 	machine *machine.Machine // only Run touches it
 	events  chan machine.Event
-	ticked  chan *Report
+	ticked  chan *machine.Report
 	process string // keeps this process's keys apart from all others
 	packs   atomic.Uint64
 
@@ -76,13 +76,7 @@ type Service struct {
 	epoch    atomic.Uint64
 	draining atomic.Bool
 	refusal  atomic.Pointer[error]
-	report   atomic.Pointer[Report]
-}
-
-// Report is the machine's state at a tick.
-type Report struct {
-	machine.Report
-	Turns []commit.Turn // empty while the node is no member
+	report   atomic.Pointer[machine.Report]
 }
 
 // New returns a service that works until ctx ends, once Run has been called. It refuses writes until
@@ -91,13 +85,13 @@ func New(ctx context.Context, c Config) *Service {
 	s := &Service{
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
 		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
-		events:  make(chan machine.Event, maxEvents), ticked: make(chan *Report, 1),
+		events:  make(chan machine.Event, maxEvents), ticked: make(chan *machine.Report, 1),
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, map[table.ID]table.Epoch](lru.Config{Bytes: formerCacheBytes}),
 	}
 	s.status.Store(new(member.Status))
 	s.refusal.Store(new(s.machine.Ready()))
-	s.report.Store(new(Report))
+	s.report.Store(new(machine.Report))
 	s.metrics = newMetrics(s)
 	handle(s, mesh.Commits, func(_ string, p *pb.CommitMessage) (commit.Envelope, error) { return commit.EnvelopeFromProto(p) })
 	handle(s, mesh.Fitness, func(_ string, p *pb.FitnessMessage) (machine.Notice, error) { return machine.NoticeFromProto(p) })
@@ -117,10 +111,14 @@ func (s *Service) Ready() error {
 // Status returns what SetStatus was last given.
 func (s *Service) Status() *member.Status { return s.status.Load() }
 
-// SetStatus takes each change that package member reports, in order.
+// SetStatus takes each change that package member reports, in order, and does not block. The
+// machine gets the newest ahead of any event that is waiting, and can do without those in between.
 func (s *Service) SetStatus(status member.Status) {
 	s.status.Store(&status)
-	s.post(machine.StatusChanged{Status: status})
+	select {
+	case s.events <- machine.Wake{}:
+	default:
+	}
 }
 
 // Epoch returns the cluster's epoch as last seen, or 0 before the first time.
@@ -152,12 +150,10 @@ func (s *Service) Tick() member.Tick {
 }
 
 // Report returns that of the last tick.
-func (s *Service) Report() *Report { return s.report.Load() }
+func (s *Service) Report() *machine.Report { return s.report.Load() }
 
 // Throttled says that the store has told this node to slow down.
-func (s *Service) Throttled() {
-	s.post(machine.Throttled{})
-}
+func (s *Service) Throttled() { s.post(machine.Throttled{}) }
 
 // Drain makes the node refuse new writes, and leave its roles to others. Report says when that is done.
 func (s *Service) Drain() {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -92,21 +93,16 @@ type followedTable struct {
 
 // New returns a Hub.
 func New(c Config) *Hub {
-	with := promauto.With(c.Registerer)
 	h := &Hub{
 		config: c, tables: map[table.ID]*followedTable{},
 		memory:    limit.New(followersBytes, followerWait, errTooMany).SetSize(followersBytes, followersBytes/16),
 		catchUps:  limit.New(maxCatchingUp, 0, nil),
 		advancing: semaphore.NewWeighted(maxAdvancing), feedMemory: semaphore.NewWeighted(feedsBytes),
-		followers: with.NewGauge(prometheus.GaugeOpts{Name: "turntable_followers", Help: "Open reads with follow=true."}),
-		encoded: with.NewCounter(prometheus.CounterOpts{
-			Name: "turntable_follow_encoded_bytes_total", Help: "New rows as text, made once for all followers that ask for the same.",
-		}),
-		caughtUp: with.NewCounter(prometheus.CounterOpts{
-			Name: "turntable_follow_catch_ups_total", Help: "Times that a follower fell behind, and read by itself.",
-		}),
+		followers: promauto.With(c.Registerer).NewGauge(prometheus.GaugeOpts{Name: "turntable_followers", Help: "Open reads with follow=true."}),
+		encoded:   metric.Counter(c.Registerer, "turntable_follow_encoded_bytes_total", "New rows as text, made once for all followers that ask for the same."),
+		caughtUp:  metric.Counter(c.Registerer, "turntable_follow_catch_ups_total", "Times that a follower fell behind, and read by itself."),
 	}
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "turntable_follow_bytes", Help: "Memory that holds new rows for followers."}, func() float64 {
+	promauto.With(c.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "turntable_follow_bytes", Help: "Memory that holds new rows for followers."}, func() float64 {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		return float64(h.bytes)

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/follow"
@@ -23,6 +22,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
@@ -152,20 +152,14 @@ func newHandler(c Config) *handler {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Watchlist = cmp.Or(c.Watchlist, &door.Watchlist{Auth: c.Auth})
 	h := &handler{
-		Config:  c,
-		reads:   admission.Places("reads", maxReads),
-		deletes: admission.Places("deletes", maxDeletes),
-		problems: promauto.With(c.Registerer).NewCounterVec(prometheus.CounterOpts{
-			Name: "turntable_http_problems_total",
-			Help: "Requests answered with an error, by the error's code.",
-		}, []string{"code"}),
+		Config:   c,
+		reads:    admission.Places("reads", maxReads),
+		deletes:  admission.Places("deletes", maxDeletes),
+		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{Catalog: c.Catalog, Scanner: c.Scanner, Reads: h.reads, Registerer: c.Registerer})
-	h.gaveWay = promauto.With(c.Registerer).NewCounter(prometheus.CounterOpts{
-		Name: "turntable_stalled_reads_total", Help: "Reads that were broken off because their client had stopped reading while others waited.",
-	})
-	promauto.With(c.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "turntable_reads", Help: "Places for reads that are taken."},
-		func() float64 { return float64(h.reads.Held()) })
+	h.gaveWay = metric.Counter(c.Registerer, "turntable_stalled_reads_total", "Reads that were broken off because their client had stopped reading while others waited.")
+	metric.Gauge(c.Registerer, "turntable_reads", "Places for reads that are taken.", h.reads.Held)
 	for _, kind := range problemKinds {
 		h.problems.WithLabelValues(kind.code) // An alert sees the first of a kind only if it was 0 before.
 	}

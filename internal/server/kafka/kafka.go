@@ -15,13 +15,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
@@ -85,13 +85,10 @@ func New(c Config) *Server {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	s := &Server{
 		Config: c, ids: producerIDs{catalog: c.Catalog},
-		batches: promauto.With(c.Registerer).NewCounterVec(prometheus.CounterOpts{
-			Name: "turntable_kafka_batches_total", Help: "Batches from Kafka producers, by the error code that they were answered with.",
-		}, []string{"code"}),
+		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	promauto.With(c.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "turntable_kafka_connections", Help: "Open connections of Kafka clients."},
-		func() float64 { return float64(s.connections.Load()) })
+	metric.Gauge(c.Registerer, "turntable_kafka_connections", "Open connections of Kafka clients.", s.connections.Load)
 	return s
 }
 

@@ -21,12 +21,10 @@ type liveness struct {
 	mu           sync.Mutex
 	machine      *member.Machine
 	catalogError string // the last one logged
-	// status holds the newest that the write service has yet to take. It can do without those in between.
-	status chan member.Status
 }
 
 func newLiveness(n *Node) *liveness {
-	l := &liveness{node: n, machine: member.New(n.me, time.Since(n.started)), status: make(chan member.Status, 1)}
+	l := &liveness{node: n, machine: member.New(n.me, time.Since(n.started))}
 	mesh.Handle(n.mesh, mesh.Probes, func(from string, p *pb.Probe) error {
 		probe, err := member.ProbeFromProto(p)
 		if err == nil {
@@ -38,9 +36,7 @@ func newLiveness(n *Node) *liveness {
 }
 
 func (l *liveness) run() {
-	n := l.node
-	n.background.Go(l.passOnStatus)
-	tickWithoutWaiting(n.ctx, n.writes.Tick, func(t member.Tick) { l.step(t) })
+	tickWithoutWaiting(l.node.ctx, l.node.writes.Tick, func(t member.Tick) { l.step(t) })
 }
 
 // tickWithoutWaiting gives step each report, or the last one again while the next is late.
@@ -88,11 +84,7 @@ func (l *liveness) stepLocked(event member.Event) {
 		case member.Propose:
 			go l.propose(e)
 		case member.Changed:
-			select {
-			case <-l.status:
-			default:
-			}
-			l.status <- e.Status
+			l.onChanged(e.Status)
 		}
 	}
 }
@@ -126,17 +118,6 @@ func (l *liveness) propose(p member.Propose) {
 		n.metrics.evictions.Add(float64(left))
 	}
 	l.step(member.Proposed{View: &view})
-}
-
-func (l *liveness) passOnStatus() {
-	for {
-		select {
-		case <-l.node.ctx.Done():
-			return
-		case status := <-l.status:
-			l.onChanged(status)
-		}
-	}
 }
 
 func (l *liveness) onChanged(status member.Status) {

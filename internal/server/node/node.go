@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
@@ -285,7 +287,7 @@ func (n *Node) handler() http.Handler {
 	return httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster, Iceberg: n.iceberg,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
-		Metrics: n.metrics.handler(), Registerer: n.metrics.registry,
+		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: n.config.MaxBody, Watchlist: n.watchlist, Log: n.log,
 		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
 	})

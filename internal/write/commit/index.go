@@ -48,8 +48,8 @@ func indexOf(s *table.Snapshot) *index {
 	return x
 }
 
-// Prepare does ahead of Step the work that grows with the tails, so that the machine's lock
-// need not be held for it. It is optional, and changes no outcome.
+// Prepare does ahead of Step the work that grows with the tails, so that the machine's one goroutine
+// need not. It is optional, and changes no outcome.
 func (e *Loaded) Prepare() {
 	e.indexes = map[table.ID]*index{}
 	for i := range e.Tables {

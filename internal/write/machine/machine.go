@@ -274,6 +274,7 @@ func (m *Machine) Ready() error { return m.refusal }
 // Report is the machine's state, for package member, the metrics and the node's other parts.
 type Report struct {
 	commit.Health
+	Turns []commit.Turn // empty while the node is no member
 	// Refusing is the peers that have said that they take no writes.
 	Refusing []table.Incarnation
 	// Drained says that the node has been told to drain, and no write depends on it any more.
@@ -285,6 +286,9 @@ func (m *Machine) Report() Report {
 	r := Report{Refusing: m.fitness.refusing()}
 	if s := m.sessions.current; s != nil {
 		r.Health = s.Health()
+		for g := range table.Group(table.Groups) {
+			r.Turns = append(r.Turns, s.Turn(g))
+		}
 	}
 	r.Drained = m.draining && !m.uploads.Busy() && r.Unanswered == 0 && len(m.sessions.fenced) == 0 && (r.Keeping == 0 || !m.status.HasQuorum())
 	return r
