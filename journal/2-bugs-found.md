@@ -172,3 +172,5 @@
 | Every swap of a table had all its parked writes judged again, on the goroutine that serves all tables. | an independent check, by reading | Only a tick does. `TestASwapCostsNoMoreBesideParkedWrites` |
 | Lookups that a cache answered counted as reads of the store, so a holder that had lost its reads could stay fit and ready. | the same | Only a probe ends the doubt that a probe began. `TestAReadSparesAProbeButDoesNotAnswerOne` |
 | A table that was erased before a node had loaded its archived names could never be judged there. In classic turns that node kept the group's turn meanwhile. | the simulator, once another rule had been deleted | An erased table needs no names. `TestATableThatIsErasedBeforeItsNamesAreLoadedHoldsUpNothing` |
+| A load that timed out, and that no waiting write needed again, kept its node looking stuck. It was evicted seconds after the fault had ended. | the simulator, seed 9376 with deletes | The clock stops unless the load is sent again. `TestALoadThatIsNotSentAgainIsNotTimed` |
+| A new holder that could not load a table went on announcing its predecessor's backlog for ever, so writes got 429 for a false reason. | the simulator, seed 497 with deletes and alterations | `TestAHolderDoesNotVouchForABacklogThatItCannotSee` |

@@ -3,6 +3,7 @@ package commit
 import (
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -68,4 +69,14 @@ func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 			t.Error("the advice never lapses")
 		}
 	}
+}
+
+func TestAHolderDoesNotVouchForABacklogThatItCannotSee(t *testing.T) {
+	r := newRig(t, Shared)
+	r.do(Received{3, Message{Kind: Backlog, Tables: []table.ID{2 * scans}}})
+	r.holds = is[Load]
+	r.wait(member.TickInterval)
+	r.do(Loaded{Load: effectOf[Load](t, r.log), Failed: true})
+	r.wait(member.TickInterval)
+	r.check(!r.Backlogged(2*scans), "the table's writes are refused for a reason that may have ended long ago")
 }

@@ -264,9 +264,9 @@ func (c *copies) onNamesLoaded(e NamesLoaded) {
 	}
 }
 
-// tick forgets the copies that are no longer used.
-func (c *copies) tick(holder, needed bool) {
-	if c.loads == 0 && !needed {
+// tick forgets the copies that are no longer used, and a failed load that no one has sent again.
+func (c *copies) tick(holder bool) {
+	if c.loads == 0 && c.now >= c.restUntil {
 		c.loadsAsked = 0
 	}
 	if c.since(c.swept) < copyKept {

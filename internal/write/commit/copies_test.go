@@ -220,3 +220,15 @@ func TestANodeThatNoLongerNeedsItsLoadIsNotStuck(t *testing.T) {
 	r.wait(member.TickInterval)
 	r.check(r.Health().CatalogWait == 0, "it will be evicted for a load that no one waits for")
 }
+
+func TestALoadThatIsNotSentAgainIsNotTimed(t *testing.T) {
+	r := newHolder(t)
+	r.holds = is[Load]
+	r.submit(r.write(scans, func(e *Entry) { e.Generation = 9 })) // It waits for a read of the group's head.
+	r.wait(member.StuckAfter)
+	r.submit(r.write(scans))
+	r.land() // which shows that head as well
+	r.do(Loaded{Load: effectOf[Load](t, r.log), Failed: true})
+	r.wait(member.TickInterval)
+	r.check(r.Health().Unanswered == 1 && r.Health().CatalogWait == 0, "it will be evicted while its write waits for its own table")
+}

@@ -165,8 +165,8 @@ func (g *group) tick() {
 	g.chase()
 	g.queue.tick(g.now)
 	g.tickBacklog()
-	g.copies.tick(g.turns.Claims() > 0, len(g.queue.entries) > 0)
 	g.relieve()
+	g.copies.tick(g.turns.Claims() > 0)
 }
 
 // chase repeats forwards that may have been lost, and in the end takes the turn instead.
@@ -264,9 +264,10 @@ func (g *group) announce() {
 	}
 }
 
-// checkBacklog says at once when a table's backlog has begun or ended.
+// checkBacklog says at once when a table's backlog has begun or ended. A table that cannot be loaded has none that anyone knows of.
 func (g *group) checkBacklog(t *tableCopy) {
-	if g.announces() && g.copies.current(t) && g.backlog.set(t.id, t.tailReaches(g.MaxTail)) {
+	current := g.copies.current(t)
+	if g.announces() && (current || t.restUntil != 0) && g.backlog.set(t.id, current && t.tailReaches(g.MaxTail)) {
 		g.announce()
 	}
 }
