@@ -165,6 +165,17 @@ func (v *Vector) spread(first int) {
 
 func (v *Vector) hasValue() bool { return slices.Contains(v.nulls, false) }
 
+// appendValued appends the numbers of the rows that are not null.
+func (v *Vector) appendValued(rows []int32) []int32 {
+	rows = slices.Grow(rows, v.Len())
+	for i, null := range v.nulls {
+		if !null {
+			rows = append(rows, int32(i))
+		}
+	}
+	return rows
+}
+
 func (v *Vector) addFrom(src *Vector, i int) {
 	switch {
 	case src.nulls[i]:
@@ -184,7 +195,10 @@ func (v *Vector) compare(i int, constant *Vector) int {
 	case !hasBytes(v.Type):
 		return cmp.Compare(v.nums[i], constant.nums[0])
 	}
-	a, b := v.Bytes(i), constant.Bytes(0)
+	return v.compareBytes(v.Bytes(i), constant.Bytes(0))
+}
+
+func (v *Vector) compareBytes(a, b []byte) int {
 	if v.Type.Primitive == table.Decimal && a[0] != b[0] {
 		return cmp.Compare(int8(a[0]), int8(b[0]))
 	}

@@ -36,12 +36,7 @@ func (e *blockEncoder) appendBlock(dst []byte, b *Batch) []byte {
 }
 
 func (e *blockEncoder) appendColumn(dst []byte, id table.FieldID, v *Vector) []byte {
-	rows := e.rows[:0]
-	for i, null := range v.nulls {
-		if !null {
-			rows = append(rows, int32(i))
-		}
-	}
+	rows := v.appendValued(e.rows[:0])
 	e.rows = rows
 	body, flags := e.body[:0], byte(0)
 	if len(rows) < v.Len() {

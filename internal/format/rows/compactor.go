@@ -44,9 +44,9 @@ type Compactor struct {
 // compactionSpace is a Compactor's memory, which passes from one to the next. Growing it anew for each
 // checkpoint left 14 KB of garbage for each write.
 type compactionSpace struct {
-	// A vector of pending ends with the last rows that had its column, and so is empty if none did. See pad.
+	// A vector of pending ends with the last rows that had its column, and so is empty if none did.
 	pending *Batch
-	encoder groupEncoder
+	encoder chunkEncoder
 }
 
 var compactionSpaces = sync.Pool{New: func() any { return &compactionSpace{pending: new(Batch)} }}
@@ -58,6 +58,7 @@ var errSchemaTooOld = errors.New("a file to be compacted has columns that are ne
 // take groupBytes in memory; zero means the default.
 func NewCompactor(s table.Schema, w io.Writer, groupBytes int) *Compactor {
 	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, groupBytes: groupBytes}
+	m.out.meta = describe(m.out.schema)
 	m.compactionSpace = compactionSpaces.Get().(*compactionSpace)
 	m.pending.reset(m.out.schema)
 	for _, c := range s {
@@ -179,11 +180,8 @@ func (m *Compactor) AddGroup(g *Group, chunks, index [][]byte) error {
 	}
 	// A file has one schema, and a chunk's metadata repeats its column's name and type.
 	if large && m.pending.Rows == 0 && slices.Equal(g.footer.schema, m.out.schema) {
-		notes := g.groupNotes
-		checksums, err := m.out.copyGroup(g.footer.meta, g.number, chunks)
-		notes.Checksums = checksums
-		m.notes, m.filters = append(m.notes, notes), append(m.filters, g.filter(index))
-		return err
+		m.notes, m.filters = append(m.notes, g.groupNotes), append(m.filters, g.filter(index))
+		return m.out.copyGroup(&g.footer.meta.RowGroups[g.number], chunks)
 	}
 	release, err := m.Reserve.ifLarge(int64(g.Size))
 	if err != nil {
@@ -234,25 +232,16 @@ func (m *Compactor) flush() error {
 		return nil
 	}
 	width := m.width()
-	narrow := Batch{Rows: m.pending.Rows}
-	for c, column := range m.out.schema {
-		if v := &m.pending.Columns[c]; v.Len() > 0 {
-			v.padTo(narrow.Rows)
-			narrow.Schema, narrow.Columns = append(narrow.Schema, column), append(narrow.Columns, *v)
-		}
-	}
-	g, err := m.out.encodeGroup(&m.encoder, &narrow)
+	checksums, err := m.out.encodeGroup(&m.encoder, m.pending)
 	if err != nil {
 		return err
 	}
-	filter := newGroupFilter(g.keys)
+	filter := newGroupFilter(m.encoder.distinct.keys)
 	m.filters = append(m.filters, filter)
-	m.notes = append(m.notes, groupNotes{Size: m.pending.size(), FilterSize: len(filter), Checksums: g.checksums})
+	m.notes = append(m.notes, groupNotes{Size: m.pending.size(), FilterSize: len(filter), Checksums: checksums})
 	m.pending.reset(m.pending.Schema)
 	m.pending.trim(5 * groupSize(width) / 2) // vectors grow by doubling
-	if m.encoder.output.Cap() > groupSize(width) {
-		m.encoder.output = bytes.Buffer{}
-	}
+	m.encoder.trim(groupSize(width))
 	return nil
 }
 
@@ -262,7 +251,7 @@ func (m *Compactor) Close() (f table.DataFile, err error) {
 		return f, err
 	}
 	// A larger space would stay in use by small compactions, and keep a node's memory high for good.
-	if m.pending.held()+8*(cap(m.encoder.keys)+cap(m.encoder.set)) <= OrdinaryBytes {
+	if m.pending.held()+m.encoder.held() <= OrdinaryBytes {
 		compactionSpaces.Put(m.compactionSpace)
 	}
 	if m.compactionSpace = nil; len(m.notes) == 0 {
