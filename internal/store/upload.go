@@ -8,12 +8,19 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 )
 
 const (
 	// partSize is the least that S3 allows, and all that an Upload holds in memory.
 	partSize  = 5 << 20
 	shortBody = 500 << 10
+)
+
+// Buffers pass from one upload to the next. Only a long body takes one of a whole part.
+var (
+	shortBodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	parts       = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, partSize+bytes.MinRead)) }}
 )
 
 type uploadedPart struct {
@@ -23,11 +30,15 @@ type uploadedPart struct {
 
 // Upload implements Store, with one Put if the body is shorter than a part.
 func (s *S3) Upload(ctx context.Context, key string, body io.Reader) error {
-	var part bytes.Buffer
-	// Left to double, the buffer would end at 8 MiB and leave as much garbage.
+	part := shortBodies.Get().(*bytes.Buffer)
+	defer shortBodies.Put(part)
+	part.Reset()
 	_, err := part.ReadFrom(io.LimitReader(body, shortBody))
-	if err == nil && part.Len() == shortBody {
-		part.Grow(partSize - shortBody + bytes.MinRead)
+	if start := part.Bytes(); err == nil && len(start) == shortBody {
+		part = parts.Get().(*bytes.Buffer)
+		defer parts.Put(part)
+		part.Reset()
+		part.Write(start)
 		_, err = part.ReadFrom(io.LimitReader(body, partSize-shortBody))
 	}
 	if err != nil {
@@ -45,7 +56,7 @@ func (s *S3) Upload(ctx context.Context, key string, body io.Reader) error {
 		return err
 	}
 	upload := request{key: begin.key, query: url.Values{"uploadId": {begun.ID}}.Encode()}
-	if err = s.sendParts(ctx, upload, &part, body); err != nil {
+	if err = s.sendParts(ctx, upload, part, body); err != nil {
 		// If this fails too, or we die first, the parts are left to the bucket's lifecycle rule.
 		upload.method = http.MethodDelete
 		_, _ = s.do(context.WithoutCancel(ctx), upload)
