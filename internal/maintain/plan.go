@@ -89,10 +89,20 @@ func (l *Limits) atOnce(parts []part) int {
 
 // parts cuts up as much of tail as one checkpoint takes, and tells how many records that is.
 func (l *Limits) parts(tail []table.Record, columns int) (parts []part, taken int) {
+	left := 0
+	for i := range tail {
+		left += len(tail[i].Writes)
+	}
 	for slow := 0; taken < len(tail) && len(parts) < l.Parts && slow < maxSlowParts; {
 		var c part
 		start := taken
-		for writes := 0; taken < len(tail) && writes < l.PartWrites && c.weight < l.PartBytes; taken++ {
+		// Parts of equal length leave no small file, whose rows a compaction would have to encode again.
+		most := l.PartWrites
+		if count := (left + most - 1) / most; count > 1 && count <= l.Parts-len(parts) {
+			most = (left + count - 1) / count
+		}
+		for writes := 0; taken < len(tail) && writes < most && c.weight < l.PartBytes; taken++ {
+			left -= len(tail[taken].Writes)
 			for _, w := range tail[taken].Writes {
 				writes, c.bytes, c.weight = writes+1, c.bytes+w.File.Length, c.weight+w.Weight(columns)
 				c.counts[table.OfRows] += w.Rows

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
@@ -37,6 +38,7 @@ type Compactor struct {
 	*compactionSpace
 	incoming   []int // the columns in which the rows about to be added have values
 	groupBytes int
+	expected   int64 // rows in all, or zero if that is not known
 	notes      []groupNotes
 	filters    [][]byte
 }
@@ -49,17 +51,25 @@ type compactionSpace struct {
 	encoder chunkEncoder
 }
 
-var compactionSpaces = sync.Pool{New: func() any { return &compactionSpace{pending: new(Batch)} }}
+// compactionSpaces has a pool for small files and one for large ones. If small files could take large
+// spaces, they would keep them in use, and a node's memory high, for good.
+var compactionSpaces [2]sync.Pool
+
+// largeFile is the number of values from which a file takes its space from the second pool.
+const largeFile = OrdinaryBytes / 3 / valueSize
 
 // errSchemaTooOld stops a compaction that would lose a column's values for good.
 var errSchemaTooOld = errors.New("a file to be compacted has columns that are newer or wider than the schema's")
 
 // NewCompactor starts a data file with the columns of s. A row group is full once its rows
-// take groupBytes in memory; zero means the default.
-func NewCompactor(s table.Schema, w io.Writer, groupBytes int) *Compactor {
-	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, groupBytes: groupBytes}
+// take groupBytes in memory; zero means the default. The number of rows to come is a hint, and may be zero.
+func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Compactor {
+	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, groupBytes: groupBytes, expected: rows}
 	m.out.meta = describe(m.out.schema)
-	m.compactionSpace = compactionSpaces.Get().(*compactionSpace)
+	pool := &compactionSpaces[min(rows*int64(len(m.out.schema))/largeFile, 1)]
+	if m.compactionSpace, _ = pool.Get().(*compactionSpace); m.compactionSpace == nil {
+		m.compactionSpace = &compactionSpace{pending: new(Batch)}
+	}
 	m.pending.reset(m.out.schema)
 	for _, c := range s {
 		m.LastField = max(m.LastField, c.ID)
@@ -220,8 +230,15 @@ func (m *Compactor) placeGroup(g *Group) error {
 	return nil
 }
 
+// flushIfFull shares the rows to come evenly among row groups, each at most a quarter over full.
+// A small last group would have the next compaction encode it again, and its neighbour too.
 func (m *Compactor) flushIfFull() error {
-	if m.pending.size() < m.full(m.width()) {
+	size, full := float64(m.pending.size()), float64(m.full(m.width()))
+	if rows := m.expected - m.out.meta.NumRows; rows >= int64(m.pending.Rows) && size > full/2 {
+		rest := size * float64(rows) / float64(m.pending.Rows)
+		full = min(rest/math.Ceil(rest/full-0.25), full*1.25)
+	}
+	if size < full {
 		return nil
 	}
 	return m.flush()
@@ -250,10 +267,7 @@ func (m *Compactor) Close() (f table.DataFile, err error) {
 	if err := m.flush(); err != nil {
 		return f, err
 	}
-	// A larger space would stay in use by small compactions, and keep a node's memory high for good.
-	if m.pending.held()+m.encoder.held() <= OrdinaryBytes {
-		compactionSpaces.Put(m.compactionSpace)
-	}
+	compactionSpaces[min((m.pending.held()+m.encoder.held())/OrdinaryBytes, 1)].Put(m.compactionSpace)
 	if m.compactionSpace = nil; len(m.notes) == 0 {
 		return f, errors.New("there are no rows to compact")
 	}

@@ -44,6 +44,10 @@ func BenchmarkWrite(b *testing.B) {
 	// compact returns a function that compacts so many writes, or files of so many writes each.
 	var compact func(first, writes, part int) func(io.Writer) table.DataFile
 	compact = func(first, writes, part int) func(io.Writer) table.DataFile {
+		var count int64
+		for _, w := range plan.Writes[first:][:writes] {
+			count += int64(w.Rows)
+		}
 		var inputs []func(*rows.Compactor) error
 		for at := first; at < first+writes; at += part {
 			if part == 1 {
@@ -59,7 +63,7 @@ func BenchmarkWrite(b *testing.B) {
 			}
 		}
 		return func(w io.Writer) table.DataFile {
-			m := rows.NewCompactor(s, w, 0)
+			m := rows.NewCompactor(s, w, 0, count)
 			for _, add := range inputs {
 				if err := add(m); err != nil {
 					b.Fatal(err)
@@ -78,6 +82,7 @@ func BenchmarkWrite(b *testing.B) {
 	}{
 		{"small checkpoint", 10, 1},
 		{"checkpoint", checkpoint, 1},
+		{"large checkpoint", 3400, 1},
 		{"first compaction", checkpoint * fanIn, checkpoint},
 		{"second compaction", checkpoint * fanIn * fanIn, checkpoint * fanIn},
 	} {

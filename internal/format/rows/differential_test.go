@@ -31,14 +31,14 @@ func FuzzAgainstArrowsReader(f *testing.F) {
 			if o.r.OneIn(3) {
 				o.addColumn(o.r.Column(len(o.columns)))
 			}
-			first, m := len(o.rows), rows.NewCompactor(o.schema, &out, groupBytes)
+			first, m := len(o.rows), rows.NewCompactor(o.schema, &out, groupBytes, 0)
 			for range o.r.UpTo(4) {
 				file := o.write()
 				o.must(m.AddFile(o.version, file))
 			}
 			parts = append(parts, o.closeAndCheck(m, &out, o.rows[first:]))
 		}
-		m := rows.NewCompactor(o.schema, &out, groupBytes)
+		m := rows.NewCompactor(o.schema, &out, groupBytes, int64(len(o.rows)))
 		for _, p := range parts {
 			for i := range p.footer.Groups {
 				g := &p.footer.Groups[i]

@@ -97,7 +97,7 @@ func TestColumnsAreMatchedByFieldID(t *testing.T) {
 			check("the old data file", &f, file, 1)
 
 			var out bytes.Buffer
-			m := rows.NewCompactor(c.s, &out, 1)
+			m := rows.NewCompactor(c.s, &out, 1, 0)
 			m.LastField = 6
 			err := errors.Join(addCompacted(t, m, f, file), m.AddFile(2, write), m.AddFile(3, mustFile(t, c.s, want).Bytes))
 			f, closing := m.Close()
@@ -144,7 +144,7 @@ func TestOnlyAGroupWithTheSameColumnsIsCopied(t *testing.T) {
 		numbered(t, before, 1, 4, 3),
 		numbered(t, "a:string! m:decimal(5,2)", 1, 3),
 	} {
-		err := addCompacted(t, rows.NewCompactor(s, io.Discard, 1), f, file)
+		err := addCompacted(t, rows.NewCompactor(s, io.Discard, 1, 0), f, file)
 		if same := slices.Equal(s, schemaOf(t, before)); same && err != nil || !same && !errors.Is(err, rows.ErrMalformed) {
 			t.Errorf("a compaction into %v gave the error %v", s, err)
 		}
@@ -165,10 +165,10 @@ func TestACompactionRefusesToLoseValues(t *testing.T) {
 		"n:long d:double m:decimal(9,2) z:int more:int!",
 	} {
 		into := schemaOf(t, columns)
-		if rows.NewCompactor(into, io.Discard, 0).AddFile(1, mustFile(t, s, row).Bytes) == nil {
+		if rows.NewCompactor(into, io.Discard, 0, 0).AddFile(1, mustFile(t, s, row).Bytes) == nil {
 			t.Errorf("a write was compacted into %s", columns)
 		}
-		if addCompacted(t, rows.NewCompactor(into, io.Discard, 0), f, file) == nil {
+		if addCompacted(t, rows.NewCompactor(into, io.Discard, 0, 0), f, file) == nil {
 			t.Errorf("a group was compacted into %s", columns)
 		}
 	}
@@ -178,7 +178,7 @@ func TestAnOldVersionIsReadFromAFileWithWiderColumns(t *testing.T) {
 	const row = `{"n":-7,"f":0.1,"m":"-1.25"}` + "\n"
 	old, wide := schemaOf(t, "n:int f:float m:decimal(9,2)"), schemaOf(t, "n:long f:double m:decimal(30,2)")
 	var out bytes.Buffer
-	m := rows.NewCompactor(wide, &out, 0)
+	m := rows.NewCompactor(wide, &out, 0, 0)
 	err := errors.Join(m.AddFile(1, mustFile(t, old, row).Bytes),
 		m.AddFile(2, mustFile(t, wide, `{"n":-9000000000,"f":1e300,"m":"1e27"}`).Bytes))
 	f, closing := m.Close()

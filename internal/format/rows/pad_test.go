@@ -21,7 +21,7 @@ func TestColumnsThatRowsLackAreNullInADataFile(t *testing.T) {
 	for _, old := range []int{1, 9000, 70_000} {
 		for _, groupBytes := range []int{0, 1} {
 			var first, second bytes.Buffer
-			m := rows.NewCompactor(s, &first, groupBytes)
+			m := rows.NewCompactor(s, &first, groupBytes, 0)
 			narrow := mustFile(t, s[:1], strings.Repeat(`{"z":true}`+"\n", old)).Bytes
 			err := errors.Join(m.AddFile(1, narrow), m.AddFile(2, mustFile(t, s, everyValue).Bytes), m.AddFile(3, narrow))
 			f, closing := m.Close()
@@ -32,7 +32,7 @@ func TestColumnsThatRowsLackAreNullInADataFile(t *testing.T) {
 			want += everyValue + want
 			checkPadded(t, s, f, first.Bytes(), want)
 
-			m = rows.NewCompactor(newest, &second, groupBytes)
+			m = rows.NewCompactor(newest, &second, groupBytes, 0)
 			for _, g := range groupsOf(t, f, first.Bytes()) {
 				err = errors.Join(err, m.AddGroup(&g, cut(first.Bytes(), g.Chunks...), cut(first.Bytes(), rows.Index(&f)...)))
 			}

@@ -20,7 +20,7 @@ import (
 func compacted(t testing.TB, s table.Schema, groupBytes int, bodies ...string) (table.DataFile, []byte) {
 	t.Helper()
 	var out bytes.Buffer
-	m := rows.NewCompactor(s, &out, groupBytes)
+	m := rows.NewCompactor(s, &out, groupBytes, 0)
 	for i, body := range bodies {
 		if err := m.AddFile(uint64(i+1), mustFile(t, s, body).Bytes); err != nil {
 			t.Fatal(err)
@@ -163,7 +163,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		if err == nil && n < 10_000 {
 			readBack(t, s, rows.File{Bytes: file, Rows: n})
-			m := rows.NewCompactor(s, io.Discard, 0)
+			m := rows.NewCompactor(s, io.Discard, 0, 0)
 			if m.AddFile(1, file) == nil {
 				_, _ = m.Close() // it must only not panic
 			}

@@ -144,7 +144,7 @@ func (s *Scanner) write(ctx context.Context, root table.Root, p plan, ids table.
 		defer release()
 	}
 	out := bufio.NewWriterSize(offCore{s.compactionCores, w}, 64<<10)
-	compactor := rows.NewCompactor(root.Schema, out, s.groupBytes)
+	compactor := rows.NewCompactor(root.Schema, out, s.groupBytes, ids.Len())
 	compactor.LastField = max(compactor.LastField, root.LastField)
 	if p.after == 0 {
 		compactor.IDs = ids
