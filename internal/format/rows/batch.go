@@ -83,15 +83,18 @@ func grow[T any](s []T, n int) []T {
 	return append(make([]T, 0, max(len(s)+n, 2*len(s))), s...)
 }
 
+// addInt has a statement for each append: only then does Go store just the new length, with no write barrier.
 func (v *Vector) addInt(n int64) {
-	v.nulls, v.nums = append(v.nulls, false), append(v.nums, n)
+	v.nulls = append(v.nulls, false)
+	v.nums = append(v.nums, n)
 }
 
 func (v *Vector) addFloat(f float64) { v.addInt(int64(math.Float64bits(f))) }
 
 func (v *Vector) addBytes(b []byte) {
 	v.data = append(v.data, b...)
-	v.nulls, v.offsets = append(v.nulls, false), append(v.offsets, uint32(len(v.data)))
+	v.nulls = append(v.nulls, false)
+	v.offsets = append(v.offsets, uint32(len(v.data)))
 }
 
 func (v *Vector) addNull() {

@@ -43,6 +43,7 @@ type parser struct {
 	unit      string         // "line", "record" or "body"
 	ignore    bool           // IgnoreUnknown
 	unescaped []byte
+	plain     int // so many of the first columns are known to have names that JSON need not escape
 }
 
 func newParser(s table.Schema, unit string, options []Option) parser {
@@ -85,7 +86,7 @@ func (p *parser) fields() error {
 			}
 			return p.expected(fmt.Sprintf("a comma or a closing brace after column %q", p.schema[column].Name))
 		}
-		if column = guess; guess == len(p.schema) || !p.takeKey(p.schema[guess].Name) {
+		if column = guess; guess == len(p.schema) || !p.takeKey(guess) {
 			var err error
 			if column, err = p.key(guess); err != nil {
 				return err
@@ -141,10 +142,15 @@ func (p *parser) unknown(name []byte) error {
 }
 
 // takeKey reads a name and its colon if they are spelt in the plainest way.
-func (p *parser) takeKey(name string) bool {
+func (p *parser) takeKey(column int) bool {
+	name := p.schema[column].Name
 	s, end := p.rest, len(name)+1
-	if len(s) < end+2 || s[0] != '"' || s[end] != '"' || s[end+1] != ':' || string(s[1:end]) != name || plainPrefix(s[1:]) != len(name) {
+	if len(s) < end+2 || s[0] != '"' || s[end] != '"' || s[end+1] != ':' || string(s[1:end]) != name ||
+		column >= p.plain && plainPrefix(s[1:]) != len(name) {
 		return false
+	}
+	if column == p.plain {
+		p.plain++
 	}
 	p.rest = s[end+2:]
 	return true

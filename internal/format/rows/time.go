@@ -63,10 +63,9 @@ func parseFraction(text []byte) (micros int64, rest []byte) {
 	if len(text) == 0 || text[0] != '.' {
 		return 0, text
 	}
-	i := 1
-	for weight := int64(100_000); i < len(text) && text[i] >= '0' && text[i] <= '9'; weight /= 10 {
-		micros += int64(text[i]-'0') * weight
-		i++
+	weights, i := [...]int64{100_000, 10_000, 1000, 100, 10, 1, 0}, 1
+	for ; i < len(text) && text[i]-'0' <= 9; i++ {
+		micros += int64(text[i]-'0') * weights[min(i, len(weights))-1]
 	}
 	if i == 1 {
 		return 0, text
