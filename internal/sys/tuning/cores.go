@@ -23,6 +23,7 @@ const (
 	leastWidth  = 4
 	// Over about ten seconds, which one compaction does not fill.
 	strainedAbove, strainLooks = 0.5, 40
+	hungryAbove                = 1.0 // cores, over the same time
 	pressedFor                 = 2 * time.Second
 )
 
@@ -100,7 +101,8 @@ func widthFor(width int, used float64) int {
 // Run tunes the whole process until ctx ends. Without it Busy does nothing.
 func Run(ctx context.Context) {
 	var heap collector
-	var strain float64
+	var pages hugePages
+	var strain, appetite float64
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	for used, looked := cpuTime(), time.Now(); ; {
@@ -125,7 +127,10 @@ func Run(ctx context.Context) {
 		state.Unlock()
 		strain += (min(share, 1) - strain) / strainLooks
 		strained.Store(strain > strainedAbove)
+		appetite += (share - appetite) / strainLooks
+		heap.hungry = appetite > hungryAbove
 		heap.fit(Strained() || pressed)
+		pages.fit(heap.hungry)
 	}
 }
 

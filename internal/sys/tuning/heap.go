@@ -19,6 +19,7 @@ const (
 	ceilingBytes           = 144 << 20
 	ceilingPercent         = 40 // the garbage that the ceiling always has room for
 	// A node that is short of CPU spends memory instead: a higher ceiling, and so many times the garbage.
+	// One that keeps more than a whole core busy takes all the room below that ceiling.
 	strainedFactor       = 3
 	strainedCeilingBytes = 768 << 20
 	// Changing a setting stops the world, so small changes are skipped.
@@ -26,7 +27,10 @@ const (
 	ceilingStep = 8 << 20
 )
 
-type collector struct{ percent, ceiling uint64 }
+type collector struct {
+	percent, ceiling uint64
+	hungry           bool // the process has lately used more than hungryAbove cores
+}
 
 func (c *collector) fit(strained bool) {
 	if os.Getenv("GOGC") != "" {
@@ -45,6 +49,9 @@ func (c *collector) fit(strained bool) {
 	if strained {
 		percent, _ = settings(live/strainedFactor, 0)
 		ceiling = max(ceiling, strainedCeilingBytes)
+	}
+	if c.hungry {
+		percent, ceiling = maxPercent, max(ceiling, strainedCeilingBytes)
 	}
 	if percent != c.percent {
 		debug.SetGCPercent(int(percent))

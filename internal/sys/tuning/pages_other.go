@@ -1,0 +1,7 @@
+//go:build !linux
+
+package tuning
+
+type hugePages struct{}
+
+func (*hugePages) fit(bool) {}
