@@ -107,3 +107,14 @@ func TestNoFileGetsAHugeFooter(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointLeavesNoSmallLastPart(t *testing.T) {
+	tail := make([]table.Record, 2*DefaultLimits.PartWrites+10)
+	for i := range tail {
+		tail[i].Writes = []table.Write{{Rows: 1, File: table.File{Length: 100}}}
+	}
+	parts, taken := DefaultLimits.parts(tail, 1)
+	if last := len(parts[len(parts)-1].records); taken != len(tail) || len(parts) != 3 || last != len(tail)/3 {
+		t.Errorf("%d of %d writes went into %d parts, the last with %d", taken, len(tail), len(parts), last)
+	}
+}

@@ -55,8 +55,12 @@ type compactionSpace struct {
 // spaces, they would keep them in use, and a node's memory high, for good.
 var compactionSpaces [2]sync.Pool
 
-// largeFile is the number of values from which a file takes its space from the second pool.
-const largeFile = OrdinaryBytes / 3 / valueSize
+const (
+	// largeFile is the number of values from which a file takes its space from the second pool.
+	largeFile = OrdinaryBytes / 3 / valueSize
+	// maxKeptSpace is enough for a full row group of any but a wide table.
+	maxKeptSpace = 24 << 20
+)
 
 // errSchemaTooOld stops a compaction that would lose a column's values for good.
 var errSchemaTooOld = errors.New("a file to be compacted has columns that are newer or wider than the schema's")
@@ -267,7 +271,9 @@ func (m *Compactor) Close() (f table.DataFile, err error) {
 	if err := m.flush(); err != nil {
 		return f, err
 	}
-	compactionSpaces[min((m.pending.held()+m.encoder.held())/OrdinaryBytes, 1)].Put(m.compactionSpace)
+	if held := m.pending.held() + m.encoder.held(); held <= maxKeptSpace {
+		compactionSpaces[min(held/OrdinaryBytes, 1)].Put(m.compactionSpace)
+	}
 	if m.compactionSpace = nil; len(m.notes) == 0 {
 		return f, errors.New("there are no rows to compact")
 	}
