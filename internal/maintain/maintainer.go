@@ -199,6 +199,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // Notice tells of writes that will probably land in a table that this node owns. It does not block.
 func (m *Maintainer) Notice(id table.ID, writes int, bytes int64) {
+	tuning.Handled(writes)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t := m.table(id)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/sys/metric"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -84,6 +85,7 @@ func (m *metrics) wrote(w *Write, r table.Receipt, upload, commit time.Duration)
 		return
 	}
 	m.writes.Inc()
+	tuning.Handled(1)
 	m.rows.Add(float64(w.Rows))
 	if w.Rejects > 0 {
 		// A Kafka producer is told nothing. The log has neither a record nor its error, since erasure cannot reach a log.

@@ -23,7 +23,7 @@ const (
 	leastWidth  = 4
 	// Over about ten seconds, which one compaction does not fill.
 	strainedAbove, strainLooks = 0.5, 40
-	hungryAbove                = 1.0 // cores, over the same time
+	hungryAbove                = 8000 // writes a second, over the same time
 	pressedFor                 = 2 * time.Second
 )
 
@@ -34,6 +34,11 @@ var strained atomic.Bool
 
 // Strained reports whether the process has needed much CPU for a good while.
 func Strained() bool { return strained.Load() }
+
+var writes atomic.Int64
+
+// Handled counts writes that the process has taken from clients, or will have to archive.
+func Handled(n int) { writes.Add(int64(n)) }
 
 // pressedUntil is when the last call of Pressed wears off, in Unix nanoseconds.
 var pressedUntil atomic.Int64
@@ -127,7 +132,7 @@ func Run(ctx context.Context) {
 		state.Unlock()
 		strain += (min(share, 1) - strain) / strainLooks
 		strained.Store(strain > strainedAbove)
-		appetite += (share - appetite) / strainLooks
+		appetite += (float64(writes.Swap(0))/lookEvery.Seconds() - appetite) / strainLooks
 		heap.hungry = appetite > hungryAbove
 		heap.fit(Strained() || pressed)
 		pages.fit(heap.hungry)

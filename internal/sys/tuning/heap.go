@@ -19,7 +19,8 @@ const (
 	ceilingBytes           = 144 << 20
 	ceilingPercent         = 40 // the garbage that the ceiling always has room for
 	// A node that is short of CPU spends memory instead: a higher ceiling, and so many times the garbage.
-	// One that keeps more than a whole core busy takes all the room below that ceiling.
+	// One with very many writes takes all the room below that ceiling, since each collection must
+	// scan them all. Large writes and reads, which can use as much CPU, need that room themselves.
 	strainedFactor       = 3
 	strainedCeilingBytes = 768 << 20
 	// Changing a setting stops the world, so small changes are skipped.
@@ -29,7 +30,7 @@ const (
 
 type collector struct {
 	percent, ceiling uint64
-	hungry           bool // the process has lately used more than hungryAbove cores
+	hungry           bool // the process has lately handled more than hungryAbove writes
 }
 
 func (c *collector) fit(strained bool) {
