@@ -106,7 +106,6 @@ func widthFor(width int, used float64) int {
 // Run tunes the whole process until ctx ends. Without it Busy does nothing.
 func Run(ctx context.Context) {
 	var heap collector
-	var pages hugePages
 	var strain, appetite float64
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
@@ -135,7 +134,6 @@ func Run(ctx context.Context) {
 		appetite += (float64(writes.Swap(0))/lookEvery.Seconds() - appetite) / strainLooks
 		heap.hungry = appetite > hungryAbove
 		heap.fit(Strained() || pressed)
-		pages.fit(heap.hungry)
 	}
 }
 

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package tuning
-
-type hugePages struct{}
-
-func (*hugePages) fit(bool) {}
