@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/bloom"
 
@@ -51,6 +52,8 @@ func FilterSize(f *table.DataFile) int64 {
 type FileFilter struct {
 	blocks bloom.SplitBlockFilter
 	values Vector
+	rows   []int32
+	keys   []uint64
 }
 
 // NewFileFilter returns an empty filter for f.
@@ -80,11 +83,10 @@ func (f *FileFilter) AddGroup(g *Group, chunks [][]byte) error {
 		if err := g.appendChunk(&f.values, c, chunks, nil); err != nil {
 			return err
 		}
-		for i, null := range f.values.nulls {
-			if !null {
-				f.blocks.Insert(f.values.key(column.ID, i))
-			}
-		}
+		f.rows = f.values.appendValued(f.rows[:0])
+		f.keys = slices.Grow(f.keys[:0], len(f.rows))[:len(f.rows)]
+		f.values.fillKeys(f.keys, column.ID, f.rows)
+		f.blocks.InsertBulk(f.keys)
 	}
 	return nil
 }
