@@ -162,12 +162,15 @@ func (c *checker) checkTail(ctx context.Context) error {
 }
 
 func (c *checker) checkWrite(ctx context.Context, w *table.Write) error {
-	b, err := c.store.Get(ctx, w.File.Object, w.File.Offset, w.File.Length)
-	if err != nil {
-		return err
+	check := func(b []byte) error {
+		if table.Checksum(b) != w.File.Checksum {
+			return fmt.Errorf("%s: wrong checksum in the %d bytes from %d: %w", w.File.Object, w.File.Length, w.File.Offset, store.ErrDamaged)
+		}
+		return nil
 	}
-	if table.Checksum(b) != w.File.Checksum {
-		return fmt.Errorf("%s: wrong checksum in the %d bytes from %d", w.File.Object, w.File.Length, w.File.Offset)
+	b, err := c.store.Get(store.WithCheck(ctx, check), w.File.Object, w.File.Offset, w.File.Length)
+	if err = cmp.Or(err, check(b)); err != nil {
+		return err
 	}
 	if w.Rows+w.Rejects == 0 {
 		return nil // it has the ids of a removal, which openLedger reads

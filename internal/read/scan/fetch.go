@@ -47,8 +47,8 @@ func (f *fetcher) fetch(ctx context.Context, object string, extents []table.Exte
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxObjectRequests)
 	for len(missing) > 0 {
-		r := request{object: object, extents: extents, data: data}
-		missing = r.cover(missing)
+		r := request{object: object, data: data}
+		missing = r.cover(extents, missing)
 		group.Go(func() error { return f.do(ctx, r, keep) })
 	}
 	if err := group.Wait(); err != nil {
@@ -57,7 +57,7 @@ func (f *fetcher) fetch(ctx context.Context, object string, extents []table.Exte
 	return data, nil
 }
 
-// request is one ranged GET, which fills data[i] for each i in serves.
+// request is one ranged GET, which fills data[serves[n]] with extents[n].
 type request struct {
 	object     string
 	start, end int64
@@ -67,34 +67,39 @@ type request struct {
 }
 
 // cover takes on as many of the missing extents, which are in order, as lie close together.
-func (r *request) cover(missing []int) (rest []int) {
-	r.start = r.extents[missing[0]].Offset
+func (r *request) cover(extents []table.Extent, missing []int) (rest []int) {
+	r.start = extents[missing[0]].Offset
 	r.end = r.start
 	n := 0
-	for ; n < len(missing) && r.extents[missing[n]].Offset <= r.end+maxGap; n++ {
-		e := r.extents[missing[n]]
-		r.end = max(r.end, e.Offset+e.Length)
+	for ; n < len(missing) && extents[missing[n]].Offset <= r.end+maxGap; n++ {
+		e := extents[missing[n]]
+		r.end, r.extents = max(r.end, e.Offset+e.Length), append(r.extents, e)
 	}
 	r.serves = missing[:n]
 	return missing[n:]
 }
 
 func (f *fetcher) do(ctx context.Context, r request, keep bool) (err error) {
+	var body []byte
 	for range damagedAttempts {
-		var body []byte
 		if body, err = f.get(ctx, r); err == nil {
-			err = r.split(body)
+			err = r.check(body)
 		}
 		if !errors.Is(err, store.ErrDamaged) {
 			break
 		}
 	}
-	if err == nil && keep {
-		for _, i := range r.serves {
-			f.cache.add(cacheKey{r.object, r.extents[i]}, r.data[i])
+	if err != nil {
+		return err
+	}
+	for n, e := range r.extents {
+		data := body[e.Offset-r.start:][:e.Length:e.Length]
+		r.data[r.serves[n]] = data
+		if keep {
+			f.cache.add(cacheKey{r.object, e}, data)
 		}
 	}
-	return err
+	return nil
 }
 
 // get shares one GET among all who want the same range at the same time.
@@ -102,7 +107,7 @@ func (f *fetcher) get(ctx context.Context, r request) ([]byte, error) {
 	flight := f.flights.DoChan(fmt.Sprint(r.start, r.end, " ", r.object), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		defer cancel()
-		return f.store.Get(ctx, r.object, r.start, r.end-r.start)
+		return f.store.Get(store.WithCheck(ctx, r.check), r.object, r.start, r.end-r.start)
 	})
 	select {
 	case <-ctx.Done():
@@ -113,14 +118,12 @@ func (f *fetcher) get(ctx context.Context, r request) ([]byte, error) {
 	}
 }
 
-func (r *request) split(body []byte) error {
-	for _, i := range r.serves {
-		e := r.extents[i]
+func (r *request) check(body []byte) error {
+	for _, e := range r.extents {
 		at := e.Offset - r.start
 		if int64(len(body)) < at+e.Length || table.Checksum(body[at:][:e.Length]) != e.Checksum {
 			return fmt.Errorf("%s, %d bytes from %d: %w", r.object, e.Length, e.Offset, store.ErrDamaged)
 		}
-		r.data[i] = body[at:][:e.Length:e.Length]
 	}
 	return nil
 }
