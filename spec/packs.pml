@@ -41,7 +41,7 @@ byte awaited_epoch, awaited_finding;
 	if :: has(note_loss) -> lacking = lacking | bit(s); finding++ :: else fi }
 /* An empty store is away, and the two that stay must be there. */
 #define REPLACE(s, by) :: d_step { troubles < 3 && among(list, s) && !among(list | its_list | sent_to, by) && (emptied & list & ~bit(s)) == 0 && \
-	(lacking == 0 || !has(one_replacement)) -> \
+	((lacking & list & ~bit(s)) == 0 || !has(one_replacement)) -> \
 	troubles++; list = list & ~bit(s) | bit(by); lacking = lacking | bit(by); finding++; \
 	held = held & ~bit(by); emptied = emptied & ~bit(s) }
 /* A reader that hears nothing from store s, and "not found" from the others. */

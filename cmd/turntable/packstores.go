@@ -44,7 +44,11 @@ func packStoresCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}, "Running nodes now use the new store. Change their --pack-stores before they next start, and destroy the old store's data.",
 		func(ctx context.Context, b *backends, args []string) error {
-			return b.packs.Replace(ctx, args[0], args[1])
+			now, err := backup.Take(ctx, b.catalog)
+			if err != nil {
+				return err
+			}
+			return b.packs.Replace(ctx, args[0], args[1], now.Tables)
 		}), with(&cobra.Command{
 		Use:     "move [URL URL URL]",
 		Short:   "Move the packs to three pack stores, or back to the main store, while no node runs",
@@ -54,7 +58,7 @@ func packStoresCommand() *cobra.Command {
 			if err := backup.CheckNoNodeRuns(ctx, b.catalog); err != nil {
 				return err
 			}
-			return b.packs.Move(ctx, urls, b.catalog.AdvanceEpoch)
+			return b.packs.Move(ctx, urls, b.catalog)
 		}))
 	flags.register(cmd.PersistentFlags())
 	return cmd

@@ -70,7 +70,11 @@ func restoreCommand() *cobra.Command {
 				if at.packStores == nil {
 					at.packStores = known.URLs()
 				}
-				return at.packs.Enlist(ctx, cluster, at.packStores)
+				list, err := at.packs.Enlist(ctx, cluster, at.packStores)
+				if err != nil {
+					err = fmt.Errorf("%w (if a pack store is lost for good, give --pack-stores with an empty store in its place)", err)
+				}
+				return list, err
 			}
 			report, err := backup.Restore(cmd.Context(), at.catalog, at.store, saved, options)
 			if err != nil {

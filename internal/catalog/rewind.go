@@ -146,3 +146,18 @@ func (c *Client) SwapPackStores(ctx context.Context, old, next []byte) (bool, er
 	resp, err := c.send(ctx, callTimeout, swapOf(packStoresKey, old, next))
 	return err == nil && resp.Succeeded, err
 }
+
+// MovePacks sets the list of pack stores and the epoch at once, unless the list, the epoch or any table has changed since a revision.
+func (c *Client) MovePacks(ctx context.Context, since int64, list []byte, epoch table.Epoch) (bool, error) {
+	unchanged := func(from, to string) *pb.Compare {
+		return &pb.Compare{
+			Key: []byte(from), RangeEnd: []byte(to),
+			Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: since + 1},
+		}
+	}
+	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
+		Compare: []*pb.Compare{unchanged(packStoresKey, ""), unchanged(epochKey, ""), unchanged(groupPrefix, endOf(groupPrefix))},
+		Success: []*pb.RequestOp{putOrRemove(packStoresKey, list), put(epochKey, number(uint64(epoch)))},
+	})
+	return err == nil && resp.Succeeded, err
+}

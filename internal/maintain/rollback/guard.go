@@ -83,9 +83,8 @@ func isVerdict(err error) bool {
 		errors.Is(err, table.ErrUnsupportedFormat)
 }
 
+// admit has no time limit but that of each request, since listing the pack stores takes as long as they have packs.
 func (g *Guard) admit(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	before, err := g.Catalog.State(ctx)
 	if err != nil {
 		return err

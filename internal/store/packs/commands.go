@@ -1,11 +1,13 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -77,8 +79,9 @@ func (s *Stores) Describe() (lines []string) {
 // Replace follows Borrow, and puts another store in the place of one. Running nodes follow by themselves.
 //
 // Every pack has a copy in one of the two stores that stay, unless one of those has lost packs. That holds
-// too for a pack that is written by a node which has not heard of the change.
-func (s *Stores) Replace(ctx context.Context, old, next string) error {
+// too for a pack that is written by a node which has not heard of the change. A store can come back old
+// without any node having seen it away, so the packs of the tables' tails are looked for as well.
+func (s *Stores) Replace(ctx context.Context, old, next string, tables []table.Snapshot) error {
 	v := s.view.Load()
 	var urls []string
 	for _, z := range v.zones {
@@ -88,7 +91,7 @@ func (s *Stores) Replace(ctx context.Context, old, next string) error {
 	switch {
 	case i < 0:
 		return fmt.Errorf("%s is not among the cluster's pack stores, %v", old, urls)
-	case v.list.lacking():
+	case v.list[i].Replacement || slices.Delete(slices.Clone(v.list), i, i+1).lacking():
 		return errors.New("a pack store may still lack older packs; wait until `turntable pack-stores` shows that they are checkpointed")
 	case slices.ContainsFunc(s.Away(), func(url string) bool { return url != old }):
 		return fmt.Errorf("the two stores that stay must both be there, and %v is away", s.Away())
@@ -98,77 +101,98 @@ func (s *Stores) Replace(ctx context.Context, old, next string) error {
 	if err != nil {
 		return err
 	}
+	kept, err := packsIn(ctx, slices.Delete(slices.Clone(v.zones), i, i+1)...)
+	if err != nil {
+		return err
+	}
+	for _, t := range tables {
+		for _, r := range t.Tail {
+			for _, w := range r.Writes {
+				if key := w.File.Object; strings.HasPrefix(key, table.PackPrefix) && !kept[key] {
+					return fmt.Errorf("neither of the two stores that stay has %s, which the table %s needs until its next checkpoint", key, t.Root.Name)
+				}
+			}
+		}
+	}
 	l := slices.Clone(v.list)
-	l[i], l[i].LackingSince = vetted[i], v.Revision
+	l[i] = Member{Name: vetted[i].Name, URL: next, LackingSince: v.Revision, Replacement: true}
 	return s.swap(ctx, v, l)
 }
 
 // Move follows Borrow, and takes a cluster's packs from the main store to the stores at urls or, without
 // urls, back. No node should be running. If it is cut short, it can be run again.
-func (s *Stores) Move(ctx context.Context, urls []string, advance func(context.Context, table.Epoch) error) error {
-	v, target := s.view.Load(), New(s.config)
-	from := s.config.Main
-	if len(urls) == 0 {
-		from = s.Over(from)
+func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) error {
+	if err := errors.Join(s.refresh(ctx), s.allThere()); err != nil {
+		return err
 	}
+	v, main := s.view.Load(), s.config.Main
 	switch {
+	case v.Cluster == "":
+		return errors.New("no node has ever started on this catalog; give the first one --pack-stores")
 	case len(urls) == 0 && len(v.list) == 0:
 		return errors.New("the cluster's packs are in the main store already")
-	case len(urls) > 0 && len(v.list) > 0 && !slices.Equal(urls, v.list.URLs()):
+	case len(urls) == 0:
+		// A merged listing would do without one store, which may have a pack's only copy.
+		keys, err := packsIn(ctx, v.zones...)
+		if err != nil {
+			return err
+		}
+		return s.move(ctx, c, s.Over(main), nil, keys)
+	case len(v.list) > 0 && !slices.Equal(urls, v.list.URLs()):
 		return fmt.Errorf("the cluster has the pack stores %v already; replace them one at a time", v.list.URLs())
 	}
-	setting, err := target.Enlist(ctx, v.Cluster, urls)
-	if err = errors.Join(err, s.allThere()); err != nil {
+	keys, err := packsIn(ctx, main)
+	if err != nil {
 		return err
 	}
-	to, copied := target.Over(s.config.Main), map[string]bool{}
-	if err := copyPacks(ctx, from, to, copied); err != nil {
-		return err
+	if len(v.list) > 0 { // an earlier run was cut short at its last step
+		return main.Delete(ctx, slices.Collect(maps.Keys(keys)))
 	}
-	if err := s.swapSetting(ctx, v, setting); err != nil {
-		return err
-	}
-	// A node that was only paused may yet send packs to the old place. Closing their epochs
-	// makes it impossible to commit any more of them, and the second pass finds those that were.
-	for last := table.Epoch(0); ; {
-		state, err := s.config.Catalog.State(ctx)
-		if err != nil {
-			return err
-		}
-		if last == 0 {
-			last = state.Epoch + staleEpochs
-		}
-		if last.ClosedAt(state.Epoch) {
-			break
-		}
-		if err := advance(ctx, state.Epoch); err != nil {
-			return err
-		}
-	}
-	if err := copyPacks(ctx, from, to, copied); err != nil {
-		return err
-	}
-	return from.Delete(ctx, slices.Collect(maps.Keys(copied)))
+	return s.move(ctx, c, main, urls, keys)
 }
 
-func copyPacks(ctx context.Context, from, to store.Store, copied map[string]bool) error {
-	group, ctx := errgroup.WithContext(ctx)
+// move copies packs that were listed after the view was read, changes the list, and deletes the originals.
+//
+// A node that was only paused may wake at any time. If it commits a pack before the list changes, the change is refused.
+// The change also closes every epoch in which it could still send a pack to the old place, so it can commit none afterwards.
+func (s *Stores) move(ctx context.Context, c *catalog.Client, from store.Store, urls []string, keys map[string]bool) error {
+	v, target := s.view.Load(), New(s.config)
+	setting, err := target.Enlist(ctx, v.Cluster, urls)
+	if err != nil {
+		return err
+	}
+	to := target.Over(s.config.Main)
+	group, copying := errgroup.WithContext(ctx)
 	group.SetLimit(copiesAtOnce)
-	for o, err := range from.List(ctx, table.PackPrefix, "") {
-		if err != nil {
-			return errors.Join(group.Wait(), err)
-		}
-		if copied[o.Key] {
-			continue
-		}
-		copied[o.Key] = true
+	for key := range keys {
 		group.Go(func() error {
-			body, err := from.Get(ctx, o.Key, 0, -1)
+			body, err := from.Get(copying, key, 0, -1)
 			if err != nil {
 				return err
 			}
-			return to.Put(ctx, o.Key, body)
+			return to.Put(copying, key, body)
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	moved, err := c.MovePacks(ctx, v.Revision, setting, v.Epoch+staleEpochs+table.OpenEpochs)
+	if !moved {
+		return cmp.Or(err, errors.New("a node has used the catalog meanwhile: stop them all, and run this again"))
+	}
+	return from.Delete(ctx, slices.Collect(maps.Keys(keys)))
+}
+
+// packsIn returns the packs that any of the stores has. They must all answer.
+func packsIn[S store.Store](ctx context.Context, stores ...S) (map[string]bool, error) {
+	keys := map[string]bool{}
+	for _, s := range stores {
+		for o, err := range s.List(ctx, table.PackPrefix, "") {
+			if err != nil {
+				return nil, err
+			}
+			keys[o.Key] = true
+		}
+	}
+	return keys, nil
 }

@@ -28,6 +28,8 @@ type Member struct {
 	// LackingSince is set while the store may lack packs that still need it. It is the catalog's
 	// revision at which that was found, so that each such finding differs from the last.
 	LackingSince int64 `json:"lacking_since,omitempty"`
+	// Replacement is set from when it takes another's place until it lacks no packs.
+	Replacement bool `json:"replacement,omitempty"`
 }
 
 // List is the cluster's pack stores as the catalog has them: three, or none.
@@ -128,6 +130,9 @@ func (s *Stores) identify(ctx context.Context, cluster string, urls []string) (L
 
 func sameStore(a, b string) error { return mismatch("%s and %s are the same store", a, b) }
 
+// scratchKey has the lowest position, so its object is garbage, should it stay behind, and no evidence against the catalog.
+func scratchKey() string { return table.PackPrefix + table.Position{}.String() + "-" + rand.Text() }
+
 // vet returns a list that may become the cluster's: all its stores answer, and no two addresses
 // lead to one store, the main one included. Empty stores can be told apart only by writing to them.
 func (s *Stores) vet(ctx context.Context, cluster string, urls []string) (List, error) {
@@ -135,9 +140,7 @@ func (s *Stores) vet(ctx context.Context, cluster string, urls []string) (List, 
 	if err != nil || len(l) == 0 {
 		return nil, err
 	}
-	// With the lowest position it is garbage, should it stay behind, and no evidence against the catalog.
-	key := table.PackPrefix + table.Position{}.String() + "-" + rand.Text()
-	stores := []store.Store{s.config.Main}
+	key, stores := scratchKey(), []store.Store{s.config.Main}
 	for _, url := range urls {
 		bucket, err := s.config.Open(url)
 		if err != nil {
@@ -158,7 +161,7 @@ func (s *Stores) vet(ctx context.Context, cluster string, urls []string) (List, 
 		if err := stores[i].Put(ctx, key, []byte(url)); err != nil {
 			return nil, err
 		}
-		defer stores[i].Delete(ctx, []string{key}) //nolint:errcheck // see key
+		defer stores[i].Delete(ctx, []string{key}) //nolint:errcheck // see scratchKey
 	}
 	return l, nil
 }

@@ -13,6 +13,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -99,7 +100,13 @@ func (r *routed) Get(ctx context.Context, key string, offset, length int64) ([]b
 		return r.Store.Get(ctx, key, offset, length)
 	}
 	return v.ask(ctx, Read(key, v.standings()), key, max(length, 0), func(z *zone) *patience { return &z.reads },
-		func(ctx context.Context, z *zone) ([]byte, error) { return z.Get(ctx, key, offset, length) })
+		func(ctx context.Context, z *zone) ([]byte, error) {
+			body, err := z.Get(ctx, key, offset, length)
+			if err != nil {
+				return nil, err
+			}
+			return body, store.Check(ctx, body)
+		})
 }
 
 // ask drives q to its outcome.
@@ -187,14 +194,22 @@ func (r *routed) List(ctx context.Context, prefix, after string) iter.Seq2[store
 	return func(yield func(store.Object, error) bool) {
 		for from := after; ; {
 			var merged []store.Object
+			var mu sync.Mutex
+			var listings sync.WaitGroup
 			listed := 0
 			for _, z := range v.zones {
-				if objects, err := z.lowest(ctx, prefix, from); err == nil {
-					merged, listed = sortAndCut(append(merged, objects...)), listed+1
-				} else if !z.away.Load() {
-					r.packs.config.Log.Warn("could not list a pack store", "store", z.url, "error", err)
-				}
+				listings.Go(func() {
+					objects, err := z.lowest(ctx, prefix, from)
+					mu.Lock()
+					defer mu.Unlock()
+					if err == nil {
+						merged, listed = sortAndCut(append(merged, objects...)), listed+1
+					} else if !z.away.Load() {
+						r.packs.config.Log.Warn("could not list a pack store", "store", z.url, "error", err)
+					}
+				})
 			}
+			listings.Wait()
 			if listed <= Zones-Copies {
 				yield(store.Object{}, fmt.Errorf("listing %s: %w", prefix, ErrAway))
 				return

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,12 +54,26 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	httputil.NewSingleHostReverseProxy(f.target.Load()).ServeHTTP(w, r)
 }
 
-type fixedCatalog struct{ state catalog.State }
+type memoryCatalog struct {
+	mu    sync.Mutex
+	state catalog.State
+}
 
-func (c *fixedCatalog) State(context.Context) (catalog.State, error) { return c.state, nil }
+func (c *memoryCatalog) State(context.Context) (catalog.State, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.state.Revision++
+	return c.state, nil
+}
 
-func (*fixedCatalog) SwapPackStores(context.Context, []byte, []byte) (bool, error) {
-	return false, errors.New("the list is fixed")
+func (c *memoryCatalog) SwapPackStores(_ context.Context, old, next []byte) (bool, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.state.PackStores != string(old) {
+		return false, nil
+	}
+	c.state.PackStores = string(next)
+	return true, nil
 }
 
 func check(t *testing.T, err error) {
@@ -82,9 +97,9 @@ func (e *evidence) Put(ctx context.Context, key string, body []byte) error {
 }
 
 func start(t *testing.T, eager bool) (store.Store, *[packs.Zones]front, *packs.Stores) {
-	fronts, fixed := new([packs.Zones]front), new(fixedCatalog)
+	fronts, memory := new([packs.Zones]front), new(memoryCatalog)
 	config := packs.Config{
-		Main: &evidence{t: t}, Catalog: fixed, Eager: eager, Log: slog.Default(),
+		Main: &evidence{t: t}, Catalog: memory, Eager: eager, Log: slog.Default(),
 		Open: func(url string) (*store.S3, error) { return objectstest.Client(t, url, objectstest.Keys), nil },
 	}
 	for i := range fronts {
@@ -96,8 +111,8 @@ func start(t *testing.T, eager bool) (store.Store, *[packs.Zones]front, *packs.S
 	s := packs.New(config)
 	list, err := s.Propose(t.Context())
 	check(t, err)
-	fixed.state = catalog.State{Cluster: "ours", PackStores: string(list)}
-	check(t, s.Admit(t.Context(), fixed.state))
+	memory.state = catalog.State{Cluster: "ours", PackStores: string(list)}
+	check(t, s.Admit(t.Context(), memory.state))
 	for i := range fronts {
 		fronts[i].puts.Store(0)
 		fronts[i].gets.Store(0)
@@ -182,6 +197,32 @@ func TestAnotherClustersStoreIsNeitherListedNorCounted(t *testing.T) {
 	if s.Put(t.Context(), key(2), nil) == nil {
 		t.Error("it counted as one of two copies")
 	}
+}
+
+// A zone takes nodes with it, so the cluster's jobs may have no owner just as its store returns.
+func TestAReturnIsNotedByANodeThatGetsTheJobsJustAfter(t *testing.T) {
+	_, fronts, stores := start(t, false)
+	var keeps atomic.Bool
+	node := packs.Node{
+		Keeps:            keeps.Load,
+		AwaitCheckpoints: func(context.Context, table.Epoch) error { return errors.New("not yet") },
+	}
+	stopped := make(chan struct{})
+	t.Cleanup(func() { <-stopped })
+	go func() { stores.Run(t.Context(), node); close(stopped) }()
+	await := func(degraded int) {
+		t.Helper()
+		cluster.Eventually(t, 10*time.Second, func() error {
+			return map[bool]error{true: fmt.Errorf("not %d are degraded", degraded)}[stores.Degraded() != degraded]
+		})
+	}
+	fronts[0].hangs.Store(true)
+	await(1)
+	fronts[0].hangs.Store(false)
+	await(0)
+	time.Sleep(2 * time.Second)
+	keeps.Store(true)
+	await(1)
 }
 
 func TestWhatTheStoresAnswersProve(t *testing.T) {

@@ -21,6 +21,8 @@ import (
 const (
 	// Together these leave the write path time to refuse writes within 5 s of two stores hanging.
 	lookEvery, lookTimeout = time.Second, 1500 * time.Millisecond
+	// looksToNote is for how long a node remembers that a store has returned, in case the cluster's jobs are about to pass to it.
+	looksToNote = 15
 	// staleEpochs is by how much a pack's epoch may lie ahead of that in which its node read the list.
 	// So however long a node is paused, the packs that it sends to a former store have a last epoch.
 	staleEpochs = 1
@@ -229,14 +231,17 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 		return s.catchUp(ctx, v, n)
 	})
 	for i := range s.view.Load().zones {
-		var missed bool
+		var toNote int // for how many more looks
 		repeat(func(v *view) error {
 			err := s.look(ctx, v, i, s.tend)
 			// Nothing shows whether a store has come back old, so each that comes back is taken to have.
-			if err == nil && missed && n.Keeps() {
-				err = s.noteLacking(ctx, v.list[i].Name)
+			if err == nil && toNote > 0 && n.Keeps() {
+				err, toNote = s.noteLacking(ctx, v.list[i].Name), 0
 			}
-			missed = err != nil
+			toNote = max(toNote-1, 0)
+			if err != nil {
+				toNote = looksToNote
+			}
 			return err
 		})
 	}
@@ -253,7 +258,7 @@ func (s *Stores) catchUp(ctx context.Context, v *view, n Node) error {
 	}
 	whole := slices.Clone(v.list)
 	for i := range whole {
-		whole[i].LackingSince = 0
+		whole[i].LackingSince, whole[i].Replacement = 0, false
 	}
 	return s.swap(ctx, v, whole)
 }
@@ -301,6 +306,10 @@ func (s *Stores) tend(ctx context.Context, v *view, i int) error {
 	case found != "":
 		return mismatch("%s leads to another of the pack stores", z.url)
 	case v.Joined: // before that there were no packs
+		// One that cannot take its id stays away. Otherwise every node would note its loss every second.
+		if err := s.tryPut(ctx, z.url); err != nil {
+			return err
+		}
 		s.config.Log.Warn("a pack store is empty, and will count for new packs only", "store", z.url)
 		if err := s.noteLacking(ctx, name); err != nil {
 			return err
@@ -317,6 +326,16 @@ func (s *Stores) tend(ctx context.Context, v *view, i int) error {
 	return err
 }
 
+// tryPut uses a client of its own, since a zone's puts nothing without the id object.
+func (s *Stores) tryPut(ctx context.Context, url string) error {
+	bucket, err := s.config.Open(url)
+	if err != nil {
+		return err
+	}
+	defer bucket.Close()
+	return bucket.Put(ctx, scratchKey(), nil)
+}
+
 func (s *Stores) noteLacking(ctx context.Context, name string) error {
 	if err := s.refresh(ctx); err != nil {
 		return err
@@ -331,17 +350,9 @@ func (s *Stores) noteLacking(ctx context.Context, name string) error {
 
 // swap replaces the catalog's list if it is still that of v, and reads it again.
 func (s *Stores) swap(ctx context.Context, v *view, next List) error {
-	return cmp.Or(s.swapSetting(ctx, v, next.Setting()), s.refresh(ctx))
-}
-
-func (s *Stores) swapSetting(ctx context.Context, v *view, next []byte) error {
-	var old []byte
-	if v.PackStores != "" {
-		old = []byte(v.PackStores)
-	}
-	swapped, err := s.config.Catalog.SwapPackStores(ctx, old, next)
+	swapped, err := s.config.Catalog.SwapPackStores(ctx, []byte(v.PackStores), next.Setting())
 	if err == nil && !swapped {
-		return errors.New("the list of pack stores has just changed; try again")
+		err = errors.New("the list of pack stores has just changed; try again")
 	}
-	return err
+	return cmp.Or(err, s.refresh(ctx))
 }
