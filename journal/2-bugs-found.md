@@ -113,6 +113,14 @@
 | bug | layer that found it | fix |
 | --- | --- | --- |
 | The scratch object that tells new pack stores apart could be read as a pack of a later revision, so a second starting node refused the catalog. | real processes: `TestPackStoresEmptiedOneAfterAnother` | It is named for position zero. Every test in `store/packs` that starts stores checks that. |
+| Wrong bytes in one pack store's copy failed reads and `verify`, since every retry asked the same store. | an independent check | The reader's checksum goes with the request, and a copy that fails it is passed over. `TestAPackThatIsDamagedInOneStoreIsReadFromAnother` |
+| `pack-stores replace` took away the only copy of packs if another store had come back old unnoticed. | an independent check | It looks for every tail's packs in the two that stay. `TestAStoreIsNotReplacedWhileAnotherHasComeBackOldUnnoticed` |
+| A move back to the main store that was cut short could not be run again, and left behind the writes of a node that had woken meanwhile. | an independent check | One copy, and then one conditional transaction. `TestAMoveThatIsCutShortLosesNothingOfANodeThatWokeMeanwhile` |
+| A move back did without a store whose listing failed, and so without the packs that only it had. | an independent check | All three must be listed. `TestAMoveBackLeavesNoPackInAStoreThatCannotBeListed` |
+| A move before the first node had started marked the stores as those of a cluster without an id. | an independent check | It is refused. `TestPacksAreNotMovedBeforeThereIsACluster` |
+| No node could start while one pack store took 10 s over its listing. | an independent check | The stores are listed at once, and only each request has a time limit. `TestANodeStartsAlthoughOnePackStoreNeverEndsItsListing` |
+| A pack store that kept coming back, or was empty and took no PUTs, blocked its own replacement. Every node noted the second kind in the catalog every second. | an independent check | `TestAStoreThatLacksPacksCanItselfBeReplacedUnlessItIsAReplacement`, `TestAStoreThatIsEmptyAndTakesNothingCanBeReplaced` |
+| A pack store's return was not noted if the cluster's jobs had no owner in that second. | an independent check | Nodes remember it for 15 s. `TestAReturnIsNotedByANodeThatGetsTheJobsJustAfter` |
 | `delete --where` read `<>`, `=>` and quotes as part of the value, and deleted rows that were meant to stay. So did `and`, `null` and an empty value. | an independent check | A filter is read as in SQL or refused, and the prompt shows it. `TestAFilterIsReadAsSQLWouldOrRefused`, `TestTheCommandDeletesWhatSQLWould` |
 | A repeated delete emptied the table that had taken the name, and the command could count one table and delete from another. A retried retention rule could land on that table too. | an independent check; the rule by reading | Deletes obey `Turntable-Generation`, and the clients send it. `test/removal/generation_test.go`, `test_a_retry_spares_the_table_that_took_the_name` |
 | A restore turned a lifted retention rule back on, and undid changes to columns, without a word. | an independent check | Rules are off until confirmed, and lost changes are named. `TestARestoreLeavesRetentionOffAndNamesWhatItUndoes`, `TestARuleThatARestoreTurnedOffStaysOff` |

@@ -35,12 +35,14 @@ another look at the id, or garbage collection could delete a stranger's packs.
 ## Empty, old and replaced stores
 
 All three are one state in the catalog, "lacking". Nothing shows that a store has come back old, so every store that returns is taken to have.
+One that no node saw away is not, so `replace` also looks for each tail's packs in the two stores that stay.
 A lacking store counts for new packs, which it really has; refusing that would stop all writes if a second store failed. It does not count towards "not found",
-it makes checkpoints come sooner, and it blocks a replacement. Copying its packs back would be more code than waiting for checkpoints, and no quicker.
+it makes checkpoints come sooner, and it blocks the replacement of another. Copying its packs back would be more code than waiting for checkpoints, and no quicker.
 
 A paused node can hold an old list for any time. So a node may send a pack of epoch E only if it read the list in E−1 or later, and the state ends
 only when those epochs have closed and all tables are checkpointed past that moment. `spec/packs.pml` loses a pack without any one of those steps.
-The same rule makes `pack-stores move` safe against a node that was only paused, and costs a cluster with one store one read of the catalog an epoch on each node.
+The same rule makes `pack-stores move` safe against a node that was only paused: one transaction changes the list and closes those epochs, and is refused if anything
+was committed since the copying began. (Changing the list first and copying again afterwards lost writes if it was cut short between the two.) The rule costs a cluster with one store one read of the catalog an epoch on each node.
 
 "Not found" needs all three stores, or two that are whole. Requiring three always would have turned a slow read during a zone's outage into an error, where it now goes on from the data file.
 

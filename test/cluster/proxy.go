@@ -12,7 +12,12 @@ import (
 // StoreProxy returns the address of a server that answers in place of the store, which is next.
 // A node uses it once it has been restarted with that as its --store.
 func (c *Cluster) StoreProxy(serve func(w http.ResponseWriter, r *http.Request, next http.Handler)) string {
-	target, _ := url.Parse(c.Info().Store.Endpoint)
+	return c.Proxy(c.Info().Store.Endpoint, serve)
+}
+
+// Proxy is StoreProxy for the store at any address.
+func (c *Cluster) Proxy(address string, serve func(w http.ResponseWriter, r *http.Request, next http.Handler)) string {
+	target, _ := url.Parse(address)
 	next := httputil.NewSingleHostReverseProxy(target)
 	next.ErrorLog = log.New(io.Discard, "", 0)
 	next.Transport = &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
