@@ -165,6 +165,9 @@ func (s *Service) call(request commit.Effect) commit.Event {
 	case commit.Swap:
 		began := time.Now()
 		refusal, head, err := s.config.Catalog.Swap(s.ctx, e.Swap)
+		for commit.SecondSwap && refusal == table.HeadMoved && head.Sequence < e.Parent.Sequence { // it has overtaken the first
+			refusal, head, err = s.config.Catalog.Swap(s.ctx, e.Swap)
+		}
 		s.metrics.swapped(e.Swap, refusal, err, began)
 		return commit.Swapped{Group: e.Group, Refusal: refusal, Head: head, Unknown: err != nil}
 	case commit.TrialSwap:

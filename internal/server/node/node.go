@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
 	"sync"
 	"time"
@@ -201,6 +202,8 @@ func (n *Node) connect() (err error) {
 	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack = 1, packs.Copies
+		uploads.Gap, _ = time.ParseDuration(os.Getenv("TURNTABLE_TRY_GAP"))
+		commit.SecondSwap = os.Getenv("TURNTABLE_TRY_SECOND_SWAP") != ""
 		if c.EagerPacks {
 			uploads.RequestsPerPack = packs.Zones
 		}

@@ -14,10 +14,16 @@ import (
 // others, for one part in gatherShare of the time that a swap takes.
 const gatherShare = 8
 
+// SecondSwap is an experiment, and UNSAFE: it sends a second swap before the first has its answer, and
+// takes it for granted that neither is refused. It shows the most that a safe design could gain.
+var SecondSwap bool
+
 // holder is what a group keeps from one swap to the next.
 type holder struct {
 	// flight is the one swap that has had no definite answer yet, or nil.
 	flight *flight
+	// earlier is a swap that has been applied to the copies although it has no answer yet.
+	earlier *flight
 	// landed is the swap that has landed in this step, if it is small enough to pass on with the turn.
 	landed *table.Swap
 	// swapTime is how long the quicker swaps take. gathered, unless it is 0, is when the next may go.
@@ -77,6 +83,13 @@ func (g *group) serve() {
 	}
 	if g.flight == nil {
 		g.turns.outbid(g.copies.head.Ticket)
+	}
+	if f := g.flight; SecondSwap && f != nil && g.earlier == nil && g.gathered != 0 && g.now >= g.gathered &&
+		!slices.ContainsFunc(f.versions, func(v version) bool { return v.change.Kind != table.Append }) {
+		g.earlier, g.flight, g.copies.swapping = f, nil, false
+		g.turns.tell(g.turns.EndSwap())
+		g.apply(f.Swap)
+		g.copies.observe(f.Head(), f.stamp)
 	}
 	ticket, held := g.turns.Held()
 	if !held || g.flight != nil || g.membership != active || g.badView == g.view.ID || g.now < g.gathered {
@@ -177,6 +190,12 @@ func (g *group) onSwapped(e Swapped) {
 	if g.membership == fenced {
 		return
 	}
+	if f := g.earlier; f != nil && e.Head == f.Head() {
+		g.earlier = nil
+		g.answerLanded(f)
+		g.advance()
+		return
+	}
 	f := g.flight
 	assert(f != nil && f.state == inFlight, "a swap is answered once")
 	if e.Unknown {
@@ -200,6 +219,10 @@ func (g *group) onSwapped(e Swapped) {
 func (g *group) onLanded(f *flight) {
 	g.apply(f.Swap)
 	g.copies.observe(f.Head(), f.stamp)
+	g.answerLanded(f)
+}
+
+func (g *group) answerLanded(f *flight) {
 	var results []Result
 	for i, v := range f.versions {
 		number := f.Versions[i].Record.Version

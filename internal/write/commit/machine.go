@@ -158,7 +158,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 func (m *Machine) Next() time.Duration {
 	next := time.Duration(math.MaxInt64)
 	for i := range m.groups {
-		if g := &m.groups[i]; g.flight == nil && g.gathered > m.now {
+		if g := &m.groups[i]; (g.flight == nil || SecondSwap) && g.gathered > m.now {
 			next = min(next, g.gathered)
 		}
 	}
