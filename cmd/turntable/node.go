@@ -95,7 +95,6 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&config.Store, "store", "", "the store: s3://BUCKET[/PREFIX], or http[s]://HOST:PORT[/BUCKET[/PREFIX]]")
 	flags.StringSliceVar(&config.PackStores, "pack-stores", nil,
 		"three stores for the packs, one in each zone, the same on all nodes; a pack is durable once two have it (default: --store alone)")
-	flags.BoolVar(&config.EagerPacks, "eager-packs", false, "send each pack to all three pack stores at once, and not to the third only when another is late")
 	flags.StringVar(&config.Token, "token", "", "the admin token (default: derived from the secret); set it as TURNTABLE_TOKEN")
 	flags.StringVar(&turns, "turns", string(commit.Shared), "how nodes take turns, the same on all: shared, or classic")
 	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")

@@ -30,8 +30,8 @@ func TestPackStoreKilledOrPaused(t *testing.T) {
 	onPackStores(t, true, nil, "kill-pack-store", "pause-pack-store")
 }
 
-func TestPackStoreSlowOrEmptiedWithEagerPacks(t *testing.T) {
-	onPackStores(t, true, []string{"TURNTABLE_EAGER_PACKS=true"}, "slow-pack-store", "empty-pack-store")
+func TestPackStoreSlowOrEmptied(t *testing.T) {
+	onPackStores(t, true, nil, "slow-pack-store", "empty-pack-store")
 }
 
 func TestPackStoresEmptiedOneAfterAnother(t *testing.T) {

@@ -82,11 +82,11 @@ func awaitWhole(t *testing.T, c *cluster.Cluster) {
 // acknowledged, and the nodes' memory goes at the same moment, so only the other two stores have those rows.
 func TestAZoneLosesPowerAndItsStoreComesBackOldOrEmptyOrNever(t *testing.T) {
 	t.Parallel()
-	for i, name := range []string{"pack-store-1", "pack-store-2", "pack-store-3"} {
+	for _, name := range []string{"pack-store-1", "pack-store-2", "pack-store-3"} {
 		for _, back := range []string{"old", "empty", "never"} {
 			t.Run(name+"/"+back, func(t *testing.T) {
 				t.Parallel()
-				c := cluster.Start(t, zonal(fmt.Sprint("TURNTABLE_EAGER_PACKS=", i == 0)))
+				c := cluster.Start(t, zonal())
 				d, dir, disk := depotOf(t, c, "scans"), c.Part(name).Dir, t.TempDir()
 				d.write(10)
 				if back == "old" {

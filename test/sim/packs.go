@@ -21,7 +21,6 @@ const noticeWithin = 2500 * time.Millisecond
 // packStores models three stores, and drives the shipped packs.Quorum over them.
 type packStores struct {
 	*world
-	eager bool
 	zones [packs.Zones]zone
 	// victim is the one store that may lose data in this run. spec/packs.pml has one loss after another.
 	victim int
@@ -39,7 +38,7 @@ type zone struct {
 
 func (a *words) usePackStores() {
 	a.store.packs = &packStores{
-		world: a.world, eager: a.accept("eager"), victim: a.rand.IntN(packs.Zones), holds: map[string]uint{}, took: map[string]uint{},
+		world: a.world, victim: a.rand.IntN(packs.Zones), holds: map[string]uint{}, took: map[string]uint{},
 	}
 	if a.accept("troubled") {
 		a.store.packs.trouble()
@@ -136,9 +135,6 @@ func (s *packStores) out() bool {
 // put has done told what the quorum decided, and whether two stores did take the pack.
 func (s *packStores) put(p *process, key string, done func(ok, durable bool)) {
 	q, over, running := packs.Write(key, s.standings()), false, [packs.Zones]int64{}
-	if s.eager {
-		q.Widen()
-	}
 	var advance func()
 	ask := func(i int) {
 		z := &s.zones[i]

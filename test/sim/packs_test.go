@@ -9,7 +9,7 @@ import (
 
 // drawWithPackStores is Draw on pack stores, of which one is in trouble at any time. No expectation is relaxed for that.
 func drawWithPackStores(seed uint64) string {
-	return []string{"pack-stores troubled\n", "pack-stores eager troubled\n"}[seed%2] + Draw(seed)
+	return "pack-stores troubled\n" + Draw(seed)
 }
 
 func TestSeedsWithPackStores(t *testing.T) {

@@ -55,12 +55,10 @@ type Config struct {
 	Advertise   string // the host by which peers and clients reach it
 	DialFrom    net.IP
 
-	TLS     *tls.Config    // towards clients; nil for plain HTTP
-	Catalog catalog.Config // where it is, and how to get in
-	Store   string
-	// PackStores are three stores for the packs, or none. EagerPacks sends each pack to all three at once.
-	PackStores []string
-	EagerPacks bool
+	TLS        *tls.Config    // towards clients; nil for plain HTTP
+	Catalog    catalog.Config // where it is, and how to get in
+	Store      string
+	PackStores []string // three, or none
 	Trust      *trust.Trust
 	Token      string // defaults to the one that Trust derives
 
@@ -202,10 +200,7 @@ func (n *Node) connect() (err error) {
 	n.door = door.New(door.Config{TLS: c.TLS, Listener: clients})
 	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
 	if len(c.PackStores) > 0 { // the third store does the hedging
-		uploads.Copies, uploads.RequestsPerPack = 1, packs.Copies
-		if c.EagerPacks {
-			uploads.RequestsPerPack = packs.Zones
-		}
+		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
 	}
 	n.account = admission.New(admission.Config{MaxBody: c.MaxBody, Slack: uploads.SlowestGap(), Unread: clients.Wait})
 	n.metrics = newMetrics(n)
@@ -235,7 +230,7 @@ func (n *Node) connect() (err error) {
 	})
 	n.liveness = newLiveness(n)
 	n.packs = packs.New(packs.Config{
-		URLs: c.PackStores, Eager: c.EagerPacks, Main: n.bucket, Catalog: n.catalog, Log: n.log,
+		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Log: n.log,
 		// A pack store that throttles is only slow, and the other two take its share.
 		Open: func(url string) (*store.S3, error) { return open(url, "packs", nil) },
 	})

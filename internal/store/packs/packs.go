@@ -35,6 +35,10 @@ const (
 	maxSorted = 100_000
 )
 
+// Gap is the time between packs. A shorter one costs more than it gains, since a pack's writes
+// would only wait longer for the swap of those before them.
+const Gap = 7 * time.Millisecond
+
 // ErrAway means that too few pack stores answer.
 var ErrAway = errors.New("two of the three pack stores are away")
 
@@ -83,13 +87,8 @@ func (r *routed) Put(ctx context.Context, key string, body []byte) error {
 	if v == nil {
 		return r.Store.Put(ctx, key, body)
 	}
-	standings := v.standings()
-	q := Write(key, standings)
-	if r.packs.config.Eager && !slices.ContainsFunc(standings[:], func(s Standing) bool { return s.Behind >= maxBehind/2 }) {
-		q.Widen()
-	}
 	body = bytes.Clone(body) // the third request may outlive this call
-	_, err := v.ask(ctx, q, key, int64(len(body)), func(z *zone) *patience { return &z.writes },
+	_, err := v.ask(ctx, Write(key, v.standings()), key, int64(len(body)), func(z *zone) *patience { return &z.writes },
 		func(ctx context.Context, z *zone) ([]byte, error) { return nil, z.Put(ctx, key, body) })
 	return err
 }

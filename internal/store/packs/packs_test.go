@@ -96,10 +96,10 @@ func (e *evidence) Put(ctx context.Context, key string, body []byte) error {
 	return e.Memory.Put(ctx, key, body)
 }
 
-func start(t *testing.T, eager bool) (store.Store, *[packs.Zones]front, *packs.Stores) {
+func start(t *testing.T) (store.Store, *[packs.Zones]front, *packs.Stores) {
 	fronts, memory := new([packs.Zones]front), new(memoryCatalog)
 	config := packs.Config{
-		Main: &evidence{t: t}, Catalog: memory, Eager: eager, Log: slog.Default(),
+		Main: &evidence{t: t}, Catalog: memory, Log: slog.Default(),
 		Open: func(url string) (*store.S3, error) { return objectstest.Client(t, url, objectstest.Keys), nil },
 	}
 	for i := range fronts {
@@ -124,7 +124,7 @@ func key(i int) string { return fmt.Sprintf("%s%04d", table.PackPrefixOf(1), i) 
 
 func TestPacksAreSpreadAndReadWhereTheyWereWritten(t *testing.T) {
 	const n = 300
-	s, fronts, _ := start(t, false)
+	s, fronts, _ := start(t)
 	for i := range n {
 		check(t, s.Put(t.Context(), key(i), []byte("rows")))
 	}
@@ -152,32 +152,30 @@ func TestPacksAreSpreadAndReadWhereTheyWereWritten(t *testing.T) {
 
 // No look runs here, so the store is never found away, as one that hangs only its PUTs would not be.
 func TestRequestsDoNotPileUpAtAStoreThatHangs(t *testing.T) {
-	for _, eager := range []bool{false, true} {
-		s, fronts, _ := start(t, eager)
-		fronts[0].hangs.Store(true)
-		done := make(chan error)
-		for i := range 100 {
-			go func() { done <- s.Put(t.Context(), key(i), []byte("rows")) }()
+	s, fronts, _ := start(t)
+	fronts[0].hangs.Store(true)
+	done := make(chan error)
+	for i := range 100 {
+		go func() { done <- s.Put(t.Context(), key(i), []byte("rows")) }()
+	}
+	for range 100 {
+		check(t, <-done)
+	}
+	for i := range 100 {
+		check(t, s.Put(t.Context(), key(100+i), []byte("rows")))
+		if i == 0 { // sooner than the requests' own time limit would end them
+			cluster.Eventually(t, time.Second, func() error {
+				return map[bool]error{true: errors.New("requests have piled up")}[fronts[0].open.Load() > 16]
+			})
 		}
-		for range 100 {
-			check(t, <-done)
-		}
-		for i := range 100 {
-			check(t, s.Put(t.Context(), key(100+i), []byte("rows")))
-			if i == 0 { // sooner than the requests' own time limit would end them
-				cluster.Eventually(t, time.Second, func() error {
-					return map[bool]error{true: errors.New("requests have piled up")}[fronts[0].open.Load() > 16]
-				})
-			}
-		}
-		if puts := fronts[0].puts.Load(); puts > 180 {
-			t.Errorf("eager %v: %d of 200 packs were sent to the store that hangs", eager, puts)
-		}
+	}
+	if puts := fronts[0].puts.Load(); puts > 180 {
+		t.Errorf("%d of 200 packs were sent to the store that hangs", puts)
 	}
 }
 
 func TestAnotherClustersStoreIsNeitherListedNorCounted(t *testing.T) {
-	s, fronts, stores := start(t, false)
+	s, fronts, stores := start(t)
 	theirs := objectstest.Start(t)
 	check(t, objectstest.Client(t, theirs, objectstest.Keys).Put(t.Context(), key(1), nil))
 	check(t, rollback.Leave(t.Context(), objectstest.Client(t, theirs, objectstest.Keys), rollback.Marker{Cluster: "theirs"}))
@@ -201,7 +199,7 @@ func TestAnotherClustersStoreIsNeitherListedNorCounted(t *testing.T) {
 
 // A zone takes nodes with it, so the cluster's jobs may have no owner just as its store returns.
 func TestAReturnIsNotedByANodeThatGetsTheJobsJustAfter(t *testing.T) {
-	_, fronts, stores := start(t, false)
+	_, fronts, stores := start(t)
 	var keeps atomic.Bool
 	node := packs.Node{
 		Keeps:            keeps.Load,

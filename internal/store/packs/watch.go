@@ -40,9 +40,7 @@ type Config struct {
 	Open    func(url string) (*store.S3, error)
 	Main    store.Store
 	Catalog Catalog
-	// Eager sends each pack to all three stores at once, and not to the third only when another is late.
-	Eager bool
-	Log   *slog.Logger
+	Log     *slog.Logger
 }
 
 // Node is what Run needs of the node that it runs in.
