@@ -130,9 +130,6 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Wrong or changed values](r3-1-values.md): a changelog that fails at a delete, when a number is a double, and a bug of PyIceberg's.
 - [Sets of row ids, and what a ping waits for](r3-1-row-sets-and-pings.md): a quadratic check, probes that pass other messages, and one copy of the deleted ids for all readers.
 - [A full catalog](r3-1-full-catalog.md): what is refused and when, clearing etcd's alarm, and roots without their columns.
-
-## Round 3
-
 - [The model](r3-2-model.md): streams, trial swaps and the new holder, and how two searches were made to fit.
 - [Rejects](r3-1-rejects.md): a second table inside the first, which shares its versions and all its code.
 - [What a Kafka producer could still double](r3-1-kafka-repeats.md): the same faults against Kafka itself, streams kept for ever, and an epoch that wraps.
@@ -141,6 +138,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Uploads](r3-2-uploads.md): large writes in packs of their own, a budget that needs no delivery, and every rule removed in turn.
 - [Slow nodes, hung swaps, lost packets and a lack of CPU](r3-2-slow-and-hung.md): comparing round trips, a trial swap as evidence, and TCP's timers.
 - [Packs on two of three stores](r3-3-pack-stores.md): when the third is asked, how a store is known, and one state for empty, old and replaced stores.
+- [Gaps, the third copy and a second swap](r3-3-gaps-and-swaps.md): where the last 30 ms go, and why 4 of them were left.
 - [The CPU of checkpoints and compactions](r3-4-maintenance-cpu.md): pages written straight from vectors, equal row groups, less garbage, and huge pages that did not help.
 - [One connection layer](r3-4-connections.md): one bound for both doors, net/http's parser without its server, and floods of clients that give up.
 - [Planted bugs](r3-2-planted-bugs.md): which rules of the write path had no test, which were deleted, and how the patches are applied.
