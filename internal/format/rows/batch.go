@@ -198,10 +198,7 @@ func (v *Vector) compare(i int, constant *Vector) int {
 	case !hasBytes(v.Type):
 		return cmp.Compare(v.nums[i], constant.nums[0])
 	}
-	return v.compareBytes(v.Bytes(i), constant.Bytes(0))
-}
-
-func (v *Vector) compareBytes(a, b []byte) int {
+	a, b := v.Bytes(i), constant.Bytes(0)
 	if v.Type.Primitive == table.Decimal && a[0] != b[0] {
 		return cmp.Compare(int8(a[0]), int8(b[0]))
 	}

@@ -46,9 +46,9 @@ type Compactor struct {
 // compactionSpace is a Compactor's memory, which passes from one to the next. Growing it anew for each
 // checkpoint left 14 KB of garbage for each write.
 type compactionSpace struct {
-	// A vector of pending ends with the last rows that had its column, and so is empty if none did.
+	// A vector of pending ends with the last rows that had its column, and so is empty if none did. See pad.
 	pending *Batch
-	encoder chunkEncoder
+	encoder groupEncoder
 }
 
 // compactionSpaces has a pool for small files and one for large ones. If small files could take large
@@ -69,7 +69,6 @@ var errSchemaTooOld = errors.New("a file to be compacted has columns that are ne
 // take groupBytes in memory; zero means the default. The number of rows to come is a hint, and may be zero.
 func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Compactor {
 	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, groupBytes: groupBytes, expected: rows}
-	m.out.meta = describe(m.out.schema)
 	pool := &compactionSpaces[min(rows*int64(len(m.out.schema))/largeFile, 1)]
 	if m.compactionSpace, _ = pool.Get().(*compactionSpace); m.compactionSpace == nil {
 		m.compactionSpace = &compactionSpace{pending: new(Batch)}
@@ -194,8 +193,11 @@ func (m *Compactor) AddGroup(g *Group, chunks, index [][]byte) error {
 	}
 	// A file has one schema, and a chunk's metadata repeats its column's name and type.
 	if large && m.pending.Rows == 0 && slices.Equal(g.footer.schema, m.out.schema) {
-		m.notes, m.filters = append(m.notes, g.groupNotes), append(m.filters, g.filter(index))
-		return m.out.copyGroup(&g.footer.meta.RowGroups[g.number], chunks)
+		notes := g.groupNotes
+		checksums, err := m.out.copyGroup(g.footer.meta, g.number, chunks)
+		notes.Checksums = checksums
+		m.notes, m.filters = append(m.notes, notes), append(m.filters, g.filter(index))
+		return err
 	}
 	release, err := m.Reserve.ifLarge(int64(g.Size))
 	if err != nil {
@@ -253,16 +255,25 @@ func (m *Compactor) flush() error {
 		return nil
 	}
 	width := m.width()
-	checksums, err := m.out.encodeGroup(&m.encoder, m.pending)
+	narrow := Batch{Rows: m.pending.Rows}
+	for c, column := range m.out.schema {
+		if v := &m.pending.Columns[c]; v.Len() > 0 {
+			v.padTo(narrow.Rows)
+			narrow.Schema, narrow.Columns = append(narrow.Schema, column), append(narrow.Columns, *v)
+		}
+	}
+	g, err := m.out.encodeGroup(&m.encoder, &narrow)
 	if err != nil {
 		return err
 	}
-	filter := newGroupFilter(m.encoder.distinct.keys)
+	filter := newGroupFilter(g.keys)
 	m.filters = append(m.filters, filter)
-	m.notes = append(m.notes, groupNotes{Size: m.pending.size(), FilterSize: len(filter), Checksums: checksums})
+	m.notes = append(m.notes, groupNotes{Size: m.pending.size(), FilterSize: len(filter), Checksums: g.checksums})
 	m.pending.reset(m.pending.Schema)
 	m.pending.trim(5 * groupSize(width) / 2) // vectors grow by doubling
-	m.encoder.trim(groupSize(width))
+	if m.encoder.output.Cap() > groupSize(width) {
+		m.encoder.output = bytes.Buffer{}
+	}
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package rows
 
 import (
-	"bytes"
 	"math/bits"
 	"slices"
 
@@ -41,37 +40,30 @@ func (v *Vector) fillKeys(keys []uint64, id table.FieldID, rows []int32) {
 	h.MultiSum64Uint64(keys, keys)
 }
 
-// distinctValues finds the distinct values of a column, which serve its dictionary, its bounds and the
-// group's filter alike. Keys are hashes already, so a map would do the work twice.
-type distinctValues struct {
-	keys      []uint64 // of the distinct values of all columns so far
-	rows      []int32  // the first row to have each value
-	positions []int32  // for each row with a value, its place in rows
-	slots     []int32  // an open-addressed table of places in rows, plus 1
+// keySet is an open-addressed hash table. Keys are hashes already, so a map would do the work twice.
+type keySet struct {
+	slots []uint64
+	rows  []int32
 }
 
-// find takes the rows of v that are not null, and returns d.rows.
-func (d *distinctValues) find(id table.FieldID, v *Vector, rows []int32) []int32 {
-	size, before := 2<<bits.Len(uint(len(rows))), len(d.keys)
-	d.slots, d.keys = slices.Grow(d.slots[:0], size)[:size], grow(d.keys, len(rows))
-	d.rows, d.positions = slices.Grow(d.rows[:0], len(rows)), slices.Grow(d.positions[:0], len(rows))[:len(rows)]
-	clear(d.slots)
-	// Hashing first keeps the second loop short, so that its cache misses overlap.
-	keys, first, slots, mask := d.keys[before:][:len(rows)], d.rows, d.slots, uint64(size-1)
-	v.fillKeys(keys, id, rows)
-	stored := hasBytes(v.Type)
-	for i, key := range keys {
+// appendDistinct appends each key of one column once.
+func (s *keySet) appendDistinct(dst []uint64, id table.FieldID, v *Vector) []uint64 {
+	s.rows = v.appendValued(s.rows[:0])
+	size := 2 << bits.Len(uint(len(s.rows)))
+	s.slots, dst = slices.Grow(s.slots[:0], size)[:size], grow(dst, len(s.rows))
+	clear(s.slots)
+	// Hashing first keeps the loop short, so that its cache misses overlap. It appends only over keys that it has read.
+	keys, slots, mask := dst[len(dst):][:len(s.rows)], s.slots, uint64(size-1)
+	v.fillKeys(keys, id, s.rows)
+	for _, key := range keys {
 		at := key & mask
-		// Two numbers never share a key, but two strings may.
-		for slots[at] != 0 && (keys[slots[at]-1] != key || stored && !bytes.Equal(v.Bytes(int(rows[i])), v.Bytes(int(first[slots[at]-1])))) {
+		for slots[at] != 0 && slots[at] != key {
 			at = (at + 1) & mask
 		}
-		if slots[at] == 0 {
-			keys[len(first)], first = key, append(first, rows[i])
-			slots[at] = int32(len(first))
+		if slots[at] == 0 { // a key of 0 is appended each time, which does no harm
+			slots[at] = key
+			dst = append(dst, key)
 		}
-		d.positions[i] = slots[at] - 1
 	}
-	d.keys, d.rows = d.keys[:before+len(first)], first
-	return first
+	return dst
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
@@ -44,63 +45,52 @@ func (s *splicer) write(b []byte) error {
 	return err
 }
 
-// encodeGroup appends a row group. The batch has the file's columns, of which those without any
-// value may have empty vectors. It returns the checksums of the chunks, and leaves the keys in e.
-func (s *splicer) encodeGroup(e *chunkEncoder, b *Batch) (checksums []uint32, err error) {
-	g := format.RowGroup{NumRows: int64(b.Rows), Columns: make([]format.ColumnChunk, 0, len(b.Columns))}
-	// Every row group must have all columns. Nulls are alike in every type, so they are encoded
-	// once: as values, 690,000 rows of 1,000 nulls would take 6 GB.
-	var nullMeta format.ColumnMetaData
-	var nullPages []byte
-	e.distinct.keys = e.distinct.keys[:0]
+// encodedGroup is what encodeGroup learns on the way. It is valid until the encoder is used again.
+type encodedGroup struct {
+	keys      []uint64 // the distinct keys of all columns
+	checksums []uint32 // of each column's chunk
+}
+
+// encodeGroup takes a batch with some or all of the file's columns, in the file's order.
+func (s *splicer) encodeGroup(e *groupEncoder, b *Batch) (g encodedGroup, err error) {
+	var repetitive []int
+	g.keys = e.keys[:0]
 	for c := range b.Columns {
-		column, v, keys := &b.Schema[c], &b.Columns[c], len(e.distinct.keys)
-		m, pages := nullMeta, nullPages
-		if v.Len() > 0 {
-			v.padTo(b.Rows)
-			m, pages, err = e.encode(column, v)
-		} else if nullPages == nil {
-			nulls := Vector{Type: table.Type{Primitive: table.Boolean}, nulls: slices.Repeat([]bool{true}, b.Rows)}
-			m, pages, err = e.encode(&table.Column{Type: nulls.Type}, &nulls)
-			nullMeta, nullPages = m, bytes.Clone(pages)
+		if !isKey(b.Schema[c].Type) {
+			continue
 		}
-		if err != nil {
-			return nil, err
+		before := len(g.keys)
+		g.keys = e.set.appendDistinct(g.keys, b.Schema[c].ID, &b.Columns[c])
+		if n := len(g.keys) - before; n > 0 && n <= b.Rows/2 {
+			repetitive = append(repetitive, c)
 		}
-		if column.ID == VersionFieldID {
-			e.distinct.keys = e.distinct.keys[:keys] // versions are in order, so their bounds say it all
-		}
-		kind, _ := storage(column.Type)
-		m.Type, m.PathInSchema = format.Type(kind), []string{column.Name}
-		if err := s.addChunk(&g, m, pages); err != nil {
-			return nil, err
-		}
-		checksums = append(checksums, table.Checksum(pages))
-	}
-	s.endGroup(g)
-	return checksums, nil
-}
-
-// addChunk writes the next chunk of g. m's offsets may be those of another file.
-func (s *splicer) addChunk(g *format.RowGroup, m format.ColumnMetaData, pages []byte) error {
-	if s.offset == 0 {
-		if err := s.write([]byte(magic)); err != nil {
-			return err
+		if b.Schema[c].Name == table.VersionColumn {
+			g.keys = g.keys[:before] // versions are in order, so their bounds say it all
 		}
 	}
-	was, _ := chunkRange(&m)
-	m.DataPageOffset += s.offset - was
-	if m.DictionaryPageOffset > 0 {
-		m.DictionaryPageOffset = s.offset
+	e.keys = g.keys
+	file, meta, err := e.encode(b, repetitive...)
+	if err != nil {
+		return g, err
 	}
-	g.Columns = append(g.Columns, format.ColumnChunk{MetaData: m})
-	g.TotalByteSize, g.TotalCompressedSize = g.TotalByteSize+m.TotalUncompressedSize, g.TotalCompressedSize+m.TotalCompressedSize
-	return s.write(pages)
-}
-
-func (s *splicer) endGroup(g format.RowGroup) {
-	g.FileOffset, g.Ordinal = s.offset-g.TotalCompressedSize, int16(len(s.meta.RowGroups))
-	s.meta.RowGroups, s.meta.NumRows = append(s.meta.RowGroups, g), s.meta.NumRows+g.NumRows
+	chunks := make([][]byte, len(b.Columns))
+	for c := range chunks {
+		m := &meta.RowGroups[0].Columns[c].MetaData
+		correctBounds(b.Schema[c].Type, m)
+		if parquet.Kind(m.Type) == parquet.ByteArray {
+			// The library leaves this out if there is a dictionary, and decodedSize needs it.
+			m.SizeStatistics.UnencodedByteArrayDataBytes = int64(len(b.Columns[c].data))
+		}
+		offset, length := chunkRange(m)
+		chunks[c] = file[offset : offset+length]
+	}
+	if len(chunks) < len(s.schema) {
+		if meta, chunks, err = s.pad(b.Schema, meta.RowGroups[0], chunks); err != nil {
+			return g, err
+		}
+	}
+	g.checksums, err = s.copyGroup(meta, 0, chunks)
+	return g, err
 }
 
 func chunkRange(m *format.ColumnMetaData) (offset, length int64) {
@@ -110,20 +100,40 @@ func chunkRange(m *format.ColumnMetaData) (offset, length int64) {
 	return m.DataPageOffset, m.TotalCompressedSize
 }
 
-// copyGroup appends a row group of another file with the same columns, given its chunks.
+// copyGroup appends one row group of the file that from describes, given its chunks,
+// and returns the checksums of the chunks that it wrote.
 // Page indexes are left behind: they hold offsets, and none of our readers needs them.
-func (s *splicer) copyGroup(from *format.RowGroup, chunks [][]byte) error {
-	g := format.RowGroup{NumRows: from.NumRows}
-	for c, pages := range chunks {
-		if err := s.addChunk(&g, detached(from.Columns[c].MetaData), pages); err != nil {
-			return err
+func (s *splicer) copyGroup(from *format.FileMetaData, group int, chunks [][]byte) (checksums []uint32, err error) {
+	if s.offset == 0 {
+		s.meta = format.FileMetaData{
+			Version: from.Version, Schema: from.Schema, CreatedBy: from.CreatedBy, ColumnOrders: from.ColumnOrders,
+		}
+		if err := s.write([]byte(magic)); err != nil {
+			return nil, err
 		}
 	}
-	s.endGroup(g)
-	return nil
+	g := from.RowGroups[group]
+	g.FileOffset, g.Ordinal, g.Columns = s.offset, int16(len(s.meta.RowGroups)), slices.Clone(g.Columns)
+	for c, chunk := range chunks {
+		m := g.Columns[c].MetaData
+		was, _ := chunkRange(&m)
+		m.DataPageOffset += s.offset - was
+		if m.DictionaryPageOffset > 0 {
+			m.DictionaryPageOffset = s.offset
+		}
+		g.Columns[c] = format.ColumnChunk{MetaData: detached(m)}
+		if err := s.write(chunk); err != nil {
+			return nil, err
+		}
+		checksums = append(checksums, table.Checksum(chunk))
+	}
+	s.meta.RowGroups = append(s.meta.RowGroups, g)
+	s.meta.NumRows += g.NumRows
+	return checksums, nil
 }
 
-// detached returns m with no pointer into the footer that it was read from, since m is kept until the file is closed.
+// detached returns m with no pointer into the footer that it was read from. The library's
+// footer for a long value holds that value twice, and m is kept until the file is closed.
 func detached(m format.ColumnMetaData) format.ColumnMetaData {
 	s := &m.Statistics
 	s.MinValue, s.MaxValue, s.Min, s.Max = bytes.Clone(s.MinValue), bytes.Clone(s.MaxValue), bytes.Clone(s.Min), bytes.Clone(s.Max)
@@ -166,16 +176,14 @@ func WithoutPageIndexes(file []byte) ([]byte, error) {
 		return nil, err
 	}
 	out := bytes.NewBuffer(make([]byte, 0, len(file)))
-	s := splicer{w: out, meta: format.FileMetaData{
-		Version: meta.Version, Schema: meta.Schema, CreatedBy: meta.CreatedBy, ColumnOrders: meta.ColumnOrders,
-	}}
-	for _, g := range meta.RowGroups {
+	s := splicer{w: out}
+	for i, g := range meta.RowGroups {
 		chunks := make([][]byte, len(g.Columns))
 		for c := range chunks {
 			offset, length := chunkRange(&g.Columns[c].MetaData)
 			chunks[c] = file[offset : offset+length]
 		}
-		if err := s.copyGroup(&g, chunks); err != nil {
+		if _, err := s.copyGroup(meta, i, chunks); err != nil {
 			return nil, err
 		}
 	}

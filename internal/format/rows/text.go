@@ -17,6 +17,15 @@ const TextPiece = 48 << 10
 // IsLong reports whether row i, which must not be null, should be spelt with TextPieces.
 func (v *Vector) IsLong(i int) bool { return len(v.data) > TextPiece && len(v.Bytes(i)) > TextPiece }
 
+func (v *Vector) hasLong() bool {
+	for i := 0; len(v.data) > TextPiece && i < v.Len(); i++ {
+		if v.IsLong(i) {
+			return true
+		}
+	}
+	return false
+}
+
 // TextPieces yields what AppendText would append for a long value. Each piece is valid until the next.
 func (v *Vector) TextPieces(i int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

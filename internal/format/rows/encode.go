@@ -1,0 +1,231 @@
+package rows
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// VersionFieldID is table.VersionColumn's field id. It is an unassigned one of those that Iceberg
+// reserves for metadata columns, because ClickHouse refuses any other id that the table lacks.
+const VersionFieldID = 2_147_483_500
+
+// pageRows is the most rows in a page, and so the least that a lookup must decode.
+const pageRows = 8192
+
+// leaf returns the Parquet type that Iceberg's specification gives to t.
+func leaf(t table.Type) parquet.Node {
+	switch t.Primitive {
+	case table.Boolean:
+		return parquet.Leaf(parquet.BooleanType)
+	case table.Int:
+		return parquet.Leaf(parquet.Int32Type)
+	case table.Long:
+		return parquet.Leaf(parquet.Int64Type)
+	case table.Float:
+		return parquet.Leaf(parquet.FloatType)
+	case table.Double:
+		return parquet.Leaf(parquet.DoubleType)
+	case table.Decimal:
+		physical := parquet.FixedLenByteArrayType(decimalSize(t.Precision))
+		if kind, _ := storage(t); kind == parquet.Int32 {
+			physical = parquet.Int32Type
+		} else if kind == parquet.Int64 {
+			physical = parquet.Int64Type
+		}
+		return parquet.Decimal(t.Scale, t.Precision, physical)
+	case table.Date:
+		return parquet.Date()
+	case table.Timestamp, table.Timestamptz:
+		return parquet.TimestampAdjusted(parquet.Microsecond, t.Primitive == table.Timestamptz)
+	case table.String:
+		return parquet.String()
+	case table.UUID:
+		return parquet.UUID()
+	default:
+		return parquet.Leaf(parquet.ByteArrayType)
+	}
+}
+
+// storage returns leaf(t)'s physical type, and the bytes in one value if that is fixed.
+func storage(t table.Type) (kind parquet.Kind, width int) {
+	switch p := t.Primitive; {
+	case p == table.Boolean:
+		return parquet.Boolean, 0
+	case p == table.Float:
+		return parquet.Float, 4
+	case p == table.Double:
+		return parquet.Double, 8
+	case p == table.String || p == table.Binary:
+		return parquet.ByteArray, 0
+	case p == table.UUID:
+		return parquet.FixedLenByteArray, 16
+	case p == table.Decimal && t.Precision > 18:
+		return parquet.FixedLenByteArray, decimalSize(t.Precision)
+	case p == table.Int || p == table.Date || p == table.Decimal && t.Precision <= 9:
+		return parquet.Int32, 4
+	default:
+		return parquet.Int64, 8
+	}
+}
+
+// record is a Parquet group that keeps its fields in order; parquet.Group sorts them by name.
+type record struct {
+	parquet.Group
+	fields []parquet.Field
+}
+
+func (r record) Fields() []parquet.Field { return r.fields }
+
+type field struct {
+	parquet.Node
+	name string
+}
+
+func (f field) Name() string { return f.name }
+
+// Value serves writers of Go structs. Ours write columns.
+func (field) Value(reflect.Value) reflect.Value { return reflect.Value{} }
+
+// groupEncoder writes batches as Parquet files of one row group each, and keeps its memory from one to the next.
+type groupEncoder struct {
+	output bytes.Buffer
+	values []parquet.Value
+	set    keySet
+	keys   []uint64
+}
+
+// held is about how many bytes e keeps.
+func (e *groupEncoder) held() int {
+	return e.output.Cap() + 8*(cap(e.keys)+cap(e.set.slots)) + 4*cap(e.set.rows)
+}
+
+// newWriter gives a dictionary to the columns listed in repetitive.
+func newWriter(w io.Writer, s table.Schema, repetitive []int, options ...parquet.WriterOption) *parquet.GenericWriter[any] {
+	var root record
+	for i, c := range s {
+		node := parquet.Encoded(leaf(c.Type), &parquet.Plain)
+		if slices.Contains(repetitive, i) {
+			node = parquet.Encoded(leaf(c.Type), &parquet.RLEDictionary)
+		}
+		if !c.Required {
+			node = parquet.Optional(node)
+		}
+		root.fields = append(root.fields, field{parquet.FieldID(node, int(c.ID)), c.Name})
+	}
+	return parquet.NewGenericWriter[any](w, append(options,
+		parquet.NewSchema("table", root),
+		parquet.DataPageVersion(1),
+		parquet.DataPageStatistics(false),
+		parquet.DeprecatedDataPageStatistics(false),
+		// The library allocates this much for each column at once. encode cuts the pages itself.
+		parquet.PageBufferSize(256),
+		parquet.WriteBufferSize(0),
+		&parquet.WriterConfig{CreatedBy: "turntable version 1"},
+	)...)
+}
+
+// encode returns b as a file, which is valid until the next call, and that file's footer.
+func (e *groupEncoder) encode(b *Batch, repetitive ...int) ([]byte, *format.FileMetaData, error) {
+	options := []parquet.WriterOption{parquet.Compression(compression)}
+	for c := range b.Columns {
+		// As a bound, a long value would be copied several times over, only to be dropped.
+		if b.Columns[c].hasLong() {
+			options = append(options, parquet.SkipPageBounds(b.Schema[c].Name))
+		}
+	}
+	e.output.Reset()
+	writer := newWriter(&e.output, b.Schema, repetitive, options...)
+	defer func() { clear(e.values[:cap(e.values)]) }() // they point into b
+	for c, column := range writer.ColumnWriters() {
+		for lo := 0; lo < b.Rows; lo += pageRows {
+			n := min(pageRows, b.Rows-lo)
+			e.values = slices.Grow(e.values[:0], n)[:n]
+			b.Columns[c].toValues(e.values, lo, b.Schema[c].Required)
+			_, err := column.WriteRowValues(e.values)
+			if err == nil {
+				err = column.Flush()
+			}
+			if err != nil {
+				return nil, nil, fmt.Errorf("encoding column %q: %w", b.Schema[c].Name, err)
+			}
+		}
+	}
+	if err := writer.Close(); err != nil {
+		return nil, nil, fmt.Errorf("encoding Parquet: %w", err)
+	}
+	footer, err := footerOf(e.output.Bytes())
+	if err != nil {
+		return nil, nil, err
+	}
+	meta, err := newThriftReader().readFooter(footer)
+	return e.output.Bytes(), meta, err
+}
+
+// toValues fills dst with the rows from lo on. A parquet.Value is slow to return or to copy,
+// so each type has a loop that makes them in place.
+func (v *Vector) toValues(dst []parquet.Value, lo int, required bool) {
+	nulls := v.nulls[lo:][:len(dst)]
+	switch kind, width := storage(v.Type); {
+	case kind == parquet.ByteArray:
+		for i := range dst {
+			dst[i] = parquet.ByteArrayValue(v.Bytes(lo + i))
+		}
+	case hasBytes(v.Type):
+		for i := range dst {
+			if !nulls[i] {
+				dst[i] = fixedValue(v.Bytes(lo+i), kind, width)
+			}
+		}
+	case kind == parquet.Boolean:
+		for i := range dst {
+			dst[i] = parquet.BooleanValue(v.Int(lo+i) != 0)
+		}
+	case kind == parquet.Float:
+		for i := range dst {
+			dst[i] = parquet.FloatValue(float32(v.Float(lo + i)))
+		}
+	case kind == parquet.Double:
+		for i := range dst {
+			dst[i] = parquet.DoubleValue(v.Float(lo + i))
+		}
+	case kind == parquet.Int32:
+		for i := range dst {
+			dst[i] = parquet.Int32Value(int32(v.Int(lo + i)))
+		}
+	default:
+		for i := range dst {
+			dst[i] = parquet.Int64Value(v.Int(lo + i))
+		}
+	}
+	if required {
+		return
+	}
+	for i, null := range nulls {
+		if null {
+			dst[i] = parquet.NullValue()
+		} else {
+			dst[i] = dst[i].Level(0, 1, 0) // a column's writer looks only at the definition level
+		}
+	}
+}
+
+// fixedValue takes the 16 bytes of a uuid or a decimal.
+func fixedValue(b []byte, kind parquet.Kind, width int) parquet.Value {
+	switch n := int64(binary.BigEndian.Uint64(b[8:])); kind {
+	case parquet.Int32:
+		return parquet.Int32Value(int32(n))
+	case parquet.Int64:
+		return parquet.Int64Value(n)
+	default:
+		return parquet.FixedLenByteArrayValue(b[wideSize-width:])
+	}
+}
