@@ -101,9 +101,20 @@ type groupEncoder struct {
 	values []parquet.Value
 	set    keySet
 	keys   []uint64
+	last   usedWriter
 }
 
-// held is about how many bytes e keeps.
+// usedWriter is a writer that has finished a file, and what it was made for.
+type usedWriter struct {
+	writer     *parquet.GenericWriter[any]
+	schema     table.Schema
+	repetitive []int
+}
+
+// columnWriterBytes is about what the library allocates for a column before it has any value.
+const columnWriterBytes = 10 << 10
+
+// held is about how many bytes e keeps, apart from a small batch's writer.
 func (e *groupEncoder) held() int {
 	return e.output.Cap() + 8*(cap(e.keys)+cap(e.set.slots)) + 4*cap(e.set.rows)
 }
@@ -133,17 +144,30 @@ func newWriter(w io.Writer, s table.Schema, repetitive []int, options ...parquet
 	)...)
 }
 
-// encode returns b as a file, which is valid until the next call, and that file's footer.
-func (e *groupEncoder) encode(b *Batch, repetitive ...int) ([]byte, *format.FileMetaData, error) {
-	options := []parquet.WriterOption{parquet.Compression(compression)}
+// writerFor returns a writer to e.output. Making one is a third of a small checkpoint's work, so the
+// writer of a small batch is used again for the next that has the same columns and dictionaries.
+func (e *groupEncoder) writerFor(b *Batch, repetitive []int) (w *parquet.GenericWriter[any], mayKeep bool) {
+	var skipped []parquet.WriterOption
 	for c := range b.Columns {
 		// As a bound, a long value would be copied several times over, only to be dropped.
 		if b.Columns[c].hasLong() {
-			options = append(options, parquet.SkipPageBounds(b.Schema[c].Name))
+			skipped = append(skipped, parquet.SkipPageBounds(b.Schema[c].Name))
 		}
 	}
+	last := e.last
+	e.last = usedWriter{}
 	e.output.Reset()
-	writer := newWriter(&e.output, b.Schema, repetitive, options...)
+	mayKeep = skipped == nil && b.size()+len(b.Columns)*columnWriterBytes <= OrdinaryBytes/2
+	if mayKeep && last.writer != nil && slices.Equal(last.schema, b.Schema) && slices.Equal(last.repetitive, repetitive) {
+		last.writer.Reset(&e.output)
+		return last.writer, true
+	}
+	return newWriter(&e.output, b.Schema, repetitive, append(skipped, parquet.Compression(compression))...), mayKeep
+}
+
+// encode returns b as a file, which is valid until the next call, and that file's footer.
+func (e *groupEncoder) encode(b *Batch, repetitive ...int) ([]byte, *format.FileMetaData, error) {
+	writer, mayKeep := e.writerFor(b, repetitive)
 	defer func() { clear(e.values[:cap(e.values)]) }() // they point into b
 	for c, column := range writer.ColumnWriters() {
 		for lo := 0; lo < b.Rows; lo += pageRows {
@@ -161,6 +185,9 @@ func (e *groupEncoder) encode(b *Batch, repetitive ...int) ([]byte, *format.File
 	}
 	if err := writer.Close(); err != nil {
 		return nil, nil, fmt.Errorf("encoding Parquet: %w", err)
+	}
+	if mayKeep {
+		e.last = usedWriter{writer, b.Schema, repetitive}
 	}
 	footer, err := footerOf(e.output.Bytes())
 	if err != nil {
