@@ -18,7 +18,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/lru"
-	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -45,9 +44,7 @@ const (
 	// one of an old table would push out its chunk.
 	chunkCacheBytes = 32 << 20
 	// summaryCacheBytes holds the filters of 85 million names. A table that takes 60,000 writes
-	// with keys a second must remember 61 million. A node of over four cores may hold the turn
-	// for more than that, and gets this much for every four, up to sixteen.
-	// The cache fills only with names in use.
+	// with keys a second must remember 61 million.
 	summaryCacheBytes = 256 << 20
 	maxDamagedRuns    = 1 << 12
 )
@@ -76,7 +73,7 @@ func New(s store.Store) *Archive {
 		rowLists:  newCache[*rowList](rowListCacheBytes),
 		rowSets:   NewSharedSets(),
 		chunks:    newCache[*Manifest](chunkCacheBytes),
-		summaries: summaryCache{limit: summaryCacheBytes * int64(min(max(tuning.Cores, 4), 16)) / 4, runs: map[place]weak.Pointer[run]{}},
+		summaries: summaryCache{limit: summaryCacheBytes, runs: map[place]weak.Pointer[run]{}},
 		damaged:   lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),
 	}
 }

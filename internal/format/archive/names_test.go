@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -108,6 +109,16 @@ func checkCosts(t testing.TB, landed, fresh func(int) table.Name, runs int) {
 	}
 	t.Logf("%d names: a compaction moves up to %d MiB, the first write waits for %d KiB, the summaries take %d KiB, %d maybes in 100,000",
 		total, costliest>>20, first>>10, memory>>10, maybes)
+}
+
+// One client can fill the cache, with producers that write once. A node with no limit on its CPU
+// sees all of its machine's cores, and still has only 1 GiB.
+func TestTheCacheOfSummariesLeavesMostOfANodesMemoryFree(t *testing.T) {
+	defer func(cores int) { tuning.Cores = cores }(tuning.Cores)
+	tuning.Cores = 64
+	if limit := New(nil).summaries.limit; limit > 1<<30/4 {
+		t.Errorf("the cache may take %d MiB", limit>>20)
+	}
 }
 
 func TestSummariesStayWithinTheCacheAndLeaveWithTheirRuns(t *testing.T) {
