@@ -36,6 +36,7 @@ type Compactor struct {
 
 	out splicer
 	*compactionSpace
+	pool       *spacePool
 	incoming   []int // the columns in which the rows about to be added have values
 	groupBytes int
 	expected   int64 // rows in all, or zero if that is not known
@@ -51,16 +52,21 @@ type compactionSpace struct {
 	encoder groupEncoder
 }
 
-// compactionSpaces has a pool for small files and one for large ones. If small files could take large
-// spaces, they would keep them in use, and a node's memory high, for good.
-var compactionSpaces [2]sync.Pool
+// spacePool keeps spaces of up to most bytes. A space goes back only to the pool that it came from:
+// in another, the files that made it would never take it, and such spaces would pile up.
+type spacePool struct {
+	sync.Pool
+	most int
+}
 
-const (
-	// largeFile is the number of values from which a file takes its space from the second pool.
-	largeFile = OrdinaryBytes / 3 / valueSize
-	// maxKeptSpace is enough for a full row group of any but a wide table.
-	maxKeptSpace = 24 << 20
+// If small files could take large spaces, they would keep them in use, and a node's memory high, for good.
+var (
+	smallSpaces = spacePool{most: OrdinaryBytes}
+	largeSpaces = spacePool{most: 24 << 20} // enough for a full row group of any but a wide table
 )
+
+// largeFile is the number of values from which a file takes a large space.
+const largeFile = OrdinaryBytes / 3 / valueSize
 
 // errSchemaTooOld stops a compaction that would lose a column's values for good.
 var errSchemaTooOld = errors.New("a file to be compacted has columns that are newer or wider than the schema's")
@@ -68,9 +74,12 @@ var errSchemaTooOld = errors.New("a file to be compacted has columns that are ne
 // NewCompactor starts a data file with the columns of s. A row group is full once its rows
 // take groupBytes in memory; zero means the default. The number of rows to come is a hint, and may be zero.
 func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Compactor {
-	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, groupBytes: groupBytes, expected: rows}
-	pool := &compactionSpaces[min(rows*int64(len(m.out.schema))/largeFile, 1)]
-	if m.compactionSpace, _ = pool.Get().(*compactionSpace); m.compactionSpace == nil {
+	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, pool: &smallSpaces, groupBytes: groupBytes, expected: rows}
+	if rows*int64(len(m.out.schema)) >= largeFile {
+		m.pool = &largeSpaces
+	}
+	m.compactionSpace, _ = m.pool.Get().(*compactionSpace)
+	if m.compactionSpace == nil {
 		m.compactionSpace = &compactionSpace{pending: new(Batch)}
 	}
 	m.pending.reset(m.out.schema)
@@ -282,8 +291,8 @@ func (m *Compactor) Close() (f table.DataFile, err error) {
 	if err := m.flush(); err != nil {
 		return f, err
 	}
-	if held := m.pending.held() + m.encoder.held(); held <= maxKeptSpace {
-		compactionSpaces[min(held/OrdinaryBytes, 1)].Put(m.compactionSpace)
+	if m.pending.held()+m.encoder.held() <= m.pool.most {
+		m.pool.Put(m.compactionSpace)
 	}
 	if m.compactionSpace = nil; len(m.notes) == 0 {
 		return f, errors.New("there are no rows to compact")

@@ -5,8 +5,12 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math/bits"
+	"runtime"
+	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -76,6 +80,81 @@ func TestAFileOfKnownLengthHasNoSmallRowGroup(t *testing.T) {
 		}
 		if slices.Min(sizes) < full/2 || slices.Max(sizes) > full*13/10 {
 			t.Errorf("%d writes make row groups of %d bytes, where %d is full", writes, sizes, full)
+		}
+	}
+}
+
+// The number of rows to come is only a hint: a copy of a file's last versions is told of them all.
+func TestAWrongNumberOfRowsAndUnevenRowsStillGiveBoundedRowGroups(t *testing.T) {
+	const full, writes = 64 << 10, 300
+	s := schemaOf(t, "n:long s:string")
+	for name, length := range map[string]func(write int) int{
+		"growing":   func(write int) int { return write * write / 100 },
+		"shrinking": func(write int) int { return (writes - write) * (writes - write) / 100 },
+		"spiky":     func(write int) int { return write % 50 / 49 * 1000 },
+	} {
+		for _, hint := range []int64{0, 1, 5 * writes, 10*writes - 1, 10 * writes, 10*writes + 1, 1 << 40} {
+			var out bytes.Buffer
+			var want strings.Builder
+			m := rows.NewCompactor(s, &out, full, hint)
+			for i := range writes {
+				body := strings.Repeat(fmt.Sprintf(`{"n":%d,"s":%q}`+"\n", i, strings.Repeat("x", length(i))), 10)
+				want.WriteString(body)
+				if err := m.AddFile(1, mustFile(t, s, body).Bytes); err != nil {
+					t.Fatal(err)
+				}
+			}
+			f, err := m.Close()
+			if err != nil {
+				t.Fatal(err)
+			}
+			checkPadded(t, s, f, out.Bytes(), want.String())
+			groups := groupsOf(t, f, out.Bytes())
+			for i, g := range groups {
+				if g.Size > full*3/2 || g.Size < full/2 && i < len(groups)-1 {
+					t.Errorf("%s rows, said to be %d: group %d has %d bytes, where %d is full", name, hint, i, g.Size, full)
+				}
+			}
+		}
+	}
+}
+
+// Few rows of long values take their workspace from the pool for small files, and leave it large.
+func TestWorkspacesThatNoFileWillTakeAreNotKept(t *testing.T) {
+	s := schemaOf(t, "s:string")
+	write := mustFile(t, s, strings.Repeat(`{"s":"`+strings.Repeat("x", 10_000)+`"}`+"\n", 500)).Bytes
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	live() // a pool is emptied by the second collection
+	before := live()
+	for range 30 {
+		m := rows.NewCompactor(s, io.Discard, 0, 500)
+		err := m.AddFile(1, write)
+		if _, closing := m.Close(); err != nil || closing != nil {
+			t.Fatal(err, closing)
+		}
+	}
+	if kept := live() - before; kept > 100<<20 {
+		t.Errorf("30 files, one after another, left %d MiB in use", kept>>20)
+	}
+}
+
+func TestANameThatNeedsEscapesIsNeverTakenWithoutThem(t *testing.T) {
+	s := schemaOf(t, `a:long b\n:long c":long d:long`)
+	const good = `{"a":1,"b\\n":2,"c\"":3,"d":4}` + "\n"
+	if got := readBack(t, s, mustFile(t, s, good+good)); got != good+good {
+		t.Errorf("got %s", got)
+	}
+	for _, bad := range []string{`{"a":1,"b\n":2}`, `{"a":1,"b\\n":2,"c"":3}`, `{"d":1,"a":1,"b\n":2}`} {
+		for before := range 5 {
+			if _, err := rows.FromNDJSON(s, []byte(strings.Repeat(good, before)+bad)); err == nil {
+				t.Errorf("%s was taken after %d good rows", bad, before)
+			}
 		}
 	}
 }
