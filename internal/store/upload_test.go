@@ -26,6 +26,7 @@ func TestAnUploadNeverSendsAnothersBytes(t *testing.T) {
 			w.Header().Set("Content-Length", "0")
 			w.WriteHeader([]int{http.StatusForbidden, http.StatusInternalServerError}[min(n%3, 1)])
 			_ = control.Flush()
+			time.Sleep(30 * time.Millisecond) // the client meanwhile begins its next upload
 		}
 		body, _ := io.ReadAll(r.Body)
 		if own := bytes.Count(body, []byte{byte(n)}); own != len(body) {
