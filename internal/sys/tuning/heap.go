@@ -17,7 +17,9 @@ const (
 	garbageBytes           = 48 << 20
 	minPercent, maxPercent = 60, 400
 	ceilingBytes           = 144 << 20
-	ceilingPercent         = 40 // the garbage that the ceiling always has room for
+	ceilingPercent         = 40 // the garbage that the ceiling has room for
+	// That share of a large heap would take a node past 1 GiB. It gets so many bytes, or half the share if that is more.
+	ceilingGarbageBytes = 128 << 20
 	// A node that is short of CPU spends memory instead: a higher ceiling, and so many times the garbage.
 	// One with very many writes takes all the room below that ceiling, since each collection must
 	// scan them all. Large writes and reads, which can use as much CPU, need that room themselves.
@@ -66,6 +68,7 @@ func (c *collector) fit(strained bool) {
 // settings takes the live heap, and the memory that no collection can free: stacks, and gaps between objects.
 func settings(live, overhead uint64) (percent, ceiling uint64) {
 	percent = min(max(100*garbageBytes/(live+1), minPercent), maxPercent)
-	ceiling = max(ceilingBytes, overhead+live*(100+ceilingPercent)/100)
+	share := live * ceilingPercent / 100
+	ceiling = max(ceilingBytes, overhead+live+min(share, max(ceilingGarbageBytes, share/2)))
 	return percent - percent%percentStep, (ceiling + ceilingStep - 1) / ceilingStep * ceilingStep
 }

@@ -33,3 +33,11 @@ func TestAFragmentedHeapIsNotCollectedWithoutEnd(t *testing.T) {
 	}
 	runtime.KeepAlive(survivors)
 }
+
+// The figures are those of a node with a full cache of summaries, 6,000 followers and stalled reads of long values.
+func TestGarbageDoesNotTakeAFullNodePastOneGiB(t *testing.T) {
+	const live, overhead, program = 620 << 20, 172 << 20, 64 << 20
+	if _, ceiling := settings(live, overhead); ceiling+program > 1<<30 {
+		t.Errorf("the ceiling is %d MiB", ceiling>>20)
+	}
+}
