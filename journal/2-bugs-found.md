@@ -182,3 +182,6 @@
 | A table that was erased before a node had loaded its archived names could never be judged there. In classic turns that node kept the group's turn meanwhile. | the simulator, once another rule had been deleted | An erased table needs no names. `TestATableThatIsErasedBeforeItsNamesAreLoadedHoldsUpNothing` |
 | A load that timed out, and that no waiting write needed again, kept its node looking stuck. It was evicted seconds after the fault had ended. | the simulator, seed 9376 with deletes | The clock stops unless the load is sent again. `TestALoadThatIsNotSentAgainIsNotTimed` |
 | A new holder that could not load a table went on announcing its predecessor's backlog for ever, so writes got 429 for a false reason. | the simulator, seed 497 with deletes and alterations | `TestAHolderDoesNotVouchForABacklogThatItCannotSee` |
+| The cache of the dedup index's summaries grew with a node's cores, to 1 GiB, and one client could fill it. | an independent check, by reading | It is 256 MiB again. `TestTheCacheOfSummariesLeavesMostOfANodesMemoryFree` |
+| Files of a few long values took small workspaces and returned them to the pool of large ones, where they piled up: 243 MiB after 30 files. | the same | A workspace goes back only to its own pool. `TestWorkspacesThatNoFileWillTakeAreNotKept` |
+| Stalled followers beside a full cache of summaries took a node to 1,039 MiB, a quarter of it garbage. | `TestStalledFollowers`, with ballast for the cache | A large heap gets less room for garbage. `TestGarbageDoesNotTakeAFullNodePastOneGiB` |
