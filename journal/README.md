@@ -139,7 +139,6 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Slow nodes, hung swaps, lost packets and a lack of CPU](r3-2-slow-and-hung.md): comparing round trips, a trial swap as evidence, and TCP's timers.
 - [Packs on two of three stores](r3-3-pack-stores.md): when the third is asked, how a store is known, and one state for empty, old and replaced stores.
 - [Gaps, the third copy and a second swap](r3-3-gaps-and-swaps.md): where the last 30 ms go, and why 4 of them were left.
-- [The CPU of checkpoints and compactions](r3-4-maintenance-cpu.md): pages written straight from vectors, equal row groups, less garbage, and huge pages that did not help.
 - [The CPU of checkpoints and compactions](r3-4-maintenance-cpu.md): equal row groups, less garbage, a page writer of our own that was removed, and huge pages that did not help.
 - [One connection layer](r3-4-connections.md): one bound for both doors, net/http's parser without its server, and floods of clients that give up.
 - [Planted bugs](r3-2-planted-bugs.md): which rules of the write path had no test, which were deleted, and how the patches are applied.
