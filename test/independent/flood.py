@@ -4,6 +4,7 @@ import asyncio
 import json
 import multiprocessing
 import resource
+import secrets
 import time
 import urllib.parse
 from collections import Counter
@@ -15,10 +16,10 @@ from safety import MAY_HAVE_LANDED
 TABLE = "flooded"
 
 
-async def post(connection, token, body, padding):
+async def post(connection, token, body, padding, noise):
     """Returns a write's status, and the version it names or whether its refusal is well formed."""
     reader, writer = connection
-    row = json.dumps({"body": body, "line": 0}) + " " * padding
+    row = json.dumps({"body": body, "line": 0, **({"filler": secrets.token_urlsafe(noise)} if noise else {})}) + " " * padding
     writer.write(
         f"POST /v1/tables/{TABLE}/rows HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n"
         f"Idempotency-Key: {body}\r\nContent-Length: {len(row)}\r\n\r\n{row}".encode()
@@ -35,7 +36,7 @@ async def post(connection, token, body, padding):
     return status, status in (429, 503) and answer["outcome"] == "not_written" and "retry-after" in headers
 
 
-def flood_node(url, token, clients, seconds, reconnect, padding):
+def flood_node(url, token, clients, seconds, reconnect, padding, noise):
     """Runs in a process of its own, so as not to starve the recorded clients. Returns each body's answer."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     address, deadline, answers = urllib.parse.urlsplit(url), time.monotonic() + seconds, {}
@@ -51,7 +52,7 @@ def flood_node(url, token, clients, seconds, reconnect, padding):
             body = f"{address.port}-{len(answers)}"
             answers[body] = "lost", True
             try:
-                answers[body] = await asyncio.wait_for(post(connection, token, body, padding), PATIENCE)
+                answers[body] = await asyncio.wait_for(post(connection, token, body, padding, noise), PATIENCE)
             except (OSError, EOFError, asyncio.TimeoutError):
                 connection = None
             if connection and (reconnect or connection[1].is_closing()):
@@ -72,17 +73,17 @@ def flood_history(client, node):
     return [json.loads(line) for line in client.send(node, "GET", f"/v1/tables/{TABLE}/versions").content.splitlines()]
 
 
-def flood(client, clients_a_node, seconds, meanwhile, reconnect=False, padding=0):
+def flood(client, clients_a_node, seconds, meanwhile, reconnect=False, padding=0, noise=0):
     """Floods every node, calls meanwhile, and checks the table against the answers, which it counts by status.
 
     With reconnect, a client makes each attempt on a new connection, and does not wait after a refusal.
-    padding is bytes of white space in each body, which take room in a node and none in the table.
+    padding is bytes of white space in each body, which take room in a node and none in the table. noise is random bytes, which take room in both.
     """
     cluster, require, nodes = client.cluster, client.record.require, client.cluster.names()
     client.create(nodes[0], TABLE)
     client.record.fault(f"flood of {clients_a_node} clients a node")
     with ProcessPoolExecutor(len(nodes), multiprocessing.get_context("spawn")) as pool:
-        floods = [pool.submit(flood_node, cluster.parts[n]["url"], cluster.token, clients_a_node, seconds, reconnect, padding) for n in nodes]
+        floods = [pool.submit(flood_node, cluster.parts[n]["url"], cluster.token, clients_a_node, seconds, reconnect, padding, noise) for n in nodes]
         meanwhile()
         answers = {body: answer for each in floods for body, answer in each.result().items()}
     read = client.send(nodes[0], "GET", f"/v1/tables/{TABLE}/rows?columns=body,_turntable_version")

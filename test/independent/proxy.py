@@ -1,5 +1,7 @@
-"""A proxy in front of the store that can misbehave. It keeps the Host header, so signatures stay valid."""
+"""A proxy in front of the store that can misbehave, and a relay that makes a link slow."""
 
+import asyncio
+import contextlib
 import http.client
 import http.server
 import random
@@ -18,6 +20,8 @@ def damaged(content):
 
 
 class StoreProxy(http.server.ThreadingHTTPServer):
+    """It keeps the Host header, so signatures stay valid."""
+
     request_queue_size = 512
 
     def __init__(self, store_url):
@@ -63,3 +67,27 @@ class Relay(http.server.BaseHTTPRequestHandler):
 
     def log_message(self, *arguments):
         pass
+
+
+class SlowLinks:
+    """Relays connections, and holds back what the dialler sends by the seconds that `late` has for the relay's name."""
+
+    def __init__(self):
+        self.late, self._loop = {}, asyncio.new_event_loop()
+        threading.Thread(target=self._loop.run_forever, daemon=True).start()
+
+    def add(self, name, listen, to):
+        async def copy(reader, writer, late):
+            due = 0
+            with contextlib.suppress(OSError):
+                while data := await reader.read(1 << 16):
+                    due = max(due + 1e-6, self._loop.time() + late())  # Bytes stay in order when the delay falls.
+                    self._loop.call_at(due, lambda data=data: writer.is_closing() or writer.write(data))
+            self._loop.call_at(due + 1e-6, writer.close)
+
+        async def relay(reader, writer):
+            with contextlib.closing(writer), contextlib.suppress(OSError):
+                answers, requests = await asyncio.open_connection(*to.split(":"))
+                await asyncio.gather(copy(reader, requests, lambda: self.late.get(name, 0)), copy(answers, writer, lambda: 0))
+
+        asyncio.run_coroutine_threadsafe(asyncio.start_server(relay, *listen.split(":")), self._loop).result()

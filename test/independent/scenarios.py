@@ -20,7 +20,7 @@ from contract import Contract
 from features import followers_resume, followers_through_cuts, interrupted_load, token_rights
 from flood import TABLE as FLOODED
 from flood import flood, flood_history
-from proxy import HARMS, StoreProxy
+from proxy import HARMS, SlowLinks, StoreProxy
 from timing import blames_the_upload
 from uploaders import counts, failing_uploader, find_uploader, growth, oldest_first, sparing_all_but
 from workload import PROBED_TABLES
@@ -29,7 +29,9 @@ DROP, RESET, REJECT = "drop", "reject with tcp reset", "reject"
 LOSSY = "numgen random mod 100 < 15 drop"
 SMALL_PACKETS_ONLY = "meta length > 400 drop"  # Lets heartbeats through, and little else.
 CLOUD = ("--store-latency", "25ms", "--catalog-latency", "5ms", "--peer-latency", "1ms")
+PACK_STORES = ("--pack-stores", "3")
 STORELESS_REFUSES_WITHIN = 5
+SLOW_LOSES_ROLES_WITHIN = 5
 
 
 class Stage:
@@ -845,6 +847,111 @@ def uploader_and_next(s):
     find_uploader(s)
 
 
+def several_uploaders(s):
+    """Bodies of 30 KB bring more bytes than one uploader takes. Faults strike one of those that share them."""
+    def strike(harm):
+        def split():
+            before = {node: s.client.metric(node, "turntable_packs_total") for node in s.cluster.names()}
+            time.sleep(1)
+            uploaders[:] = [node for node, packs in before.items() if s.client.metric(node, "turntable_packs_total") > packs + 30]
+            return len(uploaders) > 1
+
+        uploaders = []
+        s.record.require(wait_until(split, 15), "checker", f"the uploaders have split: {uploaders}")
+        harm(random.choice(uploaders))
+
+    def harms():
+        strike(s.crash)
+        strike(lambda node: s.pause(node, seconds=4))
+        strike(lambda node: s.cut([node], ["store"], DROP, seconds=7, writing=s.others(node), refusing=[node]))
+        strike(lambda node: s.isolate([node], DROP, seconds=7))
+
+    flood(s.client, 16, 50, harms, noise=22_000)
+
+
+def slow_roles(s):
+    """What is sent to one node arrives late, and so does what it sends to the catalog."""
+    links, catalog = SlowLinks(), s.cluster.parts["catalog-1"]["url"].removeprefix("https://")
+    for number, node in enumerate(s.cluster.names(), 1):
+        argv, host = s.cluster.parts[node]["argv"], f"127.9.9.{number}"
+        peer = argv[argv.index("--peer-listen") + 1]
+        links.add(node, f"{host}:{peer.split(':')[1]}", peer)
+        links.add(node, f"{host}:2379", catalog)
+        argv[argv.index("--advertise") + 1] = host
+        argv[argv.index("--catalog") + 1] = f"https://{host}:2379"
+    s.crash(*s.cluster.names(), seconds=0, how=signal.SIGTERM)
+    for find, late in ((find_uploader, 0.04), (Stage.holder, 0.06), (Stage.holder, 0.2)):
+        with evicting_no_one(s):
+            victim = find(s)
+            s.record.fault(f"{victim} is {late} s late")
+            links.late[victim] = late
+            s.hold(SLOW_LOSES_ROLES_WITHIN, writing=s.cluster.names())
+            before = {node: counts(s, node) for node in s.others(victim)}
+            holders = set()
+            for _ in range(10):
+                time.sleep(0.5)
+                holders.add(s.holder())
+            s.record.require(victim not in holders and len(holders) == 1, "slow-node", f"one node holds the turn, and not {victim}: {holders}")
+            grown = growth(s, before)
+            took_over = any(delegated < uploaded / 10 for delegated, uploaded, _ in grown.values())
+            s.record.require(took_over, "slow-node", f"another node than {victim} uploads (delegated, uploaded, slow): {grown}")
+            links.late.clear()
+            s.recover()
+    links.late[s.non_holder()] = 0.2  # A slow node is one of those that must carry on.
+    holder_after_holder(s)
+
+
+def one_pack_store_fails(s):
+    nodes = s.cluster.names()
+    for harm in (s.crash, s.pause, lambda store: s.cut(nodes, [store], DROP, writing=nodes)):
+        with evicting_no_one(s), sparing_all_but(s):
+            harm(random.choice(s.cluster.names("pack-store")))
+
+
+def pack_stores_emptied(s):
+    """All nodes die with each store's disk, so the newest rows are only in the other two."""
+    def whole():
+        return all(s.client.metric(node, "turntable_pack_stores_degraded") == 0 for node in s.cluster.names())
+
+    for store in s.cluster.names("pack-store"):
+        s.record.require(wait_until(whole, 60), "pack-stores", "no store may lack packs some epochs after its return")
+        s.cluster.kill(store, *s.cluster.names())
+        shutil.rmtree(s.cluster.parts[store]["dir"])
+        s.cluster.start(store, *s.cluster.names())
+        s.recover(4)
+
+
+def two_pack_stores_away(s):
+    """They come back one at a time, since one is enough."""
+    nodes = s.cluster.names()
+    for harm, mend in (
+        (s.cluster.kill, s.cluster.start),
+        (lambda *stores: s.cluster.send(signal.SIGSTOP, *stores), lambda store: s.cluster.send(signal.SIGCONT, store)),
+    ):
+        away = random.sample(s.cluster.names("pack-store"), 2)
+        with evicting_no_one(s):
+            harm(*away)
+            s.hold(11, refusing=nodes)
+            for store in away:
+                mend(store)
+                s.recover()
+    s.cut(nodes, away, DROP, seconds=11, refusing=nodes)
+    holder = s.holder()
+    s.cut([holder], away, DROP, seconds=11, writing=s.others(holder), refusing=[holder])
+
+
+def without_a_pack_store(*faults):
+    def play(s):
+        store = random.choice(s.cluster.names("pack-store"))
+        s.cluster.kill(store)
+        for fault in faults:
+            fault(s)
+        s.cluster.start(store)
+        s.recover()
+
+    return play
+
+
 @dataclass(frozen=True)
 class Scenario:
     nodes: int
@@ -916,4 +1023,11 @@ SCENARIOS = {
     "uploader-bad-store": Scenario(4, (busier, uploader_and_bad_store), cloud=True, short_epochs=True),
     "uploader-lost-store": Scenario(4, (busier, uploader_and_lost_store), cloud=True),
     "uploader-and-next": Scenario(14, (uploader_and_next,), cloud=True, short_epochs=True),
+    "uploaders-split": Scenario(4, (several_uploaders,), cloud=True),
+    "slow-roles": Scenario(5, (busier, slow_roles), cloud=True),
+    "packs-one": Scenario(3, (busier, one_pack_store_fails, blackouts), cloud=True, extra_flags=PACK_STORES),
+    "packs-emptied": Scenario(3, (busier, pack_stores_emptied, pack_stores_emptied), cloud=True, short_epochs=True, extra_flags=PACK_STORES),
+    "packs-two": Scenario(3, (two_pack_stores_away, store_outages), cloud=True, extra_flags=PACK_STORES),
+    "packs-and-nodes": Scenario(3, (without_a_pack_store(kills, many_die, flapping, deaf_holder),), cloud=True, short_epochs=True, extra_flags=PACK_STORES),
+    "packs-chaos": Scenario(4, (chaos,), cloud=True, short_epochs=True, extra_flags=PACK_STORES),
 }
