@@ -22,7 +22,7 @@ from flood import TABLE as FLOODED
 from flood import flood, flood_history
 from proxy import HARMS, SlowLinks, StoreProxy
 from timing import blames_the_upload
-from uploaders import counts, failing_uploader, find_uploader, growth, oldest_first, sparing_all_but
+from uploaders import by_rank, counts, failing_uploader, find_uploader, growth, oldest_first, sparing_all_but
 from workload import PROBED_TABLES
 
 DROP, RESET, REJECT = "drop", "reject with tcp reset", "reject"
@@ -829,20 +829,20 @@ def uploader_and_lost_store(s):
 
 
 def uploader_and_next(s):
-    """A late write goes to the next oldest member, so here that one fails too."""
-    def two_oldest():
+    """A late write goes to the next in rank, so here that one fails too."""
+    def first_two():
         find_uploader(s)
-        return oldest_first(s)[:2]
+        return by_rank(s)[:2]
 
     for rank, how in ((1, signal.SIGKILL), (0, signal.SIGTERM)):
-        victim = two_oldest()[rank]
+        victim = first_two()[rank]
         with sparing_all_but(s, victim):
             s.crash(victim, how=how)
     for harm in (s.crash, s.pause, lambda *nodes: s.cut(nodes, ["store"], DROP, seconds=6, writing=s.others(*nodes))):
-        both = two_oldest()
+        both = first_two()
         with sparing_all_but(s, *both):
             harm(*both)
-    both = two_oldest()
+    both = first_two()
     s.isolate([both[0], *random.sample(s.others(*both), 4)], DROP)
     find_uploader(s)
 

@@ -28,12 +28,17 @@ def oldest_first(s):
     return [member["name"] for member in sorted(members, key=lambda member: member["incarnation"])]
 
 
+def by_rank(s):
+    """Returns the members in the order in which they are asked to upload: those with fewest turns, and of those the oldest."""
+    return sorted(oldest_first(s), key=lambda node: s.client.metric(node, "turntable_held_turns") or 0)
+
+
 def find_uploader(s):
-    """Waits for a second in which the oldest member uploads all its own writes and most of every other node's, and returns it."""
+    """Waits for a second in which the first in rank uploads all its own writes and most of every other node's, and returns it."""
     nodes, grown, found = s.cluster.names(), {}, []
 
     def all_delegate():
-        members = oldest_first(s)
+        members = by_rank(s)
         before = {node: counts(s, node) for node in nodes}
         time.sleep(1)
         grown.update(growth(s, before))
@@ -44,7 +49,7 @@ def find_uploader(s):
         return mostly and found == members[:1]
 
     delegating = wait_until(all_delegate, DELEGATE_AGAIN_WITHIN)
-    s.record.require(delegating, "uploader", f"all but the oldest member delegate most uploads (delegated, uploaded, slow): {grown}")
+    s.record.require(delegating, "uploader", f"all but the first in rank delegate most uploads (delegated, uploaded, slow): {grown}")
     if not delegating:
         raise RuntimeError("too little was delegated for a fault to prove anything")
     return found[0]
