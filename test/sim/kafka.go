@@ -38,7 +38,7 @@ type producer struct {
 	draining, renumber bool
 
 	batches    int
-	lastLanded *batch
+	lastLanded map[*history]int
 	writes     map[placeIn]*write
 }
 
@@ -77,7 +77,7 @@ type arrival struct {
 func (c *clients) startProducer(perSecond int) {
 	p := &producer{
 		world: c.world, stream: "kafka" + strconv.Itoa(len(c.producers)), topic: c.catalog.tables[0].name, issued: c.catalog.epoch,
-		writes: map[placeIn]*write{},
+		lastLanded: map[*history]int{}, writes: map[placeIn]*write{},
 	}
 	if c.stage.altered {
 		p.topic = c.sharedName()
@@ -162,15 +162,18 @@ func (p *producer) onAnswer(c *connection, b *batch, err error) {
 
 // onLanding counts no landing in a table that has since been erased: those versions are gone, and the batch is in none.
 func (b *batch) onLanding(in *history) {
-	switch p := b.producer; {
-	case b.landedIn != nil && !b.landedIn.root.Erased:
+	p := b.producer
+	if b.landedIn != nil && !b.landedIn.root.Erased {
 		p.violate(ExactlyOnce, "batch %d of %s lands twice", b.serial, p.stream)
-	case p.lastLanded != nil && b.serial < p.lastLanded.serial && !p.lastLanded.landedIn.root.Erased:
-		p.violate(InOrder, "batch %d of %s lands after batch %d", b.serial, p.stream, p.lastLanded.serial)
 	}
-	b.producer.tracef("batch %d of %s lands", b.serial, b.producer.stream)
-	b.landedIn, b.producer.lastLanded = in, b
-	b.producer.counts[Batches]++
+	for _, t := range p.catalog.tables {
+		if b.serial < p.lastLanded[t] && !t.root.Erased {
+			p.violate(InOrder, "batch %d of %s lands after batch %d", b.serial, p.stream, p.lastLanded[t])
+		}
+	}
+	p.tracef("batch %d of %s lands", b.serial, p.stream)
+	b.landedIn, p.lastLanded[in] = in, b.serial
+	p.counts[Batches]++
 }
 
 // read starts on the connection's next batch, as the door's reading goroutine does.
