@@ -25,6 +25,9 @@ hidden byte one_chain, lands_once, answers_true, right_table, in_order, all_serv
 #ifndef HANDOVERS
 #define HANDOVERS 0	/* swaps by the rival */
 #endif
+#ifndef SILENT
+#define SILENT 0	/* 1: the holder may never hear of those, so only safety is checked */
+#endif
 #ifndef RELOADS
 #define RELOADS 0	/* loads of a copy that seems good, as when it was not good when they were asked for */
 #endif
@@ -395,7 +398,7 @@ inline on_ack(a, with_swap) {
 
 /* A holder that has been fenced hears nothing. If the rival dies, there is only the view to say so. */
 #define RIVAL(a) \
-	:: d_step { may_land(a) && fenced -> rival_lands(a) } \
+	:: d_step { may_land(a) && (fenced || SILENT && !swapping) -> rival_lands(a) } \
 	:: d_step { may_land(a) && !swapping && !fenced -> rival_lands(a); on_ack(a, false) } \
 	:: d_step { may_land(a) && !swapping && !fenced -> rival_lands(a); on_ack(a, true) } \
 	:: d_step { may_land(a) && !swapping && !fenced -> rival_lands(a); stamp(has(doubt_after_death) * DOUBT) }
@@ -438,6 +441,6 @@ active proctype World() {
 		discard(late)
 	}
 
-	:: atomic { !enabled(0) -> check(all_served, stranded == 0); break }
+	:: atomic { !enabled(0) -> check(all_served, stranded == 0 || SILENT); break }
 	od
 }
