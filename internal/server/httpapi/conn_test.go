@@ -80,3 +80,47 @@ func TestTooManyHeaderLinesAreRefusedWithoutWaitingForTheBody(t *testing.T) {
 		t.Error("the connection is still open")
 	}
 }
+
+// lastByteHeld keeps back the last byte of each long write.
+type lastByteHeld struct {
+	net.Conn
+	held []byte
+}
+
+func (c *lastByteHeld) Write(p []byte) (int, error) {
+	if len(p) < 16<<10 {
+		return c.Conn.Write(p)
+	}
+	c.held = []byte{p[len(p)-1]}
+	n, err := c.Conn.Write(p[:len(p)-1])
+	return n + 1, err
+}
+
+// A TLS record that holds a whole write may take several reads, and on a busy node those are far apart.
+// Until the last, its client has shown no token.
+func TestClientsInTheMiddleOfATLSRecordAreNotPushedOut(t *testing.T) {
+	_, c := newFake()
+	server := NewServer(New(c), door.New(door.Config{TLS: certified()}))
+	server.ReadHeaderTimeout = time.Hour // so that only the budget closes connections
+	address := strings.TrimPrefix(listen(t, server), "http://")
+	write := rawWrite(testToken, oneRow+strings.Repeat(" ", 16_000))
+	write += strings.Repeat("\n", 16<<10-len(write))
+	conns := map[*tls.Conn]*lastByteHeld{}
+	for range 1000 {
+		raw, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer raw.Close()
+		slow := &lastByteHeld{Conn: raw}
+		conn := tls.Client(slow, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+		io.WriteString(conn, write)
+		conns[conn] = slow
+	}
+	for conn, slow := range conns {
+		slow.Conn.Write(slow.held)
+		if status := statusOn(t, conn); status != http.StatusOK || slow.held == nil {
+			t.Fatalf("got %d, with %d bytes held back", status, len(slow.held))
+		}
+	}
+}

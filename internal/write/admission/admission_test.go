@@ -266,6 +266,19 @@ func TestGateTakesABurstButNoStandingQueue(t *testing.T) {
 	}
 }
 
+// A node that has finished no write cannot yet tell a queue from a slow store.
+func TestANewGateTakesNoStandingQueueOnceASlowStoreWouldHaveAnswered(t *testing.T) {
+	g, now := NewGate(0), time.Unix(1e9, 0)
+	for _, w := range fill(t, &g, now, 100)[192:] {
+		g.Release(now, w, false)
+	}
+	for wait := 250 * ms; wait <= 2750*ms; wait += 250 * ms {
+		if refused := g.Screen(now.Add(wait), 0, writeOf("flood").Client) != nil; refused != (wait == 2750*ms) {
+			t.Fatalf("after %v: refused is %v", wait, refused)
+		}
+	}
+}
+
 func TestGateLetsInMoreOnAFasterNode(t *testing.T) {
 	const rate = 5000
 	g, now := finishing(t, rate)
