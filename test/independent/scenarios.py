@@ -897,6 +897,9 @@ def slow_roles(s):
             s.record.require(took_over, "slow-node", f"another node than {victim} uploads (delegated, uploaded, slow): {grown}")
             links.late.clear()
             s.recover()
+            # Or else it would take its roles back while the next victim is watched.
+            mended = wait_until(lambda: s.client.metric(victim, "turntable_slow") == 0, 15)
+            s.record.require(mended, "slow-node", f"{victim} stops counting as slow")
     links.late[s.non_holder()] = 0.2  # A slow node is one of those that must carry on.
     holder_after_holder(s)
 
