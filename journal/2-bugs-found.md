@@ -182,3 +182,4 @@
 | A table that was erased before a node had loaded its archived names could never be judged there. In classic turns that node kept the group's turn meanwhile. | the simulator, once another rule had been deleted | An erased table needs no names. `TestATableThatIsErasedBeforeItsNamesAreLoadedHoldsUpNothing` |
 | A load that timed out, and that no waiting write needed again, kept its node looking stuck. It was evicted seconds after the fault had ended. | the simulator, seed 9376 with deletes | The clock stops unless the load is sent again. `TestALoadThatIsNotSentAgainIsNotTimed` |
 | A new holder that could not load a table went on announcing its predecessor's backlog for ever, so writes got 429 for a false reason. | the simulator, seed 497 with deletes and alterations | `TestAHolderDoesNotVouchForABacklogThatItCannotSee` |
+| On a machine with four times as much work as cores, a node that was 40 ms late kept its roles, and one 60 ms late kept them for 7 s. Most likely the allowance for a lack of CPU, and the peers' longer round trips, hid the delay. | the independent check's `slow-roles`, in one run of four | **Not fixed,** and the scenario still demands 5 s. |

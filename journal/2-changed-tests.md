@@ -280,9 +280,7 @@ These are as strict as before, or stricter:
 
 ## Round 3
 
-### An independent check of the fixes to `e278847`
-
-Someone who wrote none of these changes read each against the test before it.
+Each test was read against the one before it by someone who had not changed it, and [bugs were planted](r3-2-planted-bugs.md) where in doubt.
 
 | test | verdict |
 | --- | --- |
@@ -296,28 +294,44 @@ Someone who wrote none of these changes read each against the test before it.
 | `FuzzRecords` | Stricter. It demands each value's very bytes, tells a tombstone from an empty value, and no longer lets a parse fail. |
 | `TestControlMessagesOvertakeRowsAndAreNotDroppedForThem` and `FuzzReadFrame` | As strict. The load and the expected order are the same. The first no longer passes its frames through the wire's format, which the new tests of a whole mesh do. |
 | `TestDeletingOneOfTwoAlternatingDepotsDisturbsNoOne` | It skipped under the race detector, without need. It now runs there with every assertion, in 76 s. |
+| `21-ordered-write-whose-first-never-comes`, and the bound on waits | Stricter. The answer is due after 11 s and not 21, the turn must still stay put for as long, and no attempt is excused from the 15 s any more. |
+| `bug-a-slow-upload-outlives-its-name` | As strict. Only the origin differs. A patch shows that it fails without `Covers`. |
+| The planted bug `OriginsEpoch` | **Weaker.** It is now another and coarser bug, which gives every forwarded entry the holder's epoch. The old one is back as two patches to the shipped code. A written script and the drawn ones must each catch it. |
+| The tests of store health | As strict, and a lost store must be noticed in 4 s and not 5. Reads that hang while PUTs work are now demanded to make a node unfit, on purpose. Throttling, and reads that succeed, had no test. Those have tests, and one found a bug. |
+| `TestLookupsAreBoundedAndHangingOnesStopNoOtherTable` | **Weaker.** Exact counts became ranges, and it passed without the rule that its name states. It demands that the first table gets about half. `TestEveryTableGetsALookupAndNoDroppedEntryDoes` fails without the rule. |
+| `TestARepeatIsNotAnsweredFromATableThatHasLostTheName` | As strict. Its cases of a name that leads elsewhere and nowhere are one case now, a drop, and it also demands that nothing is answered before the check. Two patches show that it can fail. |
+| `TestAnUnreachableStoreIsReportedAndAnEmptyOneHoldsTheCatalog` | As strict about one look. That looks are repeated is now the machine's work, which its own tests and `TestStoreBackWithAnEmptyDisk` cover. A patch shows that reads are probed at rest. |
+| `TestASuccessorHasPrefetchedWhatItsFirstWriteNeeds` | Gone rightly, with a feature that no promise needs. A new holder now has to read the store, and `TestATakeoverDoesNotWaitForTheWholeIndex` bounds how much. |
+| Classic turns under the slowest catalog | The draws are as strict as at first. But **the system still failed** the case for which they had been narrowed, 24 nodes at 490 ms, which the draws hardly ever reach. The system was fixed, and that case is a script. |
+| `TestEachNodeNoticesThatItHasLostTheStore`, and the stuck table under the race detector | Restored to what they first were. |
+| The simulator's recovery after seeds 2176 and 9469 | The original test was wrong, and its replacement **weaker**. See below. The replacement is stricter. |
+| The model: clearing what can never be read again | As strict. Only a stopped node's state, messages that no step can take, and numbers that no comparison can tell apart are cleared. Each guard's search must still fail. |
+| The model: `EXTRA_CLAIMS=1 EVICTIONS=1 WRITERS=6` | Restored, without hash compaction. It was read and not run again. |
+| The model: `DISSENTERS=1 EVICTIONS=1` | The split by victim loses no run. Two parts need no `PROMPT_ACKS`, and now hold without it, in 6.7 and 2.2 million states. **The third is weaker, and stays so:** `CUT_OFF` leaves the victim's last steps unchecked beside a dissenter, and without it that part passes 144 million states. It still fails without `holder_gone`, `origin_compare`, `alive_compare` or `defer_holding`. |
+| The model: `head_compare` is shown by a late swap, and not by a handover | **It was weaker, and is mended.** The holder now always heard of a handover, so no search had the compare catch one that it had missed. `SILENT=1` brings that back, both with the guard and without. |
+| The model's other guards in `group.pml` and `drop.pml` | As strict. Each that went has a successor for the rule that replaced it, and a fault may now cost one refusal and not two. `stale_repeat` takes the place of `confirm_duplicate`, and `answer_waits_for_check` covers the stale copy that `drop.pml` leaves out. |
+| `TestAProducerGoesOnWhereverItsEpochHasGotTo` | As strict. The rows and their order are the same, and each answer is still exact. A batch whose epoch has jumped is now asked for again first, because a held-up copy looks just like it; the model fails without that. |
+| The simulator: a stream's attempt may land after `Superseded` | The check was wrong. Under seed 537 a forward was sent twice, and the answer to the first arrived after the second had landed. The door turns that answer into "send it again". Any failure that a producer does hear of still fails the run, unless the batch is too large. |
+| The simulator: a landing in an erased table does not count | The check was wrong. Under seed 6670 a batch landed again after its first table had been erased, which docs/kafka.md has always allowed, and so it is in one version. **The check of order had become weaker than it need be,** since a landing in such a table hid the earlier ones in others. It now looks at every table that still exists, and 10,000 seeds pass. |
+| `TestGateLetsInMoreOnAFasterNode` | Restored, with the same figures. It fails if the queue may be 500 ms long. |
+| `TestGateTakesABurstButNoStandingQueue` | Restored only for a gate that has seen writes finish. **With a new gate, as at first, it fails:** that takes a queue for 2.75 s and not 250 ms, because `TestSlowIsNotOverloaded` demands that a node can start on a slow store. A new test pins the 2.75 s. |
+| Admission's other tests, and `flood` | As strict. Constants became the same numbers, and `flood` demands its 429 again. |
+| `TestAQueueToBeReadIsRefusedOnceItStandsButNeverWholly` | As strict. It pins one refusal in eight as exactly as it pinned one in two, a change that was [measured](r3-4-connections.md#floods). Its other three demands are the same. |
+| The fake of package `httpapi` | As strict. It has the real account, and three tests fail if that keeps a write. Its own bound is now for one body, which is all that any test used. |
+| The ported tests of package `upload` | As strict. Their figures are the same or follow the bulk packs, and `TestAFullPackDoesNotWaitToGather` still fails without its rule. What they demanded of `StoreFailed` is now demanded of package `machine`. |
+| `TestLargeWritesOnASlowLinkGetNoSmallOneRefused` | It is new, and demands no refusal. **It only prints the p99,** which more than doubled in four of nine runs. The model and `make neighbours` assert that. |
+| `TestOneTokenTakesEveryConnectionOfBothDoors` | Its wait for a full node was wrong, since it watched one door, and its assertions are the same. **But the wrong wait had shown a real delay, which is not fixed:** 9,000 bodies that timed out at once made the depots' p99 six times as long. No test aims at that. |
+| `TestATLSRecordCostsNothingUntilItIsWhole` | **It was dropped, and the system is weaker.** Half a record now counts against the strangers' 128 MiB, so of 2,500 clients that are each in the middle of a full one, some are closed. Before, that memory was not counted at all. `TestClientsInTheMiddleOfATLSRecordAreNotPushedOut` demands that 1,000 are not, and fails at the old price of a byte. |
+| The other ports to package `door` and the new server | As strict, but for what they demanded of parking and of the bypass, which are gone. `FuzzServer` is stricter, since it compares whole answers. |
+| `FuzzMachine` of package `member` | As strict. It plays the same events, each answer now after its request, and every step must also keep the new invariants. No peer can send those answers. |
+| The simulator's `relieved`, and the uploader 40 ms away | Restored, with the first load, the 350 ms and the 70 ms. Both tests fail if a slow node stays fit, and if it stays the uploader. |
+| `TestRollingUpgradeUnderLoad`, and the count of alerts | As strict. Every format is one higher, and a restore is checked too. There are ten alerts, and all ten must fire. |
+| The independent check's `storeless` | **Not restored.** At first a node that alone had lost the store had to refuse its very next write. It has 5 s, since its peers make such a write durable, and `one-storeless` kills every node to show that. If no node has the store, the next write must still be refused. |
+| `TestAnExpiredStreamGoesOnAndDoublesNothing` | **No second reader.** It demanded that an old producer's first batch on a connection be asked for again, which was [a bug](2-bugs-found.md#round-3). Three such answers must now be acknowledgments. The one batch that follows a gap must still be refused first, and the rows are the same. |
+| The independent check's uploader | **No second reader.** It had to be the oldest member, and seven scenarios stopped when that one held a turn. The holder and the uploader are now different nodes on purpose. The check still names one node exactly, within the same time: the oldest of those with fewest turns. |
+| The independent check's `slow-roles` | **No second reader.** Before it makes the next node slow it now demands that the last has recovered, which it once did in the middle of the next case. The delays and the 5 s are the same. |
 
-The check changed one test itself, so that change has had no second reader.
-`TestAnExpiredStreamGoesOnAndDoublesNothing` demanded that an old producer's first batch on a connection be asked for again, which was [a bug](2-bugs-found.md#round-3).
-Three such answers must now be acknowledgments. The one batch that follows a gap must still be refused first, and the rows are the same.
-
-### An independent check of the one machine
-
-Someone who wrote none of it read each test against that of `e278847`, and [planted bugs](r3-2-planted-bugs.md).
-
-| test | verdict | what was done |
-| --- | --- | --- |
-| `21-ordered-write-whose-first-never-comes`, and the bound on waits | Stricter. The answer is due after 11 s and not 21, the turn must still stay put for as long, and no attempt is excused from the 15 s any more. | Nothing. |
-| `bug-a-slow-upload-outlives-its-name` | As strict. Only the origin differs. | A patch shows that it fails without `Covers`. |
-| The planted bug `OriginsEpoch` | **Weaker.** It is now another and coarser bug, which gives every forwarded entry the holder's epoch. | The old one is back as two patches to the shipped code. A written script and the drawn ones must each catch it. |
-| The tests of store health | As strict, and a lost store must be noticed in 4 s and not 5. Reads that hang while PUTs work are now demanded to make a node unfit, on purpose. Throttling, and reads that succeed, had no test. | Those have tests, and one found a bug. |
-| `TestLookupsAreBoundedAndHangingOnesStopNoOtherTable` | **Weaker.** Exact counts became ranges, and it passed without the rule that its name states. | It demands that the first table gets about half. `TestEveryTableGetsALookupAndNoDroppedEntryDoes` fails without the rule. |
-| `TestARepeatIsNotAnsweredFromATableThatHasLostTheName` | As strict. Its cases of a name that leads elsewhere and nowhere are one case now, a drop, and it also demands that nothing is answered before the check. | Two patches show that it can fail. |
-| `TestAnUnreachableStoreIsReportedAndAnEmptyOneHoldsTheCatalog` | As strict about one look. That looks are repeated is now the machine's work, which its own tests and `TestStoreBackWithAnEmptyDisk` cover. | A patch shows that reads are probed at rest. |
-| `TestASuccessorHasPrefetchedWhatItsFirstWriteNeeds` | Gone rightly, with a feature that no promise needs. A new holder now has to read the store, and `TestATakeoverDoesNotWaitForTheWholeIndex` bounds how much. | Nothing. |
-| Classic turns under the slowest catalog | The draws are as strict as at first. But **the system still failed** the case for which they had been narrowed, 24 nodes at 490 ms, which the draws hardly ever reach. | The system was fixed, and that case is a script. |
-| `TestEachNodeNoticesThatItHasLostTheStore`, and the stuck table under the race detector | Restored to what they first were. | Nothing. |
-| The simulator's recovery after seeds 2176 and 9469 | The original test was wrong, and its replacement **weaker**. See below. | The replacement is stricter. |
+### Recovery after seeds 2176 and 9469
 
 The original demanded every write within 15 s, at the model's slack pace. It was run again. It passes 10,000 plain seeds, but fails the script that 2176 once drew,
 and 12 of 10,000 seeds with deletes. In the two that were traced, the model sets the pace. It frees a tail of about 9 three times a second, and
