@@ -185,3 +185,4 @@
 | The cache of the dedup index's summaries grew with a node's cores, to 1 GiB, and one client could fill it. | an independent check, by reading | It is 256 MiB again. `TestTheCacheOfSummariesLeavesMostOfANodesMemoryFree` |
 | Files of a few long values took small workspaces and returned them to the pool of large ones, where they piled up: 243 MiB after 30 files. | the same | A workspace goes back only to its own pool. `TestWorkspacesThatNoFileWillTakeAreNotKept` |
 | Stalled followers beside a full cache of summaries took a node to 1,039 MiB, a quarter of it garbage. | `TestStalledFollowers`, with ballast for the cache | A large heap gets less room for garbage. `TestGarbageDoesNotTakeAFullNodePastOneGiB` |
+| On a machine with four times as much work as cores, a node that was 40 ms late kept its roles, and one 60 ms late kept them for 7 s. Most likely the allowance for a lack of CPU, and the peers' longer round trips, hid the delay. | the independent check's `slow-roles`, in one run of four | **Not fixed,** and the scenario still demands 5 s. |
