@@ -96,10 +96,19 @@ func (c *Conn) Abort() { c.wire.cancel() }
 
 // Reset aborts the connection in a way that its client cannot take for an orderly end.
 func (c *Conn) Reset() {
-	if tcp, ok := c.wire.Conn.(interface{ SetLinger(int) error }); ok {
-		_ = tcp.SetLinger(0) // fails only if the client has gone
-	}
+	c.ResetOnClose(true)
 	_ = c.wire.Conn.Close()
+}
+
+// ResetOnClose says whether the kernel is to reset the connection when it is closed, even by the death of the process.
+func (c *Conn) ResetOnClose(reset bool) {
+	seconds := -1
+	if reset {
+		seconds = 0
+	}
+	if tcp, ok := c.wire.Conn.(interface{ SetLinger(int) error }); ok {
+		_ = tcp.SetLinger(seconds) // fails only if the client has gone
+	}
 }
 
 // CloseWrite tells the client that nothing more will be sent.

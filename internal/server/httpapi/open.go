@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // openRequest is one that its client can keep open for as long as it likes: a read, or a body that is
@@ -80,8 +81,12 @@ func (h *handler) stillValid(token string) error {
 	return err
 }
 
-// serveWatched serves a read, and ends it if its token is revoked meanwhile.
+// serveWatched serves a read, and ends it if its token is revoked meanwhile. It takes no body, which would
+// hide that its client has gone, and in which a filter would be dropped in silence.
 func (h *handler) serveWatched(w http.ResponseWriter, r *http.Request, serve serveFunc) (err error) {
+	if r.ContentLength != 0 {
+		return table.Invalidf("a %s takes no body", r.Method)
+	}
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	request := h.begin(w, r, cancel)

@@ -138,6 +138,7 @@ func (w *response) begin(whole bool) {
 		w.framing, b = byChunks, append(b, "Transfer-Encoding: chunked\r\n"...)
 	default:
 		w.framing, w.last = byClosing, true
+		w.conn.ResetOnClose(true) // until it is whole, whatever ends the connection or the process
 	}
 	if !w.typed && len(w.pending) > 0 && w.framing != bodiless {
 		b = append(append(append(b, "Content-Type: "...), http.DetectContentType(w.pending)...), "\r\n"...)
@@ -204,9 +205,13 @@ func (w *response) finish() bool {
 	if w.framing == byChunks {
 		_, _ = w.out.WriteString("0\r\n\r\n")
 	}
-	switch {
-	case w.out.Flush() != nil, w.framing == byLength && w.written != w.length:
+	if w.out.Flush() != nil || w.framing == byLength && w.written != w.length {
 		return false
+	}
+	if w.framing == byClosing {
+		w.conn.ResetOnClose(false)
+	}
+	switch {
 	case w.unread == 0:
 		return !w.last
 	case w.last:

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -142,7 +144,7 @@ func (c *conn) serve() {
 		c.end()
 		return
 	}
-	c.base = context.WithValue(context.Background(), connKey{}, c)
+	c.base = context.WithValue(c.Context(), connKey{}, c)
 	c.BeforeRead, c.OnRead = c.checkHead, c.countHead
 	_ = c.SetReadDeadline(time.Now().Add(c.server.ReadHeaderTimeout))
 	c.serveRequests()
@@ -214,12 +216,17 @@ func (c *conn) handle(w *response, r *http.Request) (ended bool) {
 
 // watch calls gone if the client hangs up before stop is called. It is only for requests without a body,
 // which may last for ever. The others end soon by themselves, and a write is to land even so.
+// It looks past whatever else the client has sent, as far as the buffer holds that.
 func (c *conn) watch(gone func()) (stop func()) {
 	_ = c.SetReadDeadline(time.Time{})
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		if _, err := c.In.Peek(1); err != nil {
+		var err error
+		for err == nil {
+			_, err = c.In.Peek(c.In.Buffered() + 1)
+		}
+		if !errors.Is(err, bufio.ErrBufferFull) {
 			gone()
 		}
 	}()
@@ -304,15 +311,17 @@ func (c *conn) vet(r *http.Request) (status int) {
 	}
 	c.headerBytes = size + lines*lineCost
 	c.Charge(lines * lineCost)
-	switch expect := r.Header["Expect"]; {
+	switch expect := r.Header.Get("Expect"); {
 	case r.ProtoMajor != 1:
 		return http.StatusHTTPVersionNotSupported
 	case r.Host == "" && r.ProtoAtLeast(1, 1), !httpguts.ValidHostHeader(r.Host):
 		return http.StatusBadRequest
 	case lines > maxHeaderLines:
 		return http.StatusRequestHeaderFieldsTooLarge
-	case len(expect) > 0 && expect[0] != "" && !strings.EqualFold(expect[0], "100-continue"):
+	case expect != "" && !slices.Contains(strings.FieldsFunc(strings.ToLower(expect), isSeparator), "100-continue"):
 		return cmp.Or(status, http.StatusExpectationFailed)
 	}
 	return status
 }
+
+func isSeparator(c rune) bool { return c == ' ' || c == '\t' || c == ',' }
