@@ -43,6 +43,10 @@ type Hold struct {
 // fits reports whether c may have more. Large holders may fill size, and the others all. The ledger
 // has yet to be told of unknown.
 func (r *Room) fits(c Client, more, unknown, size, all int64) bool {
+	// A token that floods one table is no large holder for its other tables, and may name any number of them.
+	if r.Token(c.Token) > r.Size/2 {
+		all = min(all, r.Size+r.Spare-r.Spare/2)
+	}
 	return r.used == 0 || r.used+more <= size || r.used+more <= all && !r.Large(c, unknown)
 }
 
@@ -149,7 +153,7 @@ func (r *Room) next() *Hold {
 	}
 	h := r.waiting[0]
 	r.waiting[0], r.waiting = nil, r.waiting[1:]
-	r.used, r.turn = r.used+h.n, h.turn
+	r.used, r.turn = r.used+h.n, max(r.turn, h.turn)
 	r.track(h)
 	return h
 }
@@ -165,7 +169,7 @@ func (r *Room) giveUp(h *Hold) (waited bool) {
 }
 
 // stalled is called every lookEvery. It returns as many requests whose clients have stalled as the waiters need,
-// the longest stalled first.
+// the longest stalled first. It also lets the first small holder that fits pass those that do not.
 func (r *Room) stalled(now time.Time) (stalled []*Request) {
 	var wanted int64
 	for _, h := range r.waiting {
@@ -174,6 +178,14 @@ func (r *Room) stalled(now time.Time) (stalled []*Request) {
 		if h.Request.silence(now) < lookEvery {
 			wanted += h.n
 		}
+	}
+	if i := slices.IndexFunc(r.waiting, func(h *Hold) bool {
+		return r.fits(h.Client, h.n, 0, 0, r.most(h))
+	}); i > 0 {
+		h := r.waiting[i]
+		h.turn = r.waiting[0].turn
+		copy(r.waiting[1:], r.waiting[:i])
+		r.waiting[0] = h
 	}
 	var holds []*Hold
 	for h := range r.revocable {

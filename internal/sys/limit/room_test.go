@@ -2,6 +2,7 @@ package limit
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -56,4 +57,40 @@ func TestWhoGivesWayWhenTheRoomForUploadsIsFull(t *testing.T) {
 			t.Errorf("%s: %d bytes and %d tokens are left", c.name, l.Held(), len(l.room.tokens))
 		}
 	}
+}
+
+func TestTheSmallTablesOfALargeTokenLeaveRoomForOtherTokens(t *testing.T) {
+	l := New(0, 0, errFull).SetSize(800, 100)
+	for l.Resize(&Hold{Client: Client{"flood", "hot"}}, 1) == nil {
+	}
+	for i := 0; l.Resize(&Hold{Client: Client{"flood", strconv.Itoa(i)}}, 1) == nil; i++ {
+	}
+	if held := l.Held(); held != 850 || l.Resize(&Hold{Client: Client{"depot", "own"}}, 50) != nil {
+		t.Errorf("the flood holds %d, and its other tables should have had just half of the spare room", held)
+	}
+}
+
+func TestAWaiterThatFitsPassesThoseThatDoNot(t *testing.T) {
+	r := Room{Size: 32, Spare: 5}
+	ask := func(c Client) *Hold {
+		h := &Hold{Client: c, Request: new(Request)}
+		r.ask(h, 1)
+		return h
+	}
+	for range 200 {
+		ask(Client{"flood", "hot"})
+	}
+	for i := range 20 {
+		ask(Client{"flood", strconv.Itoa(i)})
+	}
+	reader := ask(Client{"reader", "own"})
+	for range 5 * StalledAfter / 2 / lookEvery {
+		r.stalled(time.Now())
+		for h := r.next(); h != nil; h = r.next() {
+			if h == reader {
+				return
+			}
+		}
+	}
+	t.Errorf("the reader still waits, with %d places taken", r.used)
 }
