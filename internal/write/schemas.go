@@ -131,16 +131,16 @@ func (c *Schemas) refresh(ctx context.Context, name string) (knownTable, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
-	known, err := c.reads.Get(ctx, name, func() (knownTable, error) { return c.read(name) })
+	known, err := c.reads.Get(ctx, name, func() (knownTable, error) { return c.read(limit.ClientOf(ctx), name) })
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
 	}
 	return known, err
 }
 
-func (c *Schemas) read(name string) (knownTable, error) {
+func (c *Schemas) read(asker limit.Client, name string) (knownTable, error) {
 	forgotten := c.timesForgotten()
-	snap, err := c.catalog.Read(c.ctx, name, catalog.NoTail)
+	snap, err := c.catalog.Read(limit.WithRequest(c.ctx, asker, nil), name, catalog.NoTail)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if errors.Is(err, table.ErrNotFound) {

@@ -84,6 +84,11 @@ func (s *Server) newConn(wire *door.Conn) *conn {
 	return &conn{Server: s, ctx: wire.Context(), wire: wire, streams: map[streamKey]*stream{}, room: semaphore.NewWeighted(maxOpenBatches)}
 }
 
+// on returns the context for work that is charged to the connection's token, and to a table if it is about one.
+func (c *conn) on(table string) context.Context {
+	return limit.WithRequest(c.ctx, limit.Client{Token: c.token, Table: table}, nil)
+}
+
 // close does not block. Writes that have begun go on.
 func (c *conn) close() { c.wire.Abort() }
 

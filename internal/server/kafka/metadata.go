@@ -47,7 +47,7 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	}
 	response.ClusterID, response.ControllerID = new("turntable"), response.Brokers[0].NodeID
 
-	ctx, cancel := context.WithTimeout(c.ctx, catalogWait)
+	ctx, cancel := context.WithTimeout(c.on(""), catalogWait)
 	defer cancel()
 	names, err := c.topics(ctx, q)
 	if err != nil {
@@ -80,7 +80,7 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest) (names []str
 	wantsAll := q.Topics == nil || q.Version == 0 && len(q.Topics) == 0
 	if wantsAll && c.Auth.Authorize(c.token, right, "") == nil {
 		// Each kafka-go producer asks every few seconds.
-		tables, err := c.listing.Get(ctx, struct{}{}, func() ([]string, error) { return c.Catalog.Names(context.WithoutCancel(ctx)) })
+		tables, err := c.listing.Get(ctx, struct{}{}, func() ([]string, error) { return c.Catalog.Names(context.WithoutCancel(c.ctx)) })
 		if err != nil {
 			return nil, err
 		}

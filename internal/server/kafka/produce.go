@@ -158,7 +158,7 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission
 	}
 	// A batch that failed for a bad record would make its producer lose or double good ones.
 	divert := rows.Divert(sender.TokenName(), time.Now())
-	w, err := c.Writes.Prepare(c.ctx, name, func(schema table.Schema) (rows.File, error) {
+	w, err := c.Writes.Prepare(c.on(name), name, func(schema table.Schema) (rows.File, error) {
 		done, err := c.Account.Parse(c.ctx, charge.Client, len(body), int64(records.NumRecords)*int64(len(schema)), false)
 		if err != nil {
 			return rows.File{}, err

@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/server/kafka/order"
-	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 )
@@ -82,7 +81,7 @@ func (c *conn) route(b *batch, id int64, w *write.Write) bool {
 	if !search {
 		return true
 	}
-	ctx, now := limit.WithRequest(c.ctx, limit.Client{Token: c.token}, nil), c.Writes.Epoch()
+	ctx, now := c.on(""), c.Writes.Epoch()
 	issued := issuedIn(id, now)
 	former, err := c.Writes.FormerTables(ctx, w, issued)
 	found := order.Search{Age: now - min(issued, now), Formers: len(former), Err: err}

@@ -27,6 +27,9 @@ type freshRead[V any] struct {
 
 // Get returns the result of a call of read, this caller's or another's, that began after Get did.
 func (f *Fresh[K, V]) Get(ctx context.Context, key K, read func() (V, error)) (value V, err error) {
+	if ctx.Err() != nil {
+		return value, ctx.Err()
+	}
 	f.mu.Lock()
 	r, running := f.next[key]
 	if r == nil {

@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,4 +35,16 @@ func TestCallersShareAReadThatBeganAfterTheyCame(t *testing.T) {
 			t.Errorf("%d reads in 100 ms, and %d keys left", reads.Load(), len(f.next))
 		}
 	})
+}
+
+func TestACallerThatHasGivenUpStartsNoRead(t *testing.T) {
+	var f Fresh[int, int]
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := f.Get(ctx, 1, func() (int, error) { select {} })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err == nil || len(f.next) > 0 {
+		t.Errorf("got %v, and %d reads are running", err, len(f.next))
+	}
 }
