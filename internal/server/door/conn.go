@@ -61,27 +61,29 @@ type wire struct {
 	cancel context.CancelFunc
 	reads  atomic.Int32 // that it may still make without queueing
 
-	use   limit.Request
-	place limit.Hold
+	stranger limit.Client // who is charged for a request without a token
+	use      limit.Request
+	place    limit.Hold
 	// endHandshake gives back a place among the handshakes. Until those end, only one goroutine uses the connection.
 	endHandshake func()
 
 	mu      sync.Mutex
 	trusted bool  // its current request has shown a token
 	cost    int64 // of what it has sent for this request without one
+	held    int64 // see Conn.Hold
 	charge  limit.Hold
 	owing   limit.Request // since when it has been charged
 	charged bool
 }
 
 func (d *Door) newConn(ctx context.Context, raw net.Conn) *Conn {
-	w := &wire{Conn: raw, door: d}
+	w := &wire{Conn: raw, door: d, stranger: strangerAt(raw.RemoteAddr())}
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	context.AfterFunc(w.ctx, func() { _ = raw.Close() })
 	w.use.Abort = func(error) { w.cancel() }
-	w.place = limit.Hold{Client: strangerAt(raw.RemoteAddr()), Request: &w.use}
+	w.place = limit.Hold{Client: w.stranger, Request: &w.use}
 	w.owing.Abort = w.use.Abort
-	w.charge = limit.Hold{Client: w.place.Client, Request: &w.owing}
+	w.charge = limit.Hold{Request: &w.owing}
 	if d.tls != nil {
 		return &Conn{Conn: tls.Server(w, d.tls), wire: w}
 	}
@@ -150,7 +152,7 @@ func (c *Conn) Handshake(hint string) error {
 // nothing. A plain connection pays with a system call, so a few thousand of them keep theirs.
 func (c *Conn) Await() error {
 	if c.In != nil && c.In.Buffered() > 0 {
-		return nil
+		return c.wire.queue(1) // Otherwise one read could bring hundreds of requests in.
 	}
 	d := c.wire.door
 	if d.tls == nil && d.keeping.Load() < keptBuffers {
@@ -224,6 +226,18 @@ func (c *Conn) Unused() { c.wire.use.WaitsSince(time.Now()) }
 // Charge adds memory that the current request holds besides its bytes, if it has shown no token.
 func (c *Conn) Charge(bytes int) { c.wire.add(bytes) }
 
+// Hold says how much memory the current request keeps from now on, with or without a token: its headers,
+// or an answer that its client has yet to take. If there is no room, the connection is closed.
+func (c *Conn) Hold(bytes int) {
+	c.wire.mu.Lock()
+	c.wire.held = int64(bytes)
+	c.wire.mu.Unlock()
+	c.wire.settle()
+}
+
+// Stranger returns who is charged for a request that shows no token.
+func (c *Conn) Stranger() limit.Client { return c.wire.stranger }
+
 func (w *wire) add(cost int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -237,26 +251,29 @@ func (w *wire) setTrusted(trusted bool) (was bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.charged {
-		_ = w.door.anonymous.Resize(&w.charge, 0) // which cannot fail
+		_ = w.door.memory.Resize(&w.charge, 0) // which cannot fail
 	}
 	was = w.trusted
-	w.trusted, w.cost, w.charged = trusted, 0, false
+	w.trusted, w.cost, w.held, w.charged = trusted, 0, 0, false
 	return was
 }
 
 // settle charges for what the connection holds, before it waits. An ordinary request shows its token
-// without having waited, and so never touches what the strangers share.
+// without having waited, and so never touches what all connections share.
 func (w *wire) settle() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.cost <= BufferSize/2 {
-		return
-	}
 	if !w.charged {
-		w.charged = true
+		if w.cost+w.held <= BufferSize/2 {
+			return
+		}
+		w.charged, w.charge.Client = true, w.stranger
+		if w.trusted {
+			w.charge.Client = w.place.Client
+		}
 		w.owing.WaitsSince(time.Now())
 	}
-	if w.door.anonymous.Resize(&w.charge, w.cost) != nil {
+	if w.door.memory.Resize(&w.charge, w.cost+w.held) != nil {
 		w.cancel()
 	}
 }
@@ -269,18 +286,27 @@ func (w *wire) Read(p []byte) (int, error) {
 	}
 	n, err := w.Conn.Read(p)
 	// A long read counts as several.
-	if n > 0 && w.reads.Add(-int32(1+n/admission.SmallBody)) < 0 {
-		w.mu.Lock()
-		client := w.place.Client
-		w.mu.Unlock()
-		if !w.door.listener.Pass(w.ctx, client, func() bool { return socket.HungUp(w.Conn) }) {
-			w.cancel()
-			return 0, errClosed
-		}
-		w.reads.Store(freeReads)
+	if n > 0 && w.queue(1+n/admission.SmallBody) != nil {
+		return 0, errClosed
 	}
 	w.add(n * byteCost)
 	return n, err
+}
+
+// queue uses up so many free reads, and waits for the connection's turn if there were fewer.
+func (w *wire) queue(reads int) error {
+	if w.reads.Add(-int32(reads)) >= 0 {
+		return nil
+	}
+	w.mu.Lock()
+	client := w.place.Client
+	w.mu.Unlock()
+	if !w.door.listener.Pass(w.ctx, client, func() bool { return socket.HungUp(w.Conn) }) {
+		w.cancel()
+		return errClosed
+	}
+	w.reads.Store(freeReads)
+	return nil
 }
 
 // Write ends the free reads, since what follows an answer is a new request.
@@ -298,7 +324,7 @@ func (w *wire) beginHandshake() (err error) {
 	if rush {
 		defer tuning.Busy()()
 	}
-	w.endHandshake, err = w.door.handshakes.TakeFor(w.ctx, w.charge.Client, 1)
+	w.endHandshake, err = w.door.handshakes.TakeFor(w.ctx, w.stranger, 1)
 	if rush && err == nil {
 		delay.Sleep(time.Nanosecond) // to the back of the runtime's poller, behind all that can run now
 	}

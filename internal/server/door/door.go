@@ -38,8 +38,8 @@ const (
 	keptFor = 4 * time.Second
 	// acceptPause is how long a door rests when it has no room or no descriptor for a newcomer.
 	acceptPause = 100 * time.Millisecond
-	// anonymousBytes bounds the memory of all handshakes and requests that have yet to show a token.
-	anonymousBytes = 128 << 20
+	// memoryBytes bounds the memory of handshakes, of requests' headers, and of answers that wait for their clients.
+	memoryBytes = 128 << 20
 )
 
 var errFull = errors.New("the node has no room for this connection")
@@ -54,18 +54,18 @@ type Config struct {
 
 // Door has the limits that all of a node's clients share. It is safe for concurrent use.
 type Door struct {
-	tls                          *tls.Config
-	listener                     *admission.Listener
-	conns, anonymous, handshakes *limit.Limit
-	keeping                      atomic.Int32 // connections that wait with a buffer
+	tls                       *tls.Config
+	listener                  *admission.Listener
+	conns, memory, handshakes *limit.Limit
+	keeping                   atomic.Int32 // connections that wait with a buffer
 }
 
 // New returns a door with no connections.
 func New(c Config) *Door {
 	d := &Door{
-		listener:  cmp.Or(c.Listener, admission.NewListener()),
-		conns:     limit.New(int64(cmp.Or(c.MaxConns, connLimit(socket.DescriptorLimit()))), 0, errFull).SetIdle(keptFor),
-		anonymous: limit.New(anonymousBytes, 0, errFull),
+		listener: cmp.Or(c.Listener, admission.NewListener()),
+		conns:    limit.New(int64(cmp.Or(c.MaxConns, connLimit(socket.DescriptorLimit()))), 0, errFull).SetIdle(keptFor),
+		memory:   limit.New(memoryBytes, 0, errFull),
 		// A handshake costs as much CPU as a few writes, and when a node dies thousands of its clients
 		// arrive at the others together. Half of the cores are kept for the clients that are here already.
 		handshakes: limit.New(int64(max(tuning.Cores/2, 1)), GreetingWait, errFull),

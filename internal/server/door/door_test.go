@@ -160,3 +160,19 @@ func TestClientsLeaveTheNodeDescriptorsOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestThatHasBeenReadAlreadyWaitsItsTurnToo(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	go func() {
+		io.WriteString(far, "two requests")
+		io.Copy(io.Discard, far)
+	}()
+	c, _ := New(Config{}).Open(t.Context(), near)
+	defer c.Close()
+	c.Await()
+	io.WriteString(c, "the first answer")
+	if err := c.Await(); err != nil || c.wire.reads.Load() != freeReads {
+		t.Errorf("the second request did not pass the listener (%v)", err)
+	}
+}

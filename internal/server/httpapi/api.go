@@ -138,10 +138,10 @@ const (
 
 type handler struct {
 	Config
-	reads, deletes *limit.Limit
-	followers      *follow.Hub
-	gaveWay        prometheus.Counter
-	problems       *prometheus.CounterVec
+	reads, deletes, pages *limit.Limit
+	followers             *follow.Hub
+	gaveWay               prometheus.Counter
+	problems              *prometheus.CounterVec
 }
 
 // New returns the handler of every route. Serve it with NewServer.
@@ -155,6 +155,7 @@ func newHandler(c Config) *handler {
 		Config:   c,
 		reads:    admission.Places("reads", maxReads),
 		deletes:  admission.Places("deletes", maxDeletes),
+		pages:    admission.Places("requests for metrics or pages", 1),
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{Catalog: c.Catalog, Scanner: c.Scanner, Reads: h.reads, Registerer: c.Registerer})

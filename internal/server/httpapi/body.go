@@ -103,7 +103,7 @@ func tooLarge(limit int64) error {
 // done the request holds nothing but its buffer, and afterwards its token must be checked again.
 // Before each large step, wanted may refuse the rest.
 func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, most int64, wanted func(size int64) error) error {
-	headers, request := int64(headerBytes(r)), h.begin(w, r, nil)
+	request := h.begin(w, r, nil)
 	var large *limit.Hold
 	var steps int
 	err := b.fill(r.Body, r.ContentLength, most, func(size int64) error {
@@ -114,7 +114,7 @@ func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, most 
 			}
 			return nil
 		}
-		if size <= smallBody && headers <= smallBody {
+		if size <= smallBody {
 			return nil
 		}
 		if large == nil {
@@ -127,7 +127,7 @@ func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, most 
 			request.allowTimeFor(size)
 		}
 		large.Request.WaitsSince(time.Now())
-		return h.Account.Arriving().Resize(large, size+headers)
+		return h.Account.Arriving().Resize(large, size)
 	})
 	if large != nil {
 		_ = h.Account.Arriving().Resize(large, 0) // which cannot fail

@@ -80,3 +80,31 @@ func TestTooManyHeaderLinesAreRefusedWithoutWaitingForTheBody(t *testing.T) {
 		t.Error("the connection is still open")
 	}
 }
+
+func TestAnswersThatAreNotReadPushOutOnlyTheirOwnTokens(t *testing.T) {
+	const conns = 40
+	answer, returned := make([]byte, 16<<20), make(chan struct{}, conns+2)
+	url := listen(t, newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		connOf(r).Trust(r.URL.Path)
+		w.Write(answer)
+		returned <- struct{}{}
+	})))
+	read := func() *http.Response {
+		response, err := http.Get(url + "/reader")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { response.Body.Close() })
+		return response
+	}
+	before := read()
+	for range conns {
+		dial(t, url, "GET /deaf HTTP/1.1", "\r\n")
+	}
+	await(t, "at most 128 MiB of answers are left", func() bool { return len(returned) >= conns+1-8 })
+	for _, response := range []*http.Response{before, read()} {
+		if n, err := io.Copy(io.Discard, response.Body); err != nil {
+			t.Errorf("the reader got %d bytes, and %v", n, err)
+		}
+	}
+}

@@ -164,6 +164,11 @@ func (w *response) Write(p []byte) (int, error) {
 	if w.length >= 0 && w.written > w.length {
 		return 0, http.ErrContentLength
 	}
+	// An answer that was built in memory comes in one piece, and stays there for as long as its client likes.
+	if len(p) > shortBody && w.written == int64(len(p)) {
+		w.conn.Hold(w.conn.headerBytes + len(p))
+		defer w.conn.Hold(w.conn.headerBytes)
+	}
 	var held int
 	if w.framing == undecided {
 		held = min(len(p), cap(w.pending)-len(w.pending))

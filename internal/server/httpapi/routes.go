@@ -1,14 +1,17 @@
 package httpapi
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
+	"github.com/turntable-db/turntable/internal/sys/delay"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -53,7 +56,7 @@ func (h *handler) routes() []route {
 		{http.MethodDelete, "/v1/tokens/{name}", auth.Admin, h.unlimited(h.revokeToken)},
 		{http.MethodGet, "/healthz", open, healthy},
 		{http.MethodGet, "/readyz", open, h.ready},
-		{http.MethodGet, "/openapi.json", open, describeAPI},
+		{http.MethodGet, "/openapi.json", open, h.inTurn(describeAPI)},
 	}
 }
 
@@ -63,8 +66,12 @@ func (h *handler) mounts() (routes []route) {
 		if to == nil {
 			return
 		}
+		serve := infallible(to)
+		if right == open {
+			serve = h.inTurn(serve)
+		}
 		for _, path := range paths {
-			routes = append(routes, route{method, path, right, infallible(to)})
+			routes = append(routes, route{method, path, right, serve})
 		}
 	}
 	mount(h.Metrics, http.MethodGet, open, "/metrics")
@@ -85,6 +92,39 @@ func infallible(to http.Handler) serveFunc {
 		return nil
 	}
 }
+
+// inTurn is for an answer that takes work, but no token. It is built in one of very few places, for which
+// addresses take turns, and sent afterwards, so that a client that does not read holds no place.
+func (h *handler) inTurn(serve serveFunc) serveFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var stranger limit.Client
+		if c := connOf(r); c != nil {
+			stranger = c.Stranger()
+		}
+		answer := &unsent{ResponseWriter: w}
+		err := func() error {
+			release, err := h.pages.TakeFor(r.Context(), stranger, 1)
+			if err != nil {
+				return err
+			}
+			defer release()
+			defer delay.Sleep(time.Nanosecond) // to the back of the runtime's poller, behind all that can run now
+			return serve(answer, r)
+		}()
+		if err == nil {
+			_, _ = answer.body.WriteTo(w) // there is no one left to tell
+		}
+		return err
+	}
+}
+
+// unsent keeps a response's body in memory.
+type unsent struct {
+	http.ResponseWriter
+	body bytes.Buffer
+}
+
+func (u *unsent) Write(p []byte) (int, error) { return u.body.Write(p) }
 
 // iceberg returns the Iceberg catalog, made to list only the tables that the token may read.
 func (h *handler) iceberg() http.Handler {
@@ -145,10 +185,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	}
 	if c := connOf(r); c != nil {
 		c.Trust(bearer(r))
+		c.Hold(c.headerBytes)
 	}
-	if rt.right != auth.Append { // A write names its client at each charge, which spares it this copy.
-		r = r.WithContext(limit.WithRequest(r.Context(), clientOf(r), nil))
-	}
+	r = r.WithContext(limit.WithRequest(r.Context(), clientOf(r), nil))
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return h.serveWatched(w, r, rt.serve)
 	}

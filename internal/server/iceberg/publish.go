@@ -24,6 +24,7 @@ func (s *Server) load(ctx context.Context, name string) (*publication, error) {
 	if err != nil {
 		return nil, err
 	}
+	asked.Root = table.Root{} // Thousands of loads may wait below, and must not each keep a wide table's columns.
 	if p, _, err := s.current(ctx, asked.ID, asked.Epoch); err != nil || p.serves(asked.Head.Version, asked.Epoch) {
 		return p, err
 	}
