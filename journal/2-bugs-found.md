@@ -182,3 +182,9 @@
 | A table that was erased before a node had loaded its archived names could never be judged there. In classic turns that node kept the group's turn meanwhile. | the simulator, once another rule had been deleted | An erased table needs no names. `TestATableThatIsErasedBeforeItsNamesAreLoadedHoldsUpNothing` |
 | A load that timed out, and that no waiting write needed again, kept its node looking stuck. It was evicted seconds after the fault had ended. | the simulator, seed 9376 with deletes | The clock stops unless the load is sent again. `TestALoadThatIsNotSentAgainIsNotTimed` |
 | A new holder that could not load a table went on announcing its predecessor's backlog for ever, so writes got 429 for a false reason. | the simulator, seed 497 with deletes and alterations | `TestAHolderDoesNotVouchForABacklogThatItCannotSee` |
+| An HTTP/1.0 read that was cut off by a shutdown or a kill ended with an orderly close, and so looked whole. | an independent check | The socket is set to reset until the answer is whole. `TestAnAnswerThatEndsByClosingIsResetUnlessItIsWhole` |
+| A follower that had sent a body, or any byte after its request, outlived its client. A request also outlived a connection that the node had closed. | an independent check | `TestAFollowerEndsWithItsConnectionWhateverElseItSent`, `TestARequestEndsWhenTheNodeClosesItsConnection` |
+| A stranger who asked for `/metrics` on 3,000 connections cost a node its quorum, and depots got 503. | an independent check | Such answers take turns, and so does each pipelined request. `TestAStrangerAsksForMetricsOverAndOver`, `TestARequestThatHasBeenReadAlreadyWaitsItsTurnToo` |
+| Long headers on waiting reads took a node to 1,246 MiB, and Iceberg loads to 1,448. Answers that were never read had no bound. | an independent check | `TestLongHeadersOnRequestsThatWait`, `TestIcebergLoadsThatAreNeverRead`, `TestAnswersThatAreNotReadPushOutOnlyTheirOwnTokens` |
+| A token that flooded one table took all the spare room through its other tables, so depots and readers got 429. | an independent check | `TestTheSmallTablesOfALargeTokenLeaveRoomForOtherTokens`, `TestAWaiterThatFitsPassesThoseThatDoNot` |
+| Looking up unknown tables counted as the node's own work, so Kafka's Metadata could flood the catalog, and depots got 429. | an independent check | `TestLookingUpATableIsChargedToWhoeverNamedIt`, `TestACallerThatHasGivenUpStartsNoRead` |

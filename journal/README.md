@@ -141,4 +141,5 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Gaps, the third copy and a second swap](r3-3-gaps-and-swaps.md): where the last 30 ms go, and why 4 of them were left.
 - [The CPU of checkpoints and compactions](r3-4-maintenance-cpu.md): pages written straight from vectors, equal row groups, less garbage, and huge pages that did not help.
 - [One connection layer](r3-4-connections.md): one bound for both doors, net/http's parser without its server, and floods of clients that give up.
+- [An attack on the doors and the account](r3-4-attack.md): unread answers, strangers who ask for metrics, unknown tables, and what still slows others.
 - [Planted bugs](r3-2-planted-bugs.md): which rules of the write path had no test, which were deleted, and how the patches are applied.
