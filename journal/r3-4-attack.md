@@ -23,7 +23,8 @@ so only refusals, memory and large changes of p99 mean anything.
 
 ## Not solved
 
-- A flood of one table with many tokens, a flood of one table with writes to many others, and floods of unknown names still raise the depots' p99 five to eight times, though none is refused.
+- A flood of one table with many tokens, a flood of one table with writes to many others, and floods of unknown names still raise the depots' p99 three to eight times, though none is refused.
+  So do 6,000 followers with a filter each. On that busy machine the older floods also gave two to eleven times, so this needs a quiet one.
 - A node that is short of CPU refuses the largest *writers*. If the shortage comes from other requests, those are the depots. That was seen only before these fixes, and with a load average over 100.
 - A follower that has sent over 8 KiB after its request is not told that its client has gone until it has rows to send.
 - Like net/http, the server keeps a connection whose request had both `Content-Length` and `Transfer-Encoding`, and ignores the latter in HTTP/1.0.

@@ -43,11 +43,14 @@ type Hold struct {
 // fits reports whether c may have more. Large holders may fill size, and the others all. The ledger
 // has yet to be told of unknown.
 func (r *Room) fits(c Client, more, unknown, size, all int64) bool {
+	if r.used == 0 || r.used+more <= size {
+		return true
+	}
 	// A token that floods one table is no large holder for its other tables, and may name any number of them.
 	if r.Token(c.Token) > r.Size/2 {
 		all = min(all, r.Size+r.Spare-r.Spare/2)
 	}
-	return r.used == 0 || r.used+more <= size || r.used+more <= all && !r.Large(c, unknown)
+	return r.used+more <= all && !r.Large(c, unknown)
 }
 
 // Resize lets h hold n in all, and reports whether it could. To make room it may take back other
@@ -153,7 +156,7 @@ func (r *Room) next() *Hold {
 	}
 	h := r.waiting[0]
 	r.waiting[0], r.waiting = nil, r.waiting[1:]
-	r.used, r.turn = r.used+h.n, max(r.turn, h.turn)
+	r.used, r.turn = r.used+h.n, h.turn
 	r.track(h)
 	return h
 }
@@ -179,9 +182,7 @@ func (r *Room) stalled(now time.Time) (stalled []*Request) {
 			wanted += h.n
 		}
 	}
-	if i := slices.IndexFunc(r.waiting, func(h *Hold) bool {
-		return r.fits(h.Client, h.n, 0, 0, r.most(h))
-	}); i > 0 {
+	if i := slices.IndexFunc(r.waiting, func(h *Hold) bool { return r.fits(h.Client, h.n, 0, 0, r.most(h)) }); i > 0 {
 		h := r.waiting[i]
 		h.turn = r.waiting[0].turn
 		copy(r.waiting[1:], r.waiting[:i])
