@@ -186,3 +186,9 @@
 | Files of a few long values took small workspaces and returned them to the pool of large ones, where they piled up: 243 MiB after 30 files. | the same | A workspace goes back only to its own pool. `TestWorkspacesThatNoFileWillTakeAreNotKept` |
 | Stalled followers beside a full cache of summaries took a node to 1,039 MiB, a quarter of it garbage. | `TestStalledFollowers`, with ballast for the cache | A large heap gets less room for garbage. `TestGarbageDoesNotTakeAFullNodePastOneGiB` |
 | On a machine with four times as much work as cores, a node that was 40 ms late kept its roles, and one 60 ms late kept them for 7 s. Most likely the allowance for a lack of CPU, and the peers' longer round trips, hid the delay. | the independent check's `slow-roles`, in one run of four | **Not fixed,** and the scenario still demands 5 s. |
+| An HTTP/1.0 read that was cut off by a shutdown or a kill ended with an orderly close, and so looked whole. | an independent check | The socket is set to reset until the answer is whole. `TestAnAnswerThatEndsByClosingIsResetUnlessItIsWhole` |
+| A follower that had sent a body, or any byte after its request, outlived its client. A request also outlived a connection that the node had closed. | an independent check | `TestAFollowerEndsWithItsConnectionWhateverElseItSent`, `TestARequestEndsWhenTheNodeClosesItsConnection` |
+| A stranger who asked for `/metrics` on 3,000 connections cost a node its quorum, and depots got 503. | an independent check | Such answers take turns, and so does each pipelined request. `TestAStrangerAsksForMetricsOverAndOver`, `TestARequestThatHasBeenReadAlreadyWaitsItsTurnToo` |
+| Long headers on waiting reads took a node to 1,246 MiB, and Iceberg loads to 1,448. Answers that were never read had no bound. | an independent check | `TestLongHeadersOnRequestsThatWait`, `TestIcebergLoadsThatAreNeverRead`, `TestAnswersThatAreNotReadPushOutOnlyTheirOwnTokens` |
+| A token that flooded one table took all the spare room through its other tables, so depots and readers got 429. | an independent check | `TestTheSmallTablesOfALargeTokenLeaveRoomForOtherTokens`, `TestAWaiterThatFitsPassesThoseThatDoNot` |
+| Looking up unknown tables counted as the node's own work, so Kafka's Metadata could flood the catalog, and depots got 429. | an independent check | `TestLookingUpATableIsChargedToWhoeverNamedIt`, `TestACallerThatHasGivenUpStartsNoRead` |
