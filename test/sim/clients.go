@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/admission"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 )
@@ -57,6 +58,7 @@ type attempt struct {
 	rows       []byte
 	id         table.Attempt
 	object     *object
+	charge     *admission.Write // nil unless it was admitted
 	began      time.Duration
 	outcome    commit.Outcome
 	landedIn   uint64
@@ -332,6 +334,7 @@ func (c *clients) answer(t *attempt, r commit.Result) {
 	c.watch.onAnswer(t, r)
 	t.outcome = r.Outcome
 	w.pending--
+	p.release(t, r.Outcome == commit.Landed || r.Outcome == commit.Duplicate)
 	at := slices.Index(p.attempts, t)
 	p.attempts = slices.Delete(p.attempts, at, at+1)
 	t.noteStall(c.now)

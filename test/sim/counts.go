@@ -62,6 +62,7 @@ const (
 	Renumberings
 	Inquiries
 	SlowNodes // times that a node came to call itself slow
+	Busy      // writes that admission refused, which count as not written too
 	counters
 )
 
@@ -73,7 +74,7 @@ var counterNames = [counters]string{
 	"peer-uploads", "upload-messages", "heartbeat-writes", "trial-swaps", "slow-writes",
 	"alterations", "erasures", "names-taken", "stale",
 	"removals", "overlaps", "outdated",
-	"batches", "renumberings", "inquiries", "slow-nodes",
+	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/admission"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
@@ -48,6 +49,7 @@ type process struct {
 	id      uint64
 	members *member.Machine
 	writes  *machine.Machine
+	account account
 	status  member.Status
 	epoch   table.Epoch
 	skew    time.Duration // of its wall clock
@@ -117,9 +119,11 @@ func (w *world) host(name string) *host {
 
 func (w *world) start(h *host, name string) {
 	p := &process{world: w, host: h, id: w.rand.Uint64(), timerAt: upload.Never}
+	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)}
+	p.account.gate = admission.NewGate(uploads.SlowestGap())
 	p.writes = machine.New(machine.Config{
 		Commit: commit.Config{Name: h.name, Mode: w.Mode, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
-		Upload: upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)},
+		Upload: uploads,
 		Random: w.rand.Uint64(),
 	})
 	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name}, w.now)
@@ -169,6 +173,8 @@ func (p *process) ready() bool { return p.writes.Ready() == nil }
 func (p *process) take(t *attempt) {
 	a := &machine.Attempt{Entry: p.Bug.onEntry(t.entry(), p), Rows: t.rows, Caller: t}
 	switch {
+	case t.rows != nil && p.ready() && !p.admit(t):
+		p.clients.answer(t, commit.Result{Outcome: commit.NotWritten})
 	case t.rows != nil || t.inquiry:
 		a.Epoch = p.epoch
 		p.step(a)
@@ -209,7 +215,7 @@ func (p *process) tickWhenScheduled() {
 func (p *process) tick() {
 	p.step(machine.Tick{Requests: p.requests})
 	report := p.writes.Report()
-	report.Late = p.late
+	report.Late, p.account.gate.Early = p.late, report.Early
 	p.tellMember(report.Tick)
 	switch waited := p.now - p.drainStep; {
 	case p.drainStep == 0:

@@ -41,6 +41,7 @@ const (
 	AsParsed        Rule = "a write lands only in the table, and under the columns, that it was parsed for"
 	BoundedTail     Rule = "a table's tail stays bounded"
 	WithinBudget    Rule = "in any minute the cluster keeps to its budget of PUTs, or reports by how much it has not"
+	Admits          Rule = "a node refuses writes as overloaded only under load, and its account forgets those that have ended"
 	Protocol        Rule = "the machines keep to their interfaces"
 	Expected        Rule = "the script's expectation"
 	Enough          Rule = "a run does enough to prove something"

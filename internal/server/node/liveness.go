@@ -36,7 +36,13 @@ func newLiveness(n *Node) *liveness {
 }
 
 func (l *liveness) run() {
-	tickWithoutWaiting(l.node.ctx, l.node.writes.Tick, func(t member.Tick) { l.step(t) })
+	n := l.node
+	report := func() member.Tick {
+		tick := n.writes.Tick()
+		n.account.SetEarly(n.writes.Report().Early)
+		return tick
+	}
+	tickWithoutWaiting(n.ctx, report, func(t member.Tick) { l.step(t) })
 }
 
 // tickWithoutWaiting gives step each report, or the last one again while the next is late.

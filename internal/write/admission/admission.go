@@ -129,11 +129,19 @@ func (a *Account) Throttled() {
 	a.gate.Throttled(time.Now())
 }
 
+// SetEarly sets Gate.Early.
+func (a *Account) SetEarly(writes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.gate.Early = writes
+}
+
 // InProgress returns how many writes have been admitted and not yet released.
 func (a *Account) InProgress() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.gate.writes
+	writes, _ := a.gate.Held()
+	return writes
 }
 
 // Parse waits until a body of size bytes, with up to this many values, may be decoded. Its cost goes by

@@ -32,6 +32,10 @@ var (
 // It refuses the large holders while a queue stands, whether of writes in progress (queue.go) or of
 // requests to be read. Long before that, it paces a client that is slowing the others (pace.go).
 type Gate struct {
+	// Early is how many of the writes in progress wait for an earlier one of their stream. They are no queue:
+	// if they were, they would get the very write refused that they wait for.
+	Early int
+
 	room   limit.Room
 	writes int
 	queue  queue
@@ -70,7 +74,7 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 		g.pace.advance(now, unread)
 	}
 	g.pace.notice(now, c)
-	behind := g.queue.offer(now, g.writes)
+	behind := g.queue.offer(now, g.writes-g.Early)
 	noCPU := g.unread.lasted(now, unread > burstTime/4) >= stallTime && g.writes >= minQueue/4 &&
 		(g.taken >= lopsided || g.refused < lopsided && unread >= longWait)
 	for len(g.refusals) > 0 && (now.Sub(g.refusals[0].at) > queueTime || len(g.refusals) >= maxBytes/leastCharge) {
@@ -123,6 +127,9 @@ func (g *Gate) Begin(now time.Time, w *Write, paced bool) {
 
 // Allowance returns how many bytes the clients that dominate may have under way together.
 func (g *Gate) Allowance() int64 { return g.pace.allowed() }
+
+// Held returns how many writes are in progress, and the bytes that are charged for them and for recent refusals.
+func (g *Gate) Held() (writes int, bytes int64) { return g.writes, g.room.Total() }
 
 // Throttled says that the store has just asked for fewer requests.
 func (g *Gate) Throttled(now time.Time) { g.queue.throttled = now }

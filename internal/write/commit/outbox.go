@@ -187,6 +187,16 @@ func (o *outbox) wait() time.Duration {
 	return o.since(o.attempts[0].began)
 }
 
+// early counts the writes of streams that are blocked.
+func (o *outbox) early() (n int) {
+	for _, a := range o.attempts {
+		if a.state != answered && a.blocked && a.Write.Name.Kind == table.ByStream {
+			n++
+		}
+	}
+	return n
+}
+
 // ignored reports whether this node should take the turn, since no one else is serving it.
 func (o *outbox) ignored() bool {
 	if o.open == 0 || o.to == o.Self {

@@ -12,6 +12,7 @@ type Health struct {
 	member.Tick
 	OpenClaims int // waiting or deferred here
 	Unanswered int // attempts without an answer yet
+	Early      int // those of them that a holder has said wait for an earlier write of their stream, or for its table
 	Keeping    int // turns that this node has although it is unfit
 }
 
@@ -21,6 +22,7 @@ func (m *Machine) Health() Health {
 	m.each(func(g *group) {
 		h.OpenClaims += g.turns.Open()
 		h.Unanswered += g.outbox.open
+		h.Early += g.outbox.early()
 		h.CatalogWait = max(h.CatalogWait, g.catalogWait())
 		if m.Mode == Shared && g.turns.last() && !m.roles.fit(m.Self) {
 			h.Keeping++
