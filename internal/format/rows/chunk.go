@@ -34,7 +34,7 @@ type chunkEncoder struct {
 
 // encode returns the chunk of v's rows, which is valid until the next call. If the column is one that
 // rows are looked up by, it also appends its keys to e.distinct.keys.
-func (e *chunkEncoder) encode(c *table.Column, v *Vector) (format.ColumnMetaData, []byte, error) {
+func (e *chunkEncoder) encode(c *table.Column, v *Vector, yield func()) (format.ColumnMetaData, []byte, error) {
 	e.rows = v.appendValued(e.rows[:0])
 	rows, distinct := e.rows, e.rows
 	if isKey(c.Type) {
@@ -58,6 +58,7 @@ func (e *chunkEncoder) encode(c *table.Column, v *Vector) (format.ColumnMetaData
 		e.meta.Encoding = append(e.meta.Encoding, encoding)
 	}
 	for first := 0; first < v.Len() && err == nil; first += pageRows {
+		yield()
 		count := min(pageRows, v.Len()-first)
 		values, _ := slices.BinarySearch(rows, int32(first+count))
 		if err = e.beginPage(c, v.nulls[first:][:count]); err != nil {

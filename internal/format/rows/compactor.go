@@ -27,6 +27,9 @@ type Compactor struct {
 	// Reserve, if set, is asked before large input is decoded.
 	Reserve Reserve
 
+	// Yield is called between small pieces of the work, and may let other work run first.
+	Yield func()
+
 	// LastField is the greatest field id that the table had ever given out, as of the schema. A stored
 	// column up to it that the schema lacks was dropped. It starts as the greatest id in the schema.
 	LastField table.FieldID
@@ -68,7 +71,7 @@ var errSchemaTooOld = errors.New("a file to be compacted has columns that are ne
 // NewCompactor starts a data file with the columns of s. A row group is full once its rows
 // take groupBytes in memory; zero means the default. The number of rows to come is a hint, and may be zero.
 func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Compactor {
-	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, groupBytes: groupBytes, expected: rows}
+	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, groupBytes: groupBytes, expected: rows, Yield: func() {}}
 	m.out.meta = describe(m.out.schema)
 	pool := &compactionSpaces[min(rows*int64(len(m.out.schema))/largeFile, 1)]
 	if m.compactionSpace, _ = pool.Get().(*compactionSpace); m.compactionSpace == nil {
@@ -125,6 +128,7 @@ func (m *Compactor) fit(rows int) error {
 // AddFile adds the rows of one write.
 func (m *Compactor) AddFile(version uint64, file []byte) error {
 	return eachBlock(file, m.out.schema, func(d *decoder, from *block) error {
+		m.Yield()
 		m.incoming = append(m.incoming[:0], m.versions())
 		next := 0
 		for i := range from.columns {
@@ -253,7 +257,7 @@ func (m *Compactor) flush() error {
 		return nil
 	}
 	width := m.width()
-	checksums, err := m.out.encodeGroup(&m.encoder, m.pending)
+	checksums, err := m.out.encodeGroup(&m.encoder, m.pending, m.Yield)
 	if err != nil {
 		return err
 	}

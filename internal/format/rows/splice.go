@@ -46,7 +46,7 @@ func (s *splicer) write(b []byte) error {
 
 // encodeGroup appends a row group. The batch has the file's columns, of which those without any
 // value may have empty vectors. It returns the checksums of the chunks, and leaves the keys in e.
-func (s *splicer) encodeGroup(e *chunkEncoder, b *Batch) (checksums []uint32, err error) {
+func (s *splicer) encodeGroup(e *chunkEncoder, b *Batch, yield func()) (checksums []uint32, err error) {
 	g := format.RowGroup{NumRows: int64(b.Rows), Columns: make([]format.ColumnChunk, 0, len(b.Columns))}
 	// Every row group must have all columns. Nulls are alike in every type, so they are encoded
 	// once: as values, 690,000 rows of 1,000 nulls would take 6 GB.
@@ -58,10 +58,10 @@ func (s *splicer) encodeGroup(e *chunkEncoder, b *Batch) (checksums []uint32, er
 		m, pages := nullMeta, nullPages
 		if v.Len() > 0 {
 			v.padTo(b.Rows)
-			m, pages, err = e.encode(column, v)
+			m, pages, err = e.encode(column, v, yield)
 		} else if nullPages == nil {
 			nulls := Vector{Type: table.Type{Primitive: table.Boolean}, nulls: slices.Repeat([]bool{true}, b.Rows)}
-			m, pages, err = e.encode(&table.Column{Type: nulls.Type}, &nulls)
+			m, pages, err = e.encode(&table.Column{Type: nulls.Type}, &nulls, yield)
 			nullMeta, nullPages = m, bytes.Clone(pages)
 		}
 		if err != nil {

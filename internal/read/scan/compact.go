@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -154,6 +155,9 @@ func (s *Scanner) write(ctx context.Context, root table.Root, p plan, ids table.
 		defer leaveCore(s.compactionCores)()
 		return s.compacted.Await(ctx, bytes)
 	}
+	// On a node of one core, each step of each write would otherwise wait 10 ms for this.
+	background := limit.WithRequest(ctx, limit.Client{}, nil)
+	compactor.Yield = func() { limit.Yield(background) }
 	step := func(compute func() error) error {
 		if err := s.compactionCores.Acquire(ctx, 1); err != nil {
 			return err

@@ -59,7 +59,7 @@ var yielding = New(1, 0, nil)
 // Yield is called often by work that a client can make as long as it likes, such as a scan. Go has no
 // priorities, and would let each such goroutine run for 10 ms ahead of every step of a write. So after each
 // millisecond the work queues, and one at a time goes on through the runtime's poller, which is asked
-// only when a core has nothing else to do. The node's own work does not yield.
+// only when a core has nothing else to do. Work that is charged to no request does not yield.
 func Yield(ctx context.Context) {
 	c, ok := ctx.Value(chargedKey{}).(*charged)
 	if !ok {
