@@ -13,11 +13,9 @@ const (
 	maxBytes    = 64 << 20
 	leastCharge = 4 << 10
 
-	// A refusal costs a third of a write, and a flood can take all the CPU. So a node that is short of it
-	// takes lopsided writes for each that it refuses, and lets the queue hold the clients back. Once requests
-	// wait longWait to be read, and their clients are near to giving up, it refuses lopsided for each that it takes.
+	// A refusal costs a third of a write, and a flood can take all the CPU. So a node that is short of it lets
+	// the queue hold the clients back, and refuses only once they wait so long that they are near to giving up.
 	longWait = 3 * time.Second
-	lopsided = 7
 )
 
 // These are made once, so that a refusal costs little.
@@ -41,9 +39,6 @@ type Gate struct {
 	queue  queue
 	pace   pace
 
-	unread  standing
-	taken   int // since a write was last refused for want of CPU
-	refused int // for want of CPU, since a write was last taken
 	// A refused write is charged for queueTime, as if it had been queued. Otherwise a flood that is
 	// being refused would soon hold less than its neighbours.
 	refusals []refusal
@@ -75,14 +70,12 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 	}
 	g.pace.notice(now, c)
 	behind := g.queue.offer(now, g.writes-g.Early)
-	noCPU := g.unread.lasted(now, unread > burstTime/4) >= stallTime && g.writes >= minQueue/4 &&
-		(g.taken >= lopsided || g.refused < lopsided && unread >= longWait)
+	noCPU := unread >= longWait && g.writes >= minQueue/4
 	for len(g.refusals) > 0 && (now.Sub(g.refusals[0].at) > queueTime || len(g.refusals) >= maxBytes/leastCharge) {
 		g.room.Add(g.refusals[0].Client, -leastCharge)
 		g.refusals = g.refusals[1:]
 	}
 	if !behind && !noCPU || !g.room.Large(c, leastCharge) {
-		g.refused, g.taken = 0, g.taken+1
 		return nil
 	}
 	c.Table = strings.Clone(c.Table) // which may be part of a long request
@@ -91,7 +84,6 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 	if behind {
 		return errBehind
 	}
-	g.refused, g.taken = g.refused+1, 0
 	return errNoCPU
 }
 

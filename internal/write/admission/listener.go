@@ -42,6 +42,9 @@ type Listener struct {
 	batchEnds time.Time // at the earliest
 	longestAt time.Time
 	queue     standing
+	// For a while after a client has given up, a wait that is near its own counts as long.
+	goneAt  time.Time
+	tooLong time.Duration
 }
 
 // NewListener returns a listener with no one waiting.
@@ -69,7 +72,10 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool)
 	waited := now.Sub(began)
 	gone := waited > burstTime && hungUp()
 	if gone {
-		waited = max(waited, longWait) // It was too long for this client.
+		l.goneAt, l.tooLong = now, waited*2/3 // A write needs the rest to land.
+	}
+	if waited > l.tooLong && now.Sub(l.goneAt) < longWait {
+		waited = max(waited, longWait)
 	}
 	if waited > time.Duration(l.longest.Load()) || now.Sub(l.longestAt) > longestBatch {
 		l.longestAt = now
