@@ -176,18 +176,20 @@ func TestOnlyTheTokenThatFloodsIsRefused(t *testing.T) {
 	}
 }
 
-func TestAQueueToBeReadIsRefusedOnceItStandsButNeverWholly(t *testing.T) {
+func TestAQueueToBeReadIsRefusedOnceItIsLongButNeverWholly(t *testing.T) {
 	m := newModel(100, 50*ms)
 	m.run(sec, flood(8))
 	m.unread = 120 * ms
 	if o := m.run(sec, flood(8)); len(o.refused) > 0 {
 		t.Errorf("a burst: %+v", o)
 	}
-	if o := m.run(sec, flood(8)); o.refused["f"] != 1000 {
+	m.unread = 3*sec - ms
+	if o := m.run(sec, flood(8)); len(o.refused) > 0 {
 		t.Errorf("a standing queue: %+v", o)
 	}
 	m.unread = 5 * sec
-	if o := m.run(sec, flood(8)); o.refused["f"] != 7000 {
+	// It still keeps floodQueue writes in progress, which take 50 ms each.
+	if o := m.run(sec, flood(8)); o.refused["f"] != 8000-20*floodQueue {
 		t.Errorf("a long queue: %+v", o)
 	}
 	m.run(sec, flood(0))
