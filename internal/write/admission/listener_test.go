@@ -66,3 +66,26 @@ func TestAClientThatGaveUpWhileItQueuedIsNotServedAndCountsAsALongWait(t *testin
 		})
 	}
 }
+
+func TestAWaitNearThatOfAClientThatGaveUpCountsAsLongForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewListener()
+		l.paused.Store(true)
+		long := func(wait time.Duration, hungUp bool) bool {
+			leave, err := l.inside.Take(t.Context(), int64(tuning.Cores))
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.AfterFunc(wait, leave)
+			l.Pass(t.Context(), limit.Client{}, func() bool { return hungUp })
+			return l.Wait() >= longWait
+		}
+		if long(700*ms, false) || !long(900*ms, true) || !long(700*ms, false) || long(500*ms, false) {
+			t.Error("only a wait of over 600 ms is long, and only once a client has given up after 900")
+		}
+		time.Sleep(longWait)
+		if long(700*ms, false) {
+			t.Error("that client is never forgotten")
+		}
+	})
+}
