@@ -215,7 +215,8 @@ func (p *process) tickWhenScheduled() {
 func (p *process) tick() {
 	p.step(machine.Tick{Requests: p.requests})
 	report := p.writes.Report()
-	report.Late, p.account.gate.Early = p.late, report.Early
+	report.Late = p.late
+	p.account.gate.Observe(report.Early, report.Throttled)
 	p.tellMember(report.Tick)
 	switch waited := p.now - p.drainStep; {
 	case p.drainStep == 0:

@@ -39,7 +39,8 @@ func (l *liveness) run() {
 	n := l.node
 	report := func() member.Tick {
 		tick := n.writes.Tick()
-		n.account.SetEarly(n.writes.Report().Early)
+		r := n.writes.Report()
+		n.account.Observe(r.Early, r.Throttled)
 		return tick
 	}
 	tickWithoutWaiting(n.ctx, report, func(t member.Tick) { l.step(t) })

@@ -211,7 +211,7 @@ func (n *Node) connect() (err error) {
 			OnRequest: n.metrics.storeRequests(label), OnThrottled: onThrottled,
 		})
 	}
-	n.bucket, err = open(c.Store, "main", func() { n.account.Throttled(); n.writes.Throttled() })
+	n.bucket, err = open(c.Store, "main", func() { n.writes.Throttled() })
 	if err != nil {
 		return err
 	}

@@ -122,18 +122,11 @@ func (a *Account) Release(w *Write, landed bool) {
 	a.gate.Release(now, w, landed)
 }
 
-// Throttled is that of Gate.
-func (a *Account) Throttled() {
+// Observe is that of Gate.
+func (a *Account) Observe(early int, throttled bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.gate.Throttled(time.Now())
-}
-
-// SetEarly sets Gate.Early.
-func (a *Account) SetEarly(writes int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.gate.Early = writes
+	a.gate.Observe(early, throttled)
 }
 
 // InProgress returns how many writes have been admitted and not yet released.

@@ -30,12 +30,9 @@ var (
 // It refuses the large holders while a queue stands, whether of writes in progress (queue.go) or of
 // requests to be read. Long before that, it paces a client that is slowing the others (pace.go).
 type Gate struct {
-	// Early is how many of the writes in progress wait for an earlier one of their stream. They are no queue:
-	// if they were, they would get the very write refused that they wait for.
-	Early int
-
 	room   limit.Room
 	writes int
+	early  int
 	queue  queue
 	pace   pace
 
@@ -69,7 +66,7 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 		g.pace.advance(now, unread)
 	}
 	g.pace.notice(now, c)
-	behind := g.queue.offer(now, g.writes-g.Early)
+	behind := g.queue.offer(now, g.writes-g.early)
 	noCPU := unread >= longWait && g.writes >= minQueue/4
 	for len(g.refusals) > 0 && (now.Sub(g.refusals[0].at) > queueTime || len(g.refusals) >= maxBytes/leastCharge) {
 		g.room.Add(g.refusals[0].Client, -leastCharge)
@@ -123,8 +120,9 @@ func (g *Gate) Allowance() int64 { return g.pace.allowed() }
 // Held returns how many writes are in progress, and the bytes that are charged for them and for recent refusals.
 func (g *Gate) Held() (writes int, bytes int64) { return g.writes, g.room.Total() }
 
-// Throttled says that the store has just asked for fewer requests.
-func (g *Gate) Throttled(now time.Time) { g.queue.throttled = now }
+// Observe takes the write path's report. The early writes wait for an earlier one of their stream. If they
+// counted as a queue, that very write would be refused. While the store throttles, waits are surely those of overload.
+func (g *Gate) Observe(early int, throttled bool) { g.early, g.queue.throttled = early, throttled }
 
 // Release ends a write that was admitted.
 func (g *Gate) Release(now time.Time, w *Write, landed bool) {

@@ -27,7 +27,7 @@ type queue struct {
 	rate, coming float64       // writes finished a second, and offered lately
 	usual        time.Duration // which means nothing until it is known
 	known        bool
-	throttled    time.Time // when the store last asked for fewer requests
+	throttled    bool
 	excess       standing
 }
 
@@ -52,7 +52,7 @@ func (q *queue) advance(now time.Time, writes int) (ended bool) {
 	rate := float64(finished) / seconds
 	q.rate, q.coming = max(rate, smooth(q.rate, rate)), float64(offered)/seconds
 	// With as few writes as the limit can ever be, none waits behind another of this node's.
-	if (finished >= offered || writes <= minQueue) && !q.isThrottled(now) {
+	if (finished >= offered || writes <= minQueue) && !q.throttled {
 		wait := min(q.current.finished.mean(), maxUsual)
 		q.usual, q.known = max(wait, smooth(q.usual, wait)), true
 	}
@@ -68,15 +68,12 @@ func (q *queue) offer(now time.Time, writes int) bool {
 		return false
 	}
 	coming := max(q.coming, float64(q.current.offered)/max(now.Sub(q.current.began), burstTime).Seconds())
-	if coming <= 2*q.rate && !q.isThrottled(now) && lasted < burstTime+q.grace()+stallTime {
+	if coming <= 2*q.rate && !q.throttled && lasted < burstTime+q.grace()+stallTime {
 		return false
 	}
 	q.excess.until = now.Add(stallTime) // Refusals make breaks, after which an excess is no new burst.
 	return true
 }
-
-// isThrottled reports whether the waits of the moment are surely those of overload.
-func (q *queue) isThrottled(now time.Time) bool { return now.Sub(q.throttled) < placeWait }
 
 // grace is how long it may take to see the first writes of a rise in the load finish, on an uneven store.
 func (q *queue) grace() time.Duration {

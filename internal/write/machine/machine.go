@@ -279,11 +279,13 @@ type Report struct {
 	Refusing []table.Incarnation
 	// Drained says that the node has been told to drain, and no write depends on it any more.
 	Drained bool
+	// Throttled says that the store has lately asked for fewer requests.
+	Throttled bool
 }
 
 // Report reports as of the last Step.
 func (m *Machine) Report() Report {
-	r := Report{Refusing: m.fitness.refusing()}
+	r := Report{Refusing: m.fitness.refusing(), Throttled: m.now.Monotonic < m.store.throttledUntil}
 	if s := m.sessions.current; s != nil {
 		r.Health = s.Health()
 		for g := range table.Group(table.Groups) {
