@@ -40,7 +40,7 @@ func (p *process) admit(t *attempt) bool {
 		a.refusedAt = p.now
 		return false
 	}
-	a.gate.Begin(p.clock(), charge, false)
+	a.gate.Begin(p.clock(), charge)
 	t.charge = charge
 	a.writes, a.bytes = a.writes+1, a.bytes+len(t.rows)
 	return true

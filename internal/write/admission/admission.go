@@ -78,9 +78,9 @@ func (a *Account) Screen(c limit.Client) error {
 	now, unread := time.Now(), a.unread()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	before := a.gate.Allowance()
+	before := a.gate.pace.allowed()
 	err := a.gate.Screen(now, unread, c)
-	if after := a.gate.Allowance(); after != before {
+	if after := a.gate.pace.allowed(); after != before {
 		a.paced.SetSize(after, 0)
 	}
 	return err
@@ -104,7 +104,7 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 		now = time.Now()
 		a.mu.Lock()
 	}
-	a.gate.Begin(now, w, w.endTurn != nil)
+	a.gate.Begin(now, w)
 	return err
 }
 

@@ -74,7 +74,7 @@ func offer(g *Gate, now time.Time, unread time.Duration, client string, bytes in
 	if g.Screen(now, unread, w.Client) != nil || g.Admit(w, bytes) != nil {
 		return nil
 	}
-	g.Begin(now, w, false)
+	g.Begin(now, w)
 	return w
 }
 

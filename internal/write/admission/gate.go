@@ -51,8 +51,7 @@ type Write struct {
 	limit.Hold
 	bytes   int64
 	began   time.Time
-	paced   bool
-	endTurn func()
+	endTurn func() // set if it is paced
 }
 
 // NewGate takes how much longer than usual writes are meant to take.
@@ -97,7 +96,7 @@ func (g *Gate) Admit(w *Write, bytes int64) error {
 	return nil
 }
 
-// Patience returns 0 if w may begin. Otherwise it must first wait until it fits in the Allowance, and is
+// Patience returns 0 if w may begin. Otherwise it must first wait until it fits in the allowance, and is
 // refused if that takes longer. A larger body waits longer, since it costs more to send it again.
 func (g *Gate) Patience(now time.Time, w *Write) time.Duration {
 	if !g.pace.dominates(now, &g.room.Ledger, w.Client) {
@@ -106,16 +105,13 @@ func (g *Gate) Patience(now time.Time, w *Write) time.Duration {
 	return min(queueTime*time.Duration(w.bytes/leastCharge)+g.queue.grace(), placeWait+g.queue.slack)
 }
 
-// Begin starts the clock on w. paced says that it has a part of the Allowance.
-func (g *Gate) Begin(now time.Time, w *Write, paced bool) {
-	w.began, w.paced = now, paced
-	if paced {
+// Begin starts the clock on w.
+func (g *Gate) Begin(now time.Time, w *Write) {
+	w.began = now
+	if w.endTurn != nil {
 		g.pace.add(w.bytes)
 	}
 }
-
-// Allowance returns how many bytes the clients that dominate may have under way together.
-func (g *Gate) Allowance() int64 { return g.pace.allowed() }
 
 // Held returns how many writes are in progress, and the bytes that are charged for them and for recent refusals.
 func (g *Gate) Held() (writes int, bytes int64) { return g.writes, g.room.Total() }
@@ -129,7 +125,7 @@ func (g *Gate) Release(now time.Time, w *Write, landed bool) {
 	if landed {
 		g.queue.current.finished.add(now.Sub(w.began))
 	}
-	if w.paced {
+	if w.endTurn != nil {
 		g.pace.add(-w.bytes)
 	} else if landed {
 		g.pace.others.add(now.Sub(w.began))
