@@ -135,6 +135,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [What a Kafka producer could still double](r3-1-kafka-repeats.md): the same faults against Kafka itself, streams kept for ever, and an epoch that wraps.
 - [One state machine for the write path](r3-2-one-machine.md): answers that wait for the next swap, one state of the store, and one meaning of unfit.
 - [One account of work in progress](r3-2-account.md): who gives way, pacing a client that slows others, and what depots get beside twenty bad neighbours.
+- [Floods and recovery](r3-2-overload.md): checkpoints that yield, one rule for a lack of CPU, and admission in the simulator.
 - [Uploads](r3-2-uploads.md): large writes in packs of their own, a budget that needs no delivery, and every rule removed in turn.
 - [Slow nodes, hung swaps, lost packets and a lack of CPU](r3-2-slow-and-hung.md): comparing round trips, a trial swap as evidence, and TCP's timers.
 - [Packs on two of three stores](r3-3-pack-stores.md): when the third is asked, how a store is known, and one state for empty, old and replaced stores.
