@@ -27,6 +27,9 @@ type Compactor struct {
 	// Reserve, if set, is asked before large input is decoded.
 	Reserve Reserve
 
+	// Yield is called between small pieces of the work, and may let other work run first.
+	Yield func()
+
 	// LastField is the greatest field id that the table had ever given out, as of the schema. A stored
 	// column up to it that the schema lacks was dropped. It starts as the greatest id in the schema.
 	LastField table.FieldID
@@ -74,7 +77,7 @@ var errSchemaTooOld = errors.New("a file to be compacted has columns that are ne
 // NewCompactor starts a data file with the columns of s. A row group is full once its rows
 // take groupBytes in memory; zero means the default. The number of rows to come is a hint, and may be zero.
 func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Compactor {
-	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, pool: &smallSpaces, groupBytes: groupBytes, expected: rows}
+	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, pool: &smallSpaces, groupBytes: groupBytes, expected: rows, Yield: func() {}}
 	if rows*int64(len(m.out.schema)) >= largeFile {
 		m.pool = &largeSpaces
 	}
@@ -133,6 +136,7 @@ func (m *Compactor) fit(rows int) error {
 // AddFile adds the rows of one write.
 func (m *Compactor) AddFile(version uint64, file []byte) error {
 	return eachBlock(file, m.out.schema, func(d *decoder, from *block) error {
+		m.Yield()
 		m.incoming = append(m.incoming[:0], m.versions())
 		next := 0
 		for i := range from.columns {
@@ -271,7 +275,9 @@ func (m *Compactor) flush() error {
 			narrow.Schema, narrow.Columns = append(narrow.Schema, column), append(narrow.Columns, *v)
 		}
 	}
+	m.encoder.yield = m.Yield
 	g, err := m.out.encodeGroup(&m.encoder, &narrow)
+	m.encoder.yield = nil // The encoder goes back to a pool.
 	if err != nil {
 		return err
 	}

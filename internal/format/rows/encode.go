@@ -102,6 +102,7 @@ type groupEncoder struct {
 	set    keySet
 	keys   []uint64
 	last   usedWriter
+	yield  func() // if set, is called before each page
 }
 
 // usedWriter is a writer that has finished a file, and what it was made for.
@@ -171,6 +172,9 @@ func (e *groupEncoder) encode(b *Batch, repetitive ...int) ([]byte, *format.File
 	defer func() { clear(e.values[:cap(e.values)]) }() // they point into b
 	for c, column := range writer.ColumnWriters() {
 		for lo := 0; lo < b.Rows; lo += pageRows {
+			if e.yield != nil {
+				e.yield()
+			}
 			n := min(pageRows, b.Rows-lo)
 			e.values = slices.Grow(e.values[:0], n)[:n]
 			b.Columns[c].toValues(e.values, lo, b.Schema[c].Required)

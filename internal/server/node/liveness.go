@@ -36,7 +36,14 @@ func newLiveness(n *Node) *liveness {
 }
 
 func (l *liveness) run() {
-	tickWithoutWaiting(l.node.ctx, l.node.writes.Tick, func(t member.Tick) { l.step(t) })
+	n := l.node
+	report := func() member.Tick {
+		tick := n.writes.Tick()
+		r := n.writes.Report()
+		n.account.Observe(r.Early, r.Throttled)
+		return tick
+	}
+	tickWithoutWaiting(n.ctx, report, func(t member.Tick) { l.step(t) })
 }
 
 // tickWithoutWaiting gives step each report, or the last one again while the next is late.

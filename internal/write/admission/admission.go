@@ -78,9 +78,9 @@ func (a *Account) Screen(c limit.Client) error {
 	now, unread := time.Now(), a.unread()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	before := a.gate.Allowance()
+	before := a.gate.pace.allowed()
 	err := a.gate.Screen(now, unread, c)
-	if after := a.gate.Allowance(); after != before {
+	if after := a.gate.pace.allowed(); after != before {
 		a.paced.SetSize(after, 0)
 	}
 	return err
@@ -104,7 +104,7 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 		now = time.Now()
 		a.mu.Lock()
 	}
-	a.gate.Begin(now, w, w.endTurn != nil)
+	a.gate.Begin(now, w)
 	return err
 }
 
@@ -122,18 +122,19 @@ func (a *Account) Release(w *Write, landed bool) {
 	a.gate.Release(now, w, landed)
 }
 
-// Throttled is that of Gate.
-func (a *Account) Throttled() {
+// Observe is that of Gate.
+func (a *Account) Observe(early int, throttled bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.gate.Throttled(time.Now())
+	a.gate.Observe(early, throttled)
 }
 
 // InProgress returns how many writes have been admitted and not yet released.
 func (a *Account) InProgress() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.gate.writes
+	writes, _ := a.gate.Held()
+	return writes
 }
 
 // Parse waits until a body of size bytes, with up to this many values, may be decoded. Its cost goes by

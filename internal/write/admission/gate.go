@@ -13,11 +13,9 @@ const (
 	maxBytes    = 64 << 20
 	leastCharge = 4 << 10
 
-	// A refusal costs a third of a write, and a flood can take all the CPU. So a node that is short of it
-	// takes lopsided writes for each that it refuses, and lets the queue hold the clients back. Once requests
-	// wait longWait to be read, and their clients are near to giving up, it refuses lopsided for each that it takes.
+	// A refusal costs a third of a write, and a flood can take all the CPU. So a node that is short of it lets
+	// the queue hold the clients back, and refuses only once they wait so long that they are near to giving up.
 	longWait = 3 * time.Second
-	lopsided = 7
 )
 
 // These are made once, so that a refusal costs little.
@@ -34,12 +32,10 @@ var (
 type Gate struct {
 	room   limit.Room
 	writes int
+	early  int
 	queue  queue
 	pace   pace
 
-	unread  standing
-	taken   int // since a write was last refused for want of CPU
-	refused int // for want of CPU, since a write was last taken
 	// A refused write is charged for queueTime, as if it had been queued. Otherwise a flood that is
 	// being refused would soon hold less than its neighbours.
 	refusals []refusal
@@ -55,8 +51,7 @@ type Write struct {
 	limit.Hold
 	bytes   int64
 	began   time.Time
-	paced   bool
-	endTurn func()
+	endTurn func() // set if it is paced
 }
 
 // NewGate takes how much longer than usual writes are meant to take.
@@ -70,15 +65,13 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 		g.pace.advance(now, unread)
 	}
 	g.pace.notice(now, c)
-	behind := g.queue.offer(now, g.writes)
-	noCPU := g.unread.lasted(now, unread > burstTime/4) >= stallTime && g.writes >= minQueue/4 &&
-		(g.taken >= lopsided || g.refused < lopsided && unread >= longWait)
+	behind := g.queue.offer(now, g.writes-g.early)
+	noCPU := unread >= longWait && g.writes >= minQueue/4
 	for len(g.refusals) > 0 && (now.Sub(g.refusals[0].at) > queueTime || len(g.refusals) >= maxBytes/leastCharge) {
 		g.room.Add(g.refusals[0].Client, -leastCharge)
 		g.refusals = g.refusals[1:]
 	}
 	if !behind && !noCPU || !g.room.Large(c, leastCharge) {
-		g.refused, g.taken = 0, g.taken+1
 		return nil
 	}
 	c.Table = strings.Clone(c.Table) // which may be part of a long request
@@ -87,7 +80,6 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 	if behind {
 		return errBehind
 	}
-	g.refused, g.taken = g.refused+1, 0
 	return errNoCPU
 }
 
@@ -104,7 +96,7 @@ func (g *Gate) Admit(w *Write, bytes int64) error {
 	return nil
 }
 
-// Patience returns 0 if w may begin. Otherwise it must first wait until it fits in the Allowance, and is
+// Patience returns 0 if w may begin. Otherwise it must first wait until it fits in the allowance, and is
 // refused if that takes longer. A larger body waits longer, since it costs more to send it again.
 func (g *Gate) Patience(now time.Time, w *Write) time.Duration {
 	if !g.pace.dominates(now, &g.room.Ledger, w.Client) {
@@ -113,26 +105,27 @@ func (g *Gate) Patience(now time.Time, w *Write) time.Duration {
 	return min(queueTime*time.Duration(w.bytes/leastCharge)+g.queue.grace(), placeWait+g.queue.slack)
 }
 
-// Begin starts the clock on w. paced says that it has a part of the Allowance.
-func (g *Gate) Begin(now time.Time, w *Write, paced bool) {
-	w.began, w.paced = now, paced
-	if paced {
+// Begin starts the clock on w.
+func (g *Gate) Begin(now time.Time, w *Write) {
+	w.began = now
+	if w.endTurn != nil {
 		g.pace.add(w.bytes)
 	}
 }
 
-// Allowance returns how many bytes the clients that dominate may have under way together.
-func (g *Gate) Allowance() int64 { return g.pace.allowed() }
+// Held returns how many writes are in progress, and the bytes that are charged for them and for recent refusals.
+func (g *Gate) Held() (writes int, bytes int64) { return g.writes, g.room.Total() }
 
-// Throttled says that the store has just asked for fewer requests.
-func (g *Gate) Throttled(now time.Time) { g.queue.throttled = now }
+// Observe takes the write path's report. The early writes wait for an earlier one of their stream. If they
+// counted as a queue, that very write would be refused. While the store throttles, waits are surely those of overload.
+func (g *Gate) Observe(early int, throttled bool) { g.early, g.queue.throttled = early, throttled }
 
 // Release ends a write that was admitted.
 func (g *Gate) Release(now time.Time, w *Write, landed bool) {
 	if landed {
 		g.queue.current.finished.add(now.Sub(w.began))
 	}
-	if w.paced {
+	if w.endTurn != nil {
 		g.pace.add(-w.bytes)
 	} else if landed {
 		g.pace.others.add(now.Sub(w.began))
