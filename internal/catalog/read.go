@@ -168,9 +168,16 @@ func (c *Client) roots(ctx context.Context, which *pb.RequestOp) ([]table.Snapsh
 // RootsAfter returns a page of the tables whose ids are above after, each with its id and its
 // root alone, in order of id. An empty page is the last.
 func (c *Client) RootsAfter(ctx context.Context, after table.ID) ([]table.Snapshot, error) {
-	page := getRange(rootKey(after+1), endOf(rootPrefix))
-	page.GetRequestRange().Limit = pageRoots
-	return c.roots(ctx, page)
+	// etcd counts every key of a range, whatever the limit, and applies no swap meanwhile. Ids have few
+	// gaps, so the open range is needed only at the end, and reading all pages takes linear time.
+	for _, end := range []string{rootKey(after + 1 + pageRoots), endOf(rootPrefix)} {
+		some := getRange(rootKey(after+1), end)
+		some.GetRequestRange().Limit = pageRoots
+		if page, err := c.roots(ctx, some); err != nil || len(page) > 0 {
+			return page, err
+		}
+	}
+	return nil, nil
 }
 
 // Names returns the canonical name of every table, in order.

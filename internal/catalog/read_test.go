@@ -134,3 +134,15 @@ func TestNewsIsGaplessOrSaysThatItIsNot(t *testing.T) {
 		must(t, c.Trim(ctx, 4, head-archived))
 	}
 }
+
+func TestPagesOfRootsGoOnPastAGapInTheIDs(t *testing.T) {
+	ctx, c := t.Context(), open(t)
+	for i := range 70 {
+		must(t, c.Forget(ctx, create(t, c, fmt.Sprint("t", i))))
+	}
+	last := create(t, c, "last")
+	page, err := c.RootsAfter(ctx, 0)
+	if must(t, err); len(page) != 1 || page[0].ID != last {
+		t.Errorf("the first page is %+v", page)
+	}
+}
