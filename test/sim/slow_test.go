@@ -38,6 +38,19 @@ func TestASlowNodeLosesItsRoles(t *testing.T) {
 	}
 }
 
+// Nodes that were started together are neighbours in the ring, and may well be in one zone.
+func TestManySlowNodesLoseTheirRoles(t *testing.T) {
+	for _, c := range []struct{ nodes, slow int }{{3, 2}, {7, 3}, {9, 6}, {48, 16}, {24, 12}} {
+		for _, fault := range []string{"100ms", "100ms catalog"} {
+			t.Run(fmt.Sprint(c.slow, " of ", c.nodes, " ", fault), func(t *testing.T) {
+				runSeeds(t, cloud+fmt.Sprintf("nodes %d; load 200; wait 3s; let victims n1..n%d; move victims %s; ", c.nodes, c.slow, fault)+
+					"wait 5s; expect victims relieved; reset; wait 30s; expect victims slow; expect all,-victims quick; "+
+					"expect all,-victims stall <= 100ms; expect slow-nodes = 0; expect evictions = 0")
+			})
+		}
+	}
+}
+
 func TestNoNodeIsSlowUnlessItIsAlone(t *testing.T) {
 	for name, script := range map[string]string{
 		"a slow catalog":       "nodes 5; load 200; wait 3s; slow catalog 300ms",

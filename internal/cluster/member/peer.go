@@ -36,8 +36,7 @@ type peer struct {
 	accused    time.Duration       // when another's indirect probe last asked about it
 	unheard    []table.Incarnation // its testimony, as of heard
 
-	pace   Pace // as it said at paceAt
-	paceAt time.Duration
+	pace Pace // as it last said
 
 	trouble trouble
 	record  seenRecord

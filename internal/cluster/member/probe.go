@@ -134,7 +134,7 @@ func (m *Machine) onProbe(address string, probe Probe) {
 	}
 	p := m.byAddr[address]
 	if p != nil {
-		p.pace, p.paceAt = probe.Pace, m.now
+		p.pace = probe.Pace.bounded()
 	}
 	if !probe.Pong {
 		m.answer(address, probe)

@@ -14,6 +14,9 @@ const (
 	slowMargin = 20 * time.Millisecond
 	// A node is slow once its round trips have been so for slowAfter without a break, and for slowFor after that.
 	slowAfter, slowFor = 2 * time.Second, 10 * time.Second
+	// Its neighbours may share its trouble, so a node compares itself with so many peers from all round
+	// the ring. It pings them only while its own round trips are long enough to matter.
+	sampledPeers = 6
 )
 
 // Pace is how quickly a node gets things done. A round trip is 0 if there has been none lately.
@@ -25,9 +28,16 @@ type Pace struct {
 	Lag time.Duration
 }
 
+// bounded keeps a faulty peer's figures from overflowing a sum, or from putting off a verdict on it for ever.
+func (p Pace) bounded() Pace {
+	within := func(d, limit time.Duration) time.Duration { return min(max(d, 0), limit) }
+	return Pace{within(p.Peer, time.Minute), within(p.Catalog, time.Minute), p.Wrote, within(p.Lag, longGap)}
+}
+
 // slowness is what a node has concluded about its own Pace.
 type slowness struct {
-	since time.Duration // when it fell behind most of its peers, or never
+	long  time.Duration // since when a round trip has been above slowMargin, or never
+	since time.Duration // when it fell behind its peers, or never
 	until time.Duration
 }
 
@@ -48,9 +58,25 @@ func (m *Machine) measure(late time.Duration) {
 	}
 }
 
+// sample yields the peers with which this node compares itself.
+func (m *Machine) sample(yield func(*peer) bool) {
+	n := min(sampledPeers, len(m.peers))
+	for i := range n {
+		if !yield(m.peers[i*len(m.peers)/n]) {
+			return
+		}
+	}
+}
+
 func (m *Machine) judgePace() {
-	behind := m.slowerThanMost(m.pace.Peer, func(theirs Pace) time.Duration { return theirs.Peer }) ||
-		m.slowerThanMost(m.pace.Catalog, func(theirs Pace) time.Duration {
+	m.mark(&m.slow.long, max(m.pace.Peer, m.pace.Catalog) > slowMargin)
+	if m.age(m.slow.long) >= freshFor {
+		for p := range m.sample {
+			p.watchUntil = m.now + slowFor
+		}
+	}
+	behind := m.slowerThanPeers(m.pace.Peer, func(theirs Pace) time.Duration { return theirs.Peer }) ||
+		m.slowerThanPeers(m.pace.Catalog, func(theirs Pace) time.Duration {
 			// A write that is slower than a read makes no node slow, since the catalog's disks may be
 			// slow for all. Nor does it show that a slow node has recovered.
 			if m.pace.Wrote && !theirs.Wrote && !m.isSlow() {
@@ -64,24 +90,25 @@ func (m *Machine) judgePace() {
 	}
 }
 
-// slowerThanMost compares one of this node's round trips with the same one of each peer that has reported it.
-func (m *Machine) slowerThanMost(own time.Duration, of func(Pace) time.Duration) bool {
+// slowerThanPeers compares one of this node's round trips with the same one of each peer in its sample. It is
+// enough that a third of them are clearly quicker, since they can carry the roles: they may be one zone of three.
+func (m *Machine) slowerThanPeers(own time.Duration, of func(Pace) time.Duration) bool {
 	// Waiting for a CPU does not count. It may come with the role, and would then follow it from node to node.
 	own -= slowestFactor*m.pace.Lag + starvation(m.pace.Lag)
 	if m.isSlow() {
 		own += slowMargin / 2 // A node near the limit must not cross it again and again.
 	}
-	votes := 0
-	for _, p := range m.peers {
+	quicker, others := 0, 0
+	for p := range m.sample {
 		switch theirs := of(p.pace); {
-		case theirs == 0 || m.now-p.paceAt > freshFor:
+		case theirs == 0 || !m.hears(p):
 		case own > 2*theirs+slowMargin:
-			votes++
+			quicker++
 		default:
-			votes--
+			others++
 		}
 	}
-	return votes > 0
+	return quicker > 0 && 2*quicker >= others
 }
 
 // starvation is the extra time that a node needs for an exchange, if it has this lag. The ticks of
