@@ -165,7 +165,7 @@ func (s *Service) call(request commit.Effect) commit.Event {
 		began := time.Now()
 		refusal, head, err := s.config.Catalog.Swap(s.ctx, e.Swap)
 		s.metrics.swapped(e.Swap, refusal, err, began)
-		return commit.Swapped{Group: e.Group, Refusal: refusal, Head: head, Unknown: err != nil}
+		return commit.Swapped{Swap: e.Swap, Refusal: refusal, Head: head, Unknown: err != nil}
 	case commit.TrialSwap:
 		return commit.TrialDone{Failed: s.config.Catalog.TrialSwap(s.ctx) != nil}
 	case commit.Load:

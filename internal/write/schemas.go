@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -48,7 +49,7 @@ type Schemas struct {
 	misses  int
 	readAll time.Time
 	// forgotten counts the calls of Forget. What was read before one of them is not cached.
-	forgotten uint64
+	forgotten atomic.Uint64
 }
 
 type knownTable struct {
@@ -100,19 +101,13 @@ func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.ID,
 func (c *Schemas) Forget(name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.forgotten++
+	c.forgotten.Add(1)
 	c.remove(name)
 }
 
 func (c *Schemas) remove(name string) {
 	c.columns -= len(c.known[name].schema)
 	delete(c.known, name)
-}
-
-func (c *Schemas) timesForgotten() uint64 {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.forgotten
 }
 
 func (c *Schemas) get(ctx context.Context, name string) (knownTable, error) {
@@ -139,7 +134,7 @@ func (c *Schemas) refresh(ctx context.Context, name string) (knownTable, error) 
 }
 
 func (c *Schemas) read(name string) (knownTable, error) {
-	forgotten := c.timesForgotten()
+	forgotten := c.forgotten.Load()
 	snap, err := c.catalog.Read(c.ctx, name, catalog.NoTail)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -156,7 +151,7 @@ func (c *Schemas) read(name string) (knownTable, error) {
 		c.misses, c.readAll = 0, time.Now()
 		go c.addAll()
 	}
-	if c.forgotten == forgotten {
+	if c.forgotten.Load() == forgotten {
 		c.add(&snap)
 	}
 	return knownOf(&snap), nil
@@ -165,14 +160,14 @@ func (c *Schemas) read(name string) (knownTable, error) {
 // addAll reads no more than it can keep. Any other table is read when it is first written to.
 func (c *Schemas) addAll() {
 	for after, full := table.ID(0), false; !full; {
-		forgotten := c.timesForgotten()
+		forgotten := c.forgotten.Load()
 		page, err := c.catalog.RootsAfter(c.ctx, after)
 		if err != nil || len(page) == 0 {
 			return
 		}
 		c.mu.Lock()
 		for i := range page {
-			if page[i].Root.Dropped == 0 && c.forgotten == forgotten {
+			if page[i].Root.Dropped == 0 && c.forgotten.Load() == forgotten {
 				c.add(&page[i])
 			}
 		}

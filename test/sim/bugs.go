@@ -56,7 +56,7 @@ func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swa
 }
 
 func (b Bug) onTimeout(s *table.Swap) commit.Swapped {
-	return commit.Swapped{Group: s.Group, Unknown: b != HopefulTimeout}
+	return commit.Swapped{Swap: s, Unknown: b != HopefulTimeout}
 }
 
 func (b Bug) onAnswer(r commit.Result) commit.Result {

@@ -298,7 +298,7 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 	p, g := by.process, &c.groups[s.Group]
 	c.watch.onSwapSent(s)
 	fail := func() { by.step(c.Bug.onTimeout(s)) }
-	c.newest = c.call(p, callTimeout, p.host.losesSwaps(), fail, func(r *request) func() {
+	c.newest = c.call(p, callTimeout, p.host.losesSwaps() || p.host.fullSwapsHang, fail, func(r *request) func() {
 		r.writes = true
 		if r.answered {
 			c.counts[LateSwaps]++
@@ -314,7 +314,7 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.counts[Refusals]++
 			c.counts[Refusals+Counter(refusal)]++
 		}
-		reply := commit.Swapped{Group: s.Group, Refusal: refusal, Head: g.head}
+		reply := commit.Swapped{Swap: s, Refusal: refusal, Head: g.head}
 		return func() {
 			by.step(reply)
 			c.stage.happen(momentReply, p)

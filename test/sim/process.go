@@ -37,6 +37,7 @@ type faults struct {
 	drops                float64 // the chance that a packet to or from it is lost, and TCP sends it again
 	hung                 bool    // heartbeats reach the catalog, but commits' requests don't
 	swapsHang            bool    // likewise, but loads do
+	fullSwapsHang        bool    // likewise, but trial swaps do too
 }
 
 func (f faults) losesSwaps() bool { return f.noCatalog || f.hung || f.swapsHang }
@@ -68,8 +69,8 @@ type process struct {
 type incarnation struct {
 	process *process
 	Self    table.Incarnation
-	swaps   [table.Groups]bool     // the groups with a swap that has had no definite answer
-	acks    map[claim]incarnations // as delivered by the network
+	swaps   [table.Groups]*table.Swap // in each group, the one that has had no definite answer
+	acks    map[claim]incarnations    // as delivered by the network
 }
 
 type claim struct {
@@ -88,8 +89,8 @@ func (p *process) incarnation(self table.Incarnation) *incarnation {
 
 // step answers one of its calls.
 func (c *incarnation) step(event commit.Event) {
-	if e, ok := event.(commit.Swapped); ok && !e.Unknown {
-		c.swaps[e.Group] = false
+	if e, ok := event.(commit.Swapped); ok && !e.Unknown && e.Swap == c.swaps[e.Swap.Group] {
+		c.swaps[e.Swap.Group] = nil
 	}
 	c.process.step(machine.Returned{Session: c.Self, Event: event})
 }
@@ -287,7 +288,7 @@ func (p *process) call(c *incarnation, request commit.Effect) {
 	case commit.Load:
 		p.catalog.load(c, e)
 	case commit.Swap:
-		c.swaps[e.Group] = true
+		c.swaps[e.Group] = e.Swap
 		p.catalog.swap(c, e.Swap)
 	case commit.TrialSwap:
 		p.catalog.trialSwap(c)

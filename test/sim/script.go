@@ -256,9 +256,11 @@ func (a *words) disturb(verb string) {
 	case "resume":
 		a.each((*process).resume)
 	case "hang":
-		hosts, onlySwaps := a.hosts(), a.accept("swaps")
+		hosts, onlyFull, onlySwaps := a.hosts(), a.accept("full"), a.accept("swaps")
 		for _, h := range hosts {
-			if h.process != nil {
+			if onlyFull {
+				h.fullSwapsHang = true
+			} else if h.process != nil {
 				h.hung, h.swapsHang = h.hung || !onlySwaps, true
 			}
 		}

@@ -27,6 +27,8 @@ func TestStalls(t *testing.T) {
 		{"holder cut from one peer", "cut victim n30", "1s"},
 		{"holder cut from the catalog", "cut victim catalog", "1s"},
 		{"holder's swaps hang", "hang victim swaps", "1s"},
+		{"holder's swaps hang, but not its trials", "hang victim full swaps", "1s"},
+		{"one swap is lost", "until swap; hold swap", "1s"},
 		{"holder's swaps and loads hang", "hang victim", "1s"},
 		{"holder loses a tenth of its packets", "drop victim 10%", "1s"},
 		{"uploader loses a tenth of its packets", "let victim uploader; drop victim 10%", "1s"},

@@ -70,7 +70,7 @@ type watch struct {
 
 func (w *watch) checkHolders(c *incarnation, id table.Group) {
 	g := &w.catalog.groups[id]
-	held := (c.swaps[id] || !c.turn(id).Held.IsZero()) && w.catalog.alive(c.Self)
+	held := (c.swaps[id] != nil || !c.turn(id).Held.IsZero()) && w.catalog.alive(c.Self)
 	g.holders = slices.DeleteFunc(g.holders, func(h *incarnation) bool { return h == c || !w.catalog.alive(h.Self) })
 	if held {
 		if g.holders = append(g.holders, c); len(g.holders) > 1 {
@@ -485,6 +485,8 @@ func describe(v any) string {
 			text += fmt.Sprintf(" %d %+v", version.Table, record)
 		}
 		return text
+	case commit.Swapped:
+		return fmt.Sprintf("Swapped %+v of group %d: unknown %v, %v, %+v", e.Swap.Head(), e.Swap.Group, e.Unknown, e.Refusal, e.Head)
 	case commit.Loaded:
 		text := fmt.Sprintf("Loaded %+v: failed %v, %+v, too long %v", e.Load, e.Failed, e.Head, e.TooLong)
 		for _, s := range e.Tables {

@@ -16,8 +16,8 @@ type (
 		Watched []table.Incarnation // peers that owe an answer for which no write waits yet
 		// CatalogWait is for how long this node's oldest swap or load has gone unanswered.
 		CatalogWait time.Duration
-		// TrialWait is the same for its trial swap alone, which is as small as a heartbeat.
-		TrialWait time.Duration
+		// HungFor is the same for its trial swap, or for how long a late swap has held up other writes.
+		HungFor time.Duration
 		// Late is for how long the report has been due. The rest is from an older one if it has not come.
 		Late time.Duration
 	}
@@ -119,7 +119,7 @@ type Probe struct {
 	// answer is no.
 	Unheard []table.Incarnation
 	Stuck   bool // the sender cannot commit
-	// CatalogSilence is for how long the sender's heartbeats, or its trial swaps, have gone unanswered.
+	// CatalogSilence is for how long the sender's heartbeats, or swaps that seem hung, have gone unanswered.
 	CatalogSilence time.Duration
 	Pace           Pace // the sender's
 }

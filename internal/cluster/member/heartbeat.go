@@ -49,10 +49,10 @@ func (m *Machine) stuck() bool {
 // that has lost the catalog still answers every write within 5 s.
 func (m *Machine) ownStarvation() time.Duration { return min(2*starvation(m.pace.Lag), freshFor) }
 
-// catalogSilence is for how long a small request has gone unanswered. A swap or a load would not do,
-// since it may be slow only because it is large.
+// catalogSilence is for how long a request has gone unanswered that a working catalog answers at once.
+// A load would not do, since it may be slow only because it is large.
 func (m *Machine) catalogSilence() time.Duration {
-	return max(m.age(m.catalog.unanswered), m.tick.TrialWait)
+	return max(m.age(m.catalog.unanswered), m.tick.HungFor)
 }
 
 func (m *Machine) catalogIsWell() bool {

@@ -31,7 +31,7 @@ func (m *Machine) onFenced() {
 	if m.now-j.fenced > forgiveAfter {
 		j.probation = 0
 	}
-	hung := m.tick.CatalogWait >= StuckAfter || m.tick.TrialWait-m.age(m.catalog.unanswered) > slowHeartbeat
+	hung := m.tick.CatalogWait >= StuckAfter || m.tick.HungFor-m.age(m.catalog.unanswered) > slowHeartbeat
 	switch {
 	case hung && m.age(m.catalog.flowing) >= stuckAfter:
 		j.probation = maxProbation

@@ -64,8 +64,13 @@ func TestStuckPeers(t *testing.T) {
 		},
 		"judge-whose-swaps-hang": func(r *rig) {
 			r.await(2)
-			r.tick.TrialWait, r.nodes[2].lost = 500*ms, r.now
+			r.tick.HungFor, r.nodes[2].lost = 500*ms, r.now
 			r.proposesNothing(2 * sec)
+		},
+		"absurd-lag": func(r *rig) {
+			r.await(2)
+			r.nodes[2].pong.Pace.Lag, r.nodes[2].pong.Stuck = time.Hour, true
+			r.evicts(2, CannotCommit, 4*sec)
 		},
 		"starved-peer": func(r *rig) {
 			r.await(2)
@@ -170,6 +175,11 @@ func TestSilentPeers(t *testing.T) {
 		r.testify(2, 3, 4)
 	}
 	rules{
+		"absurd-lag": func(r *rig) {
+			r.await(2)
+			r.nodes[2].pong.Pace.Lag, r.nodes[2].pong.Stuck = time.Hour, true
+			r.evicts(2, CannotCommit, 4*sec)
+		},
 		"starved-peer": func(r *rig) {
 			r.nodes[2].pong.Pace.Lag = 200 * ms
 			r.run(sec)
@@ -371,12 +381,12 @@ func TestJoining(t *testing.T) {
 			r.expect(first >= firstProbation && second >= 2*firstProbation && rejoin(r) < 2*firstProbation, "it doubles, and is forgiven")
 		},
 		"hung": func(r *rig) {
-			r.tick.TrialWait = 600 * ms
+			r.tick.HungFor = 600 * ms
 			r.run(100 * ms)
 			r.expect(rejoin(r) >= maxProbation, "it serves the longest probation")
 		},
 		"hung-nodes-take-turns": func(r *rig) {
-			r.tick.TrialWait = 600 * ms
+			r.tick.HungFor = 600 * ms
 			r.run(100 * ms)
 			r.evict(verdicts{1: LostCatalog}, "n2")
 			r.catalog = 500 * ms
@@ -447,6 +457,11 @@ func TestSlowness(t *testing.T) {
 		"short-of-cpu": func(r *rig) {
 			r.tick.Late = 60 * ms
 			move(r, 100*ms)
+			r.run(5 * sec)
+			r.expect(!r.status.Slow, "it is not slow")
+		},
+		"absurd-round-trips": func(r *rig) {
+			r.nodes[2].pong.Pace.Peer, r.nodes[3].pong.Pace.Peer = -time.Hour, 1<<62
 			r.run(5 * sec)
 			r.expect(!r.status.Slow, "it is not slow")
 		},

@@ -139,7 +139,7 @@ func (m *Machine) convictions() verdicts {
 	return gone
 }
 
-// lostCatalog is the quick verdict on a peer that writes wait for. Its heartbeat or trial swap must still
+// lostCatalog is the quick verdict on a peer that writes wait for. Its heartbeat or swap must still
 // have been unanswered well after a later heartbeat of ours came back, which a blip of the catalog cannot cause.
 // A lack of CPU can, so a starved peer is left to cannotCommit.
 func (m *Machine) lostCatalog(p *peer) bool {

@@ -59,7 +59,7 @@ func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 		pass(writer, holder, pass(holder, writer, claim))
 		snapshot := table.Snapshot{Head: old.Head(), Root: scansRoot, Tail: []table.Record{old}}
 		effectOf[Swap](t, holder.Step(now, loadedWith(load, table.GroupHead{Sequence: 1}, snapshot)))
-		pass(holder, writer, holder.Step(now, Swapped{}))
+		pass(holder, writer, holder.Step(now, Swapped{Swap: flying(holder)}))
 
 		if got := writer.Backlogged(scans); got != want {
 			t.Errorf("with a tail of %d, backlogged is %v", tail+1, got)

@@ -152,14 +152,6 @@ func (c *copies) nextStamp() uint64 {
 	return c.stamp
 }
 
-// loadWait returns for how long loads have gone unanswered.
-func (c *copies) loadWait() time.Duration {
-	if c.loadsAsked == 0 {
-		return 0
-	}
-	return c.since(c.loadsAsked)
-}
-
 func (c *copies) onLoaded(e *Loaded) {
 	if !e.Load.Whole {
 		c.onLoadEnded(e.Failed)
@@ -193,7 +185,7 @@ func (c *copies) onLoaded(e *Loaded) {
 func (c *copies) onLoadEnded(failed bool) {
 	c.loads--
 	switch {
-	case failed && c.loadWait() >= member.StuckAfter:
+	case failed && c.age(c.loadsAsked) >= member.StuckAfter:
 	case c.loads > 0:
 		c.loadsAsked = c.now
 	default:

@@ -192,7 +192,8 @@ func TestAWriteThatGotPastItsLookupIsNoLongerCalledBlocked(t *testing.T) {
 	r.store(scans, archivedRoot(1))
 	e := r.write(scans, ofPeer)
 	r.forward(e)
-	r.do(LookedUp{Lookup: effectOf[Lookup](t, r.log)}, Swapped{Refusal: table.ViewMoved})
+	r.do(LookedUp{Lookup: effectOf[Lookup](t, r.log)})
+	r.do(Swapped{Swap: flying(r.Machine), Refusal: table.ViewMoved})
 	r.forward(e)
 	r.check(len(r.sent(Results)[0].Message.Results) == 0, "its origin will give up before a peer's failure is over")
 }

@@ -13,7 +13,7 @@ func TestAWriteIsDeniedOnlyByAnEpochThatWasReadWithTheCopy(t *testing.T) {
 	m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1}})
 	load := effectOf[Load](t, m.Step(Now{}, Submit{[]Entry{sampleEntry(table.Attempt{Origin: 1, Serial: 1})}}))
 	first := effectOf[Swap](t, m.Step(Now{}, loadedWith(load, table.GroupHead{}, table.Snapshot{Root: scansRoot})))
-	m.Step(Now{}, Swapped{})
+	m.Step(Now{}, Swapped{Swap: flying(m)})
 
 	m.Step(Now{}, EpochSeen{Epoch: 1 + table.OpenEpochs})
 	repeat := sampleEntry(table.Attempt{Origin: 1, Serial: 2})

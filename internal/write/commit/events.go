@@ -60,9 +60,9 @@ type (
 		Landing table.Landing // its Version is 0 if there is none
 		Failed  bool
 	}
-	// Swapped answers Swap.
+	// Swapped answers Swap, which it repeats.
 	Swapped struct {
-		Group   table.Group
+		Swap    *table.Swap
 		Unknown bool
 		Refusal table.Refusal
 		Head    table.GroupHead // as a refused swap found it

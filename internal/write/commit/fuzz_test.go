@@ -95,7 +95,7 @@ func replyTo(effect Effect) Event {
 	case TrialSwap:
 		return TrialDone{}
 	case Swap:
-		return Swapped{Group: e.Group}
+		return Swapped{Swap: e.Swap}
 	}
 	return nil
 }

@@ -152,8 +152,8 @@ func (g *group) onFenced() {
 }
 
 func (g *group) tick() {
-	if g.flight != nil && g.flight.state == timedOut {
-		g.sendSwap()
+	if g.flight != nil {
+		g.chaseSwap(g.flight)
 	}
 	if g.catalogWait() >= member.TickInterval && g.membership == active {
 		g.turns.trial.begin()

@@ -32,8 +32,9 @@ type holder struct {
 type flight struct {
 	*table.Swap
 	versions []version
-	state    call
 	asked    time.Duration // when its first copy was sent
+	late     time.Duration // since when it has been late with entries waiting behind it, or 0
+	copies   int           // how many await an answer
 	stamp    uint64
 }
 
@@ -154,20 +155,32 @@ func (g *group) onLookedUp(e LookedUp) {
 }
 
 func (g *group) sendSwap() {
-	g.flight.state = inFlight
+	g.flight.copies++
 	g.emit(Swap{g.flight.Swap})
 }
 
-func (g *group) onSwapped(e Swapped) {
-	if g.membership == fenced {
-		return
+// chaseSwap sends a swap again if every copy has timed out. It also sends a second copy of one that holds
+// up other entries although a trial swap has overtaken it, since that is probably lost.
+// Only one copy can land, and the first answer counts.
+func (g *group) chaseSwap(f *flight) {
+	if f.late == 0 && g.since(f.asked) >= member.TickInterval && g.needsTurn() {
+		f.late = g.now
 	}
+	lost := g.age(f.late) > resendAfter-member.TickInterval/2 && g.turns.trial.passed > f.asked
+	if f.copies == 0 || f.copies == 1 && lost {
+		g.sendSwap()
+	}
+}
+
+func (g *group) onSwapped(e Swapped) {
 	f := g.flight
-	assert(f != nil && f.state == inFlight, "a swap is answered once")
+	if f == nil || f.Swap != e.Swap {
+		return // Another copy was answered first, or this node has been fenced.
+	}
 	if e.Unknown {
 		// Not finding the versions now would prove nothing, since the swap may yet arrive.
 		// It is sent again instead, and the turn kept, until some copy gets an answer.
-		f.state = timedOut
+		f.copies--
 		return
 	}
 	g.flight, g.copies.swapping = nil, false
@@ -251,7 +264,7 @@ func (g *group) reply(origin table.Incarnation, results []Result) {
 // catalogWait returns for how long the group's swap, or its loads, have gone unanswered.
 func (g *group) catalogWait() time.Duration {
 	if g.flight == nil {
-		return g.copies.loadWait()
+		return g.age(g.copies.loadsAsked)
 	}
-	return max(g.copies.loadWait(), g.since(g.flight.asked))
+	return max(g.age(g.copies.loadsAsked), g.since(g.flight.asked))
 }

@@ -22,7 +22,7 @@ func newAlone(t *testing.T, snapshots ...table.Snapshot) *alone {
 		if effects := a.Step(Now{}, loaded); s.Root.Manifest != "" {
 			a.Step(Now{}, NamesLoaded{Table: s.ID, Root: effectOf[LoadNames](t, effects).Root, Names: anyName{}})
 		} else {
-			a.Step(Now{}, Swapped{})
+			a.Step(Now{}, Swapped{Swap: flying(a.Machine)})
 		}
 	}
 	return a
@@ -85,7 +85,7 @@ func TestRepeatsBesideNewWritesCostTheCatalogNothing(t *testing.T) {
 	if sent := a.submit(a.repeatOfTheFirst(), a.repeatOfTheFirst(), a.entry(scans)); len(all[Swap](sent)) != 1 || len(sent) != 1 {
 		t.Errorf("got %v", sent)
 	}
-	if answered := a.Step(Now{}, Swapped{}); len(effectOf[Answer](t, answered).Results) != 3 || len(answered) != 1 {
+	if answered := a.Step(Now{}, Swapped{Swap: flying(a.Machine)}); len(effectOf[Answer](t, answered).Results) != 3 || len(answered) != 1 {
 		t.Errorf("got %v", answered)
 	}
 }
@@ -101,12 +101,12 @@ func TestRefusedRenamesCostOtherWritesAtMostEveryOtherSwap(t *testing.T) {
 	}
 	for i := range 2 * 17 {
 		a.submit(a.entry(scans))
-		reply, renames := Swapped{}, swap.Versions[0].Record.Kind == table.RenameTable
+		reply, renames := Swapped{Swap: swap.Swap}, swap.Versions[0].Record.Kind == table.RenameTable
 		if len(swap.Versions) != 1 || i > 1 && renames != (i%2 == 0) {
 			t.Fatalf("swap %d has %d versions, of which the first is a %s", i, len(swap.Versions), swap.Versions[0].Record.Kind)
 		}
 		if renames {
-			reply = Swapped{Refusal: table.NameTaken, Head: swap.Parent}
+			reply = Swapped{Swap: swap.Swap, Refusal: table.NameTaken, Head: swap.Parent}
 		}
 		swap = effectOf[Swap](t, a.Step(Now{}, reply))
 	}

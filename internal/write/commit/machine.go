@@ -30,7 +30,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/turn"
 )
 
-// resendAfter is how long a claim or a forward goes unanswered before it is sent again.
+// resendAfter is how long a claim, a forward or a late swap goes unanswered before it is sent again.
 const resendAfter = 500 * time.Millisecond
 
 // Mode is a way of taking turns.
@@ -92,6 +92,9 @@ func (e *env) alive(p table.Incarnation) bool {
 
 func (e *env) since(t time.Duration) time.Duration { return e.now - t }
 
+// age is since for a time that is 0 while there is nothing to count.
+func (e *env) age(t time.Duration) time.Duration { return e.since(cmp.Or(t, e.now)) }
+
 func (e *env) emit(effect Effect) { e.effects = append(e.effects, effect) }
 
 // Machine is one incarnation's commits, for all tables.
@@ -126,7 +129,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 			m.groups[e.Message.Group].receive(e.From, &e.Message)
 		}
 	case Swapped:
-		m.groups[e.Group].onSwapped(e)
+		m.groups[e.Swap.Group].onSwapped(e)
 	case TrialDone:
 		m.trial.onDone(e.Failed)
 		m.each((*group).advance)

@@ -35,10 +35,10 @@ func TestAHolderThatCannotLoadNamesStopsInTheEnd(t *testing.T) {
 		m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1}})
 		load := effectOf[Load](t, submit(table.Change{Kind: table.Checkpoint, Manifest: "m", Through: 1}))
 		m.Step(Now{}, loadedWith(load, table.GroupHead{Sequence: 1}, table.Snapshot{Head: old.Head(), Root: scansRoot, Tail: []table.Record{old}}))
-		m.Step(Now{}, Swapped{})
+		m.Step(Now{}, Swapped{Swap: flying(m)})
 
 		root := effectOf[LoadNames](t, submit(table.Change{Kind: table.Append})).Root
-		m.Step(Now{}, Swapped{})
+		m.Step(Now{}, Swapped{Swap: flying(m)})
 		m.Step(Now{}, NamesLoaded{Table: scans, Root: root})
 		if got := swaps(submit(table.Change{Kind: table.Append})); got != goesOn {
 			t.Errorf("with %d names that it could not load, swapping is %v", archived, got)

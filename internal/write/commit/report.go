@@ -17,11 +17,14 @@ type Health struct {
 
 // Health reports as of the last Step. A peer that has kept this node waiting for a tick is worth a ping.
 func (m *Machine) Health() Health {
-	h := Health{Tick: member.Tick{CatalogWait: m.trial.wait(), TrialWait: m.trial.wait()}}
+	h := Health{Tick: member.Tick{CatalogWait: m.age(m.trial.asked), HungFor: m.age(m.trial.asked)}}
 	m.each(func(g *group) {
 		h.OpenClaims += g.turns.Open()
 		h.Unanswered += g.outbox.open
 		h.CatalogWait = max(h.CatalogWait, g.catalogWait())
+		if g.flight != nil {
+			h.HungFor = max(h.HungFor, m.age(g.flight.late))
+		}
 		if m.Mode == Shared && g.turns.last() && !m.roles.fit(m.Self) {
 			h.Keeping++
 		}

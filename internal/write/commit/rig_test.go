@@ -146,9 +146,12 @@ func (r *rig) land() *table.Swap {
 	r.t.Helper()
 	s := effectOf[Swap](r.t, take[Swap](r)).Swap
 	r.catalog = s.Head()
-	r.do(Swapped{})
+	r.do(Swapped{Swap: s})
 	return s
 }
+
+// flying returns the swap in flight for scans.
+func flying(m *Machine) *table.Swap { return m.groups[scans.Group()].flight.Swap }
 
 // store puts a table with these records into the catalog.
 func (r *rig) store(id table.ID, root table.Root, tail ...table.Record) {

@@ -6,12 +6,12 @@ import "time"
 // waiting until it is evicted, and the waits for several such nodes add up. So a node claims only
 // if a swap of its own has just been answered, and sends a trial swap first if none has. Nodes that
 // wait in a line repeat the trial, so that all who hang are found out together and not in turn.
-// A holder whose swap is late sends one too, which tells a swap that hangs from one that is only large.
+// A holder whose swap is late sends one too, which tells a swap that is lost from a catalog that is slow.
 
 // provenFor is how long the answer to a swap entitles a node to claim.
 const provenFor = time.Second
 
-// call is the state of a request to the catalog that is sent until it gets an answer.
+// call is the state of a trial swap, which is sent until it gets an answer.
 type call uint8
 
 const (
@@ -27,7 +27,8 @@ const (
 type trial struct {
 	*env
 	state       call
-	asked       time.Duration // when the first copy was sent
+	asked       time.Duration // when the first copy was sent, or 0
+	passed      time.Duration // the same for the last trial that was answered
 	provenUntil time.Duration
 }
 
@@ -61,7 +62,7 @@ func (t *trial) onDone(failed bool) {
 		t.state = timedOut
 		return
 	}
-	t.state = notSent
+	t.state, t.passed, t.asked = notSent, t.asked, 0
 	t.prove()
 }
 
@@ -69,12 +70,4 @@ func (t *trial) tick() {
 	if t.state == timedOut {
 		t.send()
 	}
-}
-
-// wait returns for how long the trial has gone unanswered.
-func (t *trial) wait() time.Duration {
-	if t.state == notSent {
-		return 0
-	}
-	return t.since(t.asked)
 }

@@ -91,7 +91,7 @@ func TestTheLastSwapTravelsWithTheTurnUnlessItIsLarge(t *testing.T) {
 func TestASwapIsNotRepeatedInAViewThatHasMoved(t *testing.T) {
 	r := newHolder(t)
 	r.submit(r.write(scans))
-	r.do(Swapped{Refusal: table.ViewMoved, Head: r.catalog})
+	r.do(Swapped{Swap: flying(r.Machine), Refusal: table.ViewMoved, Head: r.catalog})
 	r.check(len(take[Swap](r)) == 1, "it can only be refused again")
 }
 
