@@ -182,3 +182,6 @@
 | A table that was erased before a node had loaded its archived names could never be judged there. In classic turns that node kept the group's turn meanwhile. | the simulator, once another rule had been deleted | An erased table needs no names. `TestATableThatIsErasedBeforeItsNamesAreLoadedHoldsUpNothing` |
 | A load that timed out, and that no waiting write needed again, kept its node looking stuck. It was evicted seconds after the fault had ended. | the simulator, seed 9376 with deletes | The clock stops unless the load is sent again. `TestALoadThatIsNotSentAgainIsNotTimed` |
 | A new holder that could not load a table went on announcing its predecessor's backlog for ever, so writes got 429 for a false reason. | the simulator, seed 497 with deletes and alterations | `TestAHolderDoesNotVouchForABacklogThatItCannotSee` |
+| A node compared its round trips only with its neighbours' in the ring, and needed most to be quicker. Nodes that were slow together kept their roles, or flapped. | an independent check, in the simulator | A sample from all round the ring, of which a third is enough. `TestManySlowNodesLoseTheirRoles` |
+| A peer that reported an absurd lag could never be evicted while writes waited for it, and absurd round trips made others call themselves slow. | an independent check, by reading | A peer's figures are bounded. `absurd-lag` and `absurd-round-trips` in `member`'s `rules_test.go` |
+| Reading all tables' schemas took etcd quadratic time, because it counts a whole range for each page. | by reading, after the benchmark with 10,000 tables | Each page asks for a range of 64 ids. See [the figures](r3-2-stalls.md#ten-thousand-tables). |

@@ -142,3 +142,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The CPU of checkpoints and compactions](r3-4-maintenance-cpu.md): pages written straight from vectors, equal row groups, less garbage, and huge pages that did not help.
 - [One connection layer](r3-4-connections.md): one bound for both doors, net/http's parser without its server, and floods of clients that give up.
 - [Planted bugs](r3-2-planted-bugs.md): which rules of the write path had no test, which were deleted, and how the patches are applied.
+- [Lost swaps, many slow nodes and ten thousand tables](r3-2-stalls.md): when a swap is sent twice, whom a node compares itself with, and a quadratic read.

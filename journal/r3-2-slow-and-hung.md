@@ -23,8 +23,8 @@ On three real nodes a holder that was 60 or 200 ms late, and an uploader 40 ms a
 
 A holder whose swap has waited a tick sends a trial swap, and reports that trial's wait as it does a heartbeat's. The quick verdict on a node without the catalog then applies: 805 ms in `TestStalls`, in place of 2,457.
 
-**Not done:** a holder whose swaps hang while its trials pass still costs 2.5 s, and one lost swap 2 s. We built a resend of any swap that a trial has overtaken, which gave 707 and 256 ms.
-But two scripts demand that a held swap stay unanswered for longer than that, and a third that late replies cause no refusal, so it was left out.
+A holder whose swaps hang while its trials pass still cost 2.5 s, and one lost swap 2 s. We built a resend of any swap that a trial has overtaken, which gave 707 and 256 ms.
+But two scripts demand that a held swap stay unanswered for longer than that, and a third that late replies cause no refusal, so it was left out at first. [It came later](r3-2-stalls.md).
 
 With twelve of 24 nodes hanging on a catalog 500 ms away, classic turns took over 15 s under many seeds. Each change of the view has the swap in flight refused, and there was one for each eviction and each return.
 Peers that hang together are now evicted together, and leave time for a swap between their joins. Of 60 seeds each, two such scripts failed under 16 and 8 before, and 1 and 0 after. **That one is not fixed.**

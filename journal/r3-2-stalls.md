@@ -1,0 +1,54 @@
+# Lost swaps, many slow nodes and ten thousand tables
+
+## A swap that is lost, or hangs while trial swaps pass
+
+**Problem.** The first cost its group 2 s, and the second 2.5 s. The target is 1 s.
+
+An [earlier attempt](r3-2-slow-and-hung.md#hung-swaps) sent a swap again as soon as a trial had overtaken it, and failed three scripts. None of them found a wrong answer.
+Two hold one swap back, one of them for 1.3 s, and expect a write that comes behind it to be waiting still 200 ms later. The third delays answers by up to 500 ms, and expects no second copy to be refused.
+
+| option | lost; hung | why, or why not |
+| --- | --- | --- |
+| Send it again once a trial has overtaken it | 256 ms; 707 ms | It repeats swaps whose answers are only late, and each of those costs a load of the tables. |
+| Evict the holder, and send nothing again | not built | One lost request would cost a node its membership for 8 s. |
+| Send it again in place of the trial | not built | A catalog that is slow for all would get every swap twice, and hung loads need the trial too. |
+| **Send it again once it is late, a trial has overtaken it, and writes have waited behind it for half a second** | 685 ms; 799 ms | Chosen. |
+
+The first answer to either copy counts. If that is the second copy's refusal, the tables are loaded again and the writes are found, as after a timeout.
+The holder reports how long writes have waited behind a late swap, as it does a trial's wait. So a swap that is merely large, and takes 0.7 s while other nodes' heartbeats are prompt, now gets its holder evicted too.
+
+In the simulator, with 1% of the catalog's answers lost, the p99 went from 2.1 s to 0.7–0.8 s. With three of six nodes hanging, the longest wait went from 8.2 s to 2.4 s.
+**A lost swap with no write behind it still waits 2 s,** because `21-a-closed-epoch-holds-up-no-write-behind-it` demands that it stay unanswered for 1.3 s.
+
+## Many slow nodes
+
+A node compared itself with the peers that it heard from, which at rest are its neighbours in the ring, and needed most of them to be quicker. With 16 neighbours of 48 nodes 100 ms from the catalog,
+the inner ones kept their roles and the outer ones flapped: the median wait was 184 ms. With two of three it was 174 ms. Both are now about 30 ms.
+
+A node whose round trips are long now pings six peers from all round the ring, and a third of them are enough. We first counted the neighbours as well, which failed with 12 of 24.
+One quicker peer is not enough, since a single node beside the catalog's leader would then get every role of a large cluster.
+
+Still open: a node that is 200 ms late for 1.8 s in every 2.5 s is never slow, and its group's p99 is 630 ms. Zones up to 15 ms apart make no node slow, so a far holder stays (median 83 ms).
+
+## Ten thousand tables
+
+After a few misses each node reads all schemas, in pages of 64. Each page asked for everything above an id, and etcd counts a whole range whatever the limit. A page now asks for 64 ids.
+
+`turntable bench --nodes 12 --cloud --warmup 0s --duration 10s`, in alternating runs on a busy machine:
+
+| | p99 in ms | p99 of the first second |
+| --- | --- | --- |
+| 10,000 tables, before | 120; 194 | 157; 252 |
+| 10,000 tables, after | 70; 78 | 87; 99 |
+| 400 tables | 66; 92 | 74; 91 |
+
+**Whether a kill stalls others for at most 250 ms is still not known.** We had no quiet machine. These are the longest stalls in ms, of two clusters side by side:
+
+| | load average | `e278847` | now |
+| --- | --- | --- | --- |
+| 400 tables, killed | 65–110 | 304, 370, 258, 502 | 354, 422, 413, 503 |
+| 400 tables, drained | 65–110 | 259, 210 | 197, 239 |
+| 400 tables, paused | 65–110 | 859 | 906 |
+| 10,000 tables, killed | 85–110 | 575, 623, 464, 654, 1,477 | 371, 919, 850, 550, 376 |
+
+The first row may show the loss of the successor's prefetch, which once [saved about 40 ms](r2-4-dedup-index.md#a-warm-successor).
