@@ -185,3 +185,4 @@
 | A node compared its round trips only with its neighbours' in the ring, and needed most to be quicker. Nodes that were slow together kept their roles, or flapped. | an independent check, in the simulator | A sample from all round the ring, of which a third is enough. `TestManySlowNodesLoseTheirRoles` |
 | A peer that reported an absurd lag could never be evicted while writes waited for it, and absurd round trips made others call themselves slow. | an independent check, by reading | A peer's figures are bounded. `absurd-lag` and `absurd-round-trips` in `member`'s `rules_test.go` |
 | Reading all tables' schemas took etcd quadratic time, because it counts a whole range for each page. | by reading, after the benchmark with 10,000 tables | Each page asks for a range of 64 ids. See [the figures](r3-2-stalls.md#ten-thousand-tables). |
+| Two nodes that each thought they were last in a line corrected each other's list of backlogged tables, to everyone, and the messages multiplied without end. | the simulator, seed 3244 with deletes, which ran out of memory | Such a message causes no other. `TestWordOfABacklogIsNotAnswered` |

@@ -80,3 +80,15 @@ func TestAHolderDoesNotVouchForABacklogThatItCannotSee(t *testing.T) {
 	r.wait(member.TickInterval)
 	r.check(!r.Backlogged(2*scans), "the table's writes are refused for a reason that may have ended long ago")
 }
+
+// Two nodes that have not heard each other's claims both speak for the group. Each message of one
+// once made the other send several, to everyone.
+func TestWordOfABacklogIsNotAnswered(t *testing.T) {
+	r := newRig(t, Classic)
+	r.holds = func(e Effect) bool { return is[Answer](e) || isClaim(e) }
+	r.submit(r.write(scans, atRow(20)))
+	r.do(Received{3, Message{Kind: Backlog, Tables: []table.ID{scans}}})
+	r.check(len(r.sent(Backlog)) == 0, "it answers at once")
+	r.wait(member.TickInterval)
+	r.check(!r.Backlogged(scans), "it never puts the word right")
+}

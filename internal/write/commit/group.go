@@ -109,6 +109,7 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 		if !g.turns.holding() { // The holder knows better.
 			g.backlog = backlog{msg.Tables, g.now}
 		}
+		return // Two nodes that each think they are last would otherwise correct each other without end.
 	}
 	g.advance()
 }
