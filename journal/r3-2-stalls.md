@@ -42,13 +42,14 @@ After a few misses each node reads all schemas, in pages of 64. Each page asked 
 | 10,000 tables, after | 70; 78 | 87; 99 |
 | 400 tables | 66; 92 | 74; 91 |
 
-**Whether a kill stalls others for at most 250 ms is still not known.** We had no quiet machine. These are the longest stalls in ms, of two clusters side by side:
+**Kills stall others for longer than they did, and twice in nine missed the 250 ms. That is not fixed.** These are the longest stalls in ms, of two clusters side by side, at a load average of about 15:
 
-| | load average | `e278847` | now |
-| --- | --- | --- | --- |
-| 400 tables, killed | 65–110 | 304, 370, 258, 502 | 354, 422, 413, 503 |
-| 400 tables, drained | 65–110 | 259, 210 | 197, 239 |
-| 400 tables, paused | 65–110 | 859 | 906 |
-| 10,000 tables, killed | 85–110 | 575, 623, 464, 654, 1,477 | 371, 919, 850, 550, 376 |
+| | `e278847` | now |
+| --- | --- | --- |
+| 400 tables, killed | 144, 111, 133, 136 | 282, 190, 162, 185 |
+| 400 tables, drained | 77 | 103 |
+| 400 tables, paused | 644 | 760 |
+| 10,000 tables, killed | 151, 136, 180, 143, 193 | 152, 148, 174, 200, 253 |
 
-The first row may show the loss of the successor's prefetch, which once [saved about 40 ms](r2-4-dedup-index.md#a-warm-successor).
+At a load average of 100, the kills with 400 tables were also worse in four pairs of four. The likely cause is the loss of the successor's prefetch, which once
+[saved about 40 ms](r2-4-dedup-index.md#a-warm-successor), but we have not measured that alone.
