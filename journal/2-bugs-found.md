@@ -193,3 +193,7 @@
 | Long headers on waiting reads took a node to 1,246 MiB, and Iceberg loads to 1,448. Answers that were never read had no bound. | an independent check | `TestLongHeadersOnRequestsThatWait`, `TestIcebergLoadsThatAreNeverRead`, `TestAnswersThatAreNotReadPushOutOnlyTheirOwnTokens` |
 | A token that flooded one table took all the spare room through its other tables, so depots and readers got 429. | an independent check | `TestTheSmallTablesOfALargeTokenLeaveRoomForOtherTokens`, `TestAWaiterThatFitsPassesThoseThatDoNot` |
 | Looking up unknown tables counted as the node's own work, so Kafka's Metadata could flood the catalog, and depots got 429. | an independent check | `TestLookingUpATableIsChargedToWhoeverNamedIt`, `TestACallerThatHasGivenUpStartsNoRead` |
+| A node compared its round trips only with its neighbours' in the ring, and needed most to be quicker. Nodes that were slow together kept their roles, or flapped. | an independent check, in the simulator | A sample from all round the ring, of which a third is enough. `TestManySlowNodesLoseTheirRoles` |
+| A peer that reported an absurd lag could never be evicted while writes waited for it, and absurd round trips made others call themselves slow. | an independent check, by reading | A peer's figures are bounded. `absurd-lag` and `absurd-round-trips` in `member`'s `rules_test.go` |
+| Reading all tables' schemas took etcd quadratic time, because it counts a whole range for each page. | by reading, after the benchmark with 10,000 tables | Each page asks for a range of 64 ids. See [the figures](r3-2-stalls.md#ten-thousand-tables). |
+| Two nodes that each thought they were last in a line corrected each other's list of backlogged tables, to everyone, and the messages multiplied without end. | the simulator, seed 3244 with deletes, which ran out of memory | Such a message causes no other. `TestWordOfABacklogIsNotAnswered` |

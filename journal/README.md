@@ -144,3 +144,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One connection layer](r3-4-connections.md): one bound for both doors, net/http's parser without its server, and floods of clients that give up.
 - [An attack on the doors and the account](r3-4-attack.md): unread answers, strangers who ask for metrics, unknown tables, and what still slows others.
 - [Planted bugs](r3-2-planted-bugs.md): which rules of the write path had no test, which were deleted, and how the patches are applied.
+- [Lost swaps, many slow nodes and ten thousand tables](r3-2-stalls.md): when a swap is sent twice, whom a node compares itself with, and a quadratic read.

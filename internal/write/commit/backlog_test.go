@@ -59,7 +59,7 @@ func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 		pass(writer, holder, pass(holder, writer, claim))
 		snapshot := table.Snapshot{Head: old.Head(), Root: scansRoot, Tail: []table.Record{old}}
 		effectOf[Swap](t, holder.Step(now, loadedWith(load, table.GroupHead{Sequence: 1}, snapshot)))
-		pass(holder, writer, holder.Step(now, Swapped{}))
+		pass(holder, writer, holder.Step(now, Swapped{Swap: flying(holder)}))
 
 		if got := writer.Backlogged(scans); got != want {
 			t.Errorf("with a tail of %d, backlogged is %v", tail+1, got)
@@ -79,4 +79,16 @@ func TestAHolderDoesNotVouchForABacklogThatItCannotSee(t *testing.T) {
 	r.do(Loaded{Load: effectOf[Load](t, r.log), Failed: true})
 	r.wait(member.TickInterval)
 	r.check(!r.Backlogged(2*scans), "the table's writes are refused for a reason that may have ended long ago")
+}
+
+// Two nodes that have not heard each other's claims both speak for the group. Each message of one
+// once made the other send several, to everyone.
+func TestWordOfABacklogIsNotAnswered(t *testing.T) {
+	r := newRig(t, Classic)
+	r.holds = func(e Effect) bool { return is[Answer](e) || isClaim(e) }
+	r.submit(r.write(scans, atRow(20)))
+	r.do(Received{3, Message{Kind: Backlog, Tables: []table.ID{scans}}})
+	r.check(len(r.sent(Backlog)) == 0, "it answers at once")
+	r.wait(member.TickInterval)
+	r.check(!r.Backlogged(scans), "it never puts the word right")
 }

@@ -109,6 +109,7 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 		if !g.turns.holding() { // The holder knows better.
 			g.backlog = backlog{msg.Tables, g.now}
 		}
+		return // Two nodes that each think they are last would otherwise correct each other without end.
 	}
 	g.advance()
 }
@@ -152,8 +153,8 @@ func (g *group) onFenced() {
 }
 
 func (g *group) tick() {
-	if g.flight != nil && g.flight.state == timedOut {
-		g.sendSwap()
+	if g.flight != nil {
+		g.chaseSwap(g.flight)
 	}
 	if g.catalogWait() >= member.TickInterval && g.membership == active {
 		g.turns.trial.begin()
