@@ -3,7 +3,6 @@ package write
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -20,54 +19,46 @@ import (
 // noticeWait is how long an alteration waits for peers that do not answer.
 const noticeWait = 2 * time.Second
 
-// notices is the alterations that wait for peers.
-type notices struct {
-	serial  atomic.Uint64
-	answers sync.Map // a channel of addresses for each serial number
+// notice is a message to one peer that waits for its answer.
+type notice struct {
+	serial uint64
+	to     string
 }
 
 // announce follows an alteration that has landed. Nothing goes wrong if it fails.
 func (s *Service) announce(id table.ID, c *table.Change, version uint64) {
 	ctx, cancel := context.WithTimeout(s.ctx, noticeWait)
 	defer cancel()
-	var both sync.WaitGroup
+	var all sync.WaitGroup
 	if c.Kind == table.DropTable {
-		both.Go(func() {
+		all.Go(func() {
 			if err := s.config.Store.Put(ctx, table.DroppedKey(id, version), nil); err != nil {
 				s.config.Log.Warn("a restore will know of this drop only after the table's next checkpoint", "table", c.OldName, "error", err)
 			}
 		})
 	}
 	if c.Kind != table.EraseTable && c.Kind != table.UndropTable {
-		s.tellPeers(ctx, c.OldName)
-	}
-	both.Wait()
-}
-
-func (s *Service) tellPeers(ctx context.Context, name string) {
-	s.schemas.Forget(name)
-	silent := map[string]bool{}
-	for _, peer := range s.Status().View.Members {
-		if peer.Address != s.config.Upload.Self {
-			silent[peer.Address] = true
+		s.schemas.Forget(c.OldName)
+		for _, peer := range s.Status().View.Members {
+			if peer.Address != s.config.Upload.Self {
+				all.Go(func() { s.tell(ctx, peer.Address, c.OldName) })
+			}
 		}
 	}
-	serial, answers := s.notices.serial.Add(1), make(chan string, len(silent))
-	s.notices.answers.Store(serial, answers)
-	defer s.notices.answers.Delete(serial)
-	again := time.NewTimer(0)
-	defer again.Stop()
-	for len(silent) > 0 {
+	all.Wait()
+}
+
+// tell repeats a notice until the peer has answered it, or ctx ends.
+func (s *Service) tell(ctx context.Context, address, name string) {
+	n := notice{s.notices.Add(1), address}
+	ctx, answered := context.WithCancel(ctx)
+	s.awaited.Store(n, answered)
+	defer s.awaited.Delete(n)
+	for ctx.Err() == nil {
+		s.config.Mesh.Send(address, mesh.Schemas, &pb.SchemaMessage{Name: name, Serial: n.serial})
 		select {
-		case <-again.C:
-			for address := range silent {
-				s.config.Mesh.Send(address, mesh.Schemas, &pb.SchemaMessage{Name: name, Serial: serial})
-			}
-			again.Reset(2 * member.TickInterval)
-		case address := <-answers:
-			delete(silent, address)
+		case <-time.After(2 * member.TickInterval):
 		case <-ctx.Done():
-			return
 		}
 	}
 }
@@ -76,11 +67,8 @@ func (s *Service) onNotice(from string, m *pb.SchemaMessage) error {
 	if !m.Done {
 		s.schemas.Forget(m.Name)
 		s.config.Mesh.Send(from, mesh.Schemas, &pb.SchemaMessage{Serial: m.Serial, Done: true})
-	} else if answers, ok := s.notices.answers.Load(m.Serial); ok {
-		select {
-		case answers.(chan string) <- from:
-		default:
-		}
+	} else if answered, ok := s.awaited.Load(notice{m.Serial, from}); ok {
+		answered.(context.CancelFunc)()
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	mathrand "math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,7 +63,8 @@ type Service struct {
 	metrics *metrics
 
 	schemas *Schemas
-	notices notices
+	notices atomic.Uint64 // how many have been sent
+	awaited sync.Map      // for each notice, the context.CancelFunc that ends its wait
 	formers *lru.Cache[tenure, map[table.ID]table.Epoch]
 
 	machine *machine.Machine // only Run touches it
