@@ -11,11 +11,12 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
-	// maxCachedColumns bounds the cache. Beyond it arbitrary tables make room.
+	// maxCachedColumns bounds the cache. A table's size in it is its number of columns.
 	maxCachedColumns = 400_000
 	// With thousands of tables and dozens of nodes, most writes would be the first to their table
 	// on their node. So after this many misses a node reads all tables, but not often.
@@ -43,9 +44,8 @@ type Schemas struct {
 	catalog SchemaSource
 	reads   limit.Fresh[string, knownTable]
 
-	mu      sync.RWMutex
-	known   map[string]knownTable
-	columns int
+	mu      sync.Mutex // is held to change known, but not to read it
+	known   *lru.Cache[string, knownTable]
 	misses  int
 	readAll time.Time
 	// forgotten counts the calls of Forget. What was read before one of them is not cached.
@@ -69,16 +69,17 @@ func (k knownTable) same(other knownTable) bool {
 
 // NewSchemas returns an empty cache, which may read in the background until ctx ends.
 func NewSchemas(ctx context.Context, source SchemaSource) *Schemas {
-	return &Schemas{ctx: ctx, catalog: source, reads: limit.Fresh[string, knownTable]{Gap: readGap}, known: map[string]knownTable{}}
+	known := lru.New[string, knownTable](lru.Config{Bytes: maxCachedColumns})
+	return &Schemas{ctx: ctx, catalog: source, reads: limit.Fresh[string, knownTable]{Gap: readGap}, known: known}
 }
 
-// Prepare is Service.Prepare, with the table's id passed to parse as well.
-func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.ID, table.Schema) (rows.File, error)) (Write, error) {
+// Prepare is Service.Prepare, without its metric.
+func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (Write, error) {
 	known, err := c.get(ctx, name)
 	if err != nil {
 		return Write{}, err
 	}
-	file, err := parse(known.id, known.schema)
+	file, err := parse(known.schema)
 	if errors.Is(err, table.ErrInvalid) || file.Rejects > 0 {
 		// Another node may have changed the columns, so only the catalog can say that a row is wrong.
 		newest, refreshErr := c.refresh(ctx, name)
@@ -87,7 +88,7 @@ func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.ID,
 		}
 		if !newest.same(known) {
 			known = newest
-			file, err = parse(known.id, known.schema)
+			file, err = parse(known.schema)
 		}
 	}
 	w := Write{Table: known.id, TableName: name, Generation: known.generation, File: file}
@@ -102,19 +103,11 @@ func (c *Schemas) Forget(name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forgotten.Add(1)
-	c.remove(name)
-}
-
-func (c *Schemas) remove(name string) {
-	c.columns -= len(c.known[name].schema)
-	delete(c.known, name)
+	c.known.Remove(name)
 }
 
 func (c *Schemas) get(ctx context.Context, name string) (knownTable, error) {
-	c.mu.RLock()
-	known, ok := c.known[name]
-	c.mu.RUnlock()
-	if ok {
+	if known, ok := c.known.Get(name); ok {
 		return known, nil
 	}
 	return c.refresh(ctx, name)
@@ -139,21 +132,19 @@ func (c *Schemas) read(asker limit.Client, name string) (knownTable, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if errors.Is(err, table.ErrNotFound) {
-		c.remove(name)
+		c.known.Remove(name)
 	}
 	if err != nil {
 		return knownTable{}, err
 	}
-	if _, had := c.known[name]; !had {
+	if _, had := c.known.Get(name); !had {
 		c.misses++
 	}
-	if c.misses >= missesBeforeAll && time.Since(c.readAll) >= allAtMostEvery && c.columns < maxCachedColumns/2 {
+	if c.misses >= missesBeforeAll && time.Since(c.readAll) >= allAtMostEvery && c.known.Bytes() < maxCachedColumns/2 {
 		c.misses, c.readAll = 0, time.Now()
 		go c.addAll()
 	}
-	if c.forgotten.Load() == forgotten {
-		c.add(&snap)
-	}
+	c.add(&snap, forgotten)
 	return knownOf(&snap), nil
 }
 
@@ -167,25 +158,20 @@ func (c *Schemas) addAll() {
 		}
 		c.mu.Lock()
 		for i := range page {
-			if page[i].Root.Dropped == 0 && c.forgotten.Load() == forgotten {
-				c.add(&page[i])
+			if page[i].Root.Dropped == 0 {
+				c.add(&page[i], forgotten)
 			}
 		}
-		after, full = page[len(page)-1].ID, c.columns >= maxCachedColumns/2
+		after, full = page[len(page)-1].ID, c.known.Bytes() >= maxCachedColumns/2
 		c.mu.Unlock()
 	}
 }
 
-// add must be called with mu held.
-func (c *Schemas) add(snap *table.Snapshot) {
-	for victim := range c.known {
-		if c.columns < maxCachedColumns {
-			break
-		}
-		c.remove(victim)
-	}
-	known, old := knownOf(snap), c.known[snap.Root.Name]
-	if known.id != old.id || known.generation > old.generation || known.lastField > old.lastField {
-		c.known[snap.Root.Name], c.columns = known, c.columns+len(known.schema)-len(old.schema)
+// add keeps a table, unless something has been forgotten since it was read. mu must be held.
+func (c *Schemas) add(snap *table.Snapshot, forgotten uint64) {
+	known := knownOf(snap)
+	old, _ := c.known.Get(snap.Root.Name)
+	if c.forgotten.Load() == forgotten && (known.id != old.id || known.generation > old.generation || known.lastField > old.lastField) {
+		c.known.Add(snap.Root.Name, known, int64(len(known.schema)))
 	}
 }

@@ -25,7 +25,7 @@ func (w *wideTables) RootsAfter(_ context.Context, after table.ID) (page []table
 func TestTheSchemaCacheReadsNoMoreThanItKeeps(t *testing.T) {
 	source := new(wideTables)
 	c := NewSchemas(t.Context(), source)
-	if c.addAll(); c.columns != maxCachedColumns/2 || source.served != c.columns {
-		t.Errorf("it read %d columns, and keeps %d", source.served, c.columns)
+	if c.addAll(); c.known.Bytes() != maxCachedColumns/2 || int64(source.served) != c.known.Bytes() {
+		t.Errorf("it read %d columns, and keeps %d", source.served, c.known.Bytes())
 	}
 }

@@ -186,11 +186,9 @@ type Write struct {
 // It may call parse again with newer columns, if that has made rejects or failed with table.ErrInvalid. If
 // parse fails, the Write still says which table it was for.
 func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (Write, error) {
-	return s.schemas.Prepare(ctx, name, func(_ table.ID, schema table.Schema) (rows.File, error) {
-		began := time.Now()
-		file, err := parse(schema)
-		s.metrics.parse.Observe(time.Since(began).Seconds())
-		return file, err
+	return s.schemas.Prepare(ctx, name, func(schema table.Schema) (rows.File, error) {
+		defer prometheus.NewTimer(s.metrics.parse).ObserveDuration()
+		return parse(schema)
 	})
 }
 

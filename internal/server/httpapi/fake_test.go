@@ -131,7 +131,7 @@ func (f *fake) Admit(w *admission.Write, bytes int64) error {
 }
 
 func (f *fake) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error) {
-	return f.schemas.Prepare(ctx, name, func(_ table.ID, s table.Schema) (rows.File, error) { return parse(s) })
+	return f.schemas.Prepare(ctx, name, parse)
 }
 
 func (f *fake) RootsAfter(context.Context, table.ID) ([]table.Snapshot, error) { return nil, nil }

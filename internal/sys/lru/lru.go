@@ -72,3 +72,17 @@ func (c *Cache[K, V]) Add(key K, value V, bytes int64) {
 		c.entries.RemoveOldest()
 	}
 }
+
+// Remove forgets key.
+func (c *Cache[K, V]) Remove(key K) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries.Remove(key)
+}
+
+// Bytes returns the size of all that is cached.
+func (c *Cache[K, V]) Bytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes
+}
