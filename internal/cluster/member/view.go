@@ -9,17 +9,18 @@ import (
 )
 
 // Member is one incarnation of one node.
+// Its JSON is what GET /v1/cluster shows.
 type Member struct {
-	Incarnation table.Incarnation
+	Name        string            `json:"name"`
+	Incarnation table.Incarnation `json:"incarnation"`
 	// Process is a random number that a process keeps for life. By it a joiner finds itself
 	// in a view, and peers tell a member from a successor at the same address.
-	Process uint64
-	Name    string
-	URL     string // of its HTTP API
-	Address string // where peers dial it
-	Kafka   string // where Kafka producers do, if anywhere
+	Process uint64 `json:"-"`
+	URL     string `json:"url"`             // of its HTTP API
+	Address string `json:"-"`               // where peers dial it
+	Kafka   string `json:"kafka,omitempty"` // where Kafka producers do, if anywhere
 	// NewestFormat is the highest that its build can run at.
-	NewestFormat table.Format
+	NewestFormat table.Format `json:"newest_format"`
 
 	unknown string // a newer release's fields, which must outlive an older node's change of the view
 }

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 const (
@@ -25,21 +25,13 @@ type Report struct {
 	Problem string // why it refuses writes, if it does
 	Writes  uint64
 	Waits   []Bucket // of answered writes, by rising limit
-	Turns   []Turn
+	Turns   []commit.Turn
 }
 
 // Bucket counts the waits of up to Limit seconds that are in no bucket before it.
 type Bucket struct {
 	Limit float64 `json:"l"`
 	Count uint64  `json:"n"`
-}
-
-// Turn is a node's part in one group's turn.
-type Turn struct {
-	Group    table.Group
-	Held     table.Ticket     // zero unless it holds the turn
-	Deferred []table.Ticket   // claims that wait for it
-	Queued   map[table.ID]int // writes that wait for its next swap
 }
 
 // message is a poll, or with a Report its answer. It is JSON so that nodes of different

@@ -17,12 +17,13 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 // world is three nodes, a, b and c, each taking 100 writes a second. Those of c are slow.
 type world struct {
 	monitors       map[string]*Monitor
-	turns          map[string][]Turn
+	turns          map[string][]commit.Turn
 	tables         int
 	silent         string
 	catalogErr     error
@@ -104,7 +105,7 @@ func TestTheLineIsPutTogetherFromEveryNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld()
 		a, b, c := table.Ticket{Counter: 6, Incarnation: 1}, table.Ticket{Counter: 4, Incarnation: 2}, table.Ticket{Counter: 5, Incarnation: 3}
-		w.turns = map[string][]Turn{
+		w.turns = map[string][]commit.Turn{
 			"b": {{Group: 1, Held: b, Deferred: []table.Ticket{a, c}, Queued: map[table.ID]int{1: 2, 5: 9}}},
 			"c": {{Group: 1, Deferred: []table.Ticket{a}, Queued: map[table.ID]int{1: 1}}},
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 // manifestsAtOnce bounds what one status reads from the store. With more tables changing than
@@ -122,7 +123,7 @@ func (w *watched) count(ctx context.Context, c *Config) {
 
 // addTurns puts together what each node knows of each turn.
 func addTurns(tables []Table, view member.View, reports map[string]*Report) {
-	turns := map[table.Group][]Turn{}
+	turns := map[table.Group][]commit.Turn{}
 	for _, r := range reports {
 		for _, t := range r.Turns {
 			turns[t.Group] = append(turns[t.Group], t)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/follow"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -83,18 +84,9 @@ type Archive interface {
 
 // Cluster is the answer to GET /v1/cluster.
 type Cluster struct {
-	View   uint64       `json:"view"`
-	Format table.Format `json:"format"`
-	Nodes  []Member     `json:"nodes"`
-}
-
-// Member is one live node.
-type Member struct {
-	Name         string            `json:"name"`
-	Incarnation  table.Incarnation `json:"incarnation"`
-	URL          string            `json:"url"`
-	Kafka        string            `json:"kafka,omitempty"`
-	NewestFormat table.Format      `json:"newest_format"`
+	View   uint64          `json:"view"`
+	Format table.Format    `json:"format"`
+	Nodes  []member.Member `json:"nodes"`
 }
 
 // Config is what the handler stands on.
@@ -106,9 +98,10 @@ type Config struct {
 	Archive Archive
 	Remover Remover
 	Notes   Notes
-	Cluster func(context.Context) (Cluster, error)
 	Auth    auth.Authorizer
 	Tokens  Tokens
+	// View asks the catalog, since this node's own view may be that of the cut-off.
+	View func(context.Context) (member.View, error)
 	// FinishUpgrade raises the cluster's format to the newest that its members have.
 	FinishUpgrade func(context.Context) error
 

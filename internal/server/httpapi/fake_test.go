@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -80,7 +81,7 @@ func newFake() (*fake, Config) {
 
 		Writes: f, Account: f, Catalog: f, Archive: history, Auth: testTokens{}, MaxBody: testMaxBody, Log: slog.New(slog.DiscardHandler),
 		Scanner:       scan.New(scan.Config{Catalog: f, Store: f.store, Archive: history, CacheBytes: 1}),
-		Cluster:       func(context.Context) (Cluster, error) { return Cluster{View: 1}, nil },
+		View:          func(context.Context) (member.View, error) { return member.View{ID: 1}, nil },
 		FinishUpgrade: func(context.Context) error { return nil },
 		Iceberg:       http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) }),
 	}

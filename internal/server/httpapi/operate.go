@@ -10,6 +10,7 @@ import (
 
 	"sigs.k8s.io/yaml"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -47,14 +48,11 @@ func (asUnavailable) Unwrap() error { return table.ErrUnavailable }
 func (h *handler) cluster(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
 	defer cancel()
-	cluster, err := h.Cluster(ctx)
+	view, err := h.View(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the members: %w", err)
 	}
-	if cluster.Nodes == nil {
-		cluster.Nodes = []Member{}
-	}
-	sendJSON(w, http.StatusOK, jsonType, cluster)
+	sendJSON(w, http.StatusOK, jsonType, Cluster{view.ID, view.Format, append([]member.Member{}, view.Members...)})
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -280,25 +279,12 @@ func (n *Node) readersPuts() func() float64 {
 
 func (n *Node) handler() http.Handler {
 	return httpapi.New(httpapi.Config{
-		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, Cluster: n.cluster, Iceberg: n.iceberg,
+		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, View: n.catalog.View, Iceberg: n.iceberg,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: n.config.MaxBody, Watchlist: n.watchlist, Log: n.log,
 		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
 	})
-}
-
-// cluster asks the catalog, since this node's own view may be that of the cut-off.
-func (n *Node) cluster(ctx context.Context) (httpapi.Cluster, error) {
-	view, err := n.catalog.View(ctx)
-	if err != nil {
-		return httpapi.Cluster{}, fmt.Errorf("reading the members: %w", err)
-	}
-	cluster := httpapi.Cluster{View: view.ID, Format: view.Format}
-	for _, m := range view.Members {
-		cluster.Nodes = append(cluster.Nodes, httpapi.Member{Name: m.Name, Incarnation: m.Incarnation, URL: m.URL, Kafka: m.Kafka, NewestFormat: m.NewestFormat})
-	}
-	return cluster, nil
 }
 
 // A node that has drained waits so long to be out of the view, and then for its readers.

@@ -23,7 +23,7 @@ func (n *Node) newMonitor() *console.Monitor {
 // report is this node's part of the status page. It reads the metrics, so that being
 // watched adds nothing to a write.
 func (n *Node) report() console.Report {
-	r := console.Report{Uptime: time.Since(n.started)}
+	r := console.Report{Uptime: time.Since(n.started), Turns: n.writes.Report().Turns}
 	if err := n.writes.Ready(); err != nil {
 		r.Problem = err.Error()
 	}
@@ -35,8 +35,5 @@ func (n *Node) report() console.Report {
 		below = b.GetCumulativeCount()
 	}
 	r.Waits[len(r.Waits)-1].Count += waits.GetSampleCount() - below // those off the scale
-	for _, t := range n.writes.Report().Turns {
-		r.Turns = append(r.Turns, console.Turn{Group: t.Group, Held: t.Held, Deferred: t.Deferred, Queued: t.Queued})
-	}
 	return r
 }

@@ -46,11 +46,11 @@ func (m *Machine) Health() Health {
 	return h
 }
 
-// Turn is the line for one group's turn as this node sees it.
+// Turn is the line for one group's turn as this node sees it. Nodes send it to each other as JSON, for the status page.
 type Turn struct {
 	Group    table.Group
 	Held     table.Ticket     // zero unless this node holds the turn
-	Last     table.Ticket     // the end of the line
+	Last     table.Ticket     `json:"-"` // the end of the line
 	Deferred []table.Ticket   // claims that wait for this node
 	Queued   map[table.ID]int // how many writes wait for this node's swaps
 }
