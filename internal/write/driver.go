@@ -83,8 +83,7 @@ func (s *Service) step(now commit.Now, event machine.Event) {
 		}
 	}
 	if _, ticked := event.(machine.Tick); ticked {
-		s.report.Store(new(s.machine.Report()))
-		s.ticked <- s.Report()
+		s.ticked <- new(s.machine.Report())
 	}
 }
 

@@ -140,15 +140,15 @@ func (s *Service) Position() table.Position {
 	return table.Position{Epoch: s.Epoch(), Revision: s.config.Catalog.Revision()}
 }
 
-// Tick must be called every member.TickInterval, by one goroutine. It returns what package member needs to know.
-func (s *Service) Tick() member.Tick {
+// Tick must be called every member.TickInterval, by one goroutine. It returns the new report.
+func (s *Service) Tick() *machine.Report {
 	s.post(machine.Tick{Requests: s.config.Requests()})
 	select {
 	case r := <-s.ticked:
-		return r.Tick
+		s.report.Store(r)
 	case <-s.ctx.Done():
-		return member.Tick{}
 	}
+	return s.Report()
 }
 
 // Report returns that of the last tick.
@@ -163,8 +163,11 @@ func (s *Service) Drain() {
 	s.post(machine.Drain{})
 }
 
-// Draining reports whether Drain has been called.
-func (s *Service) Draining() bool { return s.draining.Load() }
+// Standing returns the view, this node's place in it, and whether it should take on background work.
+func (s *Service) Standing() (view *member.View, self table.Incarnation, active bool) {
+	status := s.Status()
+	return &status.View, status.Self, status.HasQuorum() && !s.draining.Load()
+}
 
 // Write is one write that a door has parsed.
 type Write struct {

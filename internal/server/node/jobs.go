@@ -1,26 +1,17 @@
 package node
 
 import (
+	"context"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/remove"
 )
 
 // compactEvery is also how much history etcd keeps, and so bounds its size under load.
 const compactEvery = 5 * time.Second
-
-// maintained is the node as package maintain needs it.
-type maintained struct{ *write.Service }
-
-func (m maintained) Standing() (view *member.View, self table.Incarnation, active bool) {
-	status := m.Status()
-	return &status.View, status.Self, status.HasQuorum() && !m.Draining()
-}
 
 // removals is what package maintain needs for erasure and retention.
 type removals struct {
@@ -29,7 +20,7 @@ type removals struct {
 }
 
 // ownsClusterJobs only spreads the work: nothing breaks if two nodes think so, or for a while none.
-func (n *Node) ownsClusterJobs() bool { return maintain.OwnsClusterJobs(maintained{n.writes}) }
+func (n *Node) ownsClusterJobs() bool { return maintain.OwnsClusterJobs(n.writes) }
 
 // tendCatalog advances the epoch and compacts etcd's history, when those are this node's jobs.
 func (n *Node) tendCatalog() {
@@ -50,9 +41,9 @@ func (n *Node) tendCatalog() {
 			epoch, seen = now, time.Now()
 		}
 	}
-	n.every(min(time.Second, n.config.EpochLength/4), func() {
+	for tick := time.Tick(min(time.Second, n.config.EpochLength/4)); n.ctx.Err() == nil; await(n.ctx, tick) {
 		if look(); !n.ownsClusterJobs() {
-			return
+			continue
 		}
 		// A failure of either is only a delay, and is tried again.
 		if time.Since(seen) >= n.config.EpochLength {
@@ -65,5 +56,13 @@ func (n *Node) tendCatalog() {
 			}
 			revision, compacted = n.catalog.Revision(), time.Now()
 		}
-	})
+	}
+}
+
+// await returns at the next tick, or when ctx ends.
+func await(ctx context.Context, tick <-chan time.Time) {
+	select {
+	case <-tick:
+	case <-ctx.Done():
+	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -16,15 +17,15 @@ const reportPatience = member.TickInterval / 2
 // liveness drives the membership machine, and tells the write service what that concludes. Clients
 // decide how busy that service is, so no ping, pong or heartbeat waits for it.
 type liveness struct {
-	node *Node
+	*Node
+	catalogError atomic.Value // the text of the last one logged
 
-	mu           sync.Mutex
-	machine      *member.Machine
-	catalogError string // the last one logged
+	mu      sync.Mutex
+	machine *member.Machine
 }
 
 func newLiveness(n *Node) *liveness {
-	l := &liveness{node: n, machine: member.New(n.me, time.Since(n.started))}
+	l := &liveness{Node: n, machine: member.New(n.me, time.Since(n.started))}
 	mesh.Handle(n.mesh, mesh.Probes, func(from string, p *pb.Probe) error {
 		probe, err := member.ProbeFromProto(p)
 		if err == nil {
@@ -36,14 +37,12 @@ func newLiveness(n *Node) *liveness {
 }
 
 func (l *liveness) run() {
-	n := l.node
 	report := func() member.Tick {
-		tick := n.writes.Tick()
-		r := n.writes.Report()
-		n.account.Observe(r.Early, r.Throttled)
-		return tick
+		r := l.writes.Tick()
+		l.account.Observe(r.Early, r.Throttled)
+		return r.Tick
 	}
-	tickWithoutWaiting(n.ctx, report, func(t member.Tick) { l.step(t) })
+	tickWithoutWaiting(l.ctx, report, func(t member.Tick) { l.step(t) })
 }
 
 // tickWithoutWaiting gives step each report, or the last one again while the next is late.
@@ -78,14 +77,10 @@ func (l *liveness) onView(v member.View) { l.step(member.ViewSeen{View: v}) }
 func (l *liveness) step(event member.Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.stepLocked(event)
-}
-
-func (l *liveness) stepLocked(event member.Event) {
-	for _, effect := range l.machine.Step(time.Since(l.node.started), event) {
+	for _, effect := range l.machine.Step(time.Since(l.started), event) {
 		switch e := effect.(type) {
 		case member.Send:
-			l.node.mesh.Send(e.Address, mesh.Probes, e.Probe.Proto())
+			l.mesh.Send(e.Address, mesh.Probes, e.Probe.Proto())
 		case member.Heartbeat:
 			go l.heartbeat(e)
 		case member.Propose:
@@ -97,47 +92,42 @@ func (l *liveness) stepLocked(event member.Event) {
 }
 
 func (l *liveness) heartbeat(h member.Heartbeat) {
-	n := l.node
-	done, epoch, err := n.catalog.Heartbeat(n.ctx, h)
-	defer n.writes.SetEpoch(epoch)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if err != nil && n.ctx.Err() == nil && err.Error() != l.catalogError {
-		n.log.Warn("a heartbeat to the catalog failed", "error", err)
-		l.catalogError = err.Error()
+	done, epoch, err := l.catalog.Heartbeat(l.ctx, h)
+	if err != nil && l.ctx.Err() == nil && err.Error() != l.catalogError.Load() {
+		l.catalogError.Store(err.Error())
+		l.log.Warn("a heartbeat to the catalog failed", "error", err)
 	}
-	l.stepLocked(done)
+	l.step(done)
+	l.writes.SetEpoch(epoch)
 }
 
 func (l *liveness) propose(p member.Propose) {
-	n := l.node
-	view, taken, err := n.catalog.Propose(n.ctx, p)
+	view, taken, err := l.catalog.Propose(l.ctx, p)
 	if err != nil {
 		l.step(member.Proposed{})
 		return
 	}
 	for _, d := range view.Departures {
 		if taken && d.View == view.ID && d.Reason != member.Drained {
-			n.log.Warn("evicted a member", "name", d.Name, "incarnation", d.Incarnation, "reason", d.Reason)
+			l.log.Warn("evicted a member", "name", d.Name, "incarnation", d.Incarnation, "reason", d.Reason)
 		}
 	}
 	if left := len(p.Removed); taken && left > 0 && view.Departures[len(view.Departures)-1].Reason != member.Drained {
-		n.metrics.evictions.Add(float64(left))
+		l.metrics.evictions.Add(float64(left))
 	}
 	l.step(member.Proposed{View: &view})
 }
 
 func (l *liveness) onChanged(status member.Status) {
-	n := l.node
-	switch was := n.writes.Status().Self; {
+	switch was := l.writes.Status().Self; {
 	case status.Self == was:
 	case status.Self == 0:
-		n.log.Warn("no longer a member", "incarnation", was, "view", status.View.ID)
+		l.log.Warn("no longer a member", "incarnation", was, "view", status.View.ID)
 	default:
-		n.log.Info("joined", "incarnation", status.Self, "members", len(status.View.Members))
+		l.log.Info("joined", "incarnation", status.Self, "members", len(status.View.Members))
 	}
-	if status.Slow != n.writes.Status().Slow {
-		n.log.Warn("compared its round trips with its peers'; a slow node leaves its turns and uploads to them", "slow", status.Slow)
+	if status.Slow != l.writes.Status().Slow {
+		l.log.Warn("compared its round trips with its peers'; a slow node leaves its turns and uploads to them", "slow", status.Slow)
 	}
-	n.writes.SetStatus(status)
+	l.writes.SetStatus(status)
 }

@@ -98,11 +98,8 @@ type Node struct {
 	account    *admission.Account
 	writes     *write.Service
 	peerCache  *peercache.Cache
-	scanner    *scan.Scanner
-	remover    *remove.Remover
 	maintainer *maintain.Maintainer
-	iceberg    *iceberg.Server
-	monitor    *console.Monitor
+	handler    http.Handler
 }
 
 // Run serves until ctx ends, and then drains.
@@ -159,7 +156,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 	})
 
-	server := httpapi.NewServer(n.handler(), n.door)
+	server := httpapi.NewServer(n.handler, n.door)
 	go func() { failed <- server.Serve(clients) }()
 	n.log.Info("serving", "url", me.URL, "peers", me.Address, "turns", c.Turns)
 	select {
@@ -247,25 +244,31 @@ func (n *Node) connect() (err error) {
 		Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.peerCache = peercache.New(peercache.Config{
-		Standing: maintained{n.writes}.Standing, EpochLength: c.EpochLength,
+		Standing: n.writes.Standing, EpochLength: c.EpochLength,
 		Send:     func(address string, m *pb.CacheMessage) { n.mesh.Send(address, mesh.Cache, m) },
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
-	n.scanner = scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
-	n.remover = remove.New(remove.Config{Scanner: n.scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket})
+	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
+	remover := remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket})
 	n.maintainer = maintain.New(maintain.Config{
-		Name: n.me.Name, Node: maintained{n.writes}, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: n.scanner,
-		Rows: removals{n.scanner, n.remover}, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
-		Indexer: n.scanner, OnArchived: n.peerCache.Release, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
+		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner,
+		Rows: removals{scanner, remover}, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
+		Indexer: scanner, OnArchived: n.peerCache.Release, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
-	n.scanner.OnLostIndex = n.maintainer.LostIndex
-	n.iceberg = iceberg.New(iceberg.Config{
-		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: n.scanner, Removals: n.scanner, PutRate: n.readersPuts(), Log: n.log,
+	scanner.OnLostIndex = n.maintainer.LostIndex
+	exports := iceberg.New(iceberg.Config{
+		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()},
 	})
-	n.monitor = n.newMonitor()
+	n.handler = httpapi.New(httpapi.Config{
+		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
+		FinishUpgrade: n.finishUpgrade, Remover: remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
+		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Log: n.log,
+		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
+	})
 	return nil
 }
 
@@ -275,16 +278,6 @@ func (n *Node) readersPuts() func() float64 {
 		return nil
 	}
 	return func() float64 { return n.config.PutBudget / 4 / float64(max(len(n.writes.Status().View.Members), 1)) }
-}
-
-func (n *Node) handler() http.Handler {
-	return httpapi.New(httpapi.Config{
-		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: n.scanner, Archive: n.archive, View: n.catalog.View, Iceberg: n.iceberg,
-		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
-		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: n.config.MaxBody, Watchlist: n.watchlist, Log: n.log,
-		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
-	})
 }
 
 // A node that has drained waits so long to be out of the view, and then for its readers.
@@ -307,19 +300,5 @@ func (n *Node) drain(server *httpapi.Server) {
 func waitUntil(limit time.Duration, done func() bool) {
 	for began := time.Now(); !done() && time.Since(began) < limit; {
 		time.Sleep(5 * time.Millisecond)
-	}
-}
-
-// every calls f at each interval until the node stops.
-func (n *Node) every(interval time.Duration, f func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		f()
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-ticker.C:
-		}
 	}
 }
