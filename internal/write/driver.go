@@ -47,7 +47,7 @@ func handle[E, M any, P mesh.Message[M]](s *Service, c mesh.Channel, decode func
 
 // Run runs the machine until the service's context ends.
 func (s *Service) Run() {
-	timer, timerAt := time.AfterFunc(upload.Never, func() { s.post(machine.Wake{}) }), upload.Never
+	timer, timerAt := time.AfterFunc(upload.Never, func() { s.post(commit.Wake{}) }), upload.Never
 	defer timer.Stop()
 	var told *member.Status
 	for {
@@ -61,10 +61,10 @@ func (s *Service) Run() {
 		now := commit.Now{Monotonic: clock.Sub(s.started), Wall: clock.UnixMicro()}
 		if status := s.Status(); status != told {
 			told = status
-			s.step(now, machine.StatusChanged{Status: *status})
+			s.step(now, member.Changed{Status: *status})
 		}
 		s.step(now, event)
-		if next := s.machine.Next(); next < timerAt || event == (machine.Wake{}) {
+		if next := s.machine.Next(); next < timerAt || event == (commit.Wake{}) {
 			timerAt = next
 			timer.Reset(next - now.Monotonic)
 		}
@@ -82,7 +82,7 @@ func (s *Service) step(now commit.Now, event machine.Event) {
 			s.config.Log.Warn("refusing writes", "reason", is)
 		}
 	}
-	if _, ticked := event.(machine.Tick); ticked {
+	if _, ticked := event.(upload.Tick); ticked {
 		s.ticked <- new(s.machine.Report())
 	}
 }
@@ -103,7 +103,7 @@ func (s *Service) carryOut(effect machine.Effect) {
 		}
 	case upload.OverBudget:
 		s.metrics.overspent(e.Requests)
-	case machine.Put:
+	case upload.Put:
 		go s.putPack(e)
 	case machine.Probe:
 		go s.probe(e)
@@ -125,7 +125,7 @@ func (s *Service) share(attempts []*machine.Attempt) {
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (s *Service) putPack(p machine.Put) {
+func (s *Service) putPack(p upload.Put) {
 	body := p.Parts[0]
 	if len(p.Parts) > 1 {
 		buffer := buffers.Get().(*[]byte)

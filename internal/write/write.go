@@ -118,7 +118,7 @@ func (s *Service) Status() *member.Status { return s.status.Load() }
 func (s *Service) SetStatus(status member.Status) {
 	s.status.Store(&status)
 	select {
-	case s.events <- machine.Wake{}:
+	case s.events <- commit.Wake{}:
 	default:
 	}
 }
@@ -130,7 +130,7 @@ func (s *Service) Epoch() table.Epoch { return table.Epoch(s.epoch.Load()) }
 func (s *Service) SetEpoch(e table.Epoch) {
 	for old := s.Epoch(); old < e; old = s.Epoch() {
 		if s.epoch.CompareAndSwap(uint64(old), uint64(e)) {
-			s.post(machine.EpochSeen{Epoch: e})
+			s.post(commit.EpochSeen{Epoch: e})
 		}
 	}
 }
@@ -142,7 +142,7 @@ func (s *Service) Position() table.Position {
 
 // Tick must be called every member.TickInterval, by one goroutine. It returns the new report.
 func (s *Service) Tick() *machine.Report {
-	s.post(machine.Tick{Requests: s.config.Requests()})
+	s.post(upload.Tick{Requests: s.config.Requests()})
 	select {
 	case r := <-s.ticked:
 		s.report.Store(r)

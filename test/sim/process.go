@@ -214,7 +214,7 @@ func (p *process) tickWhenScheduled() {
 }
 
 func (p *process) tick() {
-	p.step(machine.Tick{Requests: p.requests})
+	p.step(upload.Tick{Requests: p.requests})
 	report := p.writes.Report()
 	report.Late = p.late
 	p.account.gate.Observe(report.Early, report.Throttled)
@@ -237,7 +237,7 @@ func (p *process) drain() {
 func (p *process) step(event machine.Event) {
 	routine := false
 	switch event.(type) {
-	case machine.Tick, machine.Wake:
+	case upload.Tick, commit.Wake:
 		routine = true
 	}
 	if p.Trace != nil && !routine {
@@ -251,7 +251,7 @@ func (p *process) step(event machine.Event) {
 		}
 		p.carryOut(effect)
 	}
-	p.setTimer(event == machine.Wake{})
+	p.setTimer(event == commit.Wake{})
 	if p.status.Self != 0 && (!routine || len(effects) > 0) {
 		for g := range table.Group(table.Groups) {
 			p.watch.checkHolders(p.incarnation(p.status.Self), g)
@@ -279,7 +279,7 @@ func (p *process) carryOut(effect machine.Effect) {
 		p.network.sendNotice(p, e)
 	case upload.OverBudget:
 		p.watch.overBudget += e.Requests
-	case machine.Put:
+	case upload.Put:
 		p.counts[Packs]++
 		p.store.newest = p.store.put(p, e.Epoch, bytes.Join(e.Parts, nil), func(key string) { p.step(upload.Stored{Pack: e.Pack, Object: key}) })
 		p.stage.happen(momentPut, p)
@@ -319,7 +319,7 @@ func (p *process) setTimer(woken bool) {
 		p.do(func() {
 			if p.timerAt == next {
 				p.timerAt = upload.Never
-				p.step(machine.Wake{})
+				p.step(commit.Wake{})
 			}
 		})
 	})
@@ -347,13 +347,13 @@ func (p *process) onStatus(s member.Status) {
 		p.counts[SlowNodes]++
 	}
 	p.status = s
-	p.step(machine.StatusChanged{Status: s})
+	p.step(member.Changed{Status: s})
 }
 
 func (p *process) onEpoch(e table.Epoch) {
 	if e > p.epoch {
 		p.epoch = e
-		p.step(machine.EpochSeen{Epoch: e})
+		p.step(commit.EpochSeen{Epoch: e})
 	}
 }
 

@@ -498,7 +498,7 @@ func describe(v any) string {
 		return fmt.Sprintf("Attempt %v of %v at %d, %d bytes: %+v %v", e.Write.Attempt, e.Write.Name, e.Table, len(e.Rows), e.Result, e.Err)
 	case machine.Committing:
 		return fmt.Sprintf("Committing %d", len(e.Attempts))
-	case machine.Put:
+	case upload.Put:
 		return fmt.Sprintf("Put %d with %d writes", e.Pack, len(e.Parts))
 	case machine.Call:
 		return fmt.Sprintf("for %d %s", e.Session, describe(e.Effect))
@@ -506,7 +506,7 @@ func describe(v any) string {
 		return fmt.Sprintf("for %d %s", e.Session, describe(e.Event))
 	case machine.Notify:
 		v = e.Notice
-	case machine.StatusChanged:
+	case member.Changed:
 		return "its status"
 	case upload.Send:
 		e.Message.Rows = nil

@@ -23,19 +23,12 @@ type Attempt struct {
 	Result commit.Result
 }
 
-// Event is one of the types below, or else an *Attempt, a peer's message (commit.Envelope,
-// upload.Received, Notice), or upload.Stored, which answers Put.
+// Event is one of the types below, or else an *Attempt, a peer's message (commit.Message, upload.Received,
+// *pb.FitnessMessage), member.Changed, commit.EpochSeen, upload.Stored, which answers upload.Put,
+// upload.Tick, which comes every member.TickInterval, or commit.Wake, at the time that Machine.Next returned.
 type Event any
 
 type (
-	// Tick comes every member.TickInterval, with how many PUT-priced requests the process has made in all.
-	Tick struct{ Requests uint64 }
-	// Wake comes at the time that Machine.Next returned.
-	Wake struct{}
-	// StatusChanged brings what package member has concluded.
-	StatusChanged struct{ member.Status }
-	// EpochSeen brings an epoch that the catalog has shown.
-	EpochSeen struct{ Epoch table.Epoch }
 	// Throttled says that the store has told one of this node's PUTs, for any purpose, to slow down.
 	Throttled struct{}
 	// Drain makes the node refuse new writes, and leave its roles to others.
@@ -52,17 +45,11 @@ type (
 	}
 )
 
-// Effect is one of the types below, or else an *Attempt, upload.Send or upload.OverBudget.
+// Effect is one of the types below, or else an *Attempt, upload.Put, upload.Send or upload.OverBudget.
 // Put, Probe and Call get exactly one answer each, in bounded time.
 type Effect any
 
 type (
-	// Put stores Parts, side by side, under a new key of Epoch.
-	Put struct {
-		Pack  uint64
-		Epoch table.Epoch
-		Parts [][]byte
-	}
 	// Probe tries the store. It reads the cluster-id object, or with Write stores an empty pack of Epoch.
 	Probe struct {
 		Write bool

@@ -81,9 +81,9 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.submit(e)
 	case upload.Received:
 		m.stepUploads(e)
-	case Wake:
+	case commit.Wake:
 		m.stepUploads(upload.Wake{})
-		m.stepSessions(commit.Wake{})
+		m.stepSessions(e)
 	case upload.Stored:
 		m.store.writes.ended(e.Object != "")
 		m.stepUploads(e)
@@ -101,15 +101,15 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 // observe takes the events that may change who is fit for what.
 func (m *Machine) observe(event Event) {
 	switch e := event.(type) {
-	case Tick:
+	case upload.Tick:
 		m.probeStore()
-		m.stepUploads(upload.Tick(e))
+		m.stepUploads(e)
 		m.stepSessions(commit.Tick{})
-	case StatusChanged:
+	case member.Changed:
 		m.onStatus(e.Status)
-	case EpochSeen:
+	case commit.EpochSeen:
 		m.epoch = max(m.epoch, e.Epoch)
-		m.stepSessions(commit.EpochSeen(e))
+		m.stepSessions(e)
 	case Throttled:
 		m.store.onThrottled(m.now.Monotonic)
 	case Drain:
@@ -224,7 +224,8 @@ func (m *Machine) stepUploads(event upload.Event) {
 		switch e := effect.(type) {
 		case upload.Put:
 			m.store.writes.began()
-			m.emit(Put{e.Pack, m.epoch, e.Parts})
+			e.Epoch = m.epoch
+			m.emit(e)
 		case upload.Done:
 			m.commit(m.onUploaded(e.Results))
 		case upload.Send, upload.OverBudget:

@@ -12,13 +12,13 @@ import (
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
-func statusOf(self table.Incarnation, members ...table.Incarnation) StatusChanged {
+func statusOf(self table.Incarnation, members ...table.Incarnation) member.Changed {
 	issued := slices.Max(members)
 	s := member.Status{Self: self, View: member.View{ID: uint64(issued), Issued: issued}}
 	for _, p := range members {
 		s.View.Members = append(s.View.Members, member.Member{Incarnation: p, Address: map[bool]string{true: "self", false: "peer"}[p == self]})
 	}
-	return StatusChanged{s}
+	return member.Changed{Status: s}
 }
 
 // newPair is incarnation 1, with a peer that never answers.
@@ -72,7 +72,7 @@ func TestAnEarlierIncarnationIsForgottenAndItsMessagesToo(t *testing.T) {
 
 func TestASessionHearsOfEpochs(t *testing.T) {
 	l := newLone()
-	l.step(EpochSeen{2})
+	l.step(commit.EpochSeen{Epoch: 2})
 	l.step(change())
 	loaded := commit.Loaded{Load: logged[Call](l)[0].Effect.(commit.Load)}
 	loaded.Tables = []table.Snapshot{{ID: table.Groups, Root: table.NewRoot("scans", table.Schema{{Name: "parcel"}}), Epoch: 1}}
@@ -83,7 +83,7 @@ func TestASessionHearsOfEpochs(t *testing.T) {
 func TestADrainWaitsForAllThatDependsOnTheNode(t *testing.T) {
 	takeTurn := commit.Envelope{To: 1, Received: commit.Received{From: 2, Message: commit.Message{Kind: commit.Forward, HolderGone: true}}}
 	isolated := statusOf(1, 1, 2)
-	isolated.Isolated = true
+	isolated.Status.Isolated = true
 	for name, c := range map[string]struct {
 		events  []Event
 		drained bool
@@ -105,7 +105,7 @@ func TestADrainWaitsForAllThatDependsOnTheNode(t *testing.T) {
 
 func TestASlowNodeKeepsSayingSoAndUploadsLast(t *testing.T) {
 	l, slow := newPair(), statusOf(1, 1, 2)
-	slow.Slow, l.config.Upload.Budget = true, 60 // Without a budget it would upload for itself.
+	slow.Status.Slow, l.config.Upload.Budget = true, 60 // Without a budget it would upload for itself.
 	l.step(slow)
 	l.wait(noticeEvery)
 	check(t, len(logged[Notify](l)) == 2 && slices.Equal(l.uploaders, []table.Incarnation{2, 1}), "it does not")
@@ -139,7 +139,7 @@ func TestAThrottlingStoreIsNeitherLostNorProbed(t *testing.T) {
 }
 
 func TestNothingIsStoredBeforeAnEpochIsKnown(t *testing.T) {
-	for _, effect := range New(Config{Upload: upload.Config{Self: "self"}}).Step(commit.Now{}, Tick{}) {
+	for _, effect := range New(Config{Upload: upload.Config{Self: "self"}}).Step(commit.Now{}, upload.Tick{}) {
 		check(t, !effect.(Probe).Write, "it would be garbage at once")
 	}
 }
@@ -187,7 +187,7 @@ func TestAThrottledUploadIsTriedForLonger(t *testing.T) {
 	l.step(&Attempt{Rows: []byte("rows")})
 	for range 25 {
 		l.wait(member.TickInterval)
-		l.step(Wake{})
+		l.step(commit.Wake{})
 	}
 	check(t, len(l.answered) == 0, "the uploader has not been told")
 }

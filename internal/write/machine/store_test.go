@@ -36,8 +36,8 @@ type lone struct {
 
 func newLone() *lone {
 	l := &lone{Machine: New(Config{Commit: commit.Config{Mode: commit.Shared}, Upload: upload.Config{Self: "self"}}), replies: map[time.Duration][]Event{}}
-	l.step(EpochSeen{1})
-	l.step(StatusChanged{member.Status{Self: 1, View: member.View{ID: 1, Issued: 1, Members: []member.Member{{Incarnation: 1, Address: "self"}}}}})
+	l.step(commit.EpochSeen{Epoch: 1})
+	l.step(member.Changed{Status: member.Status{Self: 1, View: member.View{ID: 1, Issued: 1, Members: []member.Member{{Incarnation: 1, Address: "self"}}}}})
 	l.wait(member.TickInterval) // The next probe is now as far off as it can be.
 	return l
 }
@@ -50,7 +50,7 @@ func (l *lone) step(event Event) {
 		case Probe:
 			a := map[bool]answer{false: l.reads, true: l.writes}[e.Write]
 			reply(a, Probed{e, a.err})
-		case Put:
+		case upload.Put:
 			reply(l.writes, upload.Stored{Pack: e.Pack, Object: map[bool]string{true: table.PackPrefixOf(1) + "a"}[l.writes.err == nil]})
 		case *Attempt:
 			l.answered = append(l.answered, e)
@@ -61,7 +61,7 @@ func (l *lone) step(event Event) {
 func (l *lone) wait(d time.Duration) {
 	for end := l.clock + d; l.clock < end; {
 		l.clock += member.TickInterval
-		l.step(Tick{})
+		l.step(upload.Tick{})
 		for i := 0; i < len(l.replies[l.clock]); i++ {
 			l.step(l.replies[l.clock][i])
 		}

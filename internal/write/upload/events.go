@@ -52,6 +52,7 @@ type (
 	// Put stores Parts, side by side, under a new key. It gets one Stored, in bounded time.
 	Put struct {
 		Pack  uint64
+		Epoch table.Epoch // of the key; package machine fills it in
 		Parts [][]byte
 	}
 	// Done ends some of the writes that were submitted.
