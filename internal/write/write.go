@@ -95,7 +95,7 @@ func New(ctx context.Context, c Config) *Service {
 	s.refusal.Store(new(s.machine.Ready()))
 	s.report.Store(new(machine.Report))
 	s.metrics = newMetrics(s)
-	handle(s, mesh.Commits, func(_ string, p *pb.CommitMessage) (commit.Envelope, error) { return commit.EnvelopeFromProto(p) })
+	handle(s, mesh.Commits, func(_ string, p *pb.CommitMessage) (commit.Message, error) { return commit.MessageFromProto(p) })
 	handle(s, mesh.Fitness, func(_ string, p *pb.FitnessMessage) (machine.Notice, error) { return machine.NoticeFromProto(p) })
 	handle(s, mesh.Uploads, func(from string, p *pb.UploadMessage) (upload.Received, error) {
 		message, err := upload.MessageFromProto(p)

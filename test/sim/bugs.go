@@ -69,12 +69,12 @@ func (b Bug) onAnswer(r commit.Result) commit.Result {
 	return r
 }
 
-func (b Bug) onReceive(to *incarnation, r commit.Received) commit.Received {
-	switch m := &r.Message; {
+func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
+	switch {
 	case b == AnyAck && m.Kind == commit.Ack:
 		m.Ticket = to.turn(m.Group).Last
 	case b == DeafToClaims && m.Kind == commit.Claim && to.Self == 1:
-		r.From = to.Self
+		m.From = to.Self
 	case b == PartialSwap && m.Swap != nil:
 		m.Swap.Versions = m.Swap.Versions[1:]
 	case b == LateSearch:
@@ -92,7 +92,7 @@ func (b Bug) onReceive(to *incarnation, r commit.Received) commit.Received {
 			m.Entries[i].ResumesBefore = 1
 		}
 	}
-	return r
+	return m
 }
 
 func (b Bug) onLoaded(e commit.Loaded, by *incarnation, c *catalog) commit.Loaded {

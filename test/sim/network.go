@@ -106,7 +106,7 @@ func (n *network) sendMessage(from *process, s machine.Send) {
 	n.counts[TurnMessages]++
 	frame := table.Marshal(s.Proto())
 	n.send(from, n.host(s.Address), func(p *process) {
-		received, err := table.Unmarshal(frame, commit.EnvelopeFromProto)
+		received, err := table.Unmarshal(frame, commit.MessageFromProto)
 		if err != nil {
 			n.violate(Protocol, "%s cannot decode %+v: %v", p.host.name, s.Message, err)
 		}

@@ -357,11 +357,10 @@ func (p *process) onEpoch(e table.Epoch) {
 	}
 }
 
-func (p *process) receive(e commit.Envelope) {
+func (p *process) receive(e commit.Message) {
 	c := p.incarnation(e.To)
-	if key := (claim{e.Message.Group, e.Message.Ticket}); e.Message.Kind == commit.Ack {
+	if key := (claim{e.Group, e.Ticket}); e.Kind == commit.Ack {
 		c.acks[key] = c.acks[key].with(e.From)
 	}
-	e.Received = p.Bug.onReceive(c, e.Received)
-	p.step(e)
+	p.step(p.Bug.onReceive(c, e))
 }

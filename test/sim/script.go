@@ -174,7 +174,7 @@ func (a *words) addTables() {
 // offer has a node claim the first table's turn, as when a peer takes it for the holder's successor.
 func (a *words) offer(p *process) {
 	peers := slices.DeleteFunc(p.status.View.Incarnations(), func(peer table.Incarnation) bool { return peer == p.status.Self })
-	p.step(commit.Envelope{To: p.status.Self, Received: commit.Received{From: peers[0], Message: commit.Message{Kind: commit.Forward, HolderGone: true}}})
+	p.step(commit.Message{From: peers[0], To: p.status.Self, Kind: commit.Forward, HolderGone: true})
 }
 
 // invite waits until the node has that turn. In classic turns each claims for its own writes anyway.

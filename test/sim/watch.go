@@ -523,10 +523,10 @@ func describe(v any) string {
 	case commit.NamesLoaded:
 		return fmt.Sprintf("NamesLoaded %d %s: %v", e.Table, e.Root.Manifest, e.Names != nil)
 	case machine.Send:
-		e.Message.Swap = nil
+		e.Swap = nil
 		v = e
-	case commit.Envelope:
-		e.Message.Swap = nil
+	case commit.Message:
+		e.Swap = nil
 		v = e
 	}
 	return fmt.Sprintf("%s%+v", reflect.TypeOf(v).Name(), v)

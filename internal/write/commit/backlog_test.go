@@ -37,15 +37,14 @@ func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 		holder.Step(now, view)
 		writer.Step(now, view)
 		// pass delivers the messages among some effects, and returns the effects of the last.
-		pass := func(from, to *Machine, effects []Effect) (next []Effect) {
+		pass := func(to *Machine, effects []Effect) (next []Effect) {
 			for _, effect := range effects {
-				if send, ok := effect.(Send); ok {
-					sent := Envelope{send.To, Received{from.Self, send.Message}}
-					received, err := table.Unmarshal(table.Marshal(sent.Proto()), EnvelopeFromProto)
+				if sent, ok := effect.(Message); ok {
+					received, err := table.Unmarshal(table.Marshal(sent.Proto()), MessageFromProto)
 					if err != nil {
 						t.Fatal(err)
 					}
-					next = to.Step(now, received.Received)
+					next = to.Step(now, received)
 				}
 			}
 			return next
@@ -53,13 +52,13 @@ func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 		entry := sampleEntry(table.Attempt{Origin: 2, Serial: 1})
 		old := table.Record{Version: 1, Kind: table.Append, Writes: make([]table.Write, tail)}
 
-		effectOf[TrialSwap](t, holder.Step(now, Received{From: 2, Message: Message{Kind: Forward, Entries: []Entry{entry}}}))
+		effectOf[TrialSwap](t, holder.Step(now, Message{From: 2, Kind: Forward, Entries: []Entry{entry}}))
 		claim := holder.Step(now, TrialDone{})
 		load := effectOf[Load](t, claim)
-		pass(writer, holder, pass(holder, writer, claim))
+		pass(holder, pass(writer, claim))
 		snapshot := table.Snapshot{Head: old.Head(), Root: scansRoot, Tail: []table.Record{old}}
 		effectOf[Swap](t, holder.Step(now, loadedWith(load, table.GroupHead{Sequence: 1}, snapshot)))
-		pass(holder, writer, holder.Step(now, Swapped{Swap: flying(holder)}))
+		pass(writer, holder.Step(now, Swapped{Swap: flying(holder)}))
 
 		if got := writer.Backlogged(scans); got != want {
 			t.Errorf("with a tail of %d, backlogged is %v", tail+1, got)
@@ -73,7 +72,7 @@ func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 
 func TestAHolderDoesNotVouchForABacklogThatItCannotSee(t *testing.T) {
 	r := newRig(t, Shared)
-	r.do(Received{3, Message{Kind: Backlog, Tables: []table.ID{2 * scans}}})
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{2 * scans}})
 	r.holds = is[Load]
 	r.wait(member.TickInterval)
 	r.do(Loaded{Load: effectOf[Load](t, r.log), Failed: true})
@@ -87,7 +86,7 @@ func TestWordOfABacklogIsNotAnswered(t *testing.T) {
 	r := newRig(t, Classic)
 	r.holds = func(e Effect) bool { return is[Answer](e) || isClaim(e) }
 	r.submit(r.write(scans, atRow(20)))
-	r.do(Received{3, Message{Kind: Backlog, Tables: []table.ID{scans}}})
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{scans}})
 	r.check(len(r.sent(Backlog)) == 0, "it answers at once")
 	r.wait(member.TickInterval)
 	r.check(!r.Backlogged(scans), "it never puts the word right")

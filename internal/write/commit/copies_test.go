@@ -86,7 +86,7 @@ func TestATableWhoseNamesCannotBeLoadedIsLoadedAgainAndItsOriginsAreTold(t *test
 	e := r.write(2*scans, ofPeer)
 	r.forward(e)
 	r.forward(e)
-	told := r.sent(Results)[0].Message.Results
+	told := r.sent(Results)[0].Results
 	r.check(len(told) == 1 && told[0].Outcome == Blocked, "the origin will wait 20 s")
 	take[Load](r)
 	r.wait(member.TickInterval)
@@ -195,7 +195,7 @@ func TestAWriteThatGotPastItsLookupIsNoLongerCalledBlocked(t *testing.T) {
 	r.do(LookedUp{Lookup: effectOf[Lookup](t, r.log)})
 	r.do(Swapped{Swap: flying(r.Machine), Refusal: table.ViewMoved})
 	r.forward(e)
-	r.check(len(r.sent(Results)[0].Message.Results) == 0, "its origin will give up before a peer's failure is over")
+	r.check(len(r.sent(Results)[0].Results) == 0, "its origin will give up before a peer's failure is over")
 }
 
 // The erasure takes the manifest out of the root, so the archived names will never come.

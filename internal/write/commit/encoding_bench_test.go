@@ -32,11 +32,11 @@ func BenchmarkEncoding(b *testing.B) {
 		benchmarkCodec(b, fmt.Sprint("record-", n), r.Proto, table.RecordFromProto)
 	}
 	for _, n := range []int{1, 25} {
-		e := Envelope{To: 8, Received: Received{From: 7, Message: Message{Kind: Forward}}}
+		e := Message{From: 7, To: 8, Kind: Forward}
 		for _, w := range sampleWrites(n) {
-			e.Message.Entries = append(e.Message.Entries, Entry{Table: 17, Write: w, Change: table.Change{Kind: table.Append}, Epoch: 18})
+			e.Entries = append(e.Entries, Entry{Table: 17, Write: w, Change: table.Change{Kind: table.Append}, Epoch: 18})
 		}
-		benchmarkCodec(b, fmt.Sprint("forward-", n), e.Proto, EnvelopeFromProto)
+		benchmarkCodec(b, fmt.Sprint("forward-", n), e.Proto, MessageFromProto)
 	}
 }
 

@@ -23,11 +23,6 @@ type (
 	// Submit asks for durable writes, or changes, to be committed. Each gets one Result.
 	// Their serial numbers must rise, from one Submit to the next as well.
 	Submit struct{ Entries []Entry }
-	// Received is a message from a peer to this incarnation.
-	Received struct {
-		From    table.Incarnation
-		Message Message
-	}
 	// ViewChanged brings a newer view. If this node is not in it, it is fenced.
 	ViewChanged struct {
 		ID      uint64
@@ -74,7 +69,7 @@ type (
 func (Tick) event()           {}
 func (Wake) event()           {}
 func (Submit) event()         {}
-func (Received) event()       {}
+func (Message) event()        {}
 func (ViewChanged) event()    {}
 func (QuorumChanged) event()  {}
 func (FitnessChanged) event() {}
@@ -90,11 +85,6 @@ func (TrialDone) event()      {}
 type Effect interface{ effect() }
 
 type (
-	// Send sends a message, which may be lost, repeated or overtaken.
-	Send struct {
-		To      table.Incarnation
-		Message Message
-	}
 	// Load reads a group's head and some of its tables from the catalog, atomically.
 	Load struct {
 		Group  table.Group
@@ -125,7 +115,7 @@ type (
 	Answer struct{ Results []Result }
 )
 
-func (Send) effect()      {}
+func (Message) effect()   {}
 func (Load) effect()      {}
 func (LoadNames) effect() {}
 func (Lookup) effect()    {}

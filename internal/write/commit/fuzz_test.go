@@ -14,7 +14,7 @@ func sampleEntry(a table.Attempt) Entry {
 	return Entry{Table: scans, Write: table.Write{Name: a.Name(), Attempt: a}, Change: table.Change{Kind: table.Append}, Epoch: 1}
 }
 
-func sampleEnvelopes() (samples []Envelope) {
+func sampleMessages() (samples []Message) {
 	ours, theirs := table.Ticket{Counter: 1, Incarnation: 1}, table.Ticket{Counter: 2, Incarnation: 2}
 	write, checkpoint, ordered := sampleEntry(table.Attempt{Origin: 2, Serial: 1}), sampleEntry(table.Attempt{Origin: 2, Serial: 2}),
 		sampleEntry(table.Attempt{Origin: 2, Serial: 3})
@@ -29,38 +29,40 @@ func sampleEnvelopes() (samples []Envelope) {
 		{Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Landed, Version: 1}}},
 		{Kind: Backlog, Tables: []table.ID{scans}},
 	} {
-		samples = append(samples, Envelope{1, Received{2, m}})
+		m.From, m.To = 2, 1
+		samples = append(samples, m)
 	}
 	return samples
 }
 
 func FuzzMessage(f *testing.F) {
-	pbtest.Fuzz(f, (*Envelope).Proto, EnvelopeFromProto, sampleEnvelopes()...)
+	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto, sampleMessages()...)
 }
 
 // No messages that decode, among whatever other events, may make the machine panic or hang.
 func FuzzMachine(f *testing.F) {
-	samples := sampleEnvelopes()
+	samples := sampleMessages()
 	encoded := func(i int) []byte { return table.Marshal(samples[i].Proto()) }
 	for i := range samples {
 		f.Add(i%2 == 0, encoded(1), encoded(i), []byte("23012333343235333623"))
 	}
 	// A ticket that no other can follow once made a lone node claim for ever, within one step.
-	samples[1].Message.Swap.Versions[0].Record.Ticket.Counter = math.MaxUint64
+	samples[1].Swap.Versions[0].Record.Ticket.Counter = math.MaxUint64
 	f.Add(true, encoded(1), encoded(1), []byte("2305333"))
 
 	f.Fuzz(func(_ *testing.T, classic bool, first, second, steps []byte) {
-		a, errA := table.Unmarshal(first, EnvelopeFromProto)
-		b, errB := table.Unmarshal(second, EnvelopeFromProto)
+		a, errA := table.Unmarshal(first, MessageFromProto)
+		b, errB := table.Unmarshal(second, MessageFromProto)
 		if errA != nil || errB != nil {
 			return
 		}
 		m := New(Config{Self: 1, Mode: map[bool]Mode{true: Classic, false: Shared}[classic], TurnLength: time.Second})
 		m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1, 2}})
+		a.From, b.From = 2, 2
 		var replies []Event
 		for i, step := range steps {
 			event := []Event{
-				Received{2, a.Message}, Received{2, b.Message}, Submit{[]Entry{sampleEntry(table.Attempt{Origin: 1, Serial: uint64(i)})}}, nil,
+				a, b, Submit{[]Entry{sampleEntry(table.Attempt{Origin: 1, Serial: uint64(i)})}}, nil,
 				Tick{}, ViewChanged{ID: 2, Members: []table.Incarnation{1}}, ViewChanged{ID: 3}, FitnessChanged{[]table.Incarnation{2}},
 			}[step%8]
 			if event == nil && len(replies) > 0 {

@@ -247,8 +247,8 @@ func (g *group) tellLine() {
 }
 
 func (g *group) send(to table.Incarnation, msg Message) {
-	msg.Group = g.id
-	g.emit(Send{To: to, Message: msg})
+	msg.From, msg.To, msg.Group = g.Self, to, g.id
+	g.emit(msg)
 }
 
 // announces reports whether this node speaks for the group: it holds the turn, or will.

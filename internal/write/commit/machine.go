@@ -124,9 +124,9 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	switch e := event.(type) {
 	case Submit:
 		m.submit(e.Entries)
-	case Received:
+	case Message:
 		if m.membership != fenced && e.From != m.Self && m.alive(e.From) {
-			m.groups[e.Message.Group].receive(e.From, &e.Message)
+			m.groups[e.Group].receive(e.From, &e)
 		}
 	case Swapped:
 		m.groups[e.Swap.Group].onSwapped(e)

@@ -9,8 +9,12 @@ import (
 )
 
 // Message is what one node's machine tells another's about a group. Kind says which of
-// the other fields are in use. A message is never modified once sent.
+// the other fields are in use. A message is never modified once sent. It is an effect of its
+// sender and an event of its receiver, and in between may be lost, repeated or overtaken.
 type Message struct {
+	// Naming the incarnation keeps a message for an earlier one, at the same address, from being taken for current.
+	From, To table.Incarnation
+
 	Kind  MessageKind
 	Group table.Group
 
@@ -44,17 +48,9 @@ const (
 	Backlog
 )
 
-// Envelope addresses a message to one incarnation, so that a message meant for an earlier
-// one, at the same address, is never taken for current.
-type Envelope struct {
-	To table.Incarnation
-	Received
-}
-
-// Proto returns e's form on the wire.
-func (e *Envelope) Proto() *pb.CommitMessage {
-	m := &e.Message
-	p := &pb.CommitMessage{From: uint64(e.From), To: uint64(e.To), Group: uint32(m.Group)}
+// Proto returns m's form on the wire.
+func (m *Message) Proto() *pb.CommitMessage {
+	p := &pb.CommitMessage{From: uint64(m.From), To: uint64(m.To), Group: uint32(m.Group)}
 	switch m.Kind {
 	case Claim:
 		p.Kind = &pb.CommitMessage_Claim{Claim: m.Ticket.Proto()}
@@ -106,14 +102,12 @@ func (m *Message) forwardProto() *pb.CommitMessage_Forward {
 	return p
 }
 
-// EnvelopeFromProto is the inverse of Envelope.Proto.
-func EnvelopeFromProto(p *pb.CommitMessage) (e Envelope, err error) {
+// MessageFromProto is the inverse of Message.Proto.
+func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 	if p.Group >= table.Groups {
-		return e, table.ErrMalformed
+		return m, table.ErrMalformed
 	}
-	e.From, e.To = table.Incarnation(p.From), table.Incarnation(p.To)
-	m := &e.Message
-	m.Group = table.Group(p.Group)
+	m = Message{From: table.Incarnation(p.From), To: table.Incarnation(p.To), Group: table.Group(p.Group)}
 	switch kind := p.Kind.(type) {
 	case *pb.CommitMessage_Claim:
 		m.Kind = Claim
@@ -123,7 +117,7 @@ func EnvelopeFromProto(p *pb.CommitMessage) (e Envelope, err error) {
 	case *pb.CommitMessage_Forward_:
 		m.Kind, err = Forward, m.readForward(kind.Forward)
 	case *pb.CommitMessage_Results_:
-		m.Kind, err = Results, m.readResults(kind.Results, e.To)
+		m.Kind, err = Results, m.readResults(kind.Results)
 	case *pb.CommitMessage_Backlog_:
 		m.Kind = Backlog
 		for _, id := range kind.Backlog.Tables {
@@ -133,7 +127,7 @@ func EnvelopeFromProto(p *pb.CommitMessage) (e Envelope, err error) {
 			err = table.ErrMalformed
 		}
 	}
-	return e, err
+	return m, err
 }
 
 func (m *Message) readAck(p *pb.CommitMessage_Ack) (err error) {
@@ -173,13 +167,13 @@ func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 	return nil
 }
 
-func (m *Message) readResults(p *pb.CommitMessage_Results, origin table.Incarnation) error {
+func (m *Message) readResults(p *pb.CommitMessage_Results) error {
 	if len(p.Outcomes) != len(p.Serials) || len(p.Versions) != len(p.Serials) {
 		return table.ErrMalformed
 	}
 	m.Results = make([]Result, len(p.Serials))
 	for i, serial := range p.Serials {
-		m.Results[i] = Result{Attempt: table.Attempt{Origin: origin, Serial: serial}, Outcome: Unknown, Version: p.Versions[i]}
+		m.Results[i] = Result{Attempt: table.Attempt{Origin: m.To, Serial: serial}, Outcome: Unknown, Version: p.Versions[i]}
 		if o := p.Outcomes[i]; o > 0 && o < uint32(outcomes) {
 			m.Results[i].Outcome = Outcome(o)
 		}

@@ -17,7 +17,7 @@ func newOrigin(t *testing.T) *rig {
 }
 
 func (r *rig) hear(from table.Incarnation, e Entry, o Outcome) {
-	r.do(Received{from, Message{Kind: Results, Results: []Result{{Attempt: e.Write.Attempt, Outcome: o}}}})
+	r.do(Message{From: from, Kind: Results, Results: []Result{{Attempt: e.Write.Attempt, Outcome: o}}})
 }
 
 // claimsAfter fails unless the node's first claim comes after just so long.
@@ -61,7 +61,7 @@ func TestForwardsAreBoundedAndThinOut(t *testing.T) {
 	r.check(len(r.sent(Forward)) == 2, "a forward has no bound")
 	for range 9 {
 		r.wait(time.Second)
-		r.do(Received{3, Message{Kind: Results}})
+		r.do(Message{From: 3, Kind: Results})
 	}
 	r.check(len(r.sent(Forward)) == 2*6, "they are not repeated after 0.5, 1, 2, 4, 6.5 and 9 s")
 }
@@ -100,7 +100,7 @@ func TestAFencedNodeSettlesItsWritesAndDoesNothingElse(t *testing.T) {
 func TestMessagesThatNoPeerShouldSendAreIgnored(t *testing.T) {
 	r := newHolder(t)
 	r.claimBy(r.Self, 0, 9)
-	r.do(Received{3, Message{Kind: Claim, Ticket: table.Ticket{Counter: 9, Incarnation: 1}}})
+	r.do(Message{From: 3, Kind: Claim, Ticket: table.Ticket{Counter: 9, Incarnation: 1}})
 	r.forward(r.write(scans), r.write(scans+1, ofPeer))
 	r.do(ViewChanged{Members: []table.Incarnation{1}})
 	r.check(len(r.log) == 0 && r.membership == active, fmt.Sprint(r.log))

@@ -49,7 +49,7 @@ func is[E Effect](effect Effect) bool {
 	return ok
 }
 
-func isClaim(effect Effect) bool { return is[Send](effect) && effect.(Send).Message.Kind == Claim }
+func isClaim(effect Effect) bool { return is[Message](effect) && effect.(Message).Kind == Claim }
 
 func (r *rig) do(events ...Event) {
 	for ; len(events) > 0; events = events[1:] {
@@ -76,9 +76,9 @@ func (r *rig) reply(effect Effect) Event {
 		return TrialDone{}
 	case LoadNames:
 		return NamesLoaded{Table: e.Table, Root: e.Root, Names: r.names}
-	case Send:
+	case Message:
 		if isClaim(e) {
-			return Received{e.To, Message{Kind: Ack, Group: e.Message.Group, Ticket: e.Message.Ticket}}
+			return Message{From: e.To, Kind: Ack, Group: e.Group, Ticket: e.Ticket}
 		}
 	case Load:
 		loaded := Loaded{Load: e, GroupSnapshot: table.GroupSnapshot{Head: r.catalog}}
@@ -135,10 +135,10 @@ func ofPeer(e *Entry) { e.Write.Attempt.Origin = 3 }
 
 func (r *rig) submit(entries ...Entry) { r.do(Submit{entries}) }
 
-func (r *rig) forward(entries ...Entry) { r.do(Received{3, Message{Kind: Forward, Entries: entries}}) }
+func (r *rig) forward(entries ...Entry) { r.do(Message{From: 3, Kind: Forward, Entries: entries}) }
 
 func (r *rig) claimBy(p table.Incarnation, g table.Group, counter uint64) {
-	r.do(Received{p, Message{Kind: Claim, Group: g, Ticket: table.Ticket{Counter: counter, Incarnation: p}}})
+	r.do(Message{From: p, Kind: Claim, Group: g, Ticket: table.Ticket{Counter: counter, Incarnation: p}})
 }
 
 // land answers the swap in flight, and returns it.
@@ -186,8 +186,8 @@ func (r *rig) takeIf(match func(Effect) bool) (taken []Effect) {
 func take[E Effect](r *rig) []Effect { return r.takeIf(is[E]) }
 
 // sent takes the messages of one kind.
-func (r *rig) sent(kind MessageKind) []Send {
-	return all[Send](r.takeIf(func(e Effect) bool { return is[Send](e) && e.(Send).Message.Kind == kind }))
+func (r *rig) sent(kind MessageKind) []Message {
+	return all[Message](r.takeIf(func(e Effect) bool { return is[Message](e) && e.(Message).Kind == kind }))
 }
 
 func (r *rig) outcome(e Entry) Outcome { return r.results[e.Write.Attempt.Serial].Outcome }

@@ -10,7 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-func (r *rig) holderGone() { r.do(Received{3, Message{Kind: Forward, HolderGone: true}}) }
+func (r *rig) holderGone() { r.do(Message{From: 3, Kind: Forward, HolderGone: true}) }
 
 func TestANodeThatIsCutOffNeitherClaimsNorSwaps(t *testing.T) {
 	for _, r := range []*rig{newRig(t, Shared), newHolder(t), newRig(t, Classic)} {
@@ -76,12 +76,13 @@ func TestTheLastSwapTravelsWithTheTurnUnlessItIsLarge(t *testing.T) {
 		r.submit(entries...)
 		r.claimBy(3, 0, 9)
 		r.land()
-		ack := r.sent(Ack)[0].Message
+		ack := r.sent(Ack)[0]
 		r.check(ack.Swap != nil == travels, "it has no bound, or never travels")
 		if travels {
 			next := newHolder(t)
 			next.serial = r.serial
-			next.do(Received{3, ack})
+			ack.From = 3
+			next.do(ack)
 			next.submit(next.write(scans))
 			next.check(len(take[Load](next)) == 0, "the next holder loads the table again")
 		}
@@ -167,7 +168,7 @@ func TestOneNodeTakesOneTurnFromAHolderThatRenewsTooMany(t *testing.T) {
 
 func TestANewHolderAnnouncesABacklogUntilItHasSeenItEnd(t *testing.T) {
 	r := newOrigin(t)
-	r.do(Received{3, Message{Kind: Backlog, Tables: []table.ID{scans}}})
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{scans}})
 	r.holds = func(e Effect) bool { return isClaim(e) || is[Load](e) }
 	r.holderGone()
 	r.wait(2 * backlogLasts)
@@ -182,7 +183,7 @@ func TestAHolderThatFindsAFullTailRefusesItsWrites(t *testing.T) {
 	r.MaxTail = TailSize{4, 4}
 	r.store(scans, scansRoot, appended(make([]table.Write, 5)...))
 	r.submit(r.write(scans))
-	r.do(Received{3, Message{Kind: Backlog}})
+	r.do(Message{From: 3, Kind: Backlog})
 	late := r.write(scans)
 	r.submit(late)
 	r.check(r.outcome(late) == Backlogged, "the next write waits too")
@@ -190,7 +191,7 @@ func TestAHolderThatFindsAFullTailRefusesItsWrites(t *testing.T) {
 
 func TestAHolderTakesNoOtherNodesWordForABacklog(t *testing.T) {
 	r := newHolder(t)
-	r.do(Received{3, Message{Kind: Backlog, Tables: []table.ID{scans}}})
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{scans}})
 	r.check(!r.Backlogged(scans), "a late message has it refuse writes")
 }
 

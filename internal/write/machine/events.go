@@ -64,7 +64,7 @@ type (
 	// Send sends a commit machine's message.
 	Send struct {
 		Address string
-		commit.Envelope
+		commit.Message
 	}
 	// Notify sends a notice to each of the view's other members.
 	Notify struct {

@@ -87,7 +87,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 	case upload.Stored:
 		m.store.writes.ended(e.Object != "")
 		m.stepUploads(e)
-	case commit.Envelope:
+	case commit.Message:
 		m.receive(e)
 	case Returned:
 		m.onReturned(e)

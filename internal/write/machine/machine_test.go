@@ -38,8 +38,8 @@ func logged[E Effect](l *lone) (found []E) {
 	return found
 }
 
-func claim(from, to table.Incarnation) commit.Envelope {
-	return commit.Envelope{To: to, Received: commit.Received{From: from, Message: commit.Message{Kind: commit.Claim, Ticket: table.Ticket{Counter: 1, Incarnation: from}}}}
+func claim(from, to table.Incarnation) commit.Message {
+	return commit.Message{From: from, To: to, Kind: commit.Claim, Ticket: table.Ticket{Counter: 1, Incarnation: from}}
 }
 
 func change() *Attempt {
@@ -81,7 +81,7 @@ func TestASessionHearsOfEpochs(t *testing.T) {
 }
 
 func TestADrainWaitsForAllThatDependsOnTheNode(t *testing.T) {
-	takeTurn := commit.Envelope{To: 1, Received: commit.Received{From: 2, Message: commit.Message{Kind: commit.Forward, HolderGone: true}}}
+	takeTurn := commit.Message{From: 2, To: 1, Kind: commit.Forward, HolderGone: true}
 	isolated := statusOf(1, 1, 2)
 	isolated.Status.Isolated = true
 	for name, c := range map[string]struct {

@@ -15,7 +15,7 @@ type sessions struct {
 	current *session   // nil while the node is no member
 	fenced  []*session // those that are still settling their writes
 	// early holds messages from or for an incarnation that the view does not have yet.
-	early []commit.Envelope
+	early []commit.Message
 }
 
 type session struct {
@@ -75,11 +75,11 @@ func (m *Machine) onStatus(status member.Status) {
 	}
 }
 
-func (m *Machine) receive(e commit.Envelope) {
+func (m *Machine) receive(e commit.Message) {
 	switch s := m.sessions.current; {
 	case max(e.From, e.To) <= m.status.View.Issued:
 		if s != nil && e.To == s.Self {
-			m.stepSession(s, e.Received)
+			m.stepSession(s, e)
 		}
 	case len(m.sessions.early) < maxEarlyMessages:
 		m.sessions.early = append(m.sessions.early, e)
@@ -133,8 +133,8 @@ func (m *Machine) stepSessions(event commit.Event) {
 func (m *Machine) stepSession(s *session, event commit.Event) {
 	for _, effect := range s.Step(m.now, event) {
 		switch e := effect.(type) {
-		case commit.Send:
-			m.emit(Send{s.address(e.To), commit.Envelope{To: e.To, Received: commit.Received{From: s.Self, Message: e.Message}}})
+		case commit.Message:
+			m.emit(Send{s.address(e.To), e})
 		case commit.Answer:
 			for _, r := range e.Results {
 				a := s.waiting[r.Attempt.Serial]
