@@ -96,7 +96,7 @@ func (s *Service) carryOut(effect machine.Effect) {
 	case machine.Send:
 		s.config.Mesh.Send(e.Address, mesh.Commits, e.Proto())
 	case upload.Send:
-		s.config.Mesh.Send(e.To, mesh.Uploads, e.Message.Proto())
+		s.config.Mesh.Send(e.To, mesh.Uploads, e.Message)
 	case machine.Notify:
 		for _, peer := range e.To {
 			s.config.Mesh.Send(peer.Address, mesh.Fitness, e.Proto())

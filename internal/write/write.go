@@ -97,10 +97,7 @@ func New(ctx context.Context, c Config) *Service {
 	s.metrics = newMetrics(s)
 	handle(s, mesh.Commits, func(_ string, p *pb.CommitMessage) (commit.Message, error) { return commit.MessageFromProto(p) })
 	handle(s, mesh.Fitness, func(_ string, p *pb.FitnessMessage) (machine.Notice, error) { return machine.NoticeFromProto(p) })
-	handle(s, mesh.Uploads, func(from string, p *pb.UploadMessage) (upload.Received, error) {
-		message, err := upload.MessageFromProto(p)
-		return upload.Received{From: from, Message: message}, err
-	})
+	handle(s, mesh.Uploads, upload.Receive)
 	mesh.Handle(c.Mesh, mesh.Schemas, s.onNotice)
 	return s
 }

@@ -107,13 +107,12 @@ func (b Bug) onLoaded(e commit.Loaded, by *incarnation, c *catalog) commit.Loade
 	return e
 }
 
-func (b Bug) onUploadMessage(m upload.Message) upload.Message {
-	for i := range m.Offsets {
+func (b Bug) onUploadMessage(m *upload.Message) {
+	for i := range m.GetOffsets() {
 		if b == FirstOffset {
 			m.Offsets[i] = m.Offsets[0]
 		}
 	}
-	return m
 }
 
 func (b Bug) onEntry(e commit.Entry, origin *process) commit.Entry {

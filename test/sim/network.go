@@ -116,16 +116,17 @@ func (n *network) sendMessage(from *process, s machine.Send) {
 
 func (n *network) sendUploadMessage(from *process, s upload.Send) {
 	n.counts[UploadMessages]++
-	frame := table.Marshal(s.Message.Proto())
+	frame := table.Marshal(s.Message)
 	n.send(from, n.host(s.To), func(p *process) {
-		message, err := table.Unmarshal(frame, upload.MessageFromProto)
+		received, err := table.Unmarshal(frame, func(m *upload.Message) (upload.Received, error) { return upload.Receive(from.host.name, m) })
 		if err != nil {
 			n.violate(Protocol, "%s cannot decode %s: %v", p.host.name, describe(s), err)
 		}
-		if len(message.Rows) > 0 {
+		if len(received.Message.GetRows()) > 0 {
 			p.host.asked = n.now
 		}
-		p.step(upload.Received{From: from.host.name, Message: n.Bug.onUploadMessage(message)})
+		n.Bug.onUploadMessage(received.Message)
+		p.step(received)
 	})
 }
 

@@ -509,11 +509,9 @@ func describe(v any) string {
 	case member.Changed:
 		return "its status"
 	case upload.Send:
-		e.Message.Rows = nil
-		v = e
+		return "Send to " + e.To + describeUpload(e.Message)
 	case upload.Received:
-		e.Message.Rows = nil
-		v = e
+		return "Received from " + e.From + describeUpload(e.Message)
 	case commit.Lookup:
 		e.In = nil
 		v = e
@@ -530,4 +528,10 @@ func describe(v any) string {
 		v = e
 	}
 	return fmt.Sprintf("%s%+v", reflect.TypeOf(v).Name(), v)
+}
+
+// describeUpload leaves out the rows.
+func describeUpload(m *upload.Message) string {
+	return fmt.Sprintf(": ids %v, splits %d, object %q, offsets %v, refused %v, load %d, requests %d",
+		m.GetIds(), m.GetSplits(), m.GetObject(), m.GetOffsets(), m.GetRefused(), m.GetLoad(), m.GetRequests())
 }

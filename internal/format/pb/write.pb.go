@@ -26,14 +26,17 @@ const (
 type UploadMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// To an uploader: ids[i] names rows[i].
-	Ids    []uint64 `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	Rows   [][]byte `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	Splits uint32   `protobuf:"varint,3,opt,name=splits,proto3" json:"splits,omitempty"`
+	Ids  []uint64 `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Rows [][]byte `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Says that the cluster's writes are divided among up to 2^splits uploaders.
+	Splits uint32 `protobuf:"varint,3,opt,name=splits,proto3" json:"splits,omitempty"`
 	// From an uploader: ids[i] is durable at offsets[i] in object, or is refused.
 	Object  string  `protobuf:"bytes,5,opt,name=object,proto3" json:"object,omitempty"`
 	Offsets []int64 `protobuf:"varint,6,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	Refused bool    `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
-	Load    int64   `protobuf:"varint,8,opt,name=load,proto3" json:"load,omitempty"`
+	// In an answer, the bytes a second that the uploader is being sent. In a request, the bytes that
+	// count toward that. Backups don't, or a slow store would cause splits.
+	Load int64 `protobuf:"varint,8,opt,name=load,proto3" json:"load,omitempty"`
 	// Without ids: how many PUT-priced requests the sender's process has made.
 	Requests      uint64 `protobuf:"varint,9,opt,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -60,7 +60,7 @@ func (b *budget) onTick(requests uint64) {
 	if requests != b.told.requests || m.now-b.told.at >= recent {
 		b.told = count{requests, m.now}
 		for _, to := range uploaders {
-			m.send(to, Message{Requests: requests})
+			m.send(to, &Message{Requests: requests})
 		}
 	}
 	limit := max(m.Budget*overdraft.Seconds(), float64(m.RequestsPerPack))

@@ -249,12 +249,12 @@ func (c *cluster) step(n *node, event Event) {
 
 func (c *cluster) send(from *node, e Send) {
 	c.messages++
-	message, err := MessageFromProto(e.Message.Proto())
+	received, err := Receive(from.Self, e.Message)
 	if err != nil {
 		c.t.Fatalf("%+v: %v", e, err)
 	}
 	to := c.byAddress[e.To]
-	deliver := func() { c.step(to, Received{from.Self, message}) }
+	deliver := func() { c.step(to, received) }
 	if c.random.Float64() >= c.loss {
 		c.on(to, ms/2+from.lag+to.lag, deliver)
 	}

@@ -21,7 +21,7 @@ type (
 	// Received is a message from a peer.
 	Received struct {
 		From    string
-		Message Message
+		Message *Message
 	}
 	// Stored answers Put. Object is the pack's key, or "" if it could not be stored.
 	Stored struct {
@@ -47,7 +47,7 @@ type (
 	// Send sends a message, which may be lost, repeated or overtaken.
 	Send struct {
 		To      string
-		Message Message
+		Message *Message
 	}
 	// Put stores Parts, side by side, under a new key. It gets one Stored, in bounded time.
 	Put struct {
@@ -68,24 +68,9 @@ type Result struct {
 	Offset int64
 }
 
-// Message is a request to upload, which has Rows, the answer to one, or without IDs a count of Requests.
-type Message struct {
-	IDs []uint64
-
-	Rows [][]byte
-	// Splits says that the cluster's writes are divided among up to 2^Splits uploaders.
-	Splits int
-
-	Object  string
-	Offsets []int64
-	Refused bool
-
-	// Load, in an answer, is the bytes a second that the uploader is being sent. In a request it is
-	// the bytes that count toward that. Backups don't, or a slow store would cause splits.
-	Load int64
-
-	Requests uint64 // as in the sender's last Tick
-}
+// Message is a request to upload, which has Rows, the answer to one, or without Ids a count of Requests.
+// It is never modified once sent.
+type Message = pb.UploadMessage
 
 // outbox gathers writes into as few messages as batchBytes allows, in an order that a replayed run repeats.
 type outbox []letter
@@ -99,29 +84,18 @@ type letter struct {
 func (o *outbox) to(address string, size int) *Message {
 	i := slices.IndexFunc(*o, func(l letter) bool { return l.To == address && l.bytes < batchBytes })
 	if i < 0 {
-		i, *o = len(*o), append(*o, letter{Send: Send{To: address}})
+		i, *o = len(*o), append(*o, letter{Send: Send{address, new(Message)}})
 	}
 	(*o)[i].bytes += size
-	return &(*o)[i].Message
+	return (*o)[i].Message
 }
 
-// Proto returns m's form on the wire.
-func (m *Message) Proto() *pb.UploadMessage {
-	return &pb.UploadMessage{
-		Ids: m.IDs, Rows: m.Rows, Splits: uint32(m.Splits), Requests: m.Requests,
-		Object: m.Object, Offsets: m.Offsets, Refused: m.Refused, Load: m.Load,
-	}
-}
-
-// MessageFromProto is the inverse of Message.Proto.
-func MessageFromProto(p *pb.UploadMessage) (Message, error) {
-	request := len(p.Rows) == len(p.Ids)
-	answer := len(p.Rows) == 0 && (p.Refused || p.Object != "" && len(p.Offsets) == len(p.Ids))
+// Receive returns the event for a peer's message, unless that is malformed.
+func Receive(from string, m *Message) (Received, error) {
+	request := len(m.Rows) == len(m.Ids)
+	answer := len(m.Rows) == 0 && (m.Refused || m.Object != "" && len(m.Offsets) == len(m.Ids))
 	if !request && !answer {
-		return Message{}, table.ErrMalformed
+		return Received{}, table.ErrMalformed
 	}
-	return Message{
-		IDs: p.Ids, Rows: p.Rows, Splits: int(p.Splits), Requests: p.Requests,
-		Object: p.Object, Offsets: p.Offsets, Refused: p.Refused, Load: p.Load,
-	}, nil
+	return Received{from, m}, nil
 }

@@ -5,17 +5,30 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/format/pb/pbtest"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 func FuzzMessage(f *testing.F) {
-	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto,
-		Message{IDs: []uint64{1, 2}, Rows: [][]byte{[]byte("rows"), []byte("more")}, Splits: 3, Load: 8},
-		Message{IDs: []uint64{2}, Refused: true}, Message{Requests: 2},
-		Message{IDs: []uint64{3, 4}, Object: "packs/00000007/a", Offsets: []int64{0, 2900}, Load: 1 << 20})
+	for _, sample := range []*Message{
+		{Ids: []uint64{1, 2}, Rows: [][]byte{[]byte("rows"), []byte("more")}, Splits: 3, Load: 8},
+		{Ids: []uint64{2}, Refused: true}, {Requests: 2},
+		{Ids: []uint64{3, 4}, Object: "packs/00000007/a", Offsets: []int64{0, 2900}, Load: 1 << 20},
+	} {
+		b := table.Marshal(sample)
+		if back, err := table.Unmarshal(b, fromA); err != nil || !proto.Equal(back.Message, sample) {
+			f.Fatalf("%v came back as %v: %v", sample, back, err)
+		}
+		f.Add(b)
+		f.Add(b[:len(b)/2])
+	}
+	pbtest.Fuzz(f, func(r *Received) *Message { return r.Message }, fromA)
 }
+
+func fromA(m *Message) (Received, error) { return Receive("a", m) }
 
 // FuzzWhateverDecodes gives any message that the decoder accepts to a machine that waits for one.
 func FuzzWhateverDecodes(f *testing.F) {
@@ -23,14 +36,14 @@ func FuzzWhateverDecodes(f *testing.F) {
 	f.Add(table.Marshal(&pb.UploadMessage{Ids: []uint64{1, 1}, Object: "a", Offsets: []int64{0, 1}, Load: -1}))
 	f.Add(table.Marshal(&pb.UploadMessage{Ids: []uint64{1}, Object: "a"}))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		message, err := table.Unmarshal(input, MessageFromProto)
+		received, err := table.Unmarshal(input, fromA)
 		if err != nil {
 			return
 		}
 		s := newSolo(t, 60)
 		s.step(MembersChanged{[]string{"a", "self"}})
 		s.write(1, 10)
-		s.step(Received{"a", message})
+		s.step(received)
 		s.run(time.Minute)
 		checkIdle(t, s.Machine)
 	})

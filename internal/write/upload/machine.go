@@ -86,7 +86,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case Submit:
 		m.origin.submit(e)
 	case Received:
-		m.receive(e.From, &e.Message)
+		m.receive(e.From, e.Message)
 	case Stored:
 		assert(m.shared.onStored(e) || m.bulk.onStored(e), "only a pack in flight ends")
 	case MembersChanged:
@@ -123,20 +123,20 @@ func (m *Machine) gone(address string) bool {
 
 func (m *Machine) receive(from string, msg *Message) {
 	switch {
-	case len(msg.IDs) == 0:
+	case len(msg.Ids) == 0:
 		m.budget.charge(from, msg.Requests)
 	case len(msg.Rows) == 0:
 		m.origin.onAnswer(from, msg)
 	default:
 		// A peer with another view may have split further than this one's has room for.
-		m.shared.sharers = 1 << min(msg.Splits, m.origin.mostSplits())
+		m.shared.sharers = 1 << min(int(msg.Splits), m.origin.mostSplits())
 		m.shared.take(from, msg)
 	}
 }
 
-func (m *Machine) send(to string, msg Message) {
+func (m *Machine) send(to string, msg *Message) {
 	if to == m.Self {
-		m.receive(to, &msg)
+		m.receive(to, msg)
 	} else {
 		m.emit(Send{To: to, Message: msg})
 	}

@@ -211,12 +211,12 @@ func (o *origin) ask(w *write, requests *outbox) {
 	}
 	o.sweepAt = min(o.sweepAt, w.due)
 	if w.bulk {
-		m.bulk.take(to, &Message{IDs: []uint64{w.id}, Rows: [][]byte{w.rows}})
+		m.bulk.take(to, &Message{Ids: []uint64{w.id}, Rows: [][]byte{w.rows}})
 		return
 	}
 	o.peers.asked(to, m.now)
 	r := requests.to(to, len(w.rows))
-	r.IDs, r.Rows, r.Splits = append(r.IDs, w.id), append(r.Rows, w.rows), o.splits
+	r.Ids, r.Rows, r.Splits = append(r.Ids, w.id), append(r.Rows, w.rows), uint32(o.splits)
 	if w.atWork() == 1 {
 		r.Load += int64(len(w.rows))
 	}
@@ -227,7 +227,7 @@ func (o *origin) onAnswer(from string, msg *Message) {
 	if p := o.peers[from]; !msg.Refused && now < p.tried+o.grace() {
 		o.peers[from] = peer{won: p.won}
 	}
-	for i, id := range msg.IDs {
+	for i, id := range msg.Ids {
 		w := o.byID[id]
 		switch {
 		case w == nil || w.find(from) < 0:
@@ -236,7 +236,7 @@ func (o *origin) onAnswer(from string, msg *Message) {
 		default:
 			if !w.bulk {
 				// The writes of one answer all waited for the same pack, so they make one sample.
-				o.learn(w, from, i == len(msg.IDs)/2)
+				o.learn(w, from, i == len(msg.Ids)/2)
 			}
 			o.finish(w, Result{Object: msg.Object, Offset: msg.Offsets[i]})
 		}

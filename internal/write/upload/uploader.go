@@ -80,11 +80,11 @@ type pack struct {
 func (u *uploader) take(origin string, msg *Message) {
 	m := u.m
 	if origin != m.Self && (!m.health.Fit || u.waitingBytes >= maxWaitingBytes) || u.waitingBytes >= 4*maxWaitingBytes {
-		m.send(origin, Message{IDs: msg.IDs, Refused: true, Load: m.shared.load})
+		m.send(origin, &Message{Ids: msg.Ids, Refused: true, Load: m.shared.load})
 		return
 	}
 	u.taken += msg.Load
-	for i, id := range msg.IDs {
+	for i, id := range msg.Ids {
 		n, size := len(u.blocks), len(msg.Rows[i])
 		if n == 0 || size > smallRows || !u.blocks[n-1].open() {
 			u.blocks = append(u.blocks, &block{began: m.now})
@@ -237,7 +237,7 @@ func (u *uploader) settle(blocks []*block, object string) {
 		for _, w := range b.writes { // a block that is settled already has none
 			a := answers.to(w.origin, 0)
 			a.Object, a.Refused, a.Load = object, object == "", u.m.shared.load
-			a.IDs, a.Offsets = append(a.IDs, w.id), append(a.Offsets, offset)
+			a.Ids, a.Offsets = append(a.Ids, w.id), append(a.Offsets, offset)
 			offset, u.waitingBytes = offset+int64(len(w.rows)), u.waitingBytes-len(w.rows)
 		}
 		b.settled, b.writes, start = true, nil, start+int64(b.bytes)
