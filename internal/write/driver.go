@@ -99,7 +99,7 @@ func (s *Service) carryOut(effect machine.Effect) {
 		s.config.Mesh.Send(e.To, mesh.Uploads, e.Message)
 	case machine.Notify:
 		for _, peer := range e.To {
-			s.config.Mesh.Send(peer.Address, mesh.Fitness, e.Proto())
+			s.config.Mesh.Send(peer.Address, mesh.Fitness, e.Notice)
 		}
 	case upload.OverBudget:
 		s.metrics.overspent(e.Requests)

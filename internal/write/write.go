@@ -96,7 +96,7 @@ func New(ctx context.Context, c Config) *Service {
 	s.report.Store(new(machine.Report))
 	s.metrics = newMetrics(s)
 	handle(s, mesh.Commits, func(_ string, p *pb.CommitMessage) (commit.Message, error) { return commit.MessageFromProto(p) })
-	handle(s, mesh.Fitness, func(_ string, p *pb.FitnessMessage) (machine.Notice, error) { return machine.NoticeFromProto(p) })
+	handle(s, mesh.Fitness, func(_ string, n *machine.Notice) (*machine.Notice, error) { return n, nil })
 	handle(s, mesh.Uploads, upload.Receive)
 	mesh.Handle(c.Mesh, mesh.Schemas, s.onNotice)
 	return s

@@ -131,13 +131,9 @@ func (n *network) sendUploadMessage(from *process, s upload.Send) {
 }
 
 func (n *network) sendNotice(from *process, e machine.Notify) {
-	frame := table.Marshal(e.Proto())
 	for _, peer := range e.To {
 		n.counts[TurnMessages]++
-		n.send(from, n.host(peer.Address), func(p *process) {
-			notice, _ := table.Unmarshal(frame, machine.NoticeFromProto)
-			p.step(notice)
-		})
+		n.send(from, n.host(peer.Address), func(p *process) { p.step(e.Notice) })
 	}
 }
 

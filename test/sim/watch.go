@@ -505,7 +505,9 @@ func describe(v any) string {
 	case machine.Returned:
 		return fmt.Sprintf("for %d %s", e.Session, describe(e.Event))
 	case machine.Notify:
-		v = e.Notice
+		return describe(e.Notice)
+	case *machine.Notice:
+		return fmt.Sprintf("Notice from %d: fitness %d", e.From, e.Fitness)
 	case member.Changed:
 		return "its status"
 	case upload.Send:

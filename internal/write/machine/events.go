@@ -24,7 +24,7 @@ type Attempt struct {
 }
 
 // Event is one of the types below, or else an *Attempt, a peer's message (commit.Message, upload.Received,
-// *pb.FitnessMessage), member.Changed, commit.EpochSeen, upload.Stored, which answers upload.Put,
+// *Notice), member.Changed, commit.EpochSeen, upload.Stored, which answers upload.Put,
 // upload.Tick, which comes every member.TickInterval, or commit.Wake, at the time that Machine.Next returned.
 type Event any
 
@@ -68,8 +68,8 @@ type (
 	}
 	// Notify sends a notice to each of the view's other members.
 	Notify struct {
-		To []member.Member
-		Notice
+		To     []member.Member
+		Notice *Notice
 	}
 	// Committing tells of attempts whose objects are durable. It comes before any effect that has their entries.
 	Committing struct{ Attempts []*Attempt }

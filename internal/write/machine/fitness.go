@@ -32,20 +32,7 @@ const (
 )
 
 // Notice is a member's word on its own fitness.
-type Notice struct {
-	From    table.Incarnation
-	Fitness Fitness
-}
-
-// Proto returns n's form on the wire.
-func (n *Notice) Proto() *pb.FitnessMessage {
-	return &pb.FitnessMessage{From: uint64(n.From), Fitness: uint32(n.Fitness)}
-}
-
-// NoticeFromProto is the inverse of Notice.Proto.
-func NoticeFromProto(p *pb.FitnessMessage) (Notice, error) {
-	return Notice{table.Incarnation(p.From), Fitness(min(p.Fitness, uint32(Refusing)))}, nil
-}
+type Notice = pb.FitnessMessage
 
 type fitness struct {
 	own   Fitness
@@ -69,13 +56,14 @@ func (f *fitness) set(own Fitness, now time.Duration) bool {
 }
 
 // hear reports whether the notice waits for a probe.
-func (f *fitness) hear(n Notice, now time.Duration) bool {
-	if n.Fitness == Fit {
-		delete(f.peers, n.From)
+func (f *fitness) hear(n *Notice, now time.Duration) bool {
+	from, said := table.Incarnation(n.From), Fitness(min(n.Fitness, uint32(Refusing)))
+	if said == Fit {
+		delete(f.peers, from)
 		return false
 	}
-	believed := f.peers[n.From].believed
-	f.peers[n.From] = heard{n.Fitness, now, believed}
+	believed := f.peers[from].believed
+	f.peers[from] = heard{said, now, believed}
 	return !believed
 }
 

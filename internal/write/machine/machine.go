@@ -119,7 +119,7 @@ func (m *Machine) observe(event Event) {
 		if !e.Write && e.Err == nil {
 			m.fitness.believe()
 		}
-	case Notice:
+	case *Notice:
 		if m.fitness.hear(e, m.now.Monotonic) {
 			m.store.probeSoon()
 		}
@@ -164,10 +164,10 @@ func (m *Machine) settle() {
 	}
 }
 
-func (m *Machine) giveOutRoles(s *session, own Fitness) {
+func (m *Machine) giveOutRoles(s *Session, own Fitness) {
 	if m.fitness.set(own, m.now.Monotonic) {
 		peers := slices.DeleteFunc(slices.Clone(s.view.Members), func(p member.Member) bool { return p.Incarnation == s.Self })
-		m.emit(Notify{peers, Notice{s.Self, own}})
+		m.emit(Notify{peers, &Notice{From: uint64(s.Self), Fitness: uint32(own)}})
 	}
 	if unfit := m.fitness.unfit(s.Self, &s.view, m.now.Monotonic); !slices.Equal(unfit, m.unfit) {
 		m.unfit = unfit

@@ -109,14 +109,14 @@ func TestASlowNodeKeepsSayingSoAndUploadsLast(t *testing.T) {
 	l.step(slow)
 	l.wait(noticeEvery)
 	check(t, len(logged[Notify](l)) == 2 && slices.Equal(l.uploaders, []table.Incarnation{2, 1}), "it does not")
-	l.step(Notice{2, Unfit})
+	l.step(&Notice{From: 2, Fitness: uint32(Unfit)})
 	l.wait(member.TickInterval)
 	check(t, l.unfit == nil, "no one is left for the roles")
 }
 
 func TestANoticeCountsOnlyAfterAGoodProbeAndForAWhile(t *testing.T) {
 	l := newPair()
-	l.step(Notice{2, Refusing})
+	l.step(&Notice{From: 2, Fitness: uint32(Refusing)})
 	l.step(Probed{Err: errors.New("503")})
 	check(t, l.unfit == nil && len(l.Report().Refusing) == 1, "the store may have failed for everyone")
 	l.wait(member.TickInterval)

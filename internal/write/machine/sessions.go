@@ -12,13 +12,14 @@ const maxEarlyMessages = 1 << 14
 
 // sessions is the commit machines of this process's incarnations.
 type sessions struct {
-	current *session   // nil while the node is no member
-	fenced  []*session // those that are still settling their writes
+	current *Session   // nil while the node is no member
+	fenced  []*Session // those that are still settling their writes
 	// early holds messages from or for an incarnation that the view does not have yet.
 	early []commit.Message
 }
 
-type session struct {
+// Session is one incarnation's commit machine, and the attempts that wait for it.
+type Session struct {
 	*commit.Machine
 	view    member.View
 	serial  uint64
@@ -26,24 +27,18 @@ type session struct {
 	entries []commit.Entry      // a buffer
 }
 
-func (s *session) address(p table.Incarnation) string {
+func (s *Session) address(p table.Incarnation) string {
 	peer, _ := s.view.Find(p)
 	return peer.Address
 }
 
-// Session returns an incarnation's commit machine, which must only be looked at. It is nil once that has no more work.
-func (m *Machine) Session(self table.Incarnation) *commit.Machine {
-	if s := m.sessions.find(self); s != nil {
-		return s.Machine
-	}
-	return nil
-}
-
-func (s *sessions) find(self table.Incarnation) *session {
+// Session returns an incarnation's session, which others must only look at. It is nil once that has no more work.
+func (m *Machine) Session(self table.Incarnation) *Session {
+	s := &m.sessions
 	if s.current != nil && s.current.Self == self {
 		return s.current
 	}
-	if i := slices.IndexFunc(s.fenced, func(f *session) bool { return f.Self == self }); i >= 0 {
+	if i := slices.IndexFunc(s.fenced, func(f *Session) bool { return f.Self == self }); i >= 0 {
 		return s.fenced[i]
 	}
 	return nil
@@ -62,7 +57,7 @@ func (m *Machine) onStatus(status member.Status) {
 	if m.sessions.current == nil {
 		config := m.config.Commit
 		config.Self = status.Self
-		m.sessions.current, m.unfit = &session{Machine: commit.New(config), waiting: map[uint64]*Attempt{}}, nil
+		m.sessions.current, m.unfit = &Session{Machine: commit.New(config), waiting: map[uint64]*Attempt{}}, nil
 	}
 	s := m.sessions.current
 	s.view = status.View
@@ -115,13 +110,13 @@ func (m *Machine) onReturned(e Returned) {
 	case commit.LookedUp:
 		m.store.onRead(!answer.Failed)
 	}
-	if s := m.sessions.find(e.Session); s != nil {
+	if s := m.Session(e.Session); s != nil {
 		m.stepSession(s, e.Event)
 	}
 }
 
 func (m *Machine) stepSessions(event commit.Event) {
-	m.sessions.fenced = slices.DeleteFunc(m.sessions.fenced, func(s *session) bool {
+	m.sessions.fenced = slices.DeleteFunc(m.sessions.fenced, func(s *Session) bool {
 		m.stepSession(s, event)
 		return len(s.waiting) == 0
 	})
@@ -130,7 +125,7 @@ func (m *Machine) stepSessions(event commit.Event) {
 	}
 }
 
-func (m *Machine) stepSession(s *session, event commit.Event) {
+func (m *Machine) stepSession(s *Session, event commit.Event) {
 	for _, effect := range s.Step(m.now, event) {
 		switch e := effect.(type) {
 		case commit.Message:
