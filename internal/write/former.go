@@ -25,7 +25,7 @@ type tenure struct {
 // Find returns the id of the table with a canonical name.
 func (s *Service) Find(ctx context.Context, name string) (table.ID, error) {
 	known, err := s.schemas.get(ctx, name)
-	return known.id, err
+	return known.ID, err
 }
 
 // FormerTables returns the other tables that may have had w's table's name in epoch since, or later.

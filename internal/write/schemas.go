@@ -42,35 +42,25 @@ type SchemaSource interface {
 type Schemas struct {
 	ctx     context.Context
 	catalog SchemaSource
-	reads   limit.Fresh[string, knownTable]
+	reads   limit.Fresh[string, table.Snapshot]
 
 	mu      sync.Mutex // is held to change known, but not to read it
-	known   *lru.Cache[string, knownTable]
+	known   *lru.Cache[string, table.Snapshot]
 	misses  int
 	readAll time.Time
 	// forgotten counts the calls of Forget. What was read before one of them is not cached.
 	forgotten atomic.Uint64
 }
 
-type knownTable struct {
-	id         table.ID
-	schema     table.Schema
-	lastField  table.FieldID
-	generation uint64
-}
-
-func knownOf(s *table.Snapshot) knownTable {
-	return knownTable{s.ID, s.Root.Schema, s.Root.LastField, s.Root.Generation}
-}
-
-func (k knownTable) same(other knownTable) bool {
-	return k.id == other.id && k.lastField == other.lastField && k.generation == other.generation
+// sameColumns reports whether rows that were parsed for one snapshot are right for the other.
+func sameColumns(a, b table.Snapshot) bool {
+	return a.ID == b.ID && a.Root.LastField == b.Root.LastField && a.Root.Generation == b.Root.Generation
 }
 
 // NewSchemas returns an empty cache, which may read in the background until ctx ends.
 func NewSchemas(ctx context.Context, source SchemaSource) *Schemas {
-	known := lru.New[string, knownTable](lru.Config{Bytes: maxCachedColumns})
-	return &Schemas{ctx: ctx, catalog: source, reads: limit.Fresh[string, knownTable]{Gap: readGap}, known: known}
+	known := lru.New[string, table.Snapshot](lru.Config{Bytes: maxCachedColumns})
+	return &Schemas{ctx: ctx, catalog: source, reads: limit.Fresh[string, table.Snapshot]{Gap: readGap}, known: known}
 }
 
 // Prepare is Service.Prepare, without its metric.
@@ -79,21 +69,21 @@ func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.Sch
 	if err != nil {
 		return Write{}, err
 	}
-	file, err := parse(known.schema)
+	file, err := parse(known.Root.Schema)
 	if errors.Is(err, table.ErrInvalid) || file.Rejects > 0 {
 		// Another node may have changed the columns, so only the catalog can say that a row is wrong.
 		newest, refreshErr := c.refresh(ctx, name)
 		if refreshErr != nil {
 			return Write{}, refreshErr
 		}
-		if !newest.same(known) {
+		if !sameColumns(newest, known) {
 			known = newest
-			file, err = parse(known.schema)
+			file, err = parse(known.Root.Schema)
 		}
 	}
-	w := Write{Table: known.id, TableName: name, Generation: known.generation, File: file}
+	w := Write{Table: known.ID, TableName: name, Generation: known.Root.Generation, File: file}
 	if file.Dropped {
-		w.LastField = known.lastField // What was dropped may be a column by now, which only the holder knows.
+		w.LastField = known.Root.LastField // What was dropped may be a column by now, which only the holder knows.
 	}
 	return w, err
 }
@@ -106,27 +96,27 @@ func (c *Schemas) Forget(name string) {
 	c.known.Remove(name)
 }
 
-func (c *Schemas) get(ctx context.Context, name string) (knownTable, error) {
+func (c *Schemas) get(ctx context.Context, name string) (table.Snapshot, error) {
 	if known, ok := c.known.Get(name); ok {
 		return known, nil
 	}
 	return c.refresh(ctx, name)
 }
 
-func (c *Schemas) refresh(ctx context.Context, name string) (knownTable, error) {
+func (c *Schemas) refresh(ctx context.Context, name string) (table.Snapshot, error) {
 	if err := table.CheckName(name); err != nil {
-		return knownTable{}, err
+		return table.Snapshot{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
-	known, err := c.reads.Get(ctx, name, func() (knownTable, error) { return c.read(limit.ClientOf(ctx), name) })
+	known, err := c.reads.Get(ctx, name, func() (table.Snapshot, error) { return c.read(limit.ClientOf(ctx), name) })
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
 	}
 	return known, err
 }
 
-func (c *Schemas) read(asker limit.Client, name string) (knownTable, error) {
+func (c *Schemas) read(asker limit.Client, name string) (table.Snapshot, error) {
 	forgotten := c.forgotten.Load()
 	snap, err := c.catalog.Read(limit.WithRequest(c.ctx, asker, nil), name, catalog.NoTail)
 	c.mu.Lock()
@@ -135,7 +125,7 @@ func (c *Schemas) read(asker limit.Client, name string) (knownTable, error) {
 		c.known.Remove(name)
 	}
 	if err != nil {
-		return knownTable{}, err
+		return table.Snapshot{}, err
 	}
 	if _, had := c.known.Get(name); !had {
 		c.misses++
@@ -144,8 +134,8 @@ func (c *Schemas) read(asker limit.Client, name string) (knownTable, error) {
 		c.misses, c.readAll = 0, time.Now()
 		go c.addAll()
 	}
-	c.add(&snap, forgotten)
-	return knownOf(&snap), nil
+	c.add(snap, forgotten)
+	return snap, nil
 }
 
 // addAll reads no more than it can keep. Any other table is read when it is first written to.
@@ -157,9 +147,9 @@ func (c *Schemas) addAll() {
 			return
 		}
 		c.mu.Lock()
-		for i := range page {
-			if page[i].Root.Dropped == 0 {
-				c.add(&page[i], forgotten)
+		for _, snap := range page {
+			if snap.Root.Dropped == 0 {
+				c.add(snap, forgotten)
 			}
 		}
 		after, full = page[len(page)-1].ID, c.known.Bytes() >= maxCachedColumns/2
@@ -168,10 +158,10 @@ func (c *Schemas) addAll() {
 }
 
 // add keeps a table, unless something has been forgotten since it was read. mu must be held.
-func (c *Schemas) add(snap *table.Snapshot, forgotten uint64) {
-	known := knownOf(snap)
-	old, _ := c.known.Get(snap.Root.Name)
-	if c.forgotten.Load() == forgotten && (known.id != old.id || known.generation > old.generation || known.lastField > old.lastField) {
-		c.known.Add(snap.Root.Name, known, int64(len(known.schema)))
+func (c *Schemas) add(snap table.Snapshot, forgotten uint64) {
+	old, had := c.known.Get(snap.Root.Name)
+	newer := !had || snap.ID != old.ID || snap.Root.Generation > old.Root.Generation || snap.Root.LastField > old.Root.LastField
+	if newer && c.forgotten.Load() == forgotten {
+		c.known.Add(snap.Root.Name, snap, int64(len(snap.Root.Schema)))
 	}
 }
