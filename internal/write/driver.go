@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -116,8 +117,10 @@ func (s *Service) share(attempts []*machine.Attempt) {
 	copies := make([]table.Copy, 0, len(attempts))
 	for _, a := range attempts {
 		if a.Rows != nil {
-			s.metrics.uploaded(&a.Write.File, s.process)
 			copies = append(copies, table.Copy{Table: a.Table, Attempt: a.Write.Attempt, Rows: a.Rows})
+		}
+		if a.Rows != nil && !strings.Contains(a.Write.File.Object, s.process) {
+			s.metrics.delegated.Inc()
 		}
 	}
 	s.config.Share(copies)

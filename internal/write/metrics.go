@@ -2,7 +2,6 @@ package write
 
 import (
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -94,13 +93,6 @@ func (m *metrics) wrote(w *Write, r table.Receipt, upload, commit time.Duration)
 			m.log.Warn("a write had bad rows, which are kept as rejects", "table", w.TableName, "version", r.Version, "rejects", w.Rejects,
 				"see", "GET /v1/tables/"+w.TableName+"/rejects")
 		})
-	}
-}
-
-// uploaded counts a write whose rows are durable. process is in the keys of this node's packs.
-func (m *metrics) uploaded(f *table.File, process string) {
-	if !strings.Contains(f.Object, process) {
-		m.delegated.Inc()
 	}
 }
 

@@ -132,11 +132,6 @@ func (s *Service) SetEpoch(e table.Epoch) {
 	}
 }
 
-// Position returns one that the catalog has reached.
-func (s *Service) Position() table.Position {
-	return table.Position{Epoch: s.Epoch(), Revision: s.config.Catalog.Revision()}
-}
-
 // Tick must be called every member.TickInterval, by one goroutine. It returns the new report.
 func (s *Service) Tick() *machine.Report {
 	s.post(upload.Tick{Requests: s.config.Requests()})

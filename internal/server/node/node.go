@@ -192,13 +192,13 @@ func advertised(host string, l net.Listener) string {
 
 // connect makes the node's parts. None of them waits for anything outside.
 func (n *Node) connect() (err error) {
-	c, clients := n.config, admission.NewListener()
-	n.door = door.New(door.Config{TLS: c.TLS, Listener: clients})
+	c := n.config
 	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
 	}
-	n.account = admission.New(admission.Config{MaxBody: c.MaxBody, Slack: uploads.SlowestGap(), Unread: clients.Wait})
+	n.account = admission.New(admission.Config{MaxBody: c.MaxBody, Slack: uploads.SlowestGap()})
+	n.door = door.New(door.Config{TLS: c.TLS, Listener: n.account.Listener})
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()
 	open := func(url, label string, onThrottled func()) (*store.S3, error) {
@@ -233,7 +233,8 @@ func (n *Node) connect() (err error) {
 	objects, reader := n.packs.Over(n.bucket), n.packs.Over(store.Hedge(n.bucket))
 	n.archive = archive.New(reader)
 	n.guard = &rollback.Guard{
-		Catalog: n.catalog, Store: objects, Packs: n.packs, Keeps: n.ownsClusterJobs, Position: func() table.Position { return n.writes.Position() }, Log: n.log,
+		Catalog: n.catalog, Store: objects, Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
+		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
 	n.writes = write.New(n.ctx, write.Config{
 		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, TurnLength: c.TurnLength},

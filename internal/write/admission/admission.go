@@ -31,17 +31,16 @@ const (
 // Config is what an Account is made from.
 type Config struct {
 	MaxBody int64
-	Slack   time.Duration        // how much longer than usual writes are meant to take
-	Unread  func() time.Duration // how long clients are queueing to be read; optional
+	Slack   time.Duration // how much longer than usual writes are meant to take
 }
 
 // Account is safe for concurrent use.
 type Account struct {
+	Listener  *Listener // for the doors
 	arriving  *limit.Limit
 	expanding *limit.Limit // places for decoders, whose memory cannot be told from a body's size
 	cores     *limit.Limit // for parsing
 	paced     *limit.Limit // the bytes that dominant clients have under way
-	unread    func() time.Duration
 
 	mu   sync.Mutex
 	gate Gate
@@ -49,15 +48,12 @@ type Account struct {
 
 // New returns an empty account.
 func New(c Config) *Account {
-	if c.Unread == nil {
-		c.Unread = func() time.Duration { return 0 }
-	}
 	return &Account{
 		arriving:  limit.New(2*max(maxBytes, 2*c.MaxBody), 0, busy("its room for unfinished requests is full, and this token has the largest share")),
 		expanding: Places("compressed, Arrow or mostly null bodies", 2),
 		cores:     Places("large bodies", int64(max(tuning.Cores-1, 1))), // One core is left for small writes.
 		paced:     limit.New(leastAllowance, 0, busy("this client's writes are slowing those of others")),
-		unread:    c.Unread, gate: NewGate(c.Slack),
+		Listener:  NewListener(), gate: NewGate(c.Slack),
 	}
 }
 
@@ -75,7 +71,7 @@ func (a *Account) Arriving() *limit.Limit { return a.arriving }
 // Screen says whether to take on a client's next write. A door calls it once for each, as soon as
 // it knows the client, since that is when refusing is cheapest.
 func (a *Account) Screen(c limit.Client) error {
-	now, unread := time.Now(), a.unread()
+	now, unread := time.Now(), a.Listener.Wait()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	before := a.gate.pace.allowed()

@@ -226,13 +226,11 @@ func (m *Machine) adopt(v ViewChanged) {
 }
 
 // difference returns what is in a but not in b, which is sorted.
-func difference(a, b []table.Incarnation) (rest []table.Incarnation) {
-	for _, p := range a {
-		if _, found := slices.BinarySearch(b, p); !found {
-			rest = append(rest, p)
-		}
-	}
-	return rest
+func difference(a, b []table.Incarnation) []table.Incarnation {
+	return slices.DeleteFunc(slices.Clone(a), func(p table.Incarnation) bool {
+		_, found := slices.BinarySearch(b, p)
+		return found
+	})
 }
 
 // assert stops the node at the cause of a bug, before it can turn into a wrong answer.
