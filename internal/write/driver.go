@@ -118,9 +118,9 @@ func (s *Service) share(attempts []*machine.Attempt) {
 	for _, a := range attempts {
 		if a.Rows != nil {
 			copies = append(copies, table.Copy{Table: a.Table, Attempt: a.Write.Attempt, Rows: a.Rows})
-		}
-		if a.Rows != nil && !strings.Contains(a.Write.File.Object, s.process) {
-			s.metrics.delegated.Inc()
+			if !strings.Contains(a.Write.File.Object, s.process) {
+				s.metrics.delegated.Inc()
+			}
 		}
 	}
 	s.config.Share(copies)

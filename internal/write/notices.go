@@ -19,12 +19,6 @@ import (
 // noticeWait is how long an alteration waits for peers that do not answer.
 const noticeWait = 2 * time.Second
 
-// notice is a message to one peer that waits for its answer.
-type notice struct {
-	serial uint64
-	to     string
-}
-
 // announce follows an alteration that has landed. Nothing goes wrong if it fails.
 func (s *Service) announce(id table.ID, c *table.Change, version uint64) {
 	ctx, cancel := context.WithTimeout(s.ctx, noticeWait)
@@ -50,12 +44,12 @@ func (s *Service) announce(id table.ID, c *table.Change, version uint64) {
 
 // tell repeats a notice until the peer has answered it, or ctx ends.
 func (s *Service) tell(ctx context.Context, address, name string) {
-	n := notice{s.notices.Add(1), address}
+	serial := s.notices.Add(1)
 	ctx, answered := context.WithCancel(ctx)
-	s.awaited.Store(n, answered)
-	defer s.awaited.Delete(n)
+	s.awaited.Store(serial, answered)
+	defer s.awaited.Delete(serial)
 	for ctx.Err() == nil {
-		s.config.Mesh.Send(address, mesh.Schemas, &pb.SchemaMessage{Name: name, Serial: n.serial})
+		s.config.Mesh.Send(address, mesh.Schemas, &pb.SchemaMessage{Name: name, Serial: serial})
 		select {
 		case <-time.After(2 * member.TickInterval):
 		case <-ctx.Done():
@@ -67,7 +61,7 @@ func (s *Service) onNotice(from string, m *pb.SchemaMessage) error {
 	if !m.Done {
 		s.schemas.Forget(m.Name)
 		s.config.Mesh.Send(from, mesh.Schemas, &pb.SchemaMessage{Serial: m.Serial, Done: true})
-	} else if answered, ok := s.awaited.Load(notice{m.Serial, from}); ok {
+	} else if answered, ok := s.awaited.Load(m.Serial); ok {
 		answered.(context.CancelFunc)()
 	}
 	return nil

@@ -52,9 +52,9 @@ type Schemas struct {
 	forgotten atomic.Uint64
 }
 
-// sameColumns reports whether rows that were parsed for one snapshot are right for the other.
-func sameColumns(a, b table.Snapshot) bool {
-	return a.ID == b.ID && a.Root.LastField == b.Root.LastField && a.Root.Generation == b.Root.Generation
+// supersedes reports whether rows that were parsed for old may be wrong for snap, because it is another table or has been altered since.
+func supersedes(snap, old table.Snapshot) bool {
+	return snap.ID != old.ID || snap.Root.Generation > old.Root.Generation || snap.Root.LastField > old.Root.LastField
 }
 
 // NewSchemas returns an empty cache, which may read in the background until ctx ends.
@@ -76,7 +76,7 @@ func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.Sch
 		if refreshErr != nil {
 			return Write{}, refreshErr
 		}
-		if !sameColumns(newest, known) {
+		if supersedes(newest, known) {
 			known = newest
 			file, err = parse(known.Root.Schema)
 		}
@@ -159,9 +159,8 @@ func (c *Schemas) addAll() {
 
 // add keeps a table, unless something has been forgotten since it was read. mu must be held.
 func (c *Schemas) add(snap table.Snapshot, forgotten uint64) {
-	old, had := c.known.Get(snap.Root.Name)
-	newer := !had || snap.ID != old.ID || snap.Root.Generation > old.Root.Generation || snap.Root.LastField > old.Root.LastField
-	if newer && c.forgotten.Load() == forgotten {
+	old, _ := c.known.Get(snap.Root.Name)
+	if supersedes(snap, old) && c.forgotten.Load() == forgotten {
 		c.known.Add(snap.Root.Name, snap, int64(len(snap.Root.Schema)))
 	}
 }

@@ -64,7 +64,7 @@ type Service struct {
 
 	schemas *Schemas
 	notices atomic.Uint64 // how many have been sent
-	awaited sync.Map      // for each notice, the context.CancelFunc that ends its wait
+	awaited sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
 	formers *lru.Cache[tenure, map[table.ID]table.Epoch]
 
 	machine *machine.Machine // only Run touches it

@@ -129,8 +129,7 @@ func (a *Account) Observe(early int, throttled bool) {
 func (a *Account) InProgress() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	writes, _ := a.gate.Held()
-	return writes
+	return a.gate.writes
 }
 
 // Parse waits until a body of size bytes, with up to this many values, may be decoded. Its cost goes by
