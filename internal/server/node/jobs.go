@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/maintain"
@@ -41,28 +40,24 @@ func (n *Node) tendCatalog() {
 			epoch, seen = now, time.Now()
 		}
 	}
-	for tick := time.Tick(min(time.Second, n.config.EpochLength/4)); n.ctx.Err() == nil; await(n.ctx, tick) {
-		if look(); !n.ownsClusterJobs() {
-			continue
-		}
+	for tick := time.Tick(min(time.Second, n.config.EpochLength/4)); ; {
+		look()
+		owns := n.ownsClusterJobs()
 		// A failure of either is only a delay, and is tried again.
-		if time.Since(seen) >= n.config.EpochLength {
+		if owns && time.Since(seen) >= n.config.EpochLength {
 			_ = n.catalog.AdvanceEpoch(n.ctx, epoch)
 			look()
 		}
-		if n.config.CompactCatalog && time.Since(compacted) >= compactEvery {
+		if owns && n.config.CompactCatalog && time.Since(compacted) >= compactEvery {
 			if revision != 0 {
 				_ = n.catalog.Compact(n.ctx, revision)
 			}
 			revision, compacted = n.catalog.Revision(), time.Now()
 		}
-	}
-}
-
-// await returns at the next tick, or when ctx ends.
-func await(ctx context.Context, tick <-chan time.Time) {
-	select {
-	case <-tick:
-	case <-ctx.Done():
+		select {
+		case <-tick:
+		case <-n.ctx.Done():
+			return
+		}
 	}
 }
