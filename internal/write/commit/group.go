@@ -37,7 +37,7 @@ func newGroup(e *env, id table.Group, r *roles, t *trial) group {
 		env: e, id: id, roles: r,
 		outbox:  outbox{env: e, to: e.Self},
 		turns:   turns{env: e, Line: &r.lines[id], trial: t},
-		queue:   newQueue(),
+		queue:   queue{entries: map[table.Attempt]*waiting{}, tables: map[table.ID]*tableQueue{}},
 		lookups: lookups{env: e, tables: map[table.ID]*tableLookups{}},
 		copies:  copies{env: e, group: id, tables: map[table.ID]*tableCopy{}},
 		holder:  holder{names: map[table.Name]bool{}},

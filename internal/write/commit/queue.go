@@ -61,10 +61,6 @@ type waiting struct {
 	own, end archived
 }
 
-func newQueue() queue {
-	return queue{entries: map[table.Attempt]*waiting{}, tables: map[table.ID]*tableQueue{}}
-}
-
 // add reports whether there was room. A change always finds some: a checkpoint is what a full table needs most.
 func (q *queue) add(w *waiting) bool {
 	t := q.tables[w.Table]

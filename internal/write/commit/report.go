@@ -58,12 +58,9 @@ type Turn struct {
 // Turn describes one group.
 func (m *Machine) Turn(id table.Group) Turn {
 	g := &m.groups[id]
-	t := Turn{Group: id, Last: g.turns.Last(), Deferred: slices.Clone(g.turns.Deferred())}
+	t := Turn{Group: id, Last: g.turns.Last(), Deferred: slices.Clone(g.turns.Deferred()), Queued: map[table.ID]int{}}
 	t.Held, _ = g.turns.Held()
 	for _, q := range g.queue.order {
-		if t.Queued == nil {
-			t.Queued = map[table.ID]int{}
-		}
 		t.Queued[q.id] = q.size
 	}
 	return t

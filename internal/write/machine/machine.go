@@ -50,9 +50,13 @@ type Machine struct {
 	uploading map[uint64]*Attempt
 	lastID    uint64
 
-	sessions sessions
-	store    storeHealth
-	fitness  fitness
+	current *Session   // nil while the node is no member
+	fenced  []*Session // those that are still settling their writes
+	// early holds messages from or for an incarnation that the view does not have yet.
+	early []commit.Message
+
+	store   storeHealth
+	fitness fitness
 
 	// These are what settle last concluded.
 	refusal   error
@@ -159,7 +163,7 @@ func (m *Machine) settle() {
 	} else if state == late || m.status.Slow {
 		own = Unfit
 	}
-	if s := m.sessions.current; s != nil {
+	if s := m.current; s != nil {
 		m.giveOutRoles(s, own)
 	}
 }
@@ -209,7 +213,7 @@ func (m *Machine) submit(a *Attempt) {
 		m.commit([]*Attempt{a})
 	case m.refusal != nil:
 		m.fail(a, m.refusal)
-	case m.sessions.current.Backlogged(a.Table):
+	case m.current.Backlogged(a.Table):
 		a.Result.Outcome = commit.Backlogged
 		m.emit(a)
 	default:
@@ -263,7 +267,7 @@ func (m *Machine) emit(e Effect) { m.effects = append(m.effects, e) }
 
 // Next returns when the machine needs a Wake, unless another event comes first.
 func (m *Machine) Next() time.Duration {
-	if s := m.sessions.current; s != nil {
+	if s := m.current; s != nil {
 		return min(m.uploads.Next(), s.Next())
 	}
 	return m.uploads.Next()
@@ -287,12 +291,12 @@ type Report struct {
 // Report reports as of the last Step.
 func (m *Machine) Report() Report {
 	r := Report{Refusing: m.fitness.refusing(), Throttled: m.now.Monotonic < m.store.throttledUntil}
-	if s := m.sessions.current; s != nil {
+	if s := m.current; s != nil {
 		r.Health = s.Health()
 		for g := range table.Group(table.Groups) {
 			r.Turns = append(r.Turns, s.Turn(g))
 		}
 	}
-	r.Drained = m.draining && !m.uploads.Busy() && r.Unanswered == 0 && len(m.sessions.fenced) == 0 && (r.Keeping == 0 || !m.status.HasQuorum())
+	r.Drained = m.draining && !m.uploads.Busy() && r.Unanswered == 0 && len(m.fenced) == 0 && (r.Keeping == 0 || !m.status.HasQuorum())
 	return r
 }

@@ -10,14 +10,6 @@ import (
 
 const maxEarlyMessages = 1 << 14
 
-// sessions is the commit machines of this process's incarnations.
-type sessions struct {
-	current *Session   // nil while the node is no member
-	fenced  []*Session // those that are still settling their writes
-	// early holds messages from or for an incarnation that the view does not have yet.
-	early []commit.Message
-}
-
 // Session is one incarnation's commit machine, and the attempts that wait for it.
 type Session struct {
 	*commit.Machine
@@ -34,12 +26,11 @@ func (s *Session) address(p table.Incarnation) string {
 
 // Session returns an incarnation's session, which others must only look at. It is nil once that has no more work.
 func (m *Machine) Session(self table.Incarnation) *Session {
-	s := &m.sessions
-	if s.current != nil && s.current.Self == self {
-		return s.current
+	if m.current != nil && m.current.Self == self {
+		return m.current
 	}
-	if i := slices.IndexFunc(s.fenced, func(f *Session) bool { return f.Self == self }); i >= 0 {
-		return s.fenced[i]
+	if i := slices.IndexFunc(m.fenced, func(f *Session) bool { return f.Self == self }); i >= 0 {
+		return m.fenced[i]
 	}
 	return nil
 }
@@ -47,37 +38,37 @@ func (m *Machine) Session(self table.Incarnation) *Session {
 func (m *Machine) onStatus(status member.Status) {
 	m.status = status
 	view := commit.ViewChanged{ID: status.View.ID, Members: status.View.Incarnations(), Format: status.View.Format}
-	if old := m.sessions.current; old != nil && old.Self != status.Self {
-		m.sessions.current, m.sessions.fenced = nil, append(m.sessions.fenced, old)
+	if old := m.current; old != nil && old.Self != status.Self {
+		m.current, m.fenced = nil, append(m.fenced, old)
 		m.stepSession(old, view)
 	}
 	if status.Self == 0 {
 		return
 	}
-	if m.sessions.current == nil {
+	if m.current == nil {
 		config := m.config.Commit
 		config.Self = status.Self
-		m.sessions.current, m.unfit = &Session{Machine: commit.New(config), waiting: map[uint64]*Attempt{}}, nil
+		m.current, m.unfit = &Session{Machine: commit.New(config), waiting: map[uint64]*Attempt{}}, nil
 	}
-	s := m.sessions.current
+	s := m.current
 	s.view = status.View
 	m.stepSession(s, view)
 	m.stepSession(s, commit.QuorumChanged{HasQuorum: status.HasQuorum()})
-	early := m.sessions.early
-	m.sessions.early = nil
+	early := m.early
+	m.early = nil
 	for _, e := range early {
 		m.receive(e)
 	}
 }
 
 func (m *Machine) receive(e commit.Message) {
-	switch s := m.sessions.current; {
+	switch s := m.current; {
 	case max(e.From, e.To) <= m.status.View.Issued:
 		if s != nil && e.To == s.Self {
 			m.stepSession(s, e)
 		}
-	case len(m.sessions.early) < maxEarlyMessages:
-		m.sessions.early = append(m.sessions.early, e)
+	case len(m.early) < maxEarlyMessages:
+		m.early = append(m.early, e)
 	}
 }
 
@@ -89,7 +80,7 @@ func (m *Machine) commit(attempts []*Attempt) {
 		}
 		return
 	}
-	s := m.sessions.current
+	s := m.current
 	s.entries = s.entries[:0]
 	for _, a := range attempts {
 		s.serial++
@@ -116,11 +107,11 @@ func (m *Machine) onReturned(e Returned) {
 }
 
 func (m *Machine) stepSessions(event commit.Event) {
-	m.sessions.fenced = slices.DeleteFunc(m.sessions.fenced, func(s *Session) bool {
+	m.fenced = slices.DeleteFunc(m.fenced, func(s *Session) bool {
 		m.stepSession(s, event)
 		return len(s.waiting) == 0
 	})
-	if s := m.sessions.current; s != nil {
+	if s := m.current; s != nil {
 		m.stepSession(s, event)
 	}
 }
