@@ -26,11 +26,10 @@ const (
 	maxRewrites = 8
 )
 
-// Rows is what erasure and retention need of the scanner and of package remove.
+// Rows is what erasure needs of the scanner.
 type Rows interface {
 	Removals(ctx context.Context, id table.ID, records []table.Record) ([]archive.Removal, error)
 	Rewrite(ctx context.Context, id table.ID, root table.Root, key func() string, compacted []table.DataFile, without table.RowSet) (table.DataFile, error)
-	Expire(ctx context.Context, name string, now time.Time) (expired bool, err error)
 }
 
 // An epoch outlasts its length by the wait for its owner's next look at the clock, which is up to a

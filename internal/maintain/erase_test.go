@@ -211,7 +211,7 @@ func TestRemovedRowsGoAndNoOthers(t *testing.T) {
 		limits.MinInputs, limits.Growth, limits.FileBytes, limits.LargeBytes, limits.ChunkEntries, limits.SegmentBytes = 3, 2, 16<<10, 8<<10, 3, 1<<10
 		a.Scanner = scan.New(scan.Config{Catalog: a, Store: &a.store, Archive: files, GroupBytes: 8 << 10})
 		a.m = New(Config{
-			Node: a, Catalog: a, Store: &a.store, Archive: files, Compactor: a, Rows: a, Limits: limits,
+			Node: a, Catalog: a, Store: &a.store, Archive: files, Compactor: a, Rows: a, Expire: a.Expire, Limits: limits,
 			EraseWithin: []time.Duration{time.Hour, 4 * time.Hour}[seed%2],
 		})
 		for range 400 {

@@ -77,6 +77,8 @@ type Config struct {
 	Archive   *archive.Archive
 	Compactor Compactor
 	Rows      Rows
+	// Expire removes the rows of a table that have outlived its retention.
+	Expire func(ctx context.Context, name string, now time.Time) (expired bool, err error)
 	// EraseWithin is the time from a row's removal until its values must be gone from the store.
 	EraseWithin time.Duration
 	Indexer     Indexer // without one, no lookup index is made

@@ -72,5 +72,5 @@ func (m *Maintainer) expire(ctx context.Context, name string) (expired bool, err
 		return false, err
 	}
 	defer m.expiries.Release(1)
-	return m.Rows.Expire(ctx, name, time.Now())
+	return m.Expire(ctx, name, time.Now())
 }

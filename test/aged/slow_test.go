@@ -7,13 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // sluggish is a node whose files take long to upload, in a world whose epochs pass and close.
 type sluggish struct {
 	*world
-	removals
+	*scan.Scanner
 	perFile time.Duration
 }
 
@@ -68,7 +69,7 @@ func TestMaintenanceGetsOnHoweverLongAFileTakes(t *testing.T) {
 				w := newWorld(t)
 				w.limits.FileBytes = 1 << 20 // so that they are all planned for one batch
 				n := w.node()
-				s := sluggish{w, removals{n.scanner}, time.Duration(epochs) * table.EpochLength}
+				s := sluggish{w, n.scanner, time.Duration(epochs) * table.EpochLength}
 				w.add(t, files, 5)
 				if !s.runUntil(t, n, 4*epochs+20, func(snap table.Snapshot) bool { return snap.Root.Through >= files }) {
 					t.Fatal("no checkpoint has landed")

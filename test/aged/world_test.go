@@ -194,10 +194,7 @@ type node struct {
 	traffic traffic
 }
 
-// removals never expires a row.
-type removals struct{ *scan.Scanner }
-
-func (removals) Expire(context.Context, string, time.Time) (bool, error) { return false, nil }
+func neverExpire(context.Context, string, time.Time) (bool, error) { return false, nil }
 
 func (w *world) node() *node {
 	n := &node{Store: w.objects}
@@ -205,7 +202,7 @@ func (w *world) node() *node {
 	a, log := archive.New(n), slog.New(slog.DiscardHandler)
 	n.scanner = scan.New(scan.Config{Catalog: w, Store: n, Archive: a, CacheBytes: 16 << 20})
 	n.maintainer = maintain.New(maintain.Config{
-		Node: w, Catalog: w, Store: n, Archive: a, Compactor: n.scanner, Indexer: n.scanner, Rows: removals{n.scanner}, Limits: w.limits, Log: log,
+		Node: w, Catalog: w, Store: n, Archive: a, Compactor: n.scanner, Indexer: n.scanner, Rows: n.scanner, Expire: neverExpire, Limits: w.limits, Log: log,
 	})
 	n.scanner.OnLostIndex = n.maintainer.LostIndex
 	n.iceberg = iceberg.New(iceberg.Config{Catalog: w, Store: n, Archive: a, Compactor: n.scanner, Log: log, Bucket: iceberg.Bucket{Location: bucket}})

@@ -4,19 +4,11 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/maintain"
-	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write/remove"
 )
 
 // compactEvery is also how much history etcd keeps, and so bounds its size under load.
 const compactEvery = 5 * time.Second
-
-// removals is what package maintain needs for erasure and retention.
-type removals struct {
-	*scan.Scanner
-	*remove.Remover
-}
 
 // ownsClusterJobs only spreads the work: nothing breaks if two nodes think so, or for a while none.
 func (n *Node) ownsClusterJobs() bool { return maintain.OwnsClusterJobs(n.writes) }
