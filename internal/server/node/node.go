@@ -103,19 +103,21 @@ type Node struct {
 }
 
 // Run serves until ctx ends, and then drains.
-func Run(ctx context.Context, c Config) error {
+func Run(ctx context.Context, c Config) (err error) {
 	socket.ReserveDescriptors()
-	clients, err := socket.Listen(c.Listen)
-	if err != nil {
-		return err
+	addresses := []string{c.Listen, c.PeerListen}
+	if c.KafkaListen != "" {
+		addresses = append(addresses, c.KafkaListen)
 	}
-	defer func() { _ = clients.Close() }()
+	var listeners [3]net.Listener
+	for i, address := range addresses {
+		if listeners[i], err = socket.Listen(address); err != nil {
+			return err
+		}
+		defer func() { _ = listeners[i].Close() }()
+	}
+	clients, peers, producers := listeners[0], listeners[1], listeners[2]
 	socket.LimitUnsent(clients)
-	peers, err := socket.Listen(c.PeerListen)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = peers.Close() }()
 
 	scheme := "http://"
 	if c.TLS != nil {
@@ -123,12 +125,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	me := member.Member{Process: rand.Uint64(), URL: scheme + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
 	me.Name, me.NewestFormat = cmp.Or(c.Name, me.Address), table.NewestFormat()
-	var producers net.Listener
-	if c.KafkaListen != "" {
-		if producers, err = socket.Listen(c.KafkaListen); err != nil {
-			return err
-		}
-		defer func() { _ = producers.Close() }()
+	if producers != nil {
 		me.Kafka = advertised(c.Advertise, producers)
 	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
