@@ -84,7 +84,8 @@ func (s *Service) step(now commit.Now, event machine.Event) {
 		}
 	}
 	if _, ticked := event.(upload.Tick); ticked {
-		s.ticked <- new(s.machine.Report())
+		s.report.Store(new(s.machine.Report()))
+		s.Ticked <- s.Report().Tick
 	}
 }
 

@@ -57,6 +57,8 @@ type Config struct {
 
 // Service is safe for concurrent use. Its errors are those of package table.
 type Service struct {
+	Ticked chan member.Tick // answers Tick with what package member needs to know
+
 	config  Config
 	ctx     context.Context
 	started time.Time
@@ -69,7 +71,6 @@ type Service struct {
 
 	machine *machine.Machine // only Run touches it
 	events  chan machine.Event
-	ticked  chan *machine.Report
 	process string // keeps this process's keys apart from all others
 	packs   atomic.Uint64
 
@@ -87,7 +88,7 @@ func New(ctx context.Context, c Config) *Service {
 	s := &Service{
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
 		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
-		events:  make(chan machine.Event, maxEvents), ticked: make(chan *machine.Report, 1),
+		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, map[table.ID]table.Epoch](lru.Config{Bytes: formerCacheBytes}),
 	}
@@ -132,16 +133,8 @@ func (s *Service) SetEpoch(e table.Epoch) {
 	}
 }
 
-// Tick must be called every member.TickInterval, by one goroutine. It returns the new report.
-func (s *Service) Tick() *machine.Report {
-	s.post(upload.Tick{Requests: s.config.Requests()})
-	select {
-	case r := <-s.ticked:
-		s.report.Store(r)
-	case <-s.ctx.Done():
-	}
-	return s.Report()
-}
+// Tick must be called every member.TickInterval, but not before the last call's answer has been taken from Ticked.
+func (s *Service) Tick() { s.post(upload.Tick{Requests: s.config.Requests()}) }
 
 // Report returns that of the last tick.
 func (s *Service) Report() *machine.Report { return s.report.Load() }

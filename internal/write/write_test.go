@@ -39,6 +39,7 @@ func TestAChangeEndsWhenTheServiceDoes(t *testing.T) {
 	}()
 	for s.Report().Unanswered == 0 && len(ended) == 0 {
 		s.Tick()
+		<-s.Ticked
 		time.Sleep(time.Millisecond)
 	}
 	stop()

@@ -37,25 +37,23 @@ func newLiveness(n *Node) *liveness {
 }
 
 func (l *liveness) run() {
-	report := func() member.Tick {
-		r := l.writes.Tick()
-		l.account.Observe(r.Early, r.Throttled)
-		return r.Tick
-	}
-	tickWithoutWaiting(l.ctx, report, func(t member.Tick) { l.step(t) })
+	tickWithoutWaiting(l.ctx, l.writes.Tick, l.writes.Ticked, func(t member.Tick) {
+		l.step(t)
+		r := l.writes.Report()
+		go l.account.Observe(r.Early, r.Throttled) // Clients contend for its lock.
+	})
 }
 
-// tickWithoutWaiting gives step each report, or the last one again while the next is late.
-func tickWithoutWaiting(ctx context.Context, report func() member.Tick, step func(member.Tick)) {
+// tickWithoutWaiting asks for reports and gives step each one, or the last one again while the next is late.
+func tickWithoutWaiting(ctx context.Context, ask func(), reports <-chan member.Tick, step func(member.Tick)) {
 	ticker := time.NewTicker(member.TickInterval)
 	defer ticker.Stop()
 	var last member.Tick
 	var asked time.Time // when the report that has yet to come was due, or zero
-	reports := make(chan member.Tick, 1)
 	for due := time.Now(); ; {
 		if asked.IsZero() {
 			asked = due
-			go func() { reports <- report() }()
+			go ask()
 		}
 		select {
 		case last = <-reports:

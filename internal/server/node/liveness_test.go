@@ -14,14 +14,15 @@ func TestTicksGoOnWhileTheWriteServiceIsBacklogged(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), 2950*time.Millisecond)
 		defer stop()
 		reports := 0
-		report := func() member.Tick {
+		answers := make(chan member.Tick, 1)
+		ask := func() {
 			if reports++; reports == 2 {
 				time.Sleep(2 * time.Second)
 			}
-			return member.Tick{CatalogWait: time.Duration(reports)}
+			answers <- member.Tick{CatalogWait: time.Duration(reports)}
 		}
 		var ticks []member.Tick
-		tickWithoutWaiting(ctx, report, func(tick member.Tick) { ticks = append(ticks, tick) })
+		tickWithoutWaiting(ctx, ask, answers, func(tick member.Tick) { ticks = append(ticks, tick) })
 		if len(ticks) != 30 {
 			t.Fatalf("%d ticks in 3 s", len(ticks))
 		}
