@@ -111,6 +111,7 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Followers.Columns, "followed-columns", "", "the columns that followers ask for, such as parcel,depot (default: all)")
 	flags.Uint64Var(&c.Shape.Seed, "seed", 1, "decides the schedule and random faults; the rows are new in every run")
 	flags.StringVar(&f.shard, "shard", "1/1", "send part I of N of the load, and check that part")
+	flags.BoolVar(&f.config.ShareReadBack, "share-read-back", false, "with --shard: read back only a share of the rows, so that all shards together read each once")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this moment (RFC 3339), so that shards begin together")
 	flags.StringSliceVar(&f.faults, "faults", nil, "faults to inject after the warm-up, one after another")
 	flags.DurationVar(&f.faultLength, "fault-length", fault.DefaultLength, "how long each fault lasts")

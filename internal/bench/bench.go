@@ -55,6 +55,9 @@ type Config struct {
 	Flood      Flood
 	// Connections bounds those for writes, over all nodes. The default is DefaultConnections.
 	Connections int
+	// ShareReadBack has each shard read back only its share of the rows. Every row is still
+	// counted and every write found in the history, but a shard can compare only the values that it sent.
+	ShareReadBack bool
 
 	// Plain, if set, is sampled PlainRate times a second.
 	Plain     *Plain

@@ -141,3 +141,20 @@ func TestShardsCheckTheirOwnWritesAndMerge(t *testing.T) {
 		t.Errorf("%v: the plot is not XML: %s", err, &plot)
 	}
 }
+
+func TestShardsThatShareTheReadBackReadEachRowOnce(t *testing.T) {
+	const shards, windows = 3, 7
+	for table := range shards {
+		var read []int
+		for shard := 1; shard <= shards; shard++ {
+			share := shareOf(load.Shape{Shard: shard, Shards: shards}, table, []int{0, 1, 2, 3, 4, 5, 6})
+			if len(share) < windows/shards {
+				t.Errorf("shard %d reads only %v of table %d", shard, share, table)
+			}
+			read = append(read, share...)
+		}
+		if slices.Sort(read); len(read) != windows || len(slices.Compact(read)) != windows {
+			t.Errorf("the shards read %v of table %d", read, table)
+		}
+	}
+}

@@ -100,6 +100,9 @@ func (r *Report) WriteText(out io.Writer) error {
 	_ = w.Flush() // to memory
 	if len(r.Violations) == 0 {
 		fmt.Fprintf(&b, "\nEvery promise held: %d rows were read back and checked.\n", r.Counts.RowsChecked)
+		if r.SharedReadBack {
+			fmt.Fprintf(&b, "All were counted, and the values of about one in %d compared.\n", r.Shape.Shards)
+		}
 	}
 	for _, v := range r.Violations {
 		fmt.Fprintf(&b, "\nBROKEN %v\n", v)

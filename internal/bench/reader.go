@@ -95,6 +95,9 @@ func (r *run) checkTables(ctx context.Context) (rows int64, err error) {
 				return fmt.Errorf("read the history of %s: %w", name, err)
 			}
 			reads, sizes := splitIntoWindows(t, r.bases[t], chain)
+			if r.ShareReadBack {
+				reads, sizes = shareOf(r.Shape, t, reads), shareOf(r.Shape, t, sizes)
+			}
 			results := make(chan error, len(reads))
 			for i := range reads {
 				weight := min(max(sizes[i], readers*windowRows/tablesAtOnce), windowRows)
@@ -148,4 +151,14 @@ func splitIntoWindows(table int, base uint64, chain []history.Version) (reads []
 		}
 	}
 	return reads, sizes
+}
+
+// shareOf deals a table's windows out to the shards, and returns this one's.
+func shareOf[T any](shape load.Shape, table int, windows []T) (share []T) {
+	for i, window := range windows {
+		if (table+i)%shape.Shards == shape.Shard-1 {
+			share = append(share, window)
+		}
+	}
+	return share
 }

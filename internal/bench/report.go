@@ -41,6 +41,8 @@ type Report struct {
 	// FloodSeconds and BestRate are those of Config.Flood.
 	FloodSeconds float64 `json:"flood_seconds,omitempty"`
 	BestRate     float64 `json:"best_rate,omitempty"`
+	// SharedReadBack is Config.ShareReadBack.
+	SharedReadBack bool `json:"shared_read_back,omitempty"`
 
 	Violations []history.Violation `json:"violations"`
 	Stalls     []history.Stall     `json:"stalls,omitempty"`
@@ -96,7 +98,7 @@ func (r *run) report(end time.Duration) *Report {
 	report := &Report{
 		Shape: r.Shape, Shards: []int{r.Shape.Shard}, Nodes: len(r.Nodes), Conditions: r.Conditions, Start: r.record.Start,
 		Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(), FloodSeconds: r.Flood.Length.Seconds(), BestRate: r.Flood.BestRate,
-		Counts: Counts{HeldBack: r.heldBack.Load()},
+		Counts: Counts{HeldBack: r.heldBack.Load()}, SharedReadBack: r.ShareReadBack,
 		Waits:  Classes{}, ByTable: Classes{}, ByNode: Classes{}, Versions: map[string][2]uint64{},
 		Seconds: make([]Second, (end+time.Second-1)/time.Second),
 	}
@@ -206,7 +208,7 @@ func (r *Report) addVersions(table string, span [2]uint64) {
 
 // Merge adds the report of other shards of the same run.
 func (r *Report) Merge(o *Report) error {
-	if o.Shape.Shards != r.Shape.Shards || o.Shape.Rate != r.Shape.Rate {
+	if o.Shape.Shards != r.Shape.Shards || o.Shape.Rate != r.Shape.Rate || o.SharedReadBack != r.SharedReadBack {
 		return fmt.Errorf("shards %v and %v are not of one run", r.Shards, o.Shards)
 	}
 	for _, shard := range o.Shards {
@@ -231,7 +233,11 @@ func (r *Report) Merge(o *Report) error {
 	c.FailedProbes += o.Counts.FailedProbes
 	c.Followers += o.Counts.Followers
 	c.BrokenFollows += o.Counts.BrokenFollows
-	c.RowsChecked = max(c.RowsChecked, o.Counts.RowsChecked) // each shard reads every row
+	if r.SharedReadBack {
+		c.RowsChecked += o.Counts.RowsChecked
+	} else {
+		c.RowsChecked = max(c.RowsChecked, o.Counts.RowsChecked) // each shard reads every row
+	}
 	r.Counters["bench_cpu_seconds"] += o.Counters["bench_cpu_seconds"]
 	r.Waits.merge(o.Waits)
 	r.ByTable.merge(o.ByTable)
