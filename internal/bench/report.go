@@ -99,7 +99,7 @@ func (r *run) report(end time.Duration) *Report {
 		Shape: r.Shape, Shards: []int{r.Shape.Shard}, Nodes: len(r.Nodes), Conditions: r.Conditions, Start: r.record.Start,
 		Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(), FloodSeconds: r.Flood.Length.Seconds(), BestRate: r.Flood.BestRate,
 		Counts: Counts{HeldBack: r.heldBack.Load()}, SharedReadBack: r.ShareReadBack,
-		Waits:  Classes{}, ByTable: Classes{}, ByNode: Classes{}, Versions: map[string][2]uint64{},
+		Waits: Classes{}, ByTable: Classes{}, ByNode: Classes{}, Versions: map[string][2]uint64{},
 		Seconds: make([]Second, (end+time.Second-1)/time.Second),
 	}
 	for i := range report.Seconds {

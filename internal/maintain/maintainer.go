@@ -82,6 +82,8 @@ type Config struct {
 	Indexer     Indexer // without one, no lookup index is made
 	// OnArchived, if set, is told of the records that a checkpoint by this node has archived.
 	OnArchived func(id table.ID, records []table.Record)
+	// Hot, if set, returns the tables that placement.Owner keeps apart.
+	Hot func() []table.ID
 	// Exposed, if set, reports whether some packs have a single copy. Checkpoints then come sooner.
 	Exposed     func() bool
 	Limits      Limits
@@ -151,6 +153,9 @@ func New(c Config) *Maintainer {
 	c.EpochLength = cmp.Or(c.EpochLength, table.EpochLength)
 	c.EraseWithin = cmp.Or(c.EraseWithin, DefaultEraseWithin)
 	c.Log = cmp.Or(c.Log, slog.Default())
+	if c.Hot == nil {
+		c.Hot = func() []table.ID { return nil }
+	}
 	partBudget := maxFullPartsAtOnce * c.Limits.PartBytes
 	return &Maintainer{
 		Config:           c,
@@ -266,7 +271,7 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 // finish takes in the outcome of a checkpoint, and starts the compactions that its manifest is due for.
 func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, done *outcome, err error) {
 	view, self, active := m.Node.Standing()
-	now := m.Node.Epoch()
+	now, hot := m.Node.Epoch(), m.Hot()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t.checkpointing = false
@@ -280,7 +285,7 @@ func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, d
 	case err != nil:
 		// Only the owner tries again. Others would keep superseding its checkpoints.
 		// A repair is the exception, since the owner may know nothing of the damage.
-		if !active || owns(view, self, t.id) || t.repairs.state == waiting {
+		if !active || owns(view, self, t.id, hot...) || t.repairs.state == waiting {
 			t.backlog.add(taken)
 		}
 	case done != nil:

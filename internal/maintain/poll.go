@@ -21,18 +21,18 @@ const (
 	standbyJob = 1 << 62
 )
 
-func owns(view *member.View, self table.Incarnation, id table.ID) bool {
-	return placement.Owner(view, id).Incarnation == self
+func owns(view *member.View, self table.Incarnation, id table.ID, hot ...table.ID) bool {
+	return placement.Owner(view, id, hot...).Incarnation == self
 }
 
 // standby returns who takes a table's job if its owner makes no progress, as when the owner
 // alone has lost the store. It is another member in every epoch, and never the owner.
-func standby(view *member.View, id table.ID, e table.Epoch) table.Incarnation {
-	return placement.Pick(view, standbyJob^uint64(e)<<32^uint64(id), placement.Owner(view, id).Incarnation).Incarnation
+func standby(view *member.View, id table.ID, e table.Epoch, hot ...table.ID) table.Incarnation {
+	return placement.Pick(view, standbyJob^uint64(e)<<32^uint64(id), placement.Owner(view, id, hot...).Incarnation).Incarnation
 }
 
 func clusterJobOwner(view *member.View, e table.Epoch) table.Incarnation {
-	return placement.Pick(view, clusterJob|uint64(e/shiftEpochs), 0).Incarnation
+	return placement.Pick(view, clusterJob|uint64(e/shiftEpochs)).Incarnation
 }
 
 // OwnsClusterJobs reports whether n should do the jobs that belong to no table, such as
@@ -54,11 +54,11 @@ func (m *Maintainer) poll(ctx context.Context) error {
 		return err
 	}
 	var ids []table.ID
-	owned := map[table.ID]bool{}
+	owned, hot := map[table.ID]bool{}, m.Hot()
 	for id := table.ID(1); id <= last; id++ {
-		if owns(view, self, id) {
+		if owns(view, self, id, hot...) {
 			ids, owned[id] = append(ids, id), true
-		} else if standby(view, id, epoch) == self {
+		} else if standby(view, id, epoch, hot...) == self {
 			ids = append(ids, id)
 		}
 	}

@@ -4,19 +4,21 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Pick gives a job to the member that scores highest for it, leaving one out. This is
+// Pick gives a job to the member that scores highest for it, leaving some out. This is
 // rendezvous hashing, by which a change of view moves few jobs. The result is the zero Member
 // if there is no one to pick.
-func Pick(v *member.View, job uint64, except table.Incarnation) (best member.Member) {
+func Pick(v *member.View, job uint64, except ...table.Incarnation) (best member.Member) {
 	var highest uint64
 	job = mix(job)
 	for i := spared(len(v.Members)); i < len(v.Members); i++ {
 		m := &v.Members[i]
-		if score := mix(job + uint64(m.Incarnation)*0x9e3779b97f4a7c15); m.Incarnation != except && score >= highest {
+		if score := mix(job + uint64(m.Incarnation)*0x9e3779b97f4a7c15); score >= highest && !slices.Contains(except, m.Incarnation) {
 			best, highest = *m, score
 		}
 	}
@@ -32,8 +34,21 @@ func spared(members int) int {
 	return min(table.Groups+members/4, members/3)
 }
 
-// Owner returns the member that does a table's maintenance, and caches its newest rows.
-func Owner(v *member.View, id table.ID) member.Member { return Pick(v, uint64(id), 0) }
+// Owner returns the member that does a table's maintenance, and caches its newest rows. The hot
+// tables, which must be in order, get different owners for as long as there are enough: by
+// chance alone, two of five would share one of 32 members in more than a quarter of all views.
+func Owner(v *member.View, id table.ID, hot ...table.ID) member.Member {
+	at, isHot := slices.BinarySearch(hot, id)
+	if !isHot || len(v.Members) == 0 {
+		return Pick(v, uint64(id))
+	}
+	owners := len(v.Members) - spared(len(v.Members))
+	taken := make([]table.Incarnation, 0, 32)
+	for _, before := range hot[at-at%owners : at] {
+		taken = append(taken, Pick(v, uint64(before), taken...).Incarnation)
+	}
+	return Pick(v, uint64(id), taken...)
+}
 
 func mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9

@@ -44,3 +44,24 @@ func TestALostMemberMovesFewTables(t *testing.T) {
 		}
 	}
 }
+
+func TestHotTablesGetDifferentOwnersWhileThereAreEnough(t *testing.T) {
+	for members, owners := range map[int]int{1: 1, 3: 3, 48: 32} {
+		v, owned := viewOf(members), map[table.Incarnation]int{}
+		var hot []table.ID
+		for i := range table.ID(2 * owners) {
+			hot = append(hot, 2*i)
+		}
+		for _, id := range hot {
+			owned[Owner(v, id, hot...).Incarnation]++
+			if Owner(v, id+1, hot...) != Owner(v, id+1) {
+				t.Errorf("table %d is not hot, and has moved", id+1)
+			}
+		}
+		for owner, n := range owned {
+			if n != 2 || owner == 0 {
+				t.Errorf("of %d members, %d owns %d of %d hot tables", members, owner, n, len(hot))
+			}
+		}
+	}
+}

@@ -32,6 +32,7 @@ type CacheMessage struct {
 	//	*CacheMessage_Copies_
 	//	*CacheMessage_Request_
 	//	*CacheMessage_Answer_
+	//	*CacheMessage_Hot_
 	Kind          isCacheMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -101,6 +102,15 @@ func (x *CacheMessage) GetAnswer() *CacheMessage_Answer {
 	return nil
 }
 
+func (x *CacheMessage) GetHot() *CacheMessage_Hot {
+	if x != nil {
+		if x, ok := x.Kind.(*CacheMessage_Hot_); ok {
+			return x.Hot
+		}
+	}
+	return nil
+}
+
 type isCacheMessage_Kind interface {
 	isCacheMessage_Kind()
 }
@@ -117,11 +127,62 @@ type CacheMessage_Answer_ struct {
 	Answer *CacheMessage_Answer `protobuf:"bytes,3,opt,name=answer,proto3,oneof"`
 }
 
+type CacheMessage_Hot_ struct {
+	Hot *CacheMessage_Hot `protobuf:"bytes,4,opt,name=hot,proto3,oneof"`
+}
+
 func (*CacheMessage_Copies_) isCacheMessage_Kind() {}
 
 func (*CacheMessage_Request_) isCacheMessage_Kind() {}
 
 func (*CacheMessage_Answer_) isCacheMessage_Kind() {}
+
+func (*CacheMessage_Hot_) isCacheMessage_Kind() {}
+
+// Hot lists the sender's tables that get so many rows that each should have an owner to itself.
+type CacheMessage_Hot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []uint64               `protobuf:"varint,1,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheMessage_Hot) Reset() {
+	*x = CacheMessage_Hot{}
+	mi := &file_cache_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheMessage_Hot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheMessage_Hot) ProtoMessage() {}
+
+func (x *CacheMessage_Hot) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheMessage_Hot.ProtoReflect.Descriptor instead.
+func (*CacheMessage_Hot) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *CacheMessage_Hot) GetTables() []uint64 {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
 
 type CacheMessage_Copies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -136,7 +197,7 @@ type CacheMessage_Copies struct {
 
 func (x *CacheMessage_Copies) Reset() {
 	*x = CacheMessage_Copies{}
-	mi := &file_cache_proto_msgTypes[1]
+	mi := &file_cache_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +209,7 @@ func (x *CacheMessage_Copies) String() string {
 func (*CacheMessage_Copies) ProtoMessage() {}
 
 func (x *CacheMessage_Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[1]
+	mi := &file_cache_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +222,7 @@ func (x *CacheMessage_Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheMessage_Copies.ProtoReflect.Descriptor instead.
 func (*CacheMessage_Copies) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{0, 0}
+	return file_cache_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *CacheMessage_Copies) GetTables() []uint64 {
@@ -211,7 +272,7 @@ type CacheMessage_Request struct {
 
 func (x *CacheMessage_Request) Reset() {
 	*x = CacheMessage_Request{}
-	mi := &file_cache_proto_msgTypes[2]
+	mi := &file_cache_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +284,7 @@ func (x *CacheMessage_Request) String() string {
 func (*CacheMessage_Request) ProtoMessage() {}
 
 func (x *CacheMessage_Request) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[2]
+	mi := &file_cache_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +297,7 @@ func (x *CacheMessage_Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheMessage_Request.ProtoReflect.Descriptor instead.
 func (*CacheMessage_Request) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{0, 1}
+	return file_cache_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *CacheMessage_Request) GetId() uint64 {
@@ -277,7 +338,7 @@ type CacheMessage_Answer struct {
 
 func (x *CacheMessage_Answer) Reset() {
 	*x = CacheMessage_Answer{}
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +350,7 @@ func (x *CacheMessage_Answer) String() string {
 func (*CacheMessage_Answer) ProtoMessage() {}
 
 func (x *CacheMessage_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +363,7 @@ func (x *CacheMessage_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheMessage_Answer.ProtoReflect.Descriptor instead.
 func (*CacheMessage_Answer) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{0, 2}
+	return file_cache_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *CacheMessage_Answer) GetId() uint64 {
@@ -323,11 +384,14 @@ var File_cache_proto protoreflect.FileDescriptor
 
 const file_cache_proto_rawDesc = "" +
 	"\n" +
-	"\vcache.proto\x12\tturntable\"\xdf\x03\n" +
+	"\vcache.proto\x12\tturntable\"\xaf\x04\n" +
 	"\fCacheMessage\x128\n" +
 	"\x06copies\x18\x01 \x01(\v2\x1e.turntable.CacheMessage.CopiesH\x00R\x06copies\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2\x1f.turntable.CacheMessage.RequestH\x00R\arequest\x128\n" +
-	"\x06answer\x18\x03 \x01(\v2\x1e.turntable.CacheMessage.AnswerH\x00R\x06answer\x1a\x82\x01\n" +
+	"\x06answer\x18\x03 \x01(\v2\x1e.turntable.CacheMessage.AnswerH\x00R\x06answer\x12/\n" +
+	"\x03hot\x18\x04 \x01(\v2\x1b.turntable.CacheMessage.HotH\x00R\x03hot\x1a\x1d\n" +
+	"\x03Hot\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\x04R\x06tables\x1a\x82\x01\n" +
 	"\x06Copies\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\x04R\x06tables\x12\x18\n" +
 	"\aorigins\x18\x02 \x03(\x04R\aorigins\x12\x18\n" +
@@ -356,22 +420,24 @@ func file_cache_proto_rawDescGZIP() []byte {
 	return file_cache_proto_rawDescData
 }
 
-var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_cache_proto_goTypes = []any{
 	(*CacheMessage)(nil),         // 0: turntable.CacheMessage
-	(*CacheMessage_Copies)(nil),  // 1: turntable.CacheMessage.Copies
-	(*CacheMessage_Request)(nil), // 2: turntable.CacheMessage.Request
-	(*CacheMessage_Answer)(nil),  // 3: turntable.CacheMessage.Answer
+	(*CacheMessage_Hot)(nil),     // 1: turntable.CacheMessage.Hot
+	(*CacheMessage_Copies)(nil),  // 2: turntable.CacheMessage.Copies
+	(*CacheMessage_Request)(nil), // 3: turntable.CacheMessage.Request
+	(*CacheMessage_Answer)(nil),  // 4: turntable.CacheMessage.Answer
 }
 var file_cache_proto_depIdxs = []int32{
-	1, // 0: turntable.CacheMessage.copies:type_name -> turntable.CacheMessage.Copies
-	2, // 1: turntable.CacheMessage.request:type_name -> turntable.CacheMessage.Request
-	3, // 2: turntable.CacheMessage.answer:type_name -> turntable.CacheMessage.Answer
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: turntable.CacheMessage.copies:type_name -> turntable.CacheMessage.Copies
+	3, // 1: turntable.CacheMessage.request:type_name -> turntable.CacheMessage.Request
+	4, // 2: turntable.CacheMessage.answer:type_name -> turntable.CacheMessage.Answer
+	1, // 3: turntable.CacheMessage.hot:type_name -> turntable.CacheMessage.Hot
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cache_proto_init() }
@@ -383,6 +449,7 @@ func file_cache_proto_init() {
 		(*CacheMessage_Copies_)(nil),
 		(*CacheMessage_Request_)(nil),
 		(*CacheMessage_Answer_)(nil),
+		(*CacheMessage_Hot_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -390,7 +457,7 @@ func file_cache_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cache_proto_rawDesc), len(file_cache_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,7 +80,7 @@ func (c *Cache) ask(ctx context.Context, request *pb.CacheMessage_Request) (foun
 	if view == nil || len(view.Members) == 0 {
 		return nil
 	}
-	owner := placement.Owner(view, table.ID(request.Table))
+	owner := placement.Owner(view, table.ID(request.Table), c.Hot()...)
 	key := tooSlow{owner.Incarnation, patience}
 	if ctx.Value(patientKey{}) != nil {
 		key.patience = longPatience

@@ -57,6 +57,7 @@ type Config struct {
 type Cache struct {
 	config Config
 	copies copies
+	heat   heat
 
 	allowance *rate.Limiter                  // of bytes served to others
 	requests  sync.Map                       // a request's id → chan [][]byte
@@ -69,20 +70,23 @@ func New(c Config) *Cache {
 	return &Cache{
 		config:    c,
 		copies:    copies{limit: cmp.Or(c.Bytes, DefaultBytes), tables: map[table.ID]*tableCopies{}},
+		heat:      heat{bytes: map[table.ID]int64{}, age: map[table.ID]int{}},
 		allowance: rate.NewLimiter(serveRate, serveRate/4),
 		avoided:   lru.New[tooSlow, time.Time](lru.Config{Bytes: 256 * avoidedBytes}),
 	}
 }
 
 // Run drops old copies until ctx ends: those of writes that never landed, or that another
-// node has archived.
+// node has archived. It also tells the other nodes which of this one's tables are hot.
 func (c *Cache) Run(ctx context.Context) {
 	ticker := time.NewTicker(c.config.EpochLength)
 	defer ticker.Stop()
-	for {
+	for heat := time.Tick(heatEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-heat:
+			c.announceHot()
 		case <-ticker.C:
 			c.copies.age()
 		}
@@ -118,9 +122,10 @@ func (c *Cache) Share(copies []table.Copy) {
 	}
 	outboxes := map[table.Incarnation]*outbox{}
 	var o *outbox
+	hot := c.Hot()
 	for i, w := range copies {
 		if i == 0 || w.Table != copies[i-1].Table {
-			owner := placement.Owner(view, w.Table)
+			owner := placement.Owner(view, w.Table, hot...)
 			if o = outboxes[owner.Incarnation]; o == nil {
 				o = &outbox{to: owner}
 				outboxes[owner.Incarnation] = o
@@ -159,6 +164,7 @@ func (c *Cache) keep(m *pb.CacheMessage_Copies) {
 		}
 		id := table.ID(m.Tables[from])
 		c.copies.add(id, m.Origins[from:to], m.Serials[from:to], m.Rows[from:to])
+		c.heat.count(id, size)
 		if c.config.OnWrites != nil {
 			c.config.OnWrites(id, to-from, size)
 		}
@@ -179,6 +185,9 @@ func (c *Cache) Receive(from string, message *pb.CacheMessage) error {
 			return table.ErrMalformed
 		}
 		c.keep(m)
+	}
+	if m := message.GetHot(); m != nil {
+		c.heat.hear(m.Tables)
 	}
 	if m := message.GetRequest(); m != nil {
 		if len(m.Origins) != len(m.Serials) || len(m.Serials) > maxRequestWrites {

@@ -205,3 +205,38 @@ func BenchmarkShare(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(64*b.N), "ns/write")
 }
+
+func TestTwoHotTablesDoNotKeepOneOwner(t *testing.T) {
+	c := newCluster(4, 0)
+	ids := []table.ID{1, 2}
+	for placement.Owner(&c.view, ids[0]) != placement.Owner(&c.view, ids[1]) {
+		ids[1]++
+	}
+	tick := func(bytes int) {
+		c.write(MaxCopyBytes, slices.Repeat(ids, bytes/MaxCopyBytes)...)
+		for node := range maps.Values(c.nodes) {
+			node.announceHot()
+		}
+	}
+	tick(hotBytes)
+	for range 2 * hotFor {
+		tick(hotBytes / 2)
+	}
+	writes := c.write(100, ids...)
+	for name, node := range c.nodes {
+		if node.count(t, ids[0], writes[0])+node.count(t, ids[1], writes[1]) != 2 {
+			t.Errorf("node %s did not find the copies", name)
+		}
+		if before := c.messages; node.count(t, ids[0], writes[0])+node.count(t, ids[1], writes[1]) == 2 && c.messages == before {
+			t.Errorf("node %s owns both", name)
+		}
+	}
+	for range hotFor + 2 {
+		tick(hotBytes / 4)
+	}
+	for name, node := range c.nodes {
+		if len(node.Hot()) > 0 {
+			t.Errorf("node %s still takes %v for hot", name, node.Hot())
+		}
+	}
+}

@@ -34,6 +34,7 @@ type Config struct {
 	Send     func(address string, message []byte) // to that peer's Receive; it may be lost
 	Tables   func(context.Context) ([]table.Snapshot, error)
 	Manifest func(context.Context, table.Root) (*archive.Manifest, error)
+	Hot      func() []table.ID // those that placement.Owner keeps apart
 }
 
 // Status is the answer of GET /v1/status. Rates are per second, since the status before.
@@ -144,7 +145,7 @@ func (m *Monitor) gather(ctx context.Context) Status {
 	}
 	m.addMembers(&s, view, reports)
 	s.Dropped = m.tables.dropped
-	addTurns(s.Tables, view, reports)
+	addTurns(s.Tables, view, reports, m.config.Hot())
 	for _, d := range slices.Backward(view.Departures) {
 		s.Departures = append(s.Departures, Departure{d.Name, d.Incarnation, d.Reason != member.Drained, d.Reason, d.By, d.View})
 	}

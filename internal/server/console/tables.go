@@ -121,7 +121,7 @@ func (w *watched) count(ctx context.Context, c *Config) {
 }
 
 // addTurns puts together what each node knows of each turn.
-func addTurns(tables []Table, view member.View, reports map[string]*Report) {
+func addTurns(tables []Table, view member.View, reports map[string]*Report, hot []table.ID) {
 	turns := map[table.Group][]Turn{}
 	for _, r := range reports {
 		for _, t := range r.Turns {
@@ -130,7 +130,7 @@ func addTurns(tables []Table, view member.View, reports map[string]*Report) {
 	}
 	for i := range tables {
 		t := &tables[i]
-		t.Owner = placement.Owner(&view, t.id).Name
+		t.Owner = placement.Owner(&view, t.id, hot...).Name
 		var held table.Ticket
 		var claims []table.Ticket
 		for _, part := range turns[t.id.Group()] {

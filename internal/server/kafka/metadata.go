@@ -58,7 +58,7 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, table.CanonicalName(name))
 		for i := int32(0); i < Partitions && topic.ErrorCode == 0; i++ {
 			partition := kmsg.NewMetadataResponseTopicPartition()
-			leader := []int32{brokerID(placement.Pick(&view, uint64(table.Checksum([]byte(name)))*Partitions+uint64(i), 0))}
+			leader := []int32{brokerID(placement.Pick(&view, uint64(table.Checksum([]byte(name)))*Partitions+uint64(i)))}
 			partition.Partition, partition.Leader, partition.LeaderEpoch = i, leader[0], -1
 			partition.Replicas, partition.ISR = leader, leader
 			topic.Partitions = append(topic.Partitions, partition)

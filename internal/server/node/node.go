@@ -258,7 +258,8 @@ func (n *Node) connect() (err error) {
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: maintained{n.writes}, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: n.scanner,
 		Rows: removals{n.scanner, n.remover}, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
-		Indexer: n.scanner, OnArchived: n.peerCache.Release, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
+		Indexer: n.scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot,
+		EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	n.scanner.OnLostIndex = n.maintainer.LostIndex
