@@ -40,6 +40,9 @@ const (
 
 	manifestCacheBytes = 4 << 20
 	rowListCacheBytes  = 32 << 20
+	// bucketCacheBytes holds half a million names. After an outage many clients repeat writes that
+	// landed at about the same time, and a request for each would keep the holder from catching up.
+	bucketCacheBytes = 32 << 20
 	// chunkCacheBytes holds the lists of about 40,000 final files. Among the manifests, each new
 	// one of an old table would push out its chunk.
 	chunkCacheBytes = 32 << 20
@@ -60,6 +63,7 @@ type Archive struct {
 	manifests *cache[*Manifest] // by key
 	chunks    *cache[*Manifest]
 	summaries summaryCache
+	buckets   *cache[bucket]
 	rowLists  *cache[*rowList] // by object
 	rowSets   *SharedSets      // what reads need of those
 	damaged   *lru.Cache[place, struct{}]
@@ -72,6 +76,7 @@ func New(s store.Store) *Archive {
 		manifests: newCache[*Manifest](manifestCacheBytes),
 		rowLists:  newCache[*rowList](rowListCacheBytes),
 		rowSets:   NewSharedSets(),
+		buckets:   newCache[bucket](bucketCacheBytes),
 		chunks:    newCache[*Manifest](chunkCacheBytes),
 		summaries: summaryCache{limit: summaryCacheBytes, runs: map[place]weak.Pointer[run]{}},
 		damaged:   lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),

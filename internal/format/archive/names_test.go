@@ -190,3 +190,20 @@ func TestAnyRunsCanBeRebuiltFromTheHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestManyRepeatsShareTheirRequests(t *testing.T) {
+	const count = 10 * namesPerBucket
+	f := newFixture(t)
+	f.addKeys(0, count)
+	root := f.save().Root
+	f.restart()
+	names := must(f.Names(t.Context(), root))
+	for i := range count {
+		if got, _, err := names.Lookup(t.Context(), key(i)); err != nil || got != f.landed[key(i)] {
+			t.Fatalf("write %d: %v, %v", i, got, err)
+		}
+	}
+	if gets := f.spy.gets.Load(); gets > 2*bucketsFor(count) {
+		t.Errorf("%d repeats made %d requests", count, gets)
+	}
+}

@@ -104,10 +104,16 @@ func (r *run) entries(ctx context.Context, into []entry, from, to int) ([]entry,
 	return into, r.failed(err)
 }
 
+type bucket []entry
+
+func (b bucket) weight() int { return cap(b)*entrySize + 256 }
+
 // find looks for one name in its bucket.
 func (r *run) find(ctx context.Context, h hash) (table.Landing, bool, error) {
-	bucket := scale(h.hi, int(bucketsFor(r.Count)))
-	entries, err := r.entries(ctx, nil, bucket, bucket+1)
+	i := scale(h.hi, int(bucketsFor(r.Count)))
+	entries, err := r.archive.buckets.load(ctx, fmt.Sprint(r.Object, " ", r.Offset, " ", i), func(ctx context.Context) (bucket, error) {
+		return r.entries(ctx, nil, i, i+1)
+	})
 	if err != nil {
 		return table.Landing{}, false, err
 	}
@@ -157,13 +163,13 @@ func writeRun(out *[]byte, p *Segment, entries []entry, joined []span) {
 	lengths := make([]int64, bucketsFor(p.Count))
 	*out = slices.Grow(*out, int(p.Count*entrySize+p.bloomBytes()+p.spanBytes())+8*len(lengths)+len(joined)/spansPerBlock*spanSize+64)
 	rest := entries
-	for bucket := range lengths {
+	for i := range lengths {
 		start := len(*out)
-		for ; len(rest) > 0 && scale(rest[0].hash.hi, len(lengths)) == bucket; rest = rest[1:] {
+		for ; len(rest) > 0 && scale(rest[0].hash.hi, len(lengths)) == i; rest = rest[1:] {
 			rest[0].encode(out)
 		}
 		seal(out, start)
-		lengths[bucket] = int64(len(*out) - start)
+		lengths[i] = int64(len(*out) - start)
 	}
 	start := len(*out)
 	if writeBloom(out, entries); p.bloomBytes() <= maxInline {
