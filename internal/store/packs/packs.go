@@ -31,6 +31,9 @@ const (
 	// maxBehind bounds a store's requests that are left to finish when no one waits for them any more.
 	// Each counts once, and once more for each MiB. Cancelling one costs its connection.
 	maxBehind = 16
+	// maxReads bounds a node's reads of packs. When a zone is lost, its tables' new owners fetch thousands at once.
+	// Queued in a store's client they would all seem late, and hold up the look that shows the store to be there.
+	maxReads = 32
 	// maxSorted bounds the keys that a listing holds. A longer one is made in several passes.
 	maxSorted = 100_000
 )
@@ -98,6 +101,11 @@ func (r *routed) Get(ctx context.Context, key string, offset, length int64) ([]b
 	if v == nil {
 		return r.Store.Get(ctx, key, offset, length)
 	}
+	if err := r.packs.reads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.packs.reads.Release(1)
+	v = r.packs.view.Load()
 	return v.ask(ctx, Read(key, v.standings()), key, max(length, 0), func(z *zone) *patience { return &z.reads },
 		func(ctx context.Context, z *zone) ([]byte, error) {
 			body, err := z.Get(ctx, key, offset, length)

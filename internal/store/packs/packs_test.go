@@ -259,3 +259,30 @@ func TestWhatTheStoresAnswersProve(t *testing.T) {
 		}
 	}
 }
+
+// The look that shows a store to be there is a read too, and the store's client sends only 256 at once.
+func TestAFloodOfReadsLeavesRoomInEachStoresClient(t *testing.T) {
+	s, fronts, _ := start(t)
+	for i := range fronts {
+		fronts[i].hangs.Store(true)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer cancel()
+	for i := range 600 {
+		readers.Go(func() { _, _ = s.Get(ctx, key(i), 0, 4) })
+	}
+	cluster.Eventually(t, 10*time.Second, func() error {
+		if open := fronts[0].open.Load(); open < 16 {
+			return fmt.Errorf("only %d reads have come", open)
+		}
+		return nil
+	})
+	time.Sleep(300 * time.Millisecond)
+	for i := range fronts {
+		if open := fronts[i].open.Load(); open > 64 {
+			t.Errorf("store %d has %d reads in flight", i, open)
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
@@ -57,6 +59,7 @@ type Stores struct {
 	config Config
 	mu     sync.Mutex // is held to replace the view
 	view   atomic.Pointer[view]
+	reads  *semaphore.Weighted // of maxReads
 }
 
 // view is the list as of one read of the catalog, with a client for each store. It never changes.
@@ -78,7 +81,7 @@ func (v *view) standings() (s [Zones]Standing) {
 
 // New sends no request. Until Admit or Borrow, packs are looked for in the main store.
 func New(c Config) *Stores {
-	s := &Stores{config: c}
+	s := &Stores{config: c, reads: semaphore.NewWeighted(maxReads)}
 	v := &view{}
 	v.current, v.outdate = context.WithCancel(context.Background())
 	s.view.Store(v)
