@@ -15,8 +15,8 @@ import (
 )
 
 // ResendAfter is the least time after which TCP sends a lost packet again, on a connection that
-// ResendSoon has set up. It is above the 40 ms for which Linux may put off an acknowledgment.
-const ResendAfter = 50 * time.Millisecond
+// ResendSoon has set up. Linux then puts off that end's acknowledgments for less than this, and not for its usual 40 ms.
+const ResendAfter = 20 * time.Millisecond
 
 // Dialer is a net.Dialer whose connections are Quiet.
 type Dialer struct{ net.Dialer }
