@@ -197,3 +197,6 @@
 | A peer that reported an absurd lag could never be evicted while writes waited for it, and absurd round trips made others call themselves slow. | an independent check, by reading | A peer's figures are bounded. `absurd-lag` and `absurd-round-trips` in `member`'s `rules_test.go` |
 | Reading all tables' schemas took etcd quadratic time, because it counts a whole range for each page. | by reading, after the benchmark with 10,000 tables | Each page asks for a range of 64 ids. See [the figures](r3-2-stalls.md#ten-thousand-tables). |
 | Two nodes that each thought they were last in a line corrected each other's list of backlogged tables, to everyone, and the messages multiplied without end. | the simulator, seed 3244 with deletes, which ran out of memory | Such a message causes no other. `TestWordOfABacklogIsNotAnswered` |
+| Two of the hottest tables could draw one owner, which fell behind with both until they were refused. | 30× on separate machines | Owners announce their hot tables, which then get different owners. `TestTwoHotTablesDoNotKeepOneOwner` |
+| After an outage each late repeat cost its holder a GET, and the backlog took 90 s to clear. | a loss of power at 10× on separate machines | Buckets of the dedup index are cached. `TestManyRepeatsShareTheirRequests` |
+| A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |

@@ -5,7 +5,7 @@
 On one machine `kill -9` keeps the page cache, a dead process's port answers with a reset, and all
 clocks agree. So nothing there tests fsync, silence or time. We ran 48 two-core machines through
 partitions, pauses, a destroyed machine, stepped clocks and real losses of unsynced writes. The
-conditions and figures are in [docs/separate-machines.md](../docs/separate-machines.md).
+conditions and figures are in [the earlier runs](r2-separate-machines.md).
 
 No run lost, doubled or reordered a write. What the runs found was slowness, and one way to run out
 of connections.

@@ -23,7 +23,7 @@ The mean moves by 3 or 4 MiB from minute to minute, so a creep of less than that
 - It left out the gaps between objects, which Go counts against a limit. An independent review built a fragmented heap on which the collector then ran 1,270 times for work that needs one. `TestAFragmentedHeapIsNotCollectedWithoutEnd`
 - It applied to nodes that have more need of CPU than of memory. At ten times the load on two-core machines, one hot table's holder fell behind and p99 was 2.3 s. A node that has used half a core for some ten seconds now has no ceiling
   and up to three times the garbage, and on a small machine it rests between the steps of a merge (`4a069fc`). Hot holders then collect about once a second instead of three times, and take about 240 MiB instead of 135, and 330 at most.
-  [The runs](../docs/separate-machines.md#ten-times-the-load) are too few to show that the ceiling caused that collapse, or that this prevents it: with a fast catalog the gain was 213 ms to 193 and 200.
+  [The runs](r2-separate-machines.md#ten-times-the-load) are too few to show that the ceiling caused that collapse, or that this prevents it: with a fast catalog the gain was 213 ms to 193 and 200.
 
 Judged and not built for those holders: running their merges on another node, which is the real cure but would have us delete inputs on a peer's word; moving a hot turn off a slow machine, which gains nothing among equal ones;
 and a low priority for the merging thread, which would hold up Go's collector.

@@ -2,7 +2,7 @@
 
 At the [Harrowgate load](../docs/bench.md#the-load), a write to the hottest table now waits **58 to 64 ms** at p99. At the tag `baseline` it waited 1,079 to 1,399.
 The floor, one plain PUT and then one compare-and-swap, is 132 to 144: nodes beat it by [overtaking slow uploads](3-packs-and-hedging.md), [together](3-pooled-uploads.md).
-This page has the runs on one machine, and [every target](#the-targets), met or missed. [Separate machines](../docs/separate-machines.md) and [the rivals](../docs/rivals.md) have their own.
+This page has the runs on one machine, and [every target](#the-targets), met or missed. [Separate machines](r2-separate-machines.md) and [the rivals](../docs/rivals.md) have their own.
 
 ## Conditions
 
@@ -115,7 +115,7 @@ No node was evicted, and no write or swap refused. The probes cover the whole ru
 
 ## The targets
 
-"Above" is this page. Figures from [separate machines](../docs/separate-machines.md) are single runs, of the commits named there.
+"Above" is this page. Figures from [separate machines](r2-separate-machines.md) are single runs, of the commits named there.
 
 ### Keeping the promises
 
@@ -124,10 +124,10 @@ No node was evicted, and no write or swap refused. The probes cover the whole ru
 | A model, which fails when any guard is taken away | met | 10 searches hold, and 34 fail as they must | [journal](2-model-and-simulator.md) |
 | A million simulated runs | met | they found three failures in all, each fixed; all pass on the last change to the protocol | the same |
 | An independent check finds nothing | met | its first round found four bugs, and its second a late checkpoint. In the third, one scenario [was wrong](2-changed-tests.md#since-pooling) and was replaced. After the last fix all 44 passed, in one run | [guarantees](../docs/guarantees.md#the-independent-check) |
-| Partitions, stepped clocks and power loss on separate machines lose nothing | met | 598,498 writes, each there once | [separate machines](../docs/separate-machines.md#everything-at-once) |
+| Partitions, stepped clocks and power loss on separate machines lose nothing | met | 598,498 writes, each there once | [separate machines](r2-separate-machines.md#everything-at-once) |
 | Stall ≤ 1 s for a kill, and 4 s for a pause or any cut | met | 0.17 s, 1.9 s, and 2.0 to 2.8 s for cuts. Classic: 0.8 and 2.9 s, but **3.3 and 5.0 s** on a busy machine | above; [journal](3-stalls.md) |
 | Stall ≤ 15 s when three holders fail in turn | met, unless starved of CPU | 0.2 to 0.6 s killed, 2.4 to 4.0 s paused. **53 s** in a starved run, before a fix | the same journal |
-| Ten minutes of the load evict no one | met | none in 33 minutes on one machine, twice, or in 15 on separate ones; but **two** in an earlier 31 there | above; [separate machines](../docs/separate-machines.md#the-harrowgate-load) |
+| Ten minutes of the load evict no one | met | none in 33 minutes on one machine, twice, or in 15 on separate ones; but **two** in an earlier 31 there | above; [separate machines](r2-separate-machines.md#the-harrowgate-load) |
 | A minute of heavy overload evicts no one | met | three runs | above |
 
 ### Fast, cheap writes
@@ -137,7 +137,7 @@ No node was evicted, and no write or swap refused. The probes cover the whole ru
 | Hottest table: p50 ≤ 1.4 × and p99 ≤ 1.0 × the floor's | met | 1.04 to 1.05 ×, and 0.44 × | above |
 | All tables and the cold half: p99 ≤ 1.1 × the floor's | met | 0.42 to 0.46 × | above |
 | ≤ 8 peer messages a write | met | 5.1 to 5.2 | above |
-| At 192 nodes and four times the load, ≤ 1.5 × as many | met, at 188 nodes | 1.02 ×, before pooled uploads | [separate machines](../docs/separate-machines.md#more-nodes) |
+| At 192 nodes and four times the load, ≤ 1.5 × as many | met, at 188 nodes | 1.02 ×, before pooled uploads | [separate machines](r2-separate-machines.md#more-nodes) |
 | 15,000 writes/s with p99 ≤ 250 ms | met, unless the host is busy | 176, 218 and **293†** ms; 120, 124 and **406†** a few commits earlier | above |
 | 10,000 writes/s to one table with p99 ≤ 250 ms | met | 95 to 130 ms | above |
 | PUTs a write ≤ 1.25, and ≤ 0.5 at five times the load | met | 0.50, and 0.32 to 0.35 | above |
@@ -168,11 +168,11 @@ All from [the run of 33 minutes](#half-an-hour).
 
 | target | | measured | source |
 | --- | --- | --- | --- |
-| On 48 machines, p99 ≤ 1.25 × the floor's | met | 0.45 × | [separate machines](../docs/separate-machines.md#the-harrowgate-load) |
-| 30,000 writes/s with p99 ≤ 250 ms | met on the fast catalog machine; **missed** on a slow one | 193 and 200 ms; 270 ms. Never held for over two minutes. At 36,000 an older commit had 611 ms | [separate machines](../docs/separate-machines.md#ten-times-the-load) |
-| Messages and CPU a write grow ≤ 1.5 × from 48 nodes to 192 | met, at 188 nodes | 1.02 × and 1.05 ×, before pooled uploads | [separate machines](../docs/separate-machines.md#more-nodes) |
+| On 48 machines, p99 ≤ 1.25 × the floor's | met | 0.45 × | [separate machines](r2-separate-machines.md#the-harrowgate-load) |
+| 30,000 writes/s with p99 ≤ 250 ms | met on the fast catalog machine; **missed** on a slow one | 193 and 200 ms; 270 ms. Never held for over two minutes. At 36,000 an older commit had 611 ms | [separate machines](r2-separate-machines.md#ten-times-the-load) |
+| Messages and CPU a write grow ≤ 1.5 × from 48 nodes to 192 | met, at 188 nodes | 1.02 × and 1.05 ×, before pooled uploads | [separate machines](r2-separate-machines.md#more-nodes) |
 | A thousand nodes | simulated only | 3.7 messages a write; the catalog should give way first | [journal](6-thousand-nodes.md) |
-| Five faults lose nothing, and stall others ≤ 3 s (15 s for a split) | met, after a fix | 1.1 to 2.1 s; one took 6.1 s before it | [separate machines](../docs/separate-machines.md#faults) |
+| Five faults lose nothing, and stall others ≤ 3 s (15 s for a split) | met, after a fix | 1.1 to 2.1 s; one took 6.1 s before it | [separate machines](r2-separate-machines.md#faults) |
 | ≥ 50 × the best rival's rate on one table | met | 92 ×, in one run on a quiet machine | [rivals](../docs/rivals.md) |
 
 ## Repeating it

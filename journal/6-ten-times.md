@@ -1,7 +1,7 @@
 # Ten times the load
 
 The target was 30,000 writes a second through 48 two-core machines, with a p99 of 250 ms. Every run
-is in [docs/separate-machines.md](../docs/separate-machines.md). We had guessed that the store's request rate or the catalog's
+is in [the earlier runs](r2-separate-machines.md). We had guessed that the store's request rate or the catalog's
 transactions would stop us well short of it, and had planned to put several tables' swaps into one
 transaction. That was not needed, and we did not build it.
 
