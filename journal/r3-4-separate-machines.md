@@ -33,7 +33,18 @@ waited in the same queue. A node now has at most 32 reads of packs under way, co
 
 ## Four groups are the ceiling at 100×
 
-@D_JOURNAL@
+With four groups the cluster took 300,000 writes a second for some 20 s, with a p99 of 4 s, and then collapsed. We stopped that run, so its rows were not checked.
+The slowest holder made 9 to 14 swaps a second, where a swap holds about 6,000 writes at most. Its one goroutine was 80% busy, mostly with misses of the processor's cache in the dedup index,
+and its machine had lost two cores to other tenants. Once the queue was long, going through it on every tick took a tenth of that goroutine's time besides.
+
+| groups | swaps a second | a write's commit, on average | p99 over two minutes |
+| --- | --- | --- | --- |
+| 4 | 170 | 300 ms, and rising | collapsed |
+| 16 | 810 to 930 | 40 to 46 ms | 387 ms, and 150 to 350 in most seconds |
+
+The trial changed only `table.Groups`. All 810 million rows were counted, no write was refused, and no node used more than 2.5 of its 8 cores. The catalog's leader used 2.4 of 4.
+What was left of the tail also showed in a plain commit, whose p99 was 730 ms, so it is probably the store's or the generators'.
+**We have not made that change.** It is part of the stored format, it should make more swaps at 1×, where we did not measure it, and `placement` would then spare no member of 48 for turns and uploads.
 
 ## Wrong guesses
 
