@@ -91,3 +91,13 @@ func TestALargeRemovalIsLeftOutOfLaterOnes(t *testing.T) {
 	r.submit(r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 2), Seen: 1})))
 	r.check(r.land().Versions[0].Record.Removed() == 1, "a row is counted twice")
 }
+
+func TestARemovalThatLookedBeforeTheLastCheckpointIsOutdated(t *testing.T) {
+	r := newRig(t, Shared)
+	root := scansRoot
+	root.Manifest, root.Through = "m", 5 // One of those versions may have taken the row.
+	r.store(scans, root, appended(table.Write{Rows: 10}))
+	e := r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 4}))
+	r.submit(e)
+	r.check(r.outcome(e) == Outdated, "the row may be counted twice")
+}

@@ -234,3 +234,12 @@ func TestATrialThatFailsIsSentAgain(t *testing.T) {
 	r.wait(member.TickInterval)
 	r.check(len(take[TrialSwap](r)) == 2 && len(r.sent(Claim)) == 0, "a node whose swaps hang gets the turn")
 }
+
+func TestANodeThatIsNoLongerLastDropsWhatItWasSent(t *testing.T) {
+	r := newHolder(t)
+	r.submit(r.write(scans))
+	r.forward(r.write(scans, ofPeer))
+	r.claimBy(3, 0, 9)
+	r.land()
+	r.check(r.groups[0].turns.Claims() == 0 && len(all[Swap](r.log)) == 0, "it takes the turn back for writes that have gone to the new holder")
+}
