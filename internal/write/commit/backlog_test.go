@@ -52,10 +52,10 @@ func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 		entry := sampleEntry(table.Attempt{Origin: 2, Serial: 1})
 		old := table.Record{Version: 1, Kind: table.Append, Writes: make([]table.Write, tail)}
 
-		effectOf[TrialSwap](t, holder.Step(now, Message{From: 2, Kind: Forward, Entries: []Entry{entry}}))
-		claim := holder.Step(now, TrialDone{})
-		load := effectOf[Load](t, claim)
-		pass(holder, pass(writer, claim))
+		trial := holder.Step(now, Message{From: 2, Kind: Forward, Entries: []Entry{entry}})
+		effectOf[TrialSwap](t, trial)
+		load := effectOf[Load](t, trial)
+		pass(holder, pass(writer, holder.Step(now, TrialDone{})))
 		snapshot := table.Snapshot{Head: old.Head(), Root: scansRoot, Tail: []table.Record{old}}
 		effectOf[Swap](t, holder.Step(now, loadedWith(load, table.GroupHead{Sequence: 1}, snapshot)))
 		pass(writer, holder.Step(now, Swapped{Swap: flying(holder)}))

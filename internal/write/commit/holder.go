@@ -73,10 +73,7 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 // serve sends the next swap, if there is anything to swap and the turn is ours. While the
 // turn is still to come, or a swap is in flight, it loads what the next one will need.
 func (g *group) serve() {
-	if g.turns.Claims() == 0 {
-		return
-	}
-	if g.flight != nil || g.now < g.gathered {
+	if g.turns.Claims() == 0 || g.flight != nil || g.now < g.gathered {
 		g.load(false)
 		return
 	}
