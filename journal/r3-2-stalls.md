@@ -42,14 +42,32 @@ After a few misses each node reads all schemas, in pages of 64. Each page asked 
 | 10,000 tables, after | 70; 78 | 87; 99 |
 | 400 tables | 66; 92 | 74; 91 |
 
-**Kills stall others for longer than they did, and twice in nine missed the 250 ms. That is not fixed.** These are the longest stalls in ms, of two clusters side by side, at a load average of about 15:
+## Kills
 
-| | `e278847` | now |
+**Kills stalled others for longer than they had, and twice in nine missed the 250 ms.** These are the longest stalls in ms, of two clusters side by side, at a load average of about 15:
+
+| | `e278847` | without a prefetch |
 | --- | --- | --- |
 | 400 tables, killed | 144, 111, 133, 136 | 282, 190, 162, 185 |
 | 400 tables, drained | 77 | 103 |
 | 400 tables, paused | 644 | 760 |
 | 10,000 tables, killed | 151, 136, 180, 143, 193 | 152, 148, 174, 200, 253 |
 
-At a load average of 100, the kills with 400 tables were also worse in four pairs of four. The likely cause is the loss of the successor's prefetch, which once
-[saved about 40 ms](r2-4-dedup-index.md#a-warm-successor), but we have not measured that alone.
+At a load average of 100, the kills with 400 tables were also worse in four pairs of four.
+
+A trace of four kills showed where the time went. Counted from the new view, the trial swap took 6 ms, the loads of whole tails ended at 21 to 67 ms, and the last manifest came at 72 to 84 ms.
+Nothing waited for a tick, which had been our guess. So the cause was the loss of [the successor's prefetch](r2-4-dedup-index.md#a-warm-successor), which had a message and a cache of its own, in 150 lines.
+
+Now the successor loads the table of one of its own writes in each tick, with the holder's own code, and a new holder loads during its trial swap. That is 13 lines.
+In three traced kills the large swap then landed 24 to 30 ms after the view. It cost 9% more calls to the catalog and 36% more bytes, in one pair of short runs with faults. The longest stalls in ms, of three kills and then a drain:
+
+| | load average | `e278847` | without a prefetch | now |
+| --- | --- | --- | --- | --- |
+| 400 tables | 25–36 | 88, 96, 124; 106 | 120, 168, 158; 96 | 132, 103, 114; 74 |
+| 400 tables | 57–91 | 109, 149, 139; 298 | 211, 212, 204; 166 | 162, 231, 201; 138 |
+| 400 tables | 129–181 | 559, 344, 441; 270 | 209, 238, 258; 241 | 339, 316, 192; 127 |
+| 400 tables, after 60 s | 79–92 | 271, 126, 154; 99 | | 188, 171, 199; 149 |
+| 10,000 tables | 133–181 | 124, 133, 137; 110 | | 141, 126, 112; 102 |
+| 10,000 tables | 86–94 | 167, 175, 164; 112 | | 109, 230, 286; 94 |
+
+**Three kills of 18 still missed the 250 ms, and we have not shown that they are as quick as at `e278847`.** Only the first row is from a fairly quiet machine. A quiet table's first write still waits for its manifest.
