@@ -200,4 +200,3 @@
 | Two of the hottest tables could draw one owner, which fell behind with both until they were refused. | 30× on separate machines | Owners announce their hot tables, which then get different owners. `TestTwoHotTablesDoNotKeepOneOwner` |
 | After an outage each late repeat cost its holder a GET, and the backlog took 90 s to clear. | a loss of power at 10× on separate machines | Buckets of the dedup index are cached. `TestManyRepeatsShareTheirRequests` |
 | A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |
-| A killed holder stalled other writers for longer than at `e278847`, since its successor no longer prefetched anything. | the benchmark | The successor loads the tables of its own writes. `TestASuccessorHasABusyTablesNamesBeforeTheHolderDies`, and [the figures](r3-2-stalls.md#kills) |

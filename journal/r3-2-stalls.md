@@ -58,10 +58,10 @@ At a load average of 100, the kills with 400 tables were also worse in four pair
 A trace of four kills showed where the time went. Counted from the new view, the trial swap took 6 ms, the loads of whole tails ended at 21 to 67 ms, and the last manifest came at 72 to 84 ms.
 Nothing waited for a tick, which had been our guess. So the cause was the loss of [the successor's prefetch](r2-4-dedup-index.md#a-warm-successor), which had a message and a cache of its own, in 150 lines.
 
-Now the successor loads the table of one of its own writes in each tick, with the holder's own code, and a new holder loads during its trial swap. That is 13 lines.
+In 3395ac5 the successor loads the table of one of its own writes in each tick, with the holder's own code, and a new holder loads during its trial swap. That is 13 lines.
 In three traced kills the large swap then landed 24 to 30 ms after the view. It cost 9% more calls to the catalog and 36% more bytes, in one pair of short runs with faults. The longest stalls in ms, of three kills and then a drain:
 
-| | load average | `e278847` | without a prefetch | now |
+| | load average | `e278847` | without a prefetch | 3395ac5 |
 | --- | --- | --- | --- | --- |
 | 400 tables | 25–36 | 88, 96, 124; 106 | 120, 168, 158; 96 | 132, 103, 114; 74 |
 | 400 tables | 57–91 | 109, 149, 139; 298 | 211, 212, 204; 166 | 162, 231, 201; 138 |
@@ -71,3 +71,6 @@ In three traced kills the large swap then landed 24 to 30 ms after the view. It 
 | 10,000 tables | 86–94 | 167, 175, 164; 112 | | 109, 230, 286; 94 |
 
 **Three kills of 18 still missed the 250 ms, and we have not shown that they are as quick as at `e278847`.** Only the first row is from a fairly quiet machine. A quiet table's first write still waits for its manifest.
+
+On a quiet machine [kills without a prefetch](../docs/benchmarks.md#stalls) stay under 200 ms, about 30 ms later than at `e278847`. So we kept only the load during the trial, which costs nothing.
+Loading ahead was removed again until its cost to every cluster's catalog and bill has been measured in alternating runs.
