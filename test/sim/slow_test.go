@@ -38,6 +38,17 @@ func TestASlowNodeLosesItsRoles(t *testing.T) {
 	}
 }
 
+func TestASlowNodeLosesItsRolesThoughAllAreShortOfCPU(t *testing.T) {
+	for _, fault := range []string{"20ms; move victim 40ms", "30ms; move victim 60ms"} {
+		for _, role := range []string{"hot", "uploader"} {
+			t.Run(role+" "+fault, func(t *testing.T) {
+				runSeeds(t, cloud+fmt.Sprintf("nodes 5; load 200; wait 3s; let victim %s; starve all %s; ", role, fault)+
+					"wait 5s; expect victim relieved; wait 20s; expect victim relieved; expect slow-nodes = 1; expect evictions = 0")
+			})
+		}
+	}
+}
+
 // Nodes that were started together are neighbours in the ring, and may well be in one zone.
 func TestManySlowNodesLoseTheirRoles(t *testing.T) {
 	for _, c := range []struct{ nodes, slow int }{{3, 2}, {7, 3}, {9, 6}, {48, 16}, {24, 12}} {
@@ -61,6 +72,8 @@ func TestNoNodeIsSlowUnlessItIsAlone(t *testing.T) {
 		"two nodes far apart":  "nodes 2; load 200; wait 3s; move n1 60ms peers",
 		"all short of CPU":     "nodes 3; load 200; wait 3s; starve all 300ms",
 		"the holder overloads": "nodes 3; load 200; wait 3s; starve hot 200ms",
+		"all a little starved": "nodes 3; load 200; wait 3s; starve all 40ms",
+		"the holder is busy":   "nodes 3; load 200; wait 3s; starve hot 50ms",
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSeeds(t, cloud+script+"; wait 40s; expect slow-nodes = 0; expect evictions = 0")

@@ -30,6 +30,7 @@ type heartbeats struct {
 	state      request
 	sent       time.Duration // the last one, or never if the next is due at once
 	answered   time.Duration // when the last success came back
+	took       time.Duration // its round trip
 	unanswered time.Duration // when the first one after that was sent, or never
 	flowing    time.Duration // since when none has failed
 	prompt     time.Duration // since when each has also taken at most slowHeartbeat
@@ -119,7 +120,7 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 		m.mark(&t.overtaken, t.reported != never && c.sent >= t.reported)
 	}
 	c.answered, c.unanswered = m.now, never
-	m.pace.Catalog, m.pace.Wrote = m.now-c.sent, c.writes
+	m.pace.Catalog, m.pace.Wrote, c.took = min(m.now-c.sent, c.took), c.writes, m.now-c.sent
 	if e.View != nil {
 		m.adopt(*e.View)
 		c.sent = never // no record was written

@@ -101,7 +101,7 @@ func New(me Member, now time.Duration) *Machine {
 		me: me, now: now, woke: never, isolated: never,
 		catalog: heartbeats{sent: never, answered: never, unanswered: never, flowing: now, prompt: now},
 		join:    admission{reachable: never, fenced: never},
-		slow:    slowness{long: never, since: never, until: never},
+		slow:    slowness{until: never},
 	}
 }
 

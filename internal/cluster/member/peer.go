@@ -29,6 +29,7 @@ type peer struct {
 	unanswered time.Duration // the oldest ping with no pong since, or never
 	heard      time.Duration // when the newest answered ping was sent
 	took       time.Duration // its round trip
+	tookBefore time.Duration // that of the one before
 	slowest    time.Duration // round trip, as of slowestAt
 	slowestAt  time.Duration
 	refused    time.Duration       // since when its port is closed, or never
@@ -71,7 +72,7 @@ func (m *Machine) newPeer(member Member) *peer {
 	return &peer{
 		Member: member, known: m.now, replaced: member.Address == m.me.Address,
 		pinged: never, unanswered: never, heard: never, refused: never, accused: never,
-		trouble: noTrouble, record: noRecord,
+		took: freshFor, trouble: noTrouble, record: noRecord,
 	}
 }
 
@@ -119,7 +120,7 @@ func (m *Machine) onPong(p *peer, pong Probe) {
 	if pong.Sent < p.pinged {
 		p.unanswered = p.pinged
 	}
-	p.took = m.now - pong.Sent
+	p.took, p.tookBefore = m.now-pong.Sent, p.took
 	if pong.Sent >= m.woke && (p.took > p.slowest || m.now-p.slowestAt > slowestKept) {
 		p.slowest, p.slowestAt = p.took, m.now
 	}

@@ -447,6 +447,30 @@ func TestSlowness(t *testing.T) {
 			r.run(5 * sec)
 			r.expect(r.status.Slow, "it is still slow")
 		},
+		"most-of-the-time": func(r *rig) {
+			for range 4 {
+				move(r, 60*ms)
+				r.run(1800 * ms)
+				move(r, ms)
+				r.run(700 * ms)
+			}
+			r.expect(r.status.Slow, "it is slow")
+		},
+		"some-round-trips-are-quick": func(r *rig) {
+			for range 20 {
+				move(r, 60*ms)
+				r.run(2 * pingEvery)
+				move(r, ms)
+				r.run(pingEvery)
+			}
+			r.expect(!r.status.Slow, "it is not slow")
+		},
+		"on-a-busy-machine": func(r *rig) {
+			r.tick.Late = 10 * ms
+			move(r, 41*ms)
+			r.run(3 * sec)
+			r.expect(r.status.Slow, "it is slow")
+		},
 		"near-the-limit": func(r *rig) {
 			move(r, 24*ms)
 			r.run(3 * sec)

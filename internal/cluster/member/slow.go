@@ -12,18 +12,19 @@ const (
 	// A round trip is clearly slower than another if it takes twice as long and slowMargin more,
 	// which is well above the distance between the zones of a region.
 	slowMargin = 20 * time.Millisecond
-	// A node is slow once its round trips have been so for slowAfter without a break, and for slowFor after that.
+	// A node is slow once its round trips have been so for slowAfter longer than they have not, and for slowFor after that.
 	slowAfter, slowFor = 2 * time.Second, 10 * time.Second
 	// Its neighbours may share its trouble, so a node compares itself with so many peers from all round
 	// the ring. It pings them only while its own round trips are long enough to matter.
 	sampledPeers = 6
 )
 
-// Pace is how quickly a node gets things done. A round trip is 0 if there has been none lately.
+// Pace is how quickly a node gets things done. A round trip is the quicker of the last two, since a wait
+// for a CPU seldom adds to both. It is 0 if there has been none lately.
 type Pace struct {
-	Peer    time.Duration // the latest round trip to its nearest peer
-	Catalog time.Duration // that of its latest heartbeat
-	Wrote   bool          // that heartbeat was a write, which waits for the catalog's disks
+	Peer    time.Duration // the round trip to its nearest peer
+	Catalog time.Duration // that of its heartbeats
+	Wrote   bool          // its latest heartbeat was a write, which waits for the catalog's disks
 	// Lag is how late its ticks have lately been, which shows how short of CPU it is.
 	Lag time.Duration
 }
@@ -36,9 +37,8 @@ func (p Pace) bounded() Pace {
 
 // slowness is what a node has concluded about its own Pace.
 type slowness struct {
-	long  time.Duration // since when a round trip has been above slowMargin, or never
-	since time.Duration // when it fell behind its peers, or never
-	until time.Duration
+	behindFor time.Duration // rises at each tick at which it is behind its peers, and falls at every other
+	until     time.Duration
 }
 
 func (m *Machine) isSlow() bool { return m.now < m.slow.until }
@@ -49,8 +49,8 @@ func (m *Machine) measure(late time.Duration) {
 	m.pace.Lag += (min(late, longGap) - m.pace.Lag) / 4
 	m.pace.Peer = 0
 	for _, p := range m.peers {
-		if m.hears(p) && (m.pace.Peer == 0 || p.took < m.pace.Peer) {
-			m.pace.Peer = p.took
+		if took := min(p.took, p.tookBefore); m.hears(p) && (m.pace.Peer == 0 || took < m.pace.Peer) {
+			m.pace.Peer = took
 		}
 	}
 	if m.now-m.catalog.answered > freshFor {
@@ -69,14 +69,14 @@ func (m *Machine) sample(yield func(*peer) bool) {
 }
 
 func (m *Machine) judgePace() {
-	m.mark(&m.slow.long, max(m.pace.Peer, m.pace.Catalog) > slowMargin)
-	if m.age(m.slow.long) >= freshFor {
+	if max(m.pace.Peer, m.pace.Catalog) > slowMargin {
 		for p := range m.sample {
 			p.watchUntil = m.now + slowFor
 		}
 	}
+	// A heartbeat waits for a CPU several times, so even the quicker of two has waited.
 	behind := m.slowerThanPeers(m.pace.Peer, func(theirs Pace) time.Duration { return theirs.Peer }) ||
-		m.slowerThanPeers(m.pace.Catalog, func(theirs Pace) time.Duration {
+		m.slowerThanPeers(m.pace.Catalog-slowestFactor*m.pace.Lag, func(theirs Pace) time.Duration {
 			// A write that is slower than a read makes no node slow, since the catalog's disks may be
 			// slow for all. Nor does it show that a slow node has recovered.
 			if m.pace.Wrote && !theirs.Wrote && !m.isSlow() {
@@ -84,8 +84,12 @@ func (m *Machine) judgePace() {
 			}
 			return theirs.Catalog
 		})
-	m.mark(&m.slow.since, behind)
-	if m.age(m.slow.since) >= slowAfter {
+	if !behind {
+		m.slow.behindFor = max(m.slow.behindFor-TickInterval, 0)
+		return
+	}
+	m.slow.behindFor = min(m.slow.behindFor+TickInterval, slowAfter)
+	if m.slow.behindFor == slowAfter {
 		m.slow.until = m.now + slowFor
 	}
 }
@@ -94,7 +98,7 @@ func (m *Machine) judgePace() {
 // enough that a third of them are clearly quicker, since they can carry the roles: they may be one zone of three.
 func (m *Machine) slowerThanPeers(own time.Duration, of func(Pace) time.Duration) bool {
 	// Waiting for a CPU does not count. It may come with the role, and would then follow it from node to node.
-	own -= slowestFactor*m.pace.Lag + starvation(m.pace.Lag)
+	own -= starvation(m.pace.Lag)
 	if m.isSlow() {
 		own += slowMargin / 2 // A node near the limit must not cross it again and again.
 	}
