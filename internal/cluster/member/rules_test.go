@@ -466,8 +466,9 @@ func TestSlowness(t *testing.T) {
 			r.expect(!r.status.Slow, "it is not slow")
 		},
 		"on-a-busy-machine": func(r *rig) {
-			r.tick.Late = 10 * ms
-			move(r, 41*ms)
+			r.tick.Late = 5 * ms
+			move(r, 60*ms)
+			r.nodes[2].pong.Pace.Peer, r.nodes[3].pong.Pace.Peer = 20*ms, 20*ms
 			r.run(3 * sec)
 			r.expect(r.status.Slow, "it is slow")
 		},

@@ -9,7 +9,7 @@ import "time"
 // Only a comparison counts, so a network or a catalog that is slow for all makes no one slow.
 
 const (
-	// A round trip is clearly slower than another if it takes twice as long and slowMargin more,
+	// A round trip is clearly slower than another if it takes half as long again and slowMargin more,
 	// which is well above the distance between the zones of a region.
 	slowMargin = 20 * time.Millisecond
 	// A node is slow once its round trips have been so for slowAfter longer than they have not, and for slowFor after that.
@@ -74,7 +74,7 @@ func (m *Machine) judgePace() {
 			p.watchUntil = m.now + slowFor
 		}
 	}
-	// A heartbeat waits for a CPU several times, so even the quicker of two has waited.
+	// A heartbeat passes through more goroutines than a ping, and so waits for a CPU more often.
 	behind := m.slowerThanPeers(m.pace.Peer, func(theirs Pace) time.Duration { return theirs.Peer }) ||
 		m.slowerThanPeers(m.pace.Catalog-slowestFactor*m.pace.Lag, func(theirs Pace) time.Duration {
 			// A write that is slower than a read makes no node slow, since the catalog's disks may be
@@ -98,7 +98,7 @@ func (m *Machine) judgePace() {
 // enough that a third of them are clearly quicker, since they can carry the roles: they may be one zone of three.
 func (m *Machine) slowerThanPeers(own time.Duration, of func(Pace) time.Duration) bool {
 	// Waiting for a CPU does not count. It may come with the role, and would then follow it from node to node.
-	own -= starvation(m.pace.Lag)
+	own -= m.pace.Lag/2 + starvation(m.pace.Lag)
 	if m.isSlow() {
 		own += slowMargin / 2 // A node near the limit must not cross it again and again.
 	}
@@ -106,7 +106,7 @@ func (m *Machine) slowerThanPeers(own time.Duration, of func(Pace) time.Duration
 	for p := range m.sample {
 		switch theirs := of(p.pace); {
 		case theirs == 0 || !m.hears(p):
-		case own > 2*theirs+slowMargin:
+		case own > theirs*3/2+slowMargin:
 			quicker++
 		default:
 			others++
