@@ -186,7 +186,8 @@
 | The cache of the dedup index's summaries grew with a node's cores, to 1 GiB, and one client could fill it. | an independent check, by reading | It is 256 MiB again. `TestTheCacheOfSummariesLeavesMostOfANodesMemoryFree` |
 | Files of a few long values took small workspaces and returned them to the pool of large ones, where they piled up: 243 MiB after 30 files. | the same | A workspace goes back only to its own pool. `TestWorkspacesThatNoFileWillTakeAreNotKept` |
 | Stalled followers beside a full cache of summaries took a node to 1,039 MiB, a quarter of it garbage. | `TestStalledFollowers`, with ballast for the cache | A large heap gets less room for garbage. `TestGarbageDoesNotTakeAFullNodePastOneGiB` |
-| On a machine with four times as much work as cores, a node that was 40 ms late kept its roles, and one 60 ms late kept them for 7 s. Most likely the allowance for a lack of CPU, and the peers' longer round trips, hid the delay. | the independent check's `slow-roles`, in one run of four | **Not fixed,** and the scenario still demands 5 s. |
+| On a machine with four times as much work as cores, a node that was 40 ms late kept its roles, and one 60 ms late kept them for 7 s. The allowance for a lack of CPU, and the peers' longer round trips, hid the delay. A node that was late for 1.8 s in every 2.5 s was never slow either. | the independent check's `slow-roles`, in one run of four | [A finer comparison](r3-2-slow-and-hung.md#a-slow-node-on-a-busy-machine): `TestSlowness`, `TestASlowNodeLosesItsRolesThoughAllAreShortOfCPU`. |
+| On three cores with 24 busy loops, a slow uploader was left in time, but two other nodes each delegated about half of their uploads. | `slow-roles`, in one run | **Not fixed.** The cause is not known. |
 | An HTTP/1.0 read that was cut off by a shutdown or a kill ended with an orderly close, and so looked whole. | an independent check | The socket is set to reset until the answer is whole. `TestAnAnswerThatEndsByClosingIsResetUnlessItIsWhole` |
 | A follower that had sent a body, or any byte after its request, outlived its client. A request also outlived a connection that the node had closed. | an independent check | `TestAFollowerEndsWithItsConnectionWhateverElseItSent`, `TestARequestEndsWhenTheNodeClosesItsConnection` |
 | A stranger who asked for `/metrics` on 3,000 connections cost a node its quorum, and depots got 503. | an independent check | Such answers take turns, and so does each pipelined request. `TestAStrangerAsksForMetricsOverAndOver`, `TestARequestThatHasBeenReadAlreadyWaitsItsTurnToo` |

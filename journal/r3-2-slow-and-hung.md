@@ -19,6 +19,21 @@ On three real nodes a holder that was 60 or 200 ms late, and an uploader 40 ms a
   Without a budget it now uploads them itself, and the p99 is 37 ms. With a budget they still pay for the distance.
 - Waiting for a CPU is left out, because a role causes it. So a node that is starved by another program keeps its roles. Nor does a node lose them for lost packets.
 
+## A slow node on a busy machine
+
+With 24 busy loops on its three cores, `slow-roles` never found the node that was 40 ms late. There a round trip took about 20 ms between any two nodes, and ticks were 5 ms late.
+So the late node's 60 ms, less three times its lag, had to exceed twice 20 ms and 20 more, at every tick for 2 s. We had blamed only the allowance, but the factor of two hid more.
+
+Now a round trip is the quicker of the last two, the factor is 1.5, and the allowance on a ping is half the lag in place of three times. A quick round trip takes back only its own time, so being late for 1.8 s in every 2.5 s counts too.
+
+| option | result |
+| --- | --- |
+| The least round trip of the last 2 s | Not built: it never sees a node that is late for 1.8 s at a time. |
+| A factor of 2, 1.5 or 1, replayed on one run's round trips | The late node is slow after about 5.1, 2.4 and 2.2 s. Healthy nodes get 30, 40 and 60% of the way there. |
+| No allowance on a ping below 25 ms of lag | A holder that waits up to 50 ms for a CPU is called slow under 2 seeds of 40. |
+| An allowance of the whole lag | Where all wait up to 20 ms, an uploader 40 ms away keeps its role for over 5 s under 12 seeds of 60. |
+| **Half the lag** | Chosen. No such holder is called slow under 40 seeds. A node 40 ms away is still left too late in 1 run of 80; before, it was in 20 of 20. |
+
 ## Hung swaps
 
 A holder whose swap has waited a tick sends a trial swap, and reports that trial's wait as it does a heartbeat's. The quick verdict on a node without the catalog then applies: 805 ms in `TestStalls`, in place of 2,457.

@@ -87,21 +87,22 @@ type Machine struct {
 	isolated time.Duration // since when it has had no quorum of its peers, or never
 	shrunk   time.Duration // when the view last lost a member
 
-	tick     Tick // the last one
-	catalog  heartbeats
-	proposal request
-	join     admission
-	pace     Pace
-	slow     slowness
+	tick      Tick // the last one
+	catalog   heartbeats
+	proposal  request
+	join      admission
+	pace      Pace
+	behindFor time.Duration // rises at each tick at which it is slower than its peers, and falls at every other
+	slowUntil time.Duration
 }
 
 // New returns a machine that will join as me, which has no incarnation yet.
 func New(me Member, now time.Duration) *Machine {
 	return &Machine{
 		me: me, now: now, woke: never, isolated: never,
-		catalog: heartbeats{sent: never, answered: never, unanswered: never, flowing: now, prompt: now},
-		join:    admission{reachable: never, fenced: never},
-		slow:    slowness{until: never},
+		catalog:   heartbeats{sent: never, answered: never, unanswered: never, flowing: now, prompt: now},
+		join:      admission{reachable: never, fenced: never},
+		slowUntil: never,
 	}
 }
 

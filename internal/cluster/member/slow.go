@@ -19,8 +19,7 @@ const (
 	sampledPeers = 6
 )
 
-// Pace is how quickly a node gets things done. A round trip is the quicker of the last two, since a wait
-// for a CPU seldom adds to both. It is 0 if there has been none lately.
+// Pace is how quickly a node gets things done. A round trip is the quicker of the last two, or 0 if there has been none lately.
 type Pace struct {
 	Peer    time.Duration // the round trip to its nearest peer
 	Catalog time.Duration // that of its heartbeats
@@ -35,13 +34,7 @@ func (p Pace) bounded() Pace {
 	return Pace{within(p.Peer, time.Minute), within(p.Catalog, time.Minute), p.Wrote, within(p.Lag, longGap)}
 }
 
-// slowness is what a node has concluded about its own Pace.
-type slowness struct {
-	behindFor time.Duration // rises at each tick at which it is behind its peers, and falls at every other
-	until     time.Duration
-}
-
-func (m *Machine) isSlow() bool { return m.now < m.slow.until }
+func (m *Machine) isSlow() bool { return m.now < m.slowUntil }
 
 // measure brings the node's Pace up to date, given how late this tick is.
 func (m *Machine) measure(late time.Duration) {
@@ -85,12 +78,12 @@ func (m *Machine) judgePace() {
 			return theirs.Catalog
 		})
 	if !behind {
-		m.slow.behindFor = max(m.slow.behindFor-TickInterval, 0)
+		m.behindFor = max(m.behindFor-TickInterval, 0)
 		return
 	}
-	m.slow.behindFor = min(m.slow.behindFor+TickInterval, slowAfter)
-	if m.slow.behindFor == slowAfter {
-		m.slow.until = m.now + slowFor
+	m.behindFor = min(m.behindFor+TickInterval, slowAfter)
+	if m.behindFor == slowAfter {
+		m.slowUntil = m.now + slowFor
 	}
 }
 
