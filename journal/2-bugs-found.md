@@ -201,3 +201,4 @@
 | Two of the hottest tables could draw one owner, which fell behind with both until they were refused. | 30× on separate machines | Owners announce their hot tables, which then get different owners. `TestTwoHotTablesDoNotKeepOneOwner` |
 | After an outage each late repeat cost its holder a GET, and the backlog took 90 s to clear. | a loss of power at 10× on separate machines | Buckets of the dedup index are cached. `TestManyRepeatsShareTheirRequests` |
 | A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |
+| In classic turns, a stream's write that waited for its predecessor was not judged again when its table was loaded, so a stream spread over many nodes took two ticks a write. | the simulator, seed 6019 with deletes and alterations | `TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded` |

@@ -135,6 +135,9 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		m.each((*group).advance)
 	case Loaded:
 		m.groups[e.Load.Group].copies.onLoaded(&e)
+		if len(e.Tables) > 0 { // Another holder may have landed what their writes wait for.
+			m.groups[e.Load.Group].queue.tick(m.now)
+		}
 		m.groups[e.Load.Group].advance()
 	case NamesLoaded:
 		m.groups[e.Table.Group()].copies.onNamesLoaded(e)

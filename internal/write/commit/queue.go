@@ -38,7 +38,7 @@ type waitingState uint8
 const (
 	// ready: it is in its table's list of that name, and the next draft judges it.
 	ready waitingState = iota
-	// parked: likewise, but it is judged again only at the next tick, or behind its stream's write before it.
+	// parked: likewise, but it is judged again only at the next tick or load, or behind its stream's write before it.
 	parked
 	// lookingUp: it is in no list, until the store has been asked about its name.
 	lookingUp
@@ -126,7 +126,7 @@ func (q *queue) tidy() {
 }
 
 // tick drops the entries whose origins have given up on them by now, and has the parked ones judged
-// again. Nothing else does that, so that what they cost does not grow with the rate of swaps.
+// again. No swap does that, so that what they cost does not grow with the rate of swaps.
 func (q *queue) tick(now time.Duration) {
 	q.cancelUpTo(now - writeDeadline)
 	for _, t := range q.order {

@@ -250,3 +250,16 @@ func TestASuccessorLoadsTablesDuringItsTrial(t *testing.T) {
 	r.forward(r.write(scans, ofPeer))
 	r.check(len(take[Load](r)) == 1 && len(r.sent(Claim)) == 0, "the load should go before the claim")
 }
+
+func TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded(t *testing.T) {
+	r := newRig(t, Classic)
+	r.submit(r.write(scans, atRow(20)))
+	r.wait(member.TickInterval)
+	r.store(scans, scansRoot, appended(table.Write{Name: table.StreamName("s", table.PlaceOf(0, 0)), Rows: 20}))
+	r.catalog.Sequence++
+	r.groups[0].copies.doubt()
+	r.groups[0].copies.want(r.groups[0].copies.get(scans))
+	r.groups[0].copies.sendLoad(false)
+	r.do(r.reply(r.groups[0].effects[len(r.groups[0].effects)-1]))
+	r.check(len(all[Swap](r.log)) == 1, "it waits for the next tick, although its predecessor has landed through another node")
+}
