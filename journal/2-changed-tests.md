@@ -27,7 +27,8 @@ This covers every change, after a file's first commit and up to 6c82f29, to `tes
 ## The number of cores of a busy node
 
 `TestAnIdleProcessNarrowsAndLongWorkWidensIt` demanded all the cores of a busy process. Since `a066e48` it demands at least four, or all if there are fewer, because
-[a node no longer takes them all](r2-3-results.md#more-cores-made-a-node-slower). `TestTheWidthSettlesAtAFewTimesTheCoresInUse` covers the new rule. No one else has checked this change.
+[a node no longer takes them all](r2-3-results.md#more-cores-made-a-node-slower). `TestTheWidthSettlesAtAFewTimesTheCoresInUse` covers the new rule.
+A second reader found that it follows the new rule, but is **weaker in one respect:** the new test calls only the formula, so nothing shows that a running process grows beyond four cores.
 
 ## Renamed only
 
@@ -327,9 +328,12 @@ Each test was read against the one before it by someone who had not changed it, 
 | The simulator's `relieved`, and the uploader 40 ms away | Restored, with the first load, the 350 ms and the 70 ms. Both tests fail if a slow node stays fit, and if it stays the uploader. |
 | `TestRollingUpgradeUnderLoad`, and the count of alerts | As strict. Every format is one higher, and a restore is checked too. There are ten alerts, and all ten must fire. |
 | The independent check's `storeless` | **Not restored.** At first a node that alone had lost the store had to refuse its very next write. It has 5 s, since its peers make such a write durable, and `one-storeless` kills every node to show that. If no node has the store, the next write must still be refused. |
-| `TestAnExpiredStreamGoesOnAndDoublesNothing` | **No second reader.** It demanded that an old producer's first batch on a connection be asked for again, which was [a bug](2-bugs-found.md#round-3). Three such answers must now be acknowledgments. The one batch that follows a gap must still be refused first, and the rows are the same. |
-| The independent check's uploader | **No second reader.** It had to be the oldest member, and seven scenarios stopped when that one held a turn. The holder and the uploader are now different nodes on purpose. The check still names one node exactly, within the same time: the oldest of those with fewest turns. |
-| The independent check's `slow-roles` | **No second reader.** Before it makes the next node slow it now demands that the last has recovered, which it once did in the middle of the next case. The delays and the 5 s are the same. |
+| `TestAnExpiredStreamGoesOnAndDoublesNothing` | As strict. Every answer is still exact, and the rows are still read back after the repeats. It demanded that an old producer's first batch on a connection be asked for again, which was [a bug](2-bugs-found.md#round-3). Three such answers must now be acknowledgments. The one batch that follows a gap must still be refused first, and the rows are the same. |
+| The independent check's uploader | As strict. The rank is the one in docs/how-it-works.md and in the code. It had to be the oldest member, and seven scenarios stopped when that one held a turn. The holder and the uploader are now different nodes on purpose. The check still names one node exactly, within the same time: the oldest of those with fewest turns. |
+| The independent check's `slow-roles` | As strict about each case, and it adds a demand: the last victim stops counting as slow within 15 s. **No case now has one node recover while another turns slow,** which had happened only by chance. Before it makes the next node slow it now demands that the last has recovered, which it once did in the middle of the next case. The delays and the 5 s are the same. |
+| `TestAQueueToBeReadIsRefusedOnceItIsLongButNeverWholly` (b8dd104) | It replaces `…OnceItStands…`, whose rule is gone, and is as exact about the new one. A queue of just under 3 s must cost no refusal, where 120 ms cost one in eight. One of 5 s must cost 7,040 of 8,000, and not 7,000. It fails without the floor of 48 writes. **The 3 s are pinned only from below:** the package's tests pass with 4 s. |
+| The tests that lost their variant with eager packs (40c3b60) | That variant went with its code. The fault tests, the power cuts and the seeds keep their faults and assertions, and all now run the way that ships. **But `TestRequestsDoNotPileUpAtAStoreThatHangs` had become weaker.** If a store that is behind is not asked last, it failed in seven of eight runs, and now in one of eight. `TestAStoreThatIsBehindIsAskedLast` is new, and depends on no timing. |
+| The ports to one type for each message and event (up to 3097739) | As strict. No test was dropped, no figure or expectation changed, and the planted patches plant the same bugs. The simulator's notices of fitness no longer pass through bytes, but there is no conversion left to get wrong. |
 
 ### Recovery after seeds 2176 and 9469
 
@@ -339,4 +343,8 @@ a client that is rightly refused waits up to 4.5 s, with its whole stream behind
 
 But `TestRecoveryWithSlackCheckpoints` allowed 15 s from each acknowledgment to the next, and so any time in all. Now each write has the original 15 s, and its clock stops only while its
 table's tail is full, its predecessor has not landed, or its client backs off after a full tail. Where none of that happens, it is the original test. It also plays the seeds with deletes, and
-the two scripts themselves, which their seeds no longer need to draw. No one else has checked this change.
+the two scripts themselves, which their seeds no longer need to draw.
+
+A second reader found this stricter than the test before it, whose 15 s between acknowledgments remain beside the new clocks. **It is still weaker than the original,** for the reason above:
+a write behind a full tail has no limit of its own. The back-off is also excused broadly, for any write with no attempt under way within 4.5 s of a full tail, whether or not that write was refused.
+`TestSeeds` keeps the plain 15 s, at the quicker pace.

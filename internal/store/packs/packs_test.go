@@ -286,3 +286,15 @@ func TestAFloodOfReadsLeavesRoomInEachStoresClient(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatIsBehindIsAskedLast(t *testing.T) {
+	for k := range 12 { // every order
+		q := packs.Write(key(k), [packs.Zones]packs.Standing{{Behind: 1}})
+		q.Widen()
+		for n := range packs.Zones {
+			if i, _ := q.Next(); (i == 0) != (n == packs.Zones-1) {
+				t.Errorf("request %d for %s went to store %d", n+1, key(k), i)
+			}
+		}
+	}
+}
