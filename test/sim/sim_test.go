@@ -43,6 +43,9 @@ func options(seed uint64) Options {
 	return o
 }
 
+// cores bounds the runs of all tests together. Parallel tests that each had a run on every core took over 50 GB.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // onEveryCore calls f with each number below count.
 func onEveryCore(count uint64, f func(n uint64)) {
 	var next atomic.Uint64
@@ -50,7 +53,11 @@ func onEveryCore(count uint64, f func(n uint64)) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < count; n = next.Add(1) - 1 {
-				f(n)
+				cores <- struct{}{}
+				func() {
+					defer func() { <-cores }()
+					f(n)
+				}()
 			}
 		})
 	}
