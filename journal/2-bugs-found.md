@@ -202,4 +202,4 @@
 | After an outage each late repeat cost its holder a GET, and the backlog took 90 s to clear. | a loss of power at 10× on separate machines | Buckets of the dedup index are cached. `TestManyRepeatsShareTheirRequests` |
 | A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |
 | In classic turns, a stream's write that waited for its predecessor was not judged again when its table was loaded, so a stream spread over many nodes took two ticks a write. | the simulator, seed 6019 with deletes and alterations | `TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded` |
-| **Not fixed, and `make sim` fails on it.** In classic turns, nodes whose requests were lost just before a fault ended are evicted after it and sit out a probation. An ordered producer that retries through them then needs over 15 s to catch up. Nothing is lost. | the simulator, seed 2020 of `TestSeedsWithDeletesAndAlterations` | Sending a late trial again (c8e042d) passed that seed, but broke a script that allows no refused swap, so it was not kept. |
+| In classic turns, nodes whose trial swap was lost just before a fault ended were evicted after it and sat out a probation, so an ordered producer needed over 15 s to catch up. | the simulator, seed 2020 of `TestSeedsWithDeletesAndAlterations` | A late trial is sent again, unless a swap has lately been answered: without that condition (c8e042d) a slow catalog got swaps twice. `TestALateTrialIsSentAgain` |

@@ -17,7 +17,7 @@ type call uint8
 const (
 	// notSent: no copy of it awaits an answer.
 	notSent call = iota
-	// inFlight: exactly one answer is on its way.
+	// inFlight: an answer is on its way. If it is late another copy is sent, or one lost request would get a node evicted.
 	inFlight
 	// timedOut: a copy of it may yet arrive. The next tick sends another.
 	timedOut
@@ -29,6 +29,7 @@ type trial struct {
 	state       call
 	asked       time.Duration // when the first copy was sent, or 0
 	passed      time.Duration // the same for the last trial that was answered
+	sent        time.Duration // when the last copy was
 	provenUntil time.Duration
 }
 
@@ -49,7 +50,7 @@ func (t *trial) begin() {
 }
 
 func (t *trial) send() {
-	t.state = inFlight
+	t.state, t.sent = inFlight, t.now
 	t.emit(TrialSwap{})
 }
 
@@ -57,17 +58,18 @@ func (t *trial) send() {
 func (t *trial) prove() { t.provenUntil = t.now + provenFor }
 
 func (t *trial) onDone(failed bool) {
-	assert(t.state == inFlight, "a trial is answered once")
-	if failed {
+	switch {
+	case t.state == notSent: // Another copy was answered first.
+	case failed:
 		t.state = timedOut
-		return
+	default:
+		t.state, t.passed, t.asked = notSent, t.asked, 0
+		t.prove()
 	}
-	t.state, t.passed, t.asked = notSent, t.asked, 0
-	t.prove()
 }
 
 func (t *trial) tick() {
-	if t.state == timedOut {
+	if t.state == timedOut || t.state == inFlight && t.since(max(t.sent, t.provenUntil)) >= resendAfter {
 		t.send()
 	}
 }

@@ -263,3 +263,15 @@ func TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded(t *testing.T) {
 	r.do(r.reply(r.groups[0].effects[len(r.groups[0].effects)-1]))
 	r.check(len(all[Swap](r.log)) == 1, "it waits for the next tick, although its predecessor has landed through another node")
 }
+
+func TestALateTrialIsSentAgain(t *testing.T) {
+	r := newRig(t, Shared)
+	r.holds = is[TrialSwap]
+	r.submit(r.write(scans))
+	r.wait(resendAfter)
+	r.check(len(take[TrialSwap](r)) == 2, "one lost request keeps the node looking hung until it times out")
+	r.do(TrialDone{})
+	r.do(TrialDone{Failed: true})
+	r.wait(resendAfter)
+	r.check(len(r.sent(Claim)) > 0, "the first answer does not count")
+}
