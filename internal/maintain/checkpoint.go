@@ -15,7 +15,7 @@ import (
 
 // The folders under a table's prefix.
 const (
-	dataFolder     = "data"
+	dataFolder     = table.DataFolder
 	indexFolder    = "index"     // compacted runs, which can all be rebuilt from the history
 	historyFolder  = "history"   // compacted segments of the history
 	removedFolder  = "removed"   // long lists of the ids of removed rows

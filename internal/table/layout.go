@@ -2,6 +2,7 @@ package table
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"path"
 	"strconv"
@@ -113,6 +114,32 @@ func PublicationSetting(id ID) string { return fmt.Sprint("iceberg/", id) }
 // Its epoch is in decimal, because ClickHouse refuses a metadata file whose name starts otherwise.
 func NewIcebergKey(id ID, e Epoch, version uint64) string {
 	return fmt.Sprintf("%s%s/%d-%d-%s", Prefix(id), icebergFolder, e, version, strings.ToLower(rand.Text()[:16]))
+}
+
+// DataFolder holds a table's data files.
+const DataFolder = "data"
+
+// EnginePrefixes returns all that outside engines read of a table. The rest of its Prefix has what
+// the API does not show to readers, such as the names of writes and the keys of deletes.
+func EnginePrefixes(id ID) []string { return enginePrefixes(Prefix(id)) }
+
+// AllEnginePrefixes is EnginePrefixes with a * in place of the id.
+func AllEnginePrefixes() []string { return enginePrefixes(TablesPrefix + "*/") }
+
+func enginePrefixes(table string) []string {
+	return []string{table + DataFolder + "/", table + icebergFolder + "/"}
+}
+
+// StagingPrefix is the only place where outside engines may write. A commit copies their rows into
+// our own files, so no table refers to anything here, and garbage collection takes all of it by age.
+const StagingPrefix = "staging/"
+
+// StagingPrefixOf returns where the holder of one token, by its name, stages files for one table. Less
+// its last slash, it is the table's location for an engine that writes. Tokens are kept apart, or one
+// that may only append could replace the files of another's DELETE just before they are committed.
+func StagingPrefixOf(id ID, tokenName string) string {
+	digest := sha256.Sum256([]byte(tokenName))
+	return fmt.Sprintf("%s%d/%x/", StagingPrefix, id, digest[:12])
 }
 
 // EpochOf returns the epoch in the name of a pack, or of a key from NewObjectKey or NewIcebergKey.

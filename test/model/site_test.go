@@ -41,7 +41,7 @@ func connect(t *testing.T, dir string) *site {
 	}
 	t.Cleanup(s.http.CloseIdleConnections)
 	s.bucket, err = store.Open(t.Context(), store.Config{
-		URL: info.Store.Endpoint, AccessKey: info.Store.ReadAccessKey, SecretKey: info.Store.ReadSecretKey})
+		URL: info.Store.Endpoint, AccessKey: info.Store.EngineAccessKey, SecretKey: info.Store.EngineSecretKey})
 	if err != nil {
 		t.Fatal(err)
 	}

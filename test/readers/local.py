@@ -28,9 +28,9 @@ class Cluster:
         self.urls = [p["url"] for p in described["processes"] if p["role"] == "node"]
 
     def read_only(self):
-        """Returns the cluster as an analyst has it, with store keys that cannot write."""
+        """Returns the cluster as an analyst has it, with the store keys for engines."""
         limited = copy.copy(self)
-        limited.store = self.store | {key: self.store[f"read_{key}"] for key in ("access_key", "secret_key")}
+        limited.store = self.store | {key: self.store[f"engine_{key}"] for key in ("access_key", "secret_key")}
         return limited
 
     def node(self, i):

@@ -167,7 +167,7 @@ def test_no_key_is_handed_out(cluster):
     asking = {"X-Iceberg-Access-Delegation": "vended-credentials"}
     for path in ("config", f"namespaces/default/tables/{Table(cluster).name}"):
         answer = node.call("GET", f"/iceberg/v1/{path}", headers=asking).decode()
-        assert cluster.store["secret_key"] not in answer and cluster.store["read_secret_key"] not in answer
+        assert cluster.store["secret_key"] not in answer and cluster.store["engine_secret_key"] not in answer
 
 
 def test_statistics_prune_files(cluster):

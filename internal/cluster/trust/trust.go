@@ -189,10 +189,10 @@ func (t *Trust) StoreKeys() (access, secret string) {
 		hex.EncodeToString(t.derive("store secret key", 20))
 }
 
-// StoreReadKeys returns the bundled store's default read-only keys, for outside readers.
-func (t *Trust) StoreReadKeys() (access, secret string) {
-	return "TR" + strings.ToUpper(hex.EncodeToString(t.derive("store read access key", 9))),
-		hex.EncodeToString(t.derive("store read secret key", 20))
+// StoreEngineKeys returns the bundled store's default keys for outside engines.
+func (t *Trust) StoreEngineKeys() (access, secret string) {
+	return "TE" + strings.ToUpper(hex.EncodeToString(t.derive("store engine access key", 9))),
+		hex.EncodeToString(t.derive("store engine secret key", 20))
 }
 
 // TokenKey returns the key with which nodes mark the tokens that they make.

@@ -29,13 +29,13 @@ const (
 )
 
 type account struct {
-	keys     aws.Credentials
-	mayWrite bool
-	signer   *v4.Signer // keeps the day's derived key
+	keys   aws.Credentials
+	policy *store.Policy // nil allows everything
+	signer *v4.Signer    // keeps the day's derived key
 }
 
-func newAccount(k Keys, mayWrite bool) *account {
-	return &account{aws.Credentials{AccessKeyID: k.Access, SecretAccessKey: k.Secret}, mayWrite, newSigner()}
+func newAccount(k Keys, policy *store.Policy) *account {
+	return &account{aws.Credentials{AccessKeyID: k.Access, SecretAccessKey: k.Secret}, policy, newSigner()}
 }
 
 func newSigner() *v4.Signer {
@@ -94,12 +94,30 @@ func (s *Server) authenticate(c *call) error {
 		return errSignature
 	case time.Since(claimed.time).Abs() > maxSkew:
 		return errSkew
-	case c.r.Method == http.MethodGet || c.r.Method == http.MethodHead:
+	}
+	c.policy = a.policy
+	if c.r.Method == http.MethodGet || c.r.Method == http.MethodHead {
 		return nil
-	case !a.mayWrite:
-		return errReadOnly
 	}
 	return c.openBody(a, claimed)
+}
+
+// may reports whether the call's keys allow an action on a key.
+func (c *call) may(action, key string) bool {
+	return c.policy == nil || c.policy.Allows(action, store.DefaultBucket, key)
+}
+
+// action returns what a call that names an object does to it.
+func (c *call) action() string {
+	switch {
+	case c.r.Method == http.MethodGet || c.r.Method == http.MethodHead:
+		return store.ActionGet
+	case c.r.Method != http.MethodDelete:
+		return store.ActionPut
+	case c.query.Has("uploadId"):
+		return store.ActionAbort
+	}
+	return store.ActionDelete
 }
 
 // sign returns the signature that the request should have, by having Amazon's own code sign

@@ -49,6 +49,9 @@ type listedFolder struct{ Prefix string }
 
 func (s *Server) list(c *call) error {
 	prefix, delimiter, second := c.query.Get("prefix"), c.query.Get("delimiter"), c.query.Get("list-type") == "2"
+	if !c.may(store.ActionList, prefix) {
+		return errDenied
+	}
 	after, limit, err := c.page(second)
 	if err != nil {
 		return err
@@ -124,6 +127,8 @@ func (s *Server) deleteMany(c *call) error {
 	for i, o := range ask.Object {
 		if keys[i] = o.Key; !validKey(o.Key) {
 			return errInvalidKey
+		} else if !c.may(store.ActionDelete, o.Key) {
+			return errDenied
 		}
 	}
 	if err := s.disk.Delete(keys...); err != nil {

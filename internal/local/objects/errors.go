@@ -18,7 +18,7 @@ func (r *refusal) Error() string { return r.Code + ": " + r.Message }
 
 var (
 	errUnsigned       = &refusal{http.StatusForbidden, "AccessDenied", "Sign the request with an AWS4-HMAC-SHA256 Authorization header that covers every x-amz- header."}
-	errReadOnly       = &refusal{http.StatusForbidden, "AccessDenied", "These keys may only read."}
+	errDenied         = &refusal{http.StatusForbidden, "AccessDenied", "These keys' policy does not allow this."}
 	errUnknownKey     = &refusal{http.StatusForbidden, "InvalidAccessKeyId", "This store has no such access key."}
 	errSignature      = &refusal{http.StatusForbidden, "SignatureDoesNotMatch", "The signature is wrong; check the secret key."}
 	errSkew           = &refusal{http.StatusForbidden, "RequestTimeTooSkewed", "The request's time is too far from the store's."}

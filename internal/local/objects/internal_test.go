@@ -36,7 +36,7 @@ Authorization: AWS4-HMAC-SHA256 Credential=access/20270104/us-east-1/s3/aws4_req
 		t.Fatal(err)
 	}
 	claimed, _ := parseSignature(r.Header)
-	if got, err := newAccount(Keys{"access", "secret"}, true).sign(r, claimed); err != nil || got != claimed.value {
+	if got, err := newAccount(Keys{"access", "secret"}, nil).sign(r, claimed); err != nil || got != claimed.value {
 		t.Errorf("got %q, %v", got, err)
 	}
 }

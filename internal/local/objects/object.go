@@ -55,6 +55,8 @@ func (s *Server) copy(c *call) error {
 	source, inBucket := strings.CutPrefix(strings.TrimPrefix(source, "/"), store.DefaultBucket+"/")
 	if err != nil || !inBucket || !validKey(source) {
 		return errNoSuchKey
+	} else if !c.may(store.ActionGet, source) {
+		return errDenied
 	}
 	o, err := s.disk.Get(source)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/local/objects/disk"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // HealthPath answers 200 to anyone while the store is serving.
@@ -31,8 +32,8 @@ type Keys struct{ Access, Secret string }
 type Config struct {
 	Dir  string
 	Keys Keys
-	// ReadOnlyKeys, if set, may get and list, and nothing else.
-	ReadOnlyKeys Keys
+	// EngineKeys, if set, may read what outside engines read of all tables, and write where they stage files.
+	EngineKeys Keys
 	// Latency imitates cloud storage: each request takes this much longer at the median,
 	// log-normal, and five times this at p99.
 	Latency time.Duration
@@ -64,13 +65,14 @@ func Open(c Config) (*Server, error) {
 	s := &Server{
 		latency: c.Latency, profile: c.Profile, throttle: newThrottle(c.Throttle), started: time.Now(),
 		phase: rand.N(s3SlowEvery), unordered: c.Profile == ProfileExpress && !c.OrderedListings,
-		accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, true)},
+		accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, nil)},
 	}
-	if c.ReadOnlyKeys != (Keys{}) {
-		if c.ReadOnlyKeys.Access == c.Keys.Access {
-			return nil, errors.New("the read-only access key must differ from the other")
+	if c.EngineKeys != (Keys{}) {
+		if c.EngineKeys.Access == c.Keys.Access {
+			return nil, errors.New("the engines' access key must differ from the other")
 		}
-		s.accounts[c.ReadOnlyKeys.Access] = newAccount(c.ReadOnlyKeys, false)
+		policy := store.Access{Read: table.AllEnginePrefixes(), Write: []string{table.StagingPrefix}}.Policy(store.DefaultBucket, "")
+		s.accounts[c.EngineKeys.Access] = newAccount(c.EngineKeys, &policy)
 	}
 	for _, a := range s.accounts {
 		if a.keys.AccessKeyID == "" || a.keys.SecretAccessKey == "" {
@@ -115,12 +117,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // call is one request whose signature is good.
 type call struct {
-	w     http.ResponseWriter
-	r     *http.Request
-	query url.Values
-	key   string
-	body  io.Reader // ends in an error unless it is what was signed
-	size  int64     // of body, or -1
+	w      http.ResponseWriter
+	r      *http.Request
+	query  url.Values
+	key    string
+	policy *store.Policy // of its keys, or nil
+	body   io.Reader     // ends in an error unless it is what was signed
+	size   int64         // of body, or -1
 }
 
 // ServeHTTP implements http.Handler.
@@ -170,7 +173,9 @@ func (s *Server) route(c *call) error {
 		return s.routeBucket(c)
 	case !validKey(key):
 		return errInvalidKey
-	case !s.hasRequired(c.r):
+	case !c.may(c.action(), key):
+		return errDenied
+	case !s.hasRequired(c):
 		return errWrongDisk
 	case c.query.Has("uploads") || c.query.Has("uploadId") || c.query.Has("partNumber"):
 		return s.routeUpload(c)
@@ -189,13 +194,13 @@ func (s *Server) route(c *call) error {
 	return errNotImplemented
 }
 
-func (s *Server) hasRequired(r *http.Request) bool {
-	key, _ := url.QueryUnescape(r.Header.Get(store.RequiresHeader))
+func (s *Server) hasRequired(c *call) bool {
+	key, _ := url.QueryUnescape(c.r.Header.Get(store.RequiresHeader))
 	if key == "" {
 		return true
 	}
 	_, ok := s.disk.Stat(key)
-	return ok
+	return ok && c.may(store.ActionGet, key)
 }
 
 func (s *Server) routeBucket(c *call) error {

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"slices"
+	"strings"
+)
+
+// The actions of S3 that a Policy can allow.
+const (
+	ActionGet    = "s3:GetObject"
+	ActionPut    = "s3:PutObject"
+	ActionAbort  = "s3:AbortMultipartUpload"
+	ActionDelete = "s3:DeleteObject"
+	ActionList   = "s3:ListBucket"
+)
+
+const arnPrefix = "arn:aws:s3:::"
+
+// Access is what some keys may do, as prefixes of objects' keys in which * stands for any text.
+// Whoever may write under a prefix may also read and delete there.
+type Access struct{ Read, Write []string }
+
+// Policy is the part of Amazon's policy language that says an Access. The bundled store enforces
+// the very document that Amazon would be sent.
+type Policy struct {
+	Version   string
+	Statement []statement
+}
+
+type statement struct {
+	Effect           string
+	Action, Resource []string
+	Condition        *listCondition `json:",omitempty"`
+}
+
+type listCondition struct {
+	StringLike struct {
+		Prefix []string `json:"s3:prefix"`
+	}
+}
+
+// Policy returns the policy for a cluster whose keys, in bucket, all start with root.
+func (a Access) Policy(bucket, root string) Policy {
+	patterns := func(start string, prefixes []string) (all []string) {
+		for _, prefix := range prefixes {
+			all = append(all, start+root+prefix+"*")
+		}
+		return all
+	}
+	readable, objects := slices.Concat(a.Read, a.Write), arnPrefix+bucket+"/"
+	var listable listCondition
+	listable.StringLike.Prefix = patterns("", readable)
+	p := Policy{Version: "2012-10-17", Statement: []statement{
+		{"Allow", []string{ActionGet}, patterns(objects, readable), nil},
+		{"Allow", []string{ActionList}, []string{arnPrefix + bucket}, &listable},
+	}}
+	if len(a.Write) > 0 {
+		p.Statement = append(p.Statement, statement{"Allow", []string{ActionPut, ActionAbort, ActionDelete}, patterns(objects, a.Write), nil})
+	}
+	return p
+}
+
+// Allows reports whether the policy allows an action on a key. The key of a listing is its prefix.
+func (p *Policy) Allows(action, bucket, key string) bool {
+	resource := arnPrefix + bucket
+	if action != ActionList {
+		resource += "/" + key
+	}
+	return slices.ContainsFunc(p.Statement, func(s statement) bool {
+		return s.Effect == "Allow" && slices.Contains(s.Action, action) && anyMatches(s.Resource, resource) &&
+			(s.Condition == nil || action == ActionList && anyMatches(s.Condition.StringLike.Prefix, key))
+	})
+}
+
+func anyMatches(patterns []string, text string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return matches(pattern, text) })
+}
+
+// matches differs from path.Match in that a * passes over slashes too.
+func matches(pattern, text string) bool {
+	parts := strings.Split(pattern, "*")
+	rest, ok := strings.CutPrefix(text, parts[0])
+	if len(parts) == 1 {
+		return ok && rest == ""
+	}
+	for _, part := range parts[1 : len(parts)-1] {
+		if ok {
+			_, rest, ok = strings.Cut(rest, part)
+		}
+	}
+	return ok && strings.HasSuffix(rest, parts[len(parts)-1])
+}
