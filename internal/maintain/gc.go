@@ -44,8 +44,10 @@ type collector struct {
 	pending []pendingMark
 	packs   marks[map[string]bool]
 	// listing is set while the tables' objects are being listed, which packs must not wait for.
-	listing atomic.Bool
-	erasing atomic.Bool // likewise, while dropped tables are being erased
+	listing   atomic.Bool
+	erasing   atomic.Bool // likewise, while dropped tables are being erased
+	sweeping  atomic.Bool // and while staged files are being deleted
+	nextSweep table.Epoch
 	// trimmed is up to where this node has trimmed each table that had gone quiet.
 	trimmed map[table.ID]uint64
 }
@@ -54,12 +56,19 @@ func newCollector(m *Maintainer) *collector {
 	return &collector{Maintainer: m, trimmed: map[table.ID]uint64{}}
 }
 
+// listingEpochs is how often the tables' objects, and the staged ones, are listed.
+func (c *collector) listingEpochs() table.Epoch { return max(c.Limits.GraceEpochs/marksPerGrace, 1) }
+
 // step takes this epoch's marks, and acts on those that are ripe.
 func (c *collector) step(ctx context.Context) (err error) {
-	if owner := OwnsClusterJobs(c.Node); owner || len(c.pending) > 0 {
+	owner := OwnsClusterJobs(c.Node)
+	if owner || len(c.pending) > 0 {
 		err = c.mark(ctx, owner)
 	}
 	now := max(c.Node.Epoch(), c.epoch)
+	if owner {
+		c.sweepStaging(ctx, now)
+	}
 	if !c.listing.Load() {
 		if roots, ripe := c.roots.takeRipe(now); ripe {
 			c.listing.Store(true)
@@ -92,7 +101,7 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 		c.note("trim", 0, c.trimQuiet(ctx, snaps))
 		c.eraseDropped(ctx, snaps)
 	}
-	if owner && c.roots.due(began, max(c.Limits.GraceEpochs/marksPerGrace, 1)) {
+	if owner && c.roots.due(began, c.listingEpochs()) {
 		roots := make(map[table.ID]string, len(snaps))
 		for i := range snaps {
 			roots[snaps[i].ID] = snaps[i].Root.Manifest

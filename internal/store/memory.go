@@ -9,16 +9,22 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // Memory is a Store for tests. Its zero value is an empty bucket.
 type Memory struct {
-	objects sync.Map // key → []byte
+	objects sync.Map // key → memoryObject
+}
+
+type memoryObject struct {
+	body []byte
+	put  time.Time
 }
 
 // Put implements Store.
 func (m *Memory) Put(_ context.Context, key string, body []byte) error {
-	m.objects.Store(key, bytes.Clone(body))
+	m.objects.Store(key, memoryObject{bytes.Clone(body), time.Now()})
 	return nil
 }
 
@@ -37,7 +43,7 @@ func (m *Memory) Get(_ context.Context, key string, offset, length int64) ([]byt
 	if !ok {
 		return nil, fmt.Errorf("%s: %w", key, ErrNotFound)
 	}
-	b := v.([]byte)
+	b := v.(memoryObject).body
 	if length < 0 {
 		return bytes.Clone(b), nil
 	}
@@ -53,7 +59,8 @@ func (m *Memory) List(_ context.Context, prefix, after string) iter.Seq2[Object,
 		var found []Object
 		for k, v := range m.objects.Range {
 			if key := k.(string); strings.HasPrefix(key, prefix) && key > after {
-				found = append(found, Object{Key: key, Size: int64(len(v.([]byte)))})
+				o := v.(memoryObject)
+				found = append(found, Object{Key: key, Size: int64(len(o.body)), Age: time.Since(o.put)})
 			}
 		}
 		slices.SortFunc(found, func(a, b Object) int { return strings.Compare(a.Key, b.Key) })

@@ -63,7 +63,8 @@ type S3 struct {
 	endpoint        url.URL // scheme and host
 	host, root      string  // of requests: the bucket is named in one or the other
 	bucket, prefix  string
-	region, service string // that requests are signed for
+	region, service string  // that requests are signed for
+	stsEndpoint     *string // nil for Amazon's
 
 	keys, fallback aws.CredentialsProvider
 	fallenBack     atomic.Bool
@@ -136,6 +137,9 @@ func (s *S3) locate(u *url.URL, customEndpoint string) error {
 		s.prefix += "/"
 	}
 	s.endpoint = url.URL{Scheme: u.Scheme, Host: u.Host}
+	if !amazon {
+		s.stsEndpoint = new(s.Endpoint())
+	}
 	s.host, s.root = u.Host, "/"+s.bucket
 	// Amazon prefers the bucket in the host name, but its certificates don't cover one with dots.
 	if amazon && !strings.Contains(s.bucket, ".") {

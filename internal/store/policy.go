@@ -24,10 +24,14 @@ type Access struct{ Read, Write []string }
 // the very document that Amazon would be sent.
 type Policy struct {
 	Version   string
-	Statement []statement
+	Statement []Statement
 }
 
-type statement struct {
+// Allow is the only effect that a Statement can have.
+const Allow = "Allow"
+
+// Statement is one rule of a Policy.
+type Statement struct {
 	Effect           string
 	Action, Resource []string
 	Condition        *listCondition `json:",omitempty"`
@@ -50,12 +54,12 @@ func (a Access) Policy(bucket, root string) Policy {
 	readable, objects := slices.Concat(a.Read, a.Write), arnPrefix+bucket+"/"
 	var listable listCondition
 	listable.StringLike.Prefix = patterns("", readable)
-	p := Policy{Version: "2012-10-17", Statement: []statement{
-		{"Allow", []string{ActionGet}, patterns(objects, readable), nil},
-		{"Allow", []string{ActionList}, []string{arnPrefix + bucket}, &listable},
+	p := Policy{Version: "2012-10-17", Statement: []Statement{
+		{Allow, []string{ActionGet}, patterns(objects, readable), nil},
+		{Allow, []string{ActionList}, []string{arnPrefix + bucket}, &listable},
 	}}
 	if len(a.Write) > 0 {
-		p.Statement = append(p.Statement, statement{"Allow", []string{ActionPut, ActionAbort, ActionDelete}, patterns(objects, a.Write), nil})
+		p.Statement = append(p.Statement, Statement{Allow, []string{ActionPut, ActionAbort, ActionDelete}, patterns(objects, a.Write), nil})
 	}
 	return p
 }
@@ -66,8 +70,8 @@ func (p *Policy) Allows(action, bucket, key string) bool {
 	if action != ActionList {
 		resource += "/" + key
 	}
-	return slices.ContainsFunc(p.Statement, func(s statement) bool {
-		return s.Effect == "Allow" && slices.Contains(s.Action, action) && anyMatches(s.Resource, resource) &&
+	return slices.ContainsFunc(p.Statement, func(s Statement) bool {
+		return s.Effect == Allow && slices.Contains(s.Action, action) && anyMatches(s.Resource, resource) &&
 			(s.Condition == nil || action == ActionList && anyMatches(s.Condition.StringLike.Prefix, key))
 	})
 }

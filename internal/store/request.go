@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 )
 
@@ -184,12 +185,15 @@ func (s *S3) attempt(ctx context.Context, r request, payloadHash string, fallenB
 	return body, err
 }
 
-func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack bool) (*http.Request, error) {
-	provider := s.keys
+func (s *S3) credentials(ctx context.Context, fallenBack bool) (aws.Credentials, error) {
 	if fallenBack {
-		provider = s.fallback
+		return s.fallback.Retrieve(ctx)
 	}
-	keys, err := provider.Retrieve(ctx)
+	return s.keys.Retrieve(ctx)
+}
+
+func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack bool) (*http.Request, error) {
+	keys, err := s.credentials(ctx, fallenBack)
 	if err != nil {
 		return nil, fmt.Errorf("finding keys for the store: %w", err)
 	}

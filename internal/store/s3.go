@@ -95,20 +95,21 @@ func checkWhole(header http.Header, body []byte) error {
 // List implements Store.
 func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		query := url.Values{"list-type": {"2"}, "prefix": {s.prefix + prefix}}
+		// Engines name the files that they stage, and one character that XML cannot carry would spoil a whole page.
+		query := url.Values{"list-type": {"2"}, "prefix": {s.prefix + prefix}, "encoding-type": {"url"}}
 		if after != "" {
 			query.Set("start-after", s.prefix+after)
 		}
 		for {
 			var page listing
-			r := request{method: http.MethodGet, query: query.Encode(), patience: listPatience, check: decodeInto(&page)}
+			r := request{method: http.MethodGet, query: query.Encode(), patience: listPatience, check: page.decode}
 			if _, err := s.do(ctx, r); err != nil {
 				yield(Object{}, err)
 				return
 			}
 			for _, o := range page.Contents {
 				o.Key = strings.TrimPrefix(o.Key, s.prefix)
-				if !yield(o, nil) {
+				if !yield(o.Object, nil) {
 					return
 				}
 			}
@@ -126,10 +127,33 @@ func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, e
 }
 
 type listing struct {
-	XMLName               xml.Name `xml:"ListBucketResult"`
-	Contents              []Object
-	IsTruncated           bool
-	NextContinuationToken string
+	XMLName  xml.Name `xml:"ListBucketResult"`
+	Contents []struct {
+		Object
+		LastModified string
+	}
+	IsTruncated                         bool
+	EncodingType, NextContinuationToken string
+}
+
+func (l *listing) decode(header http.Header, body []byte) error {
+	err := decodeInto(l)(header, body)
+	now, badDate := http.ParseTime(header.Get("Date"))
+	for i := range l.Contents {
+		o := &l.Contents[i]
+		if l.EncodingType == "url" && err == nil {
+			o.Key, err = url.QueryUnescape(o.Key)
+		}
+		if modified, bad := time.Parse(time.RFC3339, o.LastModified); bad == nil && badDate == nil {
+			o.Age = now.Sub(modified)
+		}
+	}
+	return err
+}
+
+// fitsXML reports whether XML can carry a key.
+func fitsXML(key string) bool {
+	return !strings.ContainsFunc(key, func(r rune) bool { return r < ' ' || r == 0xfffe || r == 0xffff })
 }
 
 // Delete implements Store.
@@ -142,7 +166,14 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 			Object  []object
 		}{Quiet: true}
 		for _, key := range batch {
-			ask.Object = append(ask.Object, object{s.prefix + key})
+			if fitsXML(key) {
+				ask.Object = append(ask.Object, object{s.prefix + key})
+			} else if _, err := s.do(ctx, request{method: http.MethodDelete, key: s.prefix + key}); err != nil {
+				return err
+			}
+		}
+		if ask.Object == nil {
+			continue
 		}
 		body, err := xml.Marshal(ask)
 		if err != nil {

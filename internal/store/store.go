@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"time"
 )
 
 // ErrNotFound means that the store has no such object.
@@ -18,6 +19,8 @@ var ErrDamaged = errors.New("the store returned damaged bytes")
 type Object struct {
 	Key  string
 	Size int64
+	// Age is by the store's own clock, to a second or so. It is zero if the store does not say.
+	Age time.Duration
 }
 
 // Store is a bucket. Its methods are safe for concurrent use, and retry passing faults

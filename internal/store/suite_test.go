@@ -101,7 +101,7 @@ func testRanges(t *testing.T, s store.Store) {
 			}
 		}
 		for o, err := range s.List(t.Context(), key, "") {
-			if err != nil || o != (store.Object{Key: key, Size: size}) {
+			if err != nil || o.Key != key || o.Size != size {
 				t.Errorf("%s is listed as %+v, %v", key, o, err)
 			}
 			break

@@ -44,20 +44,21 @@ func newSigner() *v4.Signer {
 
 // signature is what a request says about how it was signed.
 type signature struct {
-	access, region string
-	headers        []string
-	value          string
-	payloadHash    string
-	time           time.Time
+	access, region, service string
+	headers                 []string
+	value                   string
+	payloadHash             string
+	time                    time.Time
 }
 
-func parseSignature(header http.Header) (s signature, ok bool) {
+func parseSignature(r *http.Request) (s signature, ok bool) {
+	header := r.Header
 	fields, ok := strings.CutPrefix(header.Get("Authorization"), "AWS4-HMAC-SHA256 ")
 	for field := range strings.SplitSeq(fields, ",") {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
 		case "Credential":
 			if scope := strings.Split(value, "/"); len(scope) == 5 {
-				s.access, s.region = scope[0], scope[2]
+				s.access, s.region, s.service = scope[0], scope[2], scope[3]
 			}
 		case "SignedHeaders":
 			s.headers = strings.Split(value, ";")
@@ -67,13 +68,17 @@ func parseSignature(header http.Header) (s signature, ok bool) {
 	}
 	var err error
 	s.time, err = time.Parse("20060102T150405Z", header.Get("X-Amz-Date"))
-	s.payloadHash = header.Get(payloadHashHeader)
+	if s.service == stsService {
+		s.payloadHash = hashSTSRequest(r)
+	} else {
+		s.service, s.payloadHash = "s3", header.Get(payloadHashHeader)
+	}
 	return s, ok && err == nil && s.value != "" && s.payloadHash != ""
 }
 
 // authenticate checks the request's signature, and sets c.body to check the rest as it is read.
 func (s *Server) authenticate(c *call) error {
-	claimed, ok := parseSignature(c.r.Header)
+	claimed, ok := parseSignature(c.r)
 	if !ok {
 		return errUnsigned
 	}
@@ -86,7 +91,10 @@ func (s *Server) authenticate(c *call) error {
 	}
 	a := s.accounts[claimed.access]
 	if a == nil {
-		return errUnknownKey
+		var err error
+		if a, err = s.sessionAccount(claimed.access, c.r.Header.Get(sessionHeader)); err != nil {
+			return err
+		}
 	}
 	want, err := a.sign(c.r, claimed)
 	switch {
@@ -143,10 +151,10 @@ func (a *account) sign(r *http.Request, claimed signature) (string, error) {
 	switch {
 	case again.ContentLength == 0 && slices.Contains(claimed.headers, "content-length"):
 		err = a.signEmpty(again, claimed)
-	case claimed.region == store.DefaultRegion:
-		err = a.signer.SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, "s3", claimed.region, claimed.time)
+	case claimed.region == store.DefaultRegion && claimed.service != stsService:
+		err = a.signer.SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, claimed.service, claimed.region, claimed.time)
 	default: // A signer's cache grows with every region that it is given.
-		err = newSigner().SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, "s3", claimed.region, claimed.time)
+		err = newSigner().SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, claimed.service, claimed.region, claimed.time)
 	}
 	_, value, _ := strings.Cut(again.Header.Get("Authorization"), "Signature=")
 	return value, err
@@ -164,7 +172,7 @@ func (a *account) signEmpty(r *http.Request, claimed signature) (err error) {
 	}
 	signer := sigv4.New(func(o *sigv4options.SignerOptions) { o.HeaderRules, o.DisableDoublePathEscape = everyHeader{}, true })
 	return signer.SignRequest(&sigv4.SignRequestInput{
-		Request: r, PayloadHash: payloadHash, Service: "s3", Region: claimed.region, Time: claimed.time,
+		Request: r, PayloadHash: payloadHash, Service: claimed.service, Region: claimed.region, Time: claimed.time,
 		Credentials: credentials.Credentials{AccessKeyID: a.keys.AccessKeyID, SecretAccessKey: a.keys.SecretAccessKey},
 	})
 }

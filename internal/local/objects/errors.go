@@ -20,6 +20,8 @@ var (
 	errUnsigned       = &refusal{http.StatusForbidden, "AccessDenied", "Sign the request with an AWS4-HMAC-SHA256 Authorization header that covers every x-amz- header."}
 	errDenied         = &refusal{http.StatusForbidden, "AccessDenied", "These keys' policy does not allow this."}
 	errUnknownKey     = &refusal{http.StatusForbidden, "InvalidAccessKeyId", "This store has no such access key."}
+	errExpired        = &refusal{http.StatusBadRequest, "ExpiredToken", "These temporary keys have expired; load the table again."}
+	errPolicy         = &refusal{http.StatusBadRequest, "MalformedPolicyDocument", "A session needs a policy, of statements that only allow."}
 	errSignature      = &refusal{http.StatusForbidden, "SignatureDoesNotMatch", "The signature is wrong; check the secret key."}
 	errSkew           = &refusal{http.StatusForbidden, "RequestTimeTooSkewed", "The request's time is too far from the store's."}
 	errPayloadHash    = &refusal{http.StatusBadRequest, "XAmzContentSHA256Mismatch", "The body is not the one that was signed."}

@@ -35,7 +35,7 @@ Authorization: AWS4-HMAC-SHA256 Credential=access/20270104/us-east-1/s3/aws4_req
 	if err != nil {
 		t.Fatal(err)
 	}
-	claimed, _ := parseSignature(r.Header)
+	claimed, _ := parseSignature(r)
 	if got, err := newAccount(Keys{"access", "secret"}, nil).sign(r, claimed); err != nil || got != claimed.value {
 		t.Errorf("got %q, %v", got, err)
 	}

@@ -46,13 +46,14 @@ type Config struct {
 
 // Server is an open store.
 type Server struct {
-	disk     *disk.Disk
-	accounts map[string]*account
-	latency  time.Duration
-	profile  string
-	throttle throttle
-	started  time.Time
-	phase    time.Duration // sets its slow moments apart from other stores'
+	disk       *disk.Disk
+	accounts   map[string]*account
+	sessionKey []byte // from which temporary keys are derived
+	latency    time.Duration
+	profile    string
+	throttle   throttle
+	started    time.Time
+	phase      time.Duration // sets its slow moments apart from other stores'
 	// unordered makes it list as a directory bucket does.
 	unordered bool
 }
@@ -65,7 +66,7 @@ func Open(c Config) (*Server, error) {
 	s := &Server{
 		latency: c.Latency, profile: c.Profile, throttle: newThrottle(c.Throttle), started: time.Now(),
 		phase: rand.N(s3SlowEvery), unordered: c.Profile == ProfileExpress && !c.OrderedListings,
-		accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, nil)},
+		accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, nil)}, sessionKey: []byte("sessions " + c.Keys.Secret),
 	}
 	if c.EngineKeys != (Keys{}) {
 		if c.EngineKeys.Access == c.Keys.Access {
@@ -167,6 +168,8 @@ func (s *Server) route(c *call) error {
 	switch {
 	case bucket == "" && c.r.Method == http.MethodGet:
 		return listBuckets(c)
+	case bucket == "" && c.r.Method == http.MethodPost:
+		return s.assumeRole(c)
 	case bucket != store.DefaultBucket:
 		return errNoSuchBucket
 	case key == "":

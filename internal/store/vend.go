@@ -1,0 +1,123 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/sts"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/turntable-db/turntable/internal/sys/lru"
+)
+
+const (
+	// KeyLife is how long vended keys work, and so how long they can outlive the token that got them.
+	// They are handed out for the first half of it, which leaves the second to an engine that never renews them.
+	KeyLife = 30 * time.Minute
+	// BundledRole is the role as which the bundled store says that it has made keys.
+	BundledRole = "arn:aws:iam::turntable:role/engine"
+
+	// A store that makes no keys is asked again after askAgain, and one that failed to after failAgain.
+	askAgain, failAgain = time.Minute, time.Second
+	stsTimeout          = 5 * time.Second
+	cachedKeyBytes      = 8 << 20
+)
+
+// ErrNoKeys means that this store makes no keys for others.
+var ErrNoKeys = errors.New("the store makes no temporary keys")
+
+// Vendor makes short-lived keys that have only a part of a node's rights, by STS's AssumeRole with a
+// session policy. The bundled store answers that request too. It has not been run against Amazon's STS.
+type Vendor struct {
+	store  *S3
+	role   string
+	sts    *sts.Client
+	asking singleflight.Group
+	made   *lru.Cache[string, vended] // by policy
+}
+
+type vended struct {
+	keys  aws.Credentials
+	err   error
+	until time.Time // by our own clock, which need not agree with the store's
+}
+
+// Vendor returns a Vendor that assumes a role, given by its ARN. Without one, only the bundled store makes keys.
+func (s *S3) Vendor(role string) *Vendor {
+	return &Vendor{
+		store: s, role: role, made: lru.New[string, vended](lru.Config{Bytes: cachedKeyBytes}),
+		sts: sts.New(sts.Options{
+			Region: s.region, BaseEndpoint: s.stsEndpoint, HTTPClient: &http.Client{Transport: s.transport},
+			Credentials: aws.CredentialsProviderFunc(func(ctx context.Context) (aws.Credentials, error) {
+				return s.credentials(ctx, s.fallenBack.Load())
+			}),
+		}),
+	}
+}
+
+// Keys returns keys that have the access and no more, and that work for at least half of KeyLife.
+func (v *Vendor) Keys(ctx context.Context, access Access) (aws.Credentials, error) {
+	if v.role == "" && v.store.stsEndpoint == nil {
+		return aws.Credentials{}, ErrNoKeys
+	}
+	document, err := json.Marshal(access.Policy(v.store.bucket, v.store.prefix))
+	if err != nil {
+		return aws.Credentials{}, err
+	}
+	policy := string(document)
+	answer := v.asking.DoChan(policy, func() (any, error) {
+		made, ok := v.made.Get(policy)
+		if !ok || time.Now().After(made.until) {
+			made = v.assumeRole(context.WithoutCancel(ctx), policy) // Others may be waiting for it.
+			v.made.Add(policy, made, int64(len(policy)+len(made.keys.SessionToken)))
+		}
+		return made.keys, made.err
+	})
+	select {
+	case a := <-answer:
+		return a.Val.(aws.Credentials), a.Err
+	case <-ctx.Done():
+		return aws.Credentials{}, ctx.Err()
+	}
+}
+
+func (v *Vendor) assumeRole(ctx context.Context, policy string) vended {
+	ctx, cancel := context.WithTimeout(ctx, stsTimeout)
+	defer cancel()
+	asked := time.Now()
+	answer, err := v.sts.AssumeRole(ctx, &sts.AssumeRoleInput{
+		RoleArn: new(cmp.Or(v.role, BundledRole)), RoleSessionName: new("turntable-engine"),
+		Policy: &policy, DurationSeconds: new(int32(KeyLife.Seconds())),
+	})
+	if v.role == "" && fromAnotherStore(answer, err) {
+		return vended{err: ErrNoKeys, until: asked.Add(askAgain)}
+	}
+	if err == nil && answer.Credentials == nil {
+		err = errors.New("the answer has none")
+	}
+	if err != nil {
+		return vended{err: fmt.Errorf("asking STS for keys: %w", err), until: time.Now().Add(failAgain)}
+	}
+	c := answer.Credentials
+	return vended{until: asked.Add(KeyLife / 2), keys: aws.Credentials{
+		AccessKeyID: aws.ToString(c.AccessKeyId), SecretAccessKey: aws.ToString(c.SecretAccessKey),
+		SessionToken: aws.ToString(c.SessionToken), Expires: aws.ToTime(c.Expiration),
+	}}
+}
+
+// fromAnotherStore reports whether a store answered, and was not the bundled one. Its keys are not
+// taken unless an operator has named a role: if it ignores session policies, they have all of a node's rights.
+func fromAnotherStore(answer *sts.AssumeRoleOutput, err error) bool {
+	if err == nil {
+		return answer.AssumedRoleUser == nil || aws.ToString(answer.AssumedRoleUser.AssumedRoleId) != BundledRole
+	}
+	refused, ok := errors.AsType[*smithyhttp.ResponseError](err)
+	return ok && refused.HTTPStatusCode() != 0 && refused.HTTPStatusCode() != http.StatusServiceUnavailable
+}
