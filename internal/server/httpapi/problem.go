@@ -115,8 +115,8 @@ func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) {
 	h.problems.WithLabelValues(kind.code).Inc()
 
 	p := kind.problem(err)
-	if strings.HasPrefix(r.URL.Path, "/iceberg/") { // There, only the check of the token can fail here.
-		p.Iceberg = iceberg.Denial(p.Status, p.Detail)
+	if strings.HasPrefix(r.URL.Path, "/iceberg/") {
+		p.Iceberg = iceberg.Refusal(p.Status, p.Detail)
 	}
 	switch {
 	case kind.status == http.StatusGatewayTimeout:

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -79,9 +80,14 @@ func (h *handler) mounts() (routes []route) {
 	if h.Status != nil {
 		routes = append(routes, route{http.MethodGet, "/v1/status", auth.Read, h.unlimited(infallible(h.Status))})
 	}
-	// The longer paths are there so that a token limited to some tables is held to them.
-	const icebergTable = "/iceberg/v1/namespaces/{namespace}/tables/{table}"
-	mount(h.iceberg(), anyMethod, auth.Read, "/iceberg", "/iceberg/", icebergTable, icebergTable+"/")
+	if h.Iceberg != nil {
+		for _, base := range iceberg.Bases {
+			// The longer paths are there so that a token limited to some tables is held to them.
+			for _, path := range []string{"", "/", "/v1" + iceberg.TablePath, "/v1" + iceberg.TablePath + "/"} {
+				routes = append(routes, route{anyMethod, base + path, auth.Read, h.iceberg})
+			}
+		}
+	}
 	return routes
 }
 
@@ -126,18 +132,27 @@ type unsent struct {
 
 func (u *unsent) Write(p []byte) (int, error) { return u.body.Write(p) }
 
-// iceberg returns the Iceberg catalog, made to list only the tables that the token may read.
-func (h *handler) iceberg() http.Handler {
-	if h.Iceberg == nil {
-		return nil
-	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		mayRead := func(name string) bool { return h.Auth.Authorize(bearer(r), auth.Read, name) == nil }
-		if !mayRead(auth.AllTables) {
-			r = r.WithContext(iceberg.WithListable(r.Context(), mayRead))
+// iceberg hands a request to the Iceberg catalog, with its whole body, and says who sent it.
+func (h *handler) iceberg(w http.ResponseWriter, r *http.Request) error {
+	if r.ContentLength != 0 {
+		var b body
+		defer b.drop()
+		if err := h.receive(w, r, &b, maxJSONBody, func(int64) error { return nil }); err != nil {
+			return err
 		}
-		h.Iceberg.ServeHTTP(w, r)
-	})
+		r = r.WithContext(r.Context()) // a copy, since the server goes on using the body
+		r.Body = io.NopCloser(bytes.NewReader(b.bytes))
+	}
+	token := bearer(r)
+	id, err := h.Auth.Identify(token)
+	if err != nil {
+		return err
+	}
+	h.Iceberg.ServeHTTP(w, r.WithContext(iceberg.WithCaller(r.Context(), iceberg.Caller{
+		Name:      id.TokenName(),
+		Authorize: func(right auth.Right, name string) error { return h.Auth.Authorize(token, right, name) },
+	})))
+	return nil
 }
 
 // mux matches paths only, and leaves methods to dispatch, because its own 404 and 405

@@ -35,7 +35,7 @@ func TestNamespaces(t *testing.T) {
 	} {
 		ctx := t.Context()
 		if c.only != "" {
-			ctx = WithListable(ctx, func(name string) bool { return name == c.only })
+			ctx = limitedTo(ctx, func(name string) bool { return name == c.only })
 		}
 		if got := request(ctx, node, http.MethodGet, c.path); got.Code != c.status || !strings.Contains(got.Body.String(), c.holds) {
 			t.Errorf("%s: %d %s, want %d and %s", c.path, got.Code, got.Body, c.status, c.holds)

@@ -57,15 +57,18 @@ type branch struct {
 	Type       string `json:"type"`
 }
 
+// uuidOf depends on the table's id, so a new table under an old name gets another UUID.
+func (s *Server) uuidOf(id table.ID) uuid.UUID {
+	return uuid.NewSHA1(uuid.NameSpaceURL, []byte(s.url(strings.TrimSuffix(table.Prefix(id), "/"))))
+}
+
 // metadata returns p's metadata file. It depends on nothing but p and the store's
-// location, so every node renders the same. The location has the table's id in it, so a new
-// table under an old name gets another UUID.
+// location, so every node renders the same.
 func (s *Server) metadata(p *publication) tableMetadata {
-	location := s.url(strings.TrimSuffix(table.Prefix(p.Table), "/"))
 	m := tableMetadata{
 		FormatVersion:      formatVersion,
-		UUID:               uuid.NewSHA1(uuid.NameSpaceURL, []byte(location)),
-		Location:           location,
+		UUID:               s.uuidOf(p.Table),
+		Location:           s.url(strings.TrimSuffix(table.Prefix(p.Table), "/")),
 		LastSequenceNumber: p.Version,
 		LastUpdated:        time.UnixMicro(p.Time).UnixMilli(),
 		LastColumnID:       int(p.LastField),
@@ -104,7 +107,7 @@ func (s *Server) metadata(p *publication) tableMetadata {
 			snapshotLogEntry: snapshotLogEntry{ID: v.ID, Time: stamp}, Parent: m.CurrentSnapshotID, SequenceNumber: v.Version,
 			ManifestList: s.url(v.Stem + listSuffix), Summary: summary(&v, m.CurrentSnapshotID == nil, total, dropped, deletes), SchemaID: v.schemaID(),
 		})
-		m.CurrentSnapshotID, m.Refs["main"] = &v.ID, branch{SnapshotID: v.ID, Type: "branch"}
+		m.CurrentSnapshotID, m.Refs[mainBranch] = &v.ID, branch{SnapshotID: v.ID, Type: "branch"}
 	}
 	addSchema(p.schemaID(), p.Schema)
 	return m

@@ -4,23 +4,23 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
+	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A table named ns.t is the table t in the namespace ns. Namespaces do not nest.
 
-type listableKey struct{}
-
-// WithListable limits a request to listing the tables for whose canonical names listable is
-// true, and their namespaces.
-func WithListable(ctx context.Context, listable func(table string) bool) context.Context {
-	return context.WithValue(ctx, listableKey{}, listable)
-}
-
 type identifier struct {
 	Namespace []string `json:"namespace"`
 	Name      string   `json:"name"`
+}
+
+// address makes r a request about the table that id names, as if that were in its path.
+func (id *identifier) address(r *http.Request) {
+	r.SetPathValue("namespace", strings.Join(id.Namespace, "\x1f"))
+	r.SetPathValue("table", id.Name)
 }
 
 type identifiers struct {
@@ -30,9 +30,9 @@ type identifiers struct {
 // listable returns the names of the tables that a request may list, in order.
 func (s *Server) listable(ctx context.Context) (names []string, _ error) {
 	all, err := s.cfg.Catalog.Names(ctx)
-	listable, limited := ctx.Value(listableKey{}).(func(string) bool)
+	caller := callerOf(ctx)
 	for _, name := range all {
-		if !limited || listable(name) {
+		if caller.Authorize(auth.Read, name) == nil {
 			names = append(names, name)
 		}
 	}
@@ -41,7 +41,7 @@ func (s *Server) listable(ctx context.Context) (names []string, _ error) {
 
 // namespaces returns those that a request may know of, in order.
 func (s *Server) namespaces(ctx context.Context) ([]string, error) {
-	if ctx.Value(listableKey{}) == nil {
+	if callerOf(ctx).Authorize(auth.Read, auth.AllTables) == nil {
 		return s.cfg.Catalog.Namespaces(ctx)
 	}
 	names, err := s.listable(ctx)

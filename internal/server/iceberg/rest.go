@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -15,89 +14,81 @@ import (
 // requestTimeout bounds a request, its wait in line included.
 const requestTimeout = time.Minute
 
-// endpoints is what the catalog offers, in the specification's spelling. Clients that
-// read this list refuse everything else themselves.
-var endpoints = []string{
-	"GET /v1/{prefix}/namespaces",
-	"GET /v1/{prefix}/namespaces/{namespace}",
-	"HEAD /v1/{prefix}/namespaces/{namespace}",
-	"GET /v1/{prefix}/namespaces/{namespace}/tables",
-	"GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
-	"HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+// The base URIs. Only the writers' one takes changes.
+const readersBase, writersBase = "/iceberg", "/iceberg/rw"
+
+// Bases lists the base URIs.
+var Bases = []string{readersBase, writersBase}
+
+// forWriter reports whether r came through the base URI for engines that write.
+func forWriter(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, writersBase+"/") }
+
+// endpoint is one operation of the specification's. Its path continues /v1.
+type endpoint struct {
+	method, path string
+	answer       func(*http.Request) (any, error)
 }
 
-// restError is the specification's error. Clients choose their exception by Type.
-type restError struct {
-	Message string `json:"message"`
-	Type    string `json:"type"`
-	Code    int    `json:"code"`
-}
+const namespacePath = "/namespaces/{namespace}"
 
-func (e *restError) Error() string { return e.Message }
+// TablePath continues a base URI and /v1.
+const TablePath = namespacePath + "/tables/{table}"
 
-var errReadOnly = &restError{
-	Code: http.StatusForbidden, Type: "ForbiddenException",
-	Message: "this Iceberg catalog is read-only: append rows with POST /v1/tables/{table}/rows on any Turntable node",
-}
-
-func noSuch(kind, name string) *restError {
-	return &restError{
-		Code: http.StatusNotFound, Type: "NoSuch" + kind + "Exception",
-		Message: fmt.Sprintf("%s does not exist: %s", kind, name),
+// endpoints returns what a base URI offers. Clients read the list, and refuse everything else themselves.
+func (s *Server) endpoints(base string) []endpoint {
+	reads := []endpoint{
+		{http.MethodGet, "/namespaces", s.listNamespaces},
+		{http.MethodGet, namespacePath, s.loadNamespace},
+		{http.MethodHead, namespacePath, s.loadNamespace},
+		{http.MethodGet, namespacePath + "/tables", s.listTables},
+		{http.MethodGet, TablePath, s.loadTable},
+		{http.MethodHead, TablePath, s.tableExists},
 	}
-}
-
-// Denial returns the "error" member by which Iceberg's clients understand a 401 or a 403.
-func Denial(status int, message string) any {
-	if status == http.StatusUnauthorized {
-		return &restError{Code: status, Type: "NotAuthorizedException", Message: message}
+	if base == readersBase {
+		return reads
 	}
-	return &restError{Code: status, Type: "ForbiddenException", Message: message}
+	return append(reads, []endpoint{
+		{http.MethodPost, TablePath, s.commitTable},
+		{http.MethodPost, "/transactions/commit", s.commitTransaction},
+	}...)
 }
 
 // ServeHTTP answers a request whose path starts with /iceberg/.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
 func (s *Server) routes() *http.ServeMux {
-	const in = "/iceberg/v1/namespaces/{namespace}"
 	mux := http.NewServeMux()
-	for pattern, answer := range map[string]func(*http.Request) (any, error){
-		"GET /iceberg/v1/config":             s.config,
-		"GET /iceberg/v1/namespaces":         s.listNamespaces,
-		"GET " + in:                          s.loadNamespace,
-		"GET " + in + "/tables":              s.listTables,
-		"GET " + in + "/tables/{table}":      s.loadTable,
-		"HEAD " + in + "/tables/{table}":     s.tableExists,
-		"POST " + in + "/tables/{t}/metrics": func(*http.Request) (any, error) { return nil, nil },
-		"GET " + in + "/views":               s.listViews,
-		"GET " + in + "/views/{view}":        loadView,
-		"/":                                  refuse,
-	} {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { s.serve(w, r, answer) })
+	for _, base := range Bases {
+		// Some clients ask for these without looking at the list.
+		unlisted := []endpoint{
+			{http.MethodGet, "/config", func(*http.Request) (any, error) { return s.config(base), nil }},
+			{http.MethodPost, TablePath + "/metrics", func(*http.Request) (any, error) { return nil, nil }},
+			{http.MethodGet, namespacePath + "/views", s.listViews},
+			{http.MethodGet, namespacePath + "/views/{view}", loadView},
+		}
+		for _, e := range append(s.endpoints(base), unlisted...) {
+			mux.HandleFunc(e.method+" "+base+"/v1"+e.path, func(w http.ResponseWriter, r *http.Request) { s.serve(w, r, e.answer) })
+		}
 	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { s.serve(w, r, refuse) })
 	return mux
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request, answer func(*http.Request) (any, error)) {
 	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 	defer cancel()
-	body, err := answer(r.WithContext(ctx))
-	if refusal, ok := errors.AsType[*restError](err); ok {
-		writeError(w, refusal)
-		return
-	}
+	r = r.WithContext(ctx)
+	body, err := answer(r)
+	known := asRefusal(r, err)
 	switch {
-	case errors.Is(err, table.ErrNotFound):
-		writeError(w, noSuch("Table", r.PathValue("namespace")+"."+r.PathValue("table")))
+	case known != nil:
+		writeError(w, known)
 	case err != nil:
-		if r.Context().Err() == nil {
+		if !errors.Is(ctx.Err(), context.Canceled) {
 			s.cfg.Log.Warn("an Iceberg request failed", "path", r.URL.Path, "error", err)
 		}
 		w.Header().Set("Retry-After", "1")
-		writeError(w, &restError{
-			Code: http.StatusServiceUnavailable, Type: "ServiceUnavailableException",
-			Message: "this node cannot show the newest version now; try again, or try another node: " + err.Error(),
-		})
+		writeError(w, refusal(http.StatusServiceUnavailable, "this node cannot answer now; try again, or try another node: %v", err))
 	case body == nil || r.Method == http.MethodHead:
 		w.WriteHeader(http.StatusNoContent)
 	default:
@@ -116,17 +107,24 @@ func writeJSON(w http.ResponseWriter, status int, body any) {
 }
 
 func refuse(r *http.Request) (any, error) {
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		return nil, errReadOnly
+	switch {
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+		return nil, refusal(http.StatusNotFound, "no such endpoint: %s", r.URL.Path)
+	case forWriter(r):
+		return nil, unsupported("%s %s: it has no views, and takes no tables that were made elsewhere", r.Method, r.URL.Path)
 	}
-	return nil, &restError{Code: http.StatusNotFound, Type: "NotFoundException", Message: "no such endpoint: " + r.URL.Path}
+	return nil, errReadOnly
 }
 
-// config tells readers how to reach the store, as defaults that their own settings override.
-func (s *Server) config(*http.Request) (any, error) {
+// config tells engines how to reach the store, as defaults that their own settings override.
+func (s *Server) config(base string) any {
 	b := s.cfg.Bucket
 	defaults := map[string]string{"s3.endpoint": b.Endpoint, "s3.path-style-access": "true", "client.region": b.Region}
-	return map[string]any{"defaults": defaults, "overrides": struct{}{}, "endpoints": endpoints}, nil
+	var endpoints []string
+	for _, e := range s.endpoints(base) {
+		endpoints = append(endpoints, e.method+" /v1/{prefix}"+e.path)
+	}
+	return map[string]any{"defaults": defaults, "overrides": struct{}{}, "endpoints": endpoints}
 }
 
 func loadView(r *http.Request) (any, error) {

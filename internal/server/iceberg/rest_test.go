@@ -1,19 +1,32 @@
 package iceberg
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
 )
+
+// limitedTo returns the context of a token that has every right, on some tables.
+func limitedTo(ctx context.Context, allowed func(table string) bool) context.Context {
+	return WithCaller(ctx, Caller{Authorize: func(_ auth.Right, name string) error {
+		if !allowed(name) {
+			return auth.ErrForbidden
+		}
+		return nil
+	}})
+}
 
 func TestAnswers(t *testing.T) {
 	const ns = "/iceberg/v1/namespaces"
 	w := newWorld()
 	node := w.node()
-	limited := WithListable(t.Context(), func(name string) bool { return name == "other" })
+	limited := limitedTo(t.Context(), func(name string) bool { return name == "other" })
 	for _, c := range []struct {
 		request       string
 		limited, down bool

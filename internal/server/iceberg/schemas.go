@@ -13,7 +13,9 @@ import (
 const maxEarlier = 8
 
 // schemaID rises with every change of the columns.
-func (p *publication) schemaID() int { return int(p.LastField) + int(p.Generation) }
+func schemaID(last table.FieldID, generation uint64) int { return int(last) + int(generation) }
+
+func (p *publication) schemaID() int { return schemaID(p.LastField, p.Generation) }
 
 // schemaID allows for a publication that was stored before tables could be altered.
 func (s *snapshot) schemaID() int { return cmp.Or(s.SchemaID, s.Columns) }

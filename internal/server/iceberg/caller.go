@@ -1,0 +1,35 @@
+package iceberg
+
+import (
+	"context"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
+)
+
+// Caller is whoever sent a request. Before a request gets here, its token has been checked for the right
+// to read the table in its path, if there is one. Whatever needs more asks Authorize.
+type Caller struct {
+	// Name is the token's, for the history.
+	Name string
+	// Authorize returns nil if the token has the right on a table, given by its canonical name, at this moment.
+	Authorize func(right auth.Right, table string) error
+}
+
+type callerKey struct{}
+
+// WithCaller says who sent the request that has this context. Without it, a request may only read.
+func WithCaller(ctx context.Context, c Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+func callerOf(ctx context.Context) Caller {
+	if c, ok := ctx.Value(callerKey{}).(Caller); ok {
+		return c
+	}
+	return Caller{Authorize: func(right auth.Right, _ string) error {
+		if right != auth.Read {
+			return auth.ErrForbidden
+		}
+		return nil
+	}}
+}

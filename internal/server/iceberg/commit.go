@@ -1,0 +1,170 @@
+package iceberg
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// commitRequest is the specification's CommitTableRequest. iceberg-go's own is in a package
+// that would bring its whole query engine into the binary.
+type commitRequest struct {
+	Identifier   *identifier   `json:"identifier"`
+	Requirements []requirement `json:"requirements"`
+	Updates      []update      `json:"updates"`
+}
+
+// requirement has the fields of every type of requirement.
+type requirement struct {
+	Type            string `json:"type"`
+	UUID            string `json:"uuid"`
+	Ref             string `json:"ref"`
+	SnapshotID      *int64 `json:"snapshot-id"`
+	CurrentSchemaID int    `json:"current-schema-id"`
+	LastFieldID     int    `json:"last-assigned-field-id"`
+}
+
+// update has the fields of every action that is not refused outright.
+type update struct {
+	Action string `json:"action"`
+
+	Snapshot   *snapshotMetadata `json:"snapshot"`
+	RefName    string            `json:"ref-name"`
+	Type       string            `json:"type"`
+	SnapshotID int64             `json:"snapshot-id"`
+}
+
+// statement is the part of a commit that changes rows.
+type statement struct {
+	// Snapshots are those that the engine has added, in order. The last is to become the head of the branch main.
+	Snapshots []snapshotMetadata
+	// Requirements are all of the commit's. Those about the table's identity and columns held in the
+	// table.Snapshot that comes with the statement. That about the branch main has not been checked.
+	Requirements []requirement
+}
+
+const mainBranch = "main"
+
+// decode reads a request's body, which the door has received and bounded.
+func decode(r *http.Request, v any) error {
+	if err := json.NewDecoder(r.Body).Decode(v); err != nil {
+		return table.Invalidf("the body is not as Iceberg's REST specification describes it: %v", err)
+	}
+	return nil
+}
+
+func (s *Server) commitTable(r *http.Request) (any, error) {
+	var c commitRequest
+	if err := decode(r, &c); err != nil {
+		return nil, err
+	}
+	return s.commit(r, &c)
+}
+
+// commitTransaction takes a transaction on one table, which is how DuckDB sends every commit.
+func (s *Server) commitTransaction(r *http.Request) (any, error) {
+	var request struct {
+		Changes []commitRequest `json:"table-changes"`
+	}
+	if err := decode(r, &request); err != nil || len(request.Changes) == 0 {
+		return nil, err
+	}
+	if len(request.Changes) > 1 {
+		return nil, unsupported("transactions that change more than one table")
+	}
+	c := &request.Changes[0]
+	if c.Identifier == nil {
+		return nil, table.Invalidf("each of a transaction's changes needs an identifier")
+	}
+	c.Identifier.address(r)
+	_, err := s.commit(r, c)
+	return nil, err
+}
+
+// commit applies c to the table in r's path, and returns the specification's CommitTableResponse.
+func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
+	name, err := tableName(r)
+	if err != nil {
+		return nil, err
+	}
+	if err := callerOf(r.Context()).Authorize(auth.Write, name); err != nil {
+		return nil, err
+	}
+	rows, others, err := c.split()
+	if err != nil {
+		return nil, err
+	}
+	if len(others) > 0 {
+		return nil, unsupported("the update %s", others[0].Action)
+	}
+	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.check(c.Requirements, &t); err != nil {
+		return nil, err
+	}
+	if len(rows.Snapshots) == 0 {
+		return s.loadTable(r)
+	}
+	return s.commitStatement(r, &t, rows)
+}
+
+// split parts the updates that change rows from the others.
+func (c *commitRequest) split() (rows statement, others []update, _ error) {
+	rows.Requirements = c.Requirements
+	var head *int64
+	for _, u := range c.Updates {
+		switch u.Action {
+		case "add-snapshot":
+			if u.Snapshot == nil {
+				return rows, nil, table.Invalidf("add-snapshot needs a snapshot")
+			}
+			rows.Snapshots = append(rows.Snapshots, *u.Snapshot)
+		case "set-snapshot-ref":
+			if u.RefName != mainBranch || u.Type != "branch" {
+				return rows, nil, unsupported("branches or tags, such as %q: a table has only the branch main", u.RefName)
+			}
+			head = &u.SnapshotID
+		default:
+			others = append(others, u)
+		}
+	}
+	n := len(rows.Snapshots)
+	if n > 0 && head == nil {
+		return rows, nil, unsupported("snapshots that are staged without becoming the head of the branch main")
+	}
+	if head != nil && (n == 0 || rows.Snapshots[n-1].ID != *head) {
+		return rows, nil, unsupported("moving the branch main to an earlier snapshot")
+	}
+	return rows, others, nil
+}
+
+// check refuses a commit that was made for another table than t, or for other columns.
+func (s *Server) check(requirements []requirement, t *table.Snapshot) error {
+	for _, q := range requirements {
+		switch q.Type {
+		case "assert-table-uuid":
+			if q.UUID != s.uuidOf(t.ID).String() {
+				return conflict("Requirement failed: UUID does not match: the table has been replaced by another of its name")
+			}
+		case "assert-current-schema-id":
+			if q.CurrentSchemaID != schemaID(t.Root.LastField, t.Root.Generation) {
+				return conflict("Requirement failed: current schema changed: the table has been altered")
+			}
+		case "assert-last-assigned-field-id":
+			if q.LastFieldID != int(t.Root.LastField) {
+				return conflict("Requirement failed: last assigned field id changed: a column has been added")
+			}
+		case "assert-ref-snapshot-id":
+			// Appends and compaction move the branch all the time, so a statement is rebased instead.
+		case "assert-default-spec-id", "assert-last-assigned-partition-id", "assert-default-sort-order-id":
+			// These never change.
+		default:
+			return unsupported("the requirement %q", q.Type)
+		}
+	}
+	return nil
+}
