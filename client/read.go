@@ -127,6 +127,7 @@ type Version struct {
 	Time    time.Time `json:"time"`
 	Ticket  string    `json:"ticket"`
 	Node    string    `json:"node"`
+	By      string    `json:"by,omitempty"` // the name of the token that asked for it, unless it is an append
 	Writes  []Landed  `json:"writes"`
 	Column  *Column   `json:"column,omitempty"` // as an added, renamed or widened one is now
 	Was     *Column   `json:"was,omitempty"`    // as a renamed, widened or dropped one was

@@ -151,6 +151,9 @@ func versionCells(v client.Version) []string {
 	} else if v.Name != "" {
 		kind += " " + v.Name
 	}
+	if v.By != "" {
+		kind += " by " + v.By
+	}
 	return []string{
 		strconv.FormatUint(v.Version, 10), v.Time.Format("2006-01-02 15:04:05.000Z"), kind, v.Node, v.Ticket,
 		strconv.Itoa(len(v.Writes)), thousands(rows),

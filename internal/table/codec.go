@@ -165,6 +165,14 @@ func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
 
 // Proto returns c's stored form, which is nil for an append.
 func (c *Change) Proto() *pb.Change {
+	p := c.kindProto()
+	if p != nil {
+		p.By = c.By
+	}
+	return p
+}
+
+func (c *Change) kindProto() *pb.Change {
 	switch c.Kind {
 	case AddColumn:
 		return &pb.Change{Kind: &pb.Change_AddColumn{AddColumn: c.Column.proto()}, Generation: c.Generation}
@@ -193,6 +201,12 @@ func ChangeFromProto(p *pb.Change) (Change, error) {
 	if err := CheckKnown(p, p.GetCheckpoint(), p.GetSetRetention()); err != nil {
 		return Change{}, err
 	}
+	c, err := kindFromProto(p)
+	c.By = p.By
+	return c, err
+}
+
+func kindFromProto(p *pb.Change) (Change, error) {
 	switch kind := p.Kind.(type) {
 	case *pb.Change_AddColumn:
 		column, err := columnFromProto(kind.AddColumn)

@@ -117,6 +117,8 @@ type Record struct {
 // Change is what a version other than an Append does to the table's root.
 type Change struct {
 	Kind Kind
+	// By is the name of the token that asked for it. It is empty for what maintenance does.
+	By string
 
 	// Generation is that of the root which an AddColumn or an alteration was made for.
 	Generation uint64

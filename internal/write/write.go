@@ -250,14 +250,11 @@ var ErrOutdated = errors.New("the holder cannot tell which of the rows are still
 // removalDigest is the same for all removals, since a digest of a predicate could be guessed.
 var removalDigest = table.Digest([]byte("a removal"))
 
-// Remove commits a delete or an expiry, given a removal with its Rows and Seen.
-func (s *Service) Remove(id table.ID, generation uint64, name table.Name, kind table.Kind, removal table.Removal) (table.Receipt, error) {
-	ids := removal.Rows.Bytes()
-	removal.Count, removal.Large = removal.Rows.Len(), len(ids) > table.MaxInlineRows
-	a := &machine.Attempt{Entry: commit.Entry{
-		Table: id, Change: table.Change{Kind: kind, Removal: &removal, Generation: generation}, Epoch: s.Epoch(),
-		Write: table.Write{Name: name, Digest: removalDigest},
-	}}
+// Remove commits a delete or an expiry, whose removal has its Rows and Seen.
+func (s *Service) Remove(id table.ID, name table.Name, c table.Change) (table.Receipt, error) {
+	removal, ids := *c.Removal, c.Removal.Rows.Bytes()
+	removal.Count, removal.Large, c.Removal = removal.Rows.Len(), len(ids) > table.MaxInlineRows, &removal
+	a := &machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: s.Epoch(), Write: table.Write{Name: name, Digest: removalDigest}}}
 	if removal.Large {
 		a.Rows, a.Write.File = ids, fileOf(ids)
 	}

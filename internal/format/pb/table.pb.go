@@ -642,6 +642,7 @@ type Change struct {
 	//	*Change_EraseTable
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
+	By            string        `protobuf:"bytes,45,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +797,13 @@ func (x *Change) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Change) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
 }
 
 type isChange_Kind interface {
@@ -1217,7 +1225,7 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xbd\b\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xcd\b\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1240,7 +1248,8 @@ const file_table_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\n" +
 	" \x01(\x04R\n" +
-	"generation\x1a\xba\x01\n" +
+	"generation\x12\x0e\n" +
+	"\x02by\x18- \x01(\tR\x02by\x1a\xba\x01\n" +
 	"\n" +
 	"Alteration\x12)\n" +
 	"\x06column\x18\x01 \x01(\v2\x11.turntable.ColumnR\x06column\x12#\n" +

@@ -64,6 +64,9 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 				return snap, err
 			}
 		}
+		if change.By, err = h.tokenName(r); err != nil {
+			return snap, err
+		}
 		var oldest table.Epoch
 		if change.Kind == table.DropTable {
 			oldest = change.Epoch // so that it lands in about the epoch that it records, or not at all

@@ -67,7 +67,7 @@ type Scanner interface {
 
 // Remover deletes rows.
 type Remover interface {
-	Delete(ctx context.Context, tbl, generation string, content table.Content, where []string, name table.Name, mayCommit func() error) (remove.Result, error)
+	Delete(ctx context.Context, q remove.Request) (remove.Result, error)
 }
 
 // Notes tells a later restore of what has landed. See backup.Notes.

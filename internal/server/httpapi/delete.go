@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/remove"
 )
 
 var deleteParameters = []string{"where"}
@@ -52,9 +53,10 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	if content == table.OfRejects {
 		where = rejectConditions(where)
 	}
-	// The token may be revoked during a long search.
-	result, err := h.Remover.Delete(r.Context(), tbl, r.Header.Get(generationHeader), content, where, name,
-		func() error { return h.stillValid(bearer(r)) })
+	result, err := h.Remover.Delete(r.Context(), remove.Request{
+		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name,
+		Authorize: func() (string, error) { return h.tokenName(r) }, // The token may be revoked during a long search.
+	})
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ type versionLine struct {
 	Time    string        `json:"time"`
 	Ticket  string        `json:"ticket"`
 	Node    string        `json:"node"`
+	By      string        `json:"by,omitempty"`
 	Writes  []writeEntry  `json:"writes"`
 	Column  *table.Column `json:"column,omitempty"`
 	Was     *table.Column `json:"was,omitempty"`
@@ -43,6 +44,7 @@ func lineOf(record table.Record) versionLine {
 		Time:    time.UnixMicro(record.Time).UTC().Format("2006-01-02T15:04:05.000000Z"),
 		Ticket:  record.Ticket.String(),
 		Node:    record.Node,
+		By:      record.Change.By,
 		Writes:  []writeEntry{},
 
 		RemovedRejects: record.RemovedOf(table.OfRejects),

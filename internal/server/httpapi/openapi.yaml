@@ -685,6 +685,7 @@ components:
         was: {$ref: "#/components/schemas/Column"}
         name: {type: string}
         old_name: {type: string}
+        by: {type: string, description: "The name of the token that asked for it, unless it is an append."}
         removed: *count
         key: {type: string, description: Of a delete.}
     Cluster:

@@ -217,6 +217,12 @@ func bearer(r *http.Request) string {
 	return strings.TrimLeft(token, " ")
 }
 
+// tokenName returns what the history calls the sender of a request. It fails if the token has been revoked.
+func (h *handler) tokenName(r *http.Request) (string, error) {
+	id, err := h.Auth.Identify(bearer(r))
+	return id.TokenName(), err
+}
+
 // clientOf returns who is charged for what a request holds.
 func clientOf(r *http.Request) limit.Client {
 	return limit.Client{Token: bearer(r), Table: r.PathValue("table")}

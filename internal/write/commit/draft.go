@@ -136,7 +136,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 	default:
 		return false
 	}
-	w.state, d.names[w.Write.Name], d.bytes = swapping, true, d.bytes+bytesPerItem+len(w.Write.Name.Key)
+	w.state, d.names[w.Write.Name], d.bytes = swapping, true, d.bytes+bytesPerItem+len(w.Write.Name.Key)+len(w.Change.By)
 	w.blocked = false
 	j.note(w)
 	return true

@@ -37,7 +37,7 @@ func (r *Remover) expire(ctx context.Context, tableName string, content table.Co
 			return expired, nil
 		}
 		if err == nil {
-			_, err = r.commit(ctx, tableName, found, table.Name{}, table.Expire, removal)
+			_, err = r.commit(ctx, tableName, found, table.Name{}, table.Change{Kind: table.Expire, Removal: &removal})
 		}
 		if expired = expired || err == nil; err != nil || !found.Partial {
 			return expired, err

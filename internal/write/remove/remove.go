@@ -36,7 +36,7 @@ type Scanner interface {
 type Writes interface {
 	Ready() error
 	Epoch() table.Epoch
-	Remove(id table.ID, generation uint64, name table.Name, kind table.Kind, removal table.Removal) (table.Receipt, error)
+	Remove(id table.ID, name table.Name, c table.Change) (table.Receipt, error)
 }
 
 // Catalog is what it needs of *catalog.Client.
@@ -89,15 +89,23 @@ type Result struct {
 var errTooMany = table.Invalidf("the conditions match more scattered rows than one version can name, which is about a million; " +
 	"add a condition, such as a range of time, and delete them in several steps")
 
-// Delete removes the rows, or the rejects, that match all the conditions, in one version. If name is not zero, a
-// repeat gets the first answer. mayCommit is asked once the search is over.
-//
-// Unless generation is empty, a table of any other is left alone, with scan.ErrAltered. The holder
-// lands a removal only in the generation that was searched, so the check cannot go stale.
-func (r *Remover) Delete(ctx context.Context, tableName, generation string, content table.Content, where []string, name table.Name,
-	mayCommit func() error,
-) (Result, error) {
-	if len(where) == 0 {
+// Request asks for a delete.
+type Request struct {
+	Table string
+	// Unless Generation is empty, a table of any other is left alone, with scan.ErrAltered. The holder
+	// lands a removal only in the generation that was searched, so the check cannot go stale.
+	Generation string
+	Content    table.Content
+	Where      []string
+	// If Name is not zero, a repeat gets the first answer.
+	Name table.Name
+	// Authorize is asked once the search is over, and returns the name of the token.
+	Authorize func() (by string, err error)
+}
+
+// Delete removes the rows, or the rejects, that match all the conditions, in one version.
+func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
+	if len(q.Where) == 0 {
 		return Result{}, table.Invalidf("a delete needs at least one where=COLUMN.OP.VALUE")
 	}
 	if err := r.Writes.Ready(); err != nil {
@@ -106,19 +114,19 @@ func (r *Remover) Delete(ctx context.Context, tableName, generation string, cont
 	// If the table is altered meanwhile, the conditions may mean something else, and are read again.
 	var first table.ID
 	for range maxAttempts {
-		found, err := r.Scanner.Find(ctx, tableName, generation, content, func(*table.Root) ([]string, error) { return where, nil })
+		found, err := r.Scanner.Find(ctx, q.Table, q.Generation, q.Content, func(*table.Root) ([]string, error) { return q.Where, nil })
 		switch {
-		case errors.Is(err, scan.ErrAltered) && generation == "":
+		case errors.Is(err, scan.ErrAltered) && q.Generation == "":
 			continue
 		case err != nil:
 			return Result{}, err
 		case first != 0 && found.Table != first:
-			return Result{}, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, tableName)
+			return Result{}, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, q.Table)
 		case found.Partial:
 			return Result{}, errTooMany
 		}
 		first = found.Table
-		result, err := r.deleteFound(ctx, tableName, found, where, name, mayCommit)
+		result, err := r.deleteFound(ctx, q, found)
 		if !errors.Is(err, table.ErrStale) {
 			return result, err
 		}
@@ -126,18 +134,17 @@ func (r *Remover) Delete(ctx context.Context, tableName, generation string, cont
 	return Result{}, table.ErrStale
 }
 
-func (r *Remover) deleteFound(ctx context.Context, tableName string, found scan.Found, where []string, name table.Name, mayCommit func() error,
-) (Result, error) {
+func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
 	// The marker also tells a restore that this delete was begun, so it comes before the commit.
 	key := []byte(rand.Text())
-	removal := table.Removal{Marker: table.NewMarkerKey(found.Table, max(found.Epoch, r.Writes.Epoch()), found.Version), Predicate: digest(key, where)}
+	removal := table.Removal{Marker: table.NewMarkerKey(found.Table, max(found.Epoch, r.Writes.Epoch()), found.Version), Predicate: digest(key, q.Where)}
 	if err := r.Store.Put(ctx, removal.Marker, key); err != nil {
 		return Result{}, fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
 	}
 	var receipt table.Receipt
-	err := mayCommit()
+	by, err := q.Authorize()
 	if err == nil {
-		receipt, err = r.commit(ctx, tableName, found, name, table.Delete, removal)
+		receipt, err = r.commit(ctx, q.Table, found, q.Name, table.Change{Kind: table.Delete, By: by, Removal: &removal})
 	}
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
@@ -155,7 +162,7 @@ func (r *Remover) deleteFound(ctx context.Context, tableName string, found scan.
 		_ = r.Store.Delete(ctx, []string{removal.Marker}) // if it stays, a restore may warn without cause
 	}
 	if receipt.Duplicate {
-		err = r.checkRepeat(ctx, landed.Change.Removal, where, found)
+		err = r.checkRepeat(ctx, landed.Change.Removal, q.Where, found)
 	}
 	if err != nil {
 		return Result{}, err
@@ -164,8 +171,7 @@ func (r *Remover) deleteFound(ctx context.Context, tableName string, found scan.
 }
 
 // commit lands a removal of those of the rows found that are still there.
-func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, name table.Name, kind table.Kind, removal table.Removal,
-) (table.Receipt, error) {
+func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, name table.Name, c table.Change) (table.Receipt, error) {
 	if name == (table.Name{}) {
 		name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
 	}
@@ -175,8 +181,8 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 	}
 	defer r.sending.Release(weight)
 	for attempt := 1; ; attempt++ {
-		removal.Content, removal.Rows, removal.Seen = found.Content, found.Rows, found.Version
-		receipt, err := r.Writes.Remove(found.Table, found.Generation, name, kind, removal)
+		c.Generation, c.Removal.Content, c.Removal.Rows, c.Removal.Seen = found.Generation, found.Content, found.Rows, found.Version
+		receipt, err := r.Writes.Remove(found.Table, name, c)
 		if attempt == 1 && !errors.Is(err, write.ErrOutdated) || err == nil || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrStale) {
 			return receipt, err
 		}
