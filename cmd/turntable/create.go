@@ -13,7 +13,7 @@ func createCommand() *cobra.Command {
 		Use:   "create TABLE NAME:TYPE[:required]...",
 		Short: "Create a table",
 		Long: "Create a table, unless it is there already with these columns.\n\n" +
-			"Types: boolean int long float double decimal(P,S) date timestamp timestamptz string uuid binary.",
+			"Types: boolean int long float double decimal(P,S) date timestamp timestamptz string uuid binary json.",
 		Example: "  turntable create scans parcel:string:required at:timestamptz grams:int 'charge:decimal(9,2)'",
 		Args:    arguments(2, -1),
 	}, func(ctx context.Context, s *cli.Session, args []string) error {

@@ -14,7 +14,7 @@ import (
 // Primitive is a column type without its parameters.
 type Primitive uint8
 
-// The column types, which are Iceberg's.
+// The column types, which are Iceberg's, but for JSON. That is JSON text, and a string to Parquet, Arrow and Iceberg.
 const (
 	Boolean Primitive = iota + 1
 	Int
@@ -28,12 +28,13 @@ const (
 	String
 	UUID
 	Binary
+	JSON
 )
 
 var primitiveNames = []string{
 	Boolean: "boolean", Int: "int", Long: "long", Float: "float", Double: "double", Decimal: "decimal",
 	Date: "date", Timestamp: "timestamp", Timestamptz: "timestamptz", String: "string", UUID: "uuid",
-	Binary: "binary",
+	Binary: "binary", JSON: "json",
 }
 
 // Type is a column's type. Precision and Scale are set for a Decimal only.
@@ -58,7 +59,7 @@ func ParseType(s string) (Type, error) {
 		return Type{Primitive: Primitive(i)}, nil
 	}
 	return Type{}, Invalidf("unknown type %q: use boolean, int, long, float, double, decimal(P,S), date, "+
-		"timestamp, timestamptz, string, uuid or binary", s)
+		"timestamp, timestamptz, string, uuid, binary or json", s)
 }
 
 func (t Type) String() string {

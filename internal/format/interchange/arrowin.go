@@ -217,7 +217,7 @@ func (in *arrowInput) add(column int, values arrow.Array, i int) error {
 		return AddText(b, column, kind, in.text)
 	case interface{ Value(int) []byte }:
 		in.left -= int64(len(a.Value(i)))
-		if kind == table.Binary || kind == table.UUID || kind == table.String {
+		if kind == table.Binary || kind == table.UUID || kind == table.String || kind == table.JSON {
 			return b.Bytes(column, a.Value(i))
 		}
 	case *array.Boolean:

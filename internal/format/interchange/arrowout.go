@@ -26,6 +26,7 @@ var arrowTypes = map[table.Primitive]arrow.DataType{
 	table.String:      arrow.BinaryTypes.String,
 	table.UUID:        &arrow.FixedSizeBinaryType{ByteWidth: 16},
 	table.Binary:      arrow.BinaryTypes.Binary,
+	table.JSON:        arrow.BinaryTypes.String,
 }
 
 func arrowSchema(schema table.Schema) *arrow.Schema {

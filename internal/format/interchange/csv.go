@@ -188,7 +188,7 @@ func AppendCSVField(dst, value []byte) []byte {
 // appendLongField appends what AppendCSVField would, a piece at a time.
 func appendLongField(dst []byte, v *rows.Vector, i int, spill func([]byte) []byte) []byte {
 	quote := ""
-	if v.Type.Primitive == table.String && bytes.ContainsAny(v.Bytes(i), csvSpecial) {
+	if v.Type.Primitive != table.Binary && bytes.ContainsAny(v.Bytes(i), csvSpecial) {
 		quote = `"`
 	}
 	dst = append(dst, quote...)

@@ -30,7 +30,7 @@ type Vector struct {
 
 func hasBytes(t table.Type) bool {
 	p := t.Primitive
-	return p == table.String || p == table.Binary || p == table.UUID || p == table.Decimal
+	return p == table.String || p == table.Binary || p == table.UUID || p == table.Decimal || p == table.JSON
 }
 
 func isSixteenBytes(t table.Type) bool {
@@ -58,7 +58,7 @@ func (v *Vector) Int(i int) int64 { return v.nums[i] }
 // Float returns a float or a double.
 func (v *Vector) Float(i int) float64 { return math.Float64frombits(uint64(v.nums[i])) }
 
-// Bytes returns a string, a binary, a uuid's 16 bytes, or a decimal's unscaled value as
+// Bytes returns a string, JSON text, a binary, a uuid's 16 bytes, or a decimal's unscaled value as
 // 16 bytes of big-endian two's complement. The caller must not change them.
 func (v *Vector) Bytes(i int) []byte { return v.data[v.offsets[i]:v.offsets[i+1]] }
 

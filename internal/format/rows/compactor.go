@@ -205,7 +205,7 @@ func (m *Compactor) AddGroup(g *Group, chunks, index [][]byte) error {
 		return err
 	}
 	// A file has one schema, and a chunk's metadata repeats its column's name and type.
-	if large && m.pending.Rows == 0 && slices.Equal(g.footer.schema, m.out.schema) {
+	if large && m.pending.Rows == 0 && slices.EqualFunc(m.out.schema, g.footer.schema, isStoredAs) {
 		notes := g.groupNotes
 		checksums, err := m.out.copyGroup(g.footer.meta, g.number, chunks)
 		notes.Checksums = checksums

@@ -52,6 +52,9 @@ func parseCondition(s table.Schema, text string) (condition, error) {
 	}
 	// A constant may be larger than any value of the column.
 	t := s[c.column].Type
+	if t.Primitive == table.JSON {
+		return c, table.Invalidf("column %q is json, whose equal values may be spelt differently: only is.null and is_not.null filter it", s[c.column].Name)
+	}
 	if t.Primitive == table.Int {
 		t.Primitive = table.Long
 	} else if t.Primitive == table.Decimal {

@@ -46,7 +46,7 @@ func leaf(t table.Type) parquet.Node {
 		return parquet.Date()
 	case table.Timestamp, table.Timestamptz:
 		return parquet.TimestampAdjusted(parquet.Microsecond, t.Primitive == table.Timestamptz)
-	case table.String:
+	case table.String, table.JSON:
 		return parquet.String()
 	case table.UUID:
 		return parquet.UUID()
@@ -64,7 +64,7 @@ func storage(t table.Type) (kind parquet.Kind, width int) {
 		return parquet.Float, 4
 	case p == table.Double:
 		return parquet.Double, 8
-	case p == table.String || p == table.Binary:
+	case p == table.String || p == table.Binary || p == table.JSON:
 		return parquet.ByteArray, 0
 	case p == table.UUID:
 		return parquet.FixedLenByteArray, 16

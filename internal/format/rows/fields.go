@@ -21,7 +21,21 @@ func findField(s table.Schema, id table.FieldID, next *int) int {
 }
 
 // A Vector holds the values of a type and of a wider one in the same way, and they have the same keys in an index.
-func widens(from, to table.Type) bool { return from.WidensTo(to) }
+func widens(from, to table.Type) bool { return inParquet(from).WidensTo(inParquet(to)) }
+
+// inParquet returns the type that a footer shows for t. Polars cannot read a string that is annotated as JSON.
+func inParquet(t table.Type) table.Type {
+	if t.Primitive == table.JSON {
+		t.Primitive = table.String
+	}
+	return t
+}
+
+// isStoredAs reports whether a file that is written with column c lists it as stored.
+func isStoredAs(c, stored table.Column) bool {
+	c.Type = inParquet(c.Type)
+	return c == stored
+}
 
 // readsAs also allows the way back. A read of an old version has that version's schema, and may
 // find its rows in a file that was compacted after a column was widened. Their values still fit.

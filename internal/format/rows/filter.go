@@ -12,10 +12,11 @@ import (
 // A key is the hash of a value together with its column's field id, so that one Bloom
 // filter can serve all columns. Keys are part of the stored format.
 
-// isKey reports whether people look rows up by values of this type.
+// isKey reports whether people look rows up by values of this type. No one does by JSON, but
+// a file does not tell it from a string, and must have room for the keys that a lookup index finds in it.
 func isKey(t table.Type) bool {
 	p := t.Primitive
-	return p == table.String || p == table.UUID || p == table.Long || p == table.Int || p == table.Binary
+	return p == table.String || p == table.UUID || p == table.Long || p == table.Int || p == table.Binary || p == table.JSON
 }
 
 func (v *Vector) key(id table.FieldID, row int) uint64 {

@@ -59,28 +59,49 @@ func (p *parser) item() error {
 	return p.out.Reject(record, err)
 }
 
-// skipValue passes over any JSON value, and reports whether there was one. It only finds where
+// maxDepth bounds how deeply the arrays and objects of a json value nest. It leaves readers that
+// recurse, such as Python's, room for the row around the value.
+const maxDepth = 512
+
+// measure returns the length and the depth of the field's value that starts s. It only finds where
 // the value ends, and leaves its grammar to encoding/json.
-func (p *parser) skipValue() bool {
-	s, end, depth, quoted := p.rest, 0, 0, false
-	for ; end < len(s); end++ {
-		if c := s[end]; quoted && c == '\\' {
-			end++
-		} else if c == '"' {
+func measure(s []byte) (length, deepest int) {
+	for depth, quoted := 0, false; length < len(s); length++ {
+		switch c := s[length]; {
+		case quoted && c == '\\':
+			length++
+		case c == '"':
 			quoted = !quoted
-		} else if quoted {
-			continue
-		} else if c == '{' || c == '[' {
+		case quoted:
+		case c == '{' || c == '[':
 			depth++
-		} else if depth == 0 && (c == ',' || c == '}') {
-			break
-		} else if c == '}' || c == ']' {
+			deepest = max(deepest, depth)
+		case depth == 0 && (c == ',' || c == '}'):
+			return length, deepest
+		case c == '}' || c == ']':
 			depth--
 		}
 	}
-	if end = min(end, len(s)); !json.Valid(s[:end]) || !utf8.Valid(s[:end]) {
-		return false
+	return len(s), deepest
+}
+
+// rawValue reads what must be a field's value, of any kind, without checking it.
+func (p *parser) rawValue() []byte {
+	p.skipSpace()
+	length, _ := measure(p.rest)
+	value := p.rest[:length]
+	p.rest = p.rest[length:]
+	return value
+}
+
+// appendJSON appends text without its spaces, and reports whether it is one JSON value of at most that depth.
+func appendJSON(dst, text []byte, depth int) ([]byte, bool) {
+	if len(text) > 2*depth {
+		if _, deepest := measure(text); deepest > depth {
+			return dst, false
+		}
 	}
-	p.rest = s[end:]
-	return true
+	out := bytes.NewBuffer(dst)
+	ok := utf8.Valid(text) && json.Compact(out, text) == nil
+	return out.Bytes(), ok
 }

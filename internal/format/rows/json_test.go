@@ -88,3 +88,30 @@ func FuzzFromJSON(f *testing.F) {
 		}
 	})
 }
+
+func TestJSONValuesKeepEveryDigit(t *testing.T) {
+	s := schemaOf(t, "j:json n:int")
+	nested := func(depth int) string { return strings.Repeat("[", depth) + strings.Repeat("]", depth) }
+	long := `["` + strings.Repeat(`\"é`, rows.TextPiece) + `"]`
+	for sent, want := range map[string]string{
+		" { \"a\" : [ 1.10 ,\n-0, 1E400, 123456789012345678901234567890 ] } ": `{"a":[1.10,-0,1E400,123456789012345678901234567890]}`,
+		`"<\u00e9 },\ud800\\"`: `"<\u00e9 },\ud800\\"`, `{"a":1,"a":null}`: `{"a":1,"a":null}`,
+		` null `: `null`, `"null"`: `"null"`, `""`: `""`, `false`: `false`, long: long, nested(512): nested(512),
+		nested(513): "", `[1}`: "", `01`: "", `1 2`: "", ``: "", "\"\xff\"": "", `NaN`: "", `[1]]`: "",
+	} {
+		f, err := rows.FromJSON(s, []byte(`{"j":`+sent+`,"n":1}`))
+		if want == "" {
+			if !errors.Is(err, table.ErrInvalid) || !strings.Contains(err.Error(), `column "j"`) {
+				t.Errorf("%.80s: got %v", sent, err)
+			}
+		} else if err != nil || readBack(t, s, f) != `{"j":`+want+`,"n":1}`+"\n" {
+			t.Errorf("%.80s did not come back as %.80s: %v", sent, want, err)
+		}
+	}
+	if _, err := rows.FromJSON(schemaOf(t, "j:json!"), []byte(`{"j":null}`)); !errors.Is(err, table.ErrInvalid) {
+		t.Errorf("a required column took a JSON null: %v", err)
+	}
+	if _, err := rows.NewSelection(s, []string{"j.eq.1"}, nil); !errors.Is(err, table.ErrInvalid) {
+		t.Errorf("a json column was compared: %v", err)
+	}
+}

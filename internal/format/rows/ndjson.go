@@ -3,6 +3,7 @@ package rows
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -17,7 +18,7 @@ import (
 // FromNDJSON makes the file of one write from a body with one JSON object on each line.
 // Blank lines are passed over. A bad row is a table.ErrInvalid that names line and column.
 //
-// Rows are flat, so the grammar is small enough to read here without allocating.
+// Rows are flat, so the grammar is small enough to read here without allocating. What nests is left to appendJSON.
 // encoding/json would also let invalid UTF-8 and repeated keys through.
 func FromNDJSON(s table.Schema, body []byte, options ...Option) (File, error) {
 	p := newParser(s, "line", options)
@@ -134,8 +135,8 @@ func (p *parser) unknown(name []byte) error {
 	if !p.ignore || !utf8.Valid(name) {
 		return UnknownColumn(string(name))
 	}
-	if !p.skipValue() {
-		return p.expected("a JSON value for the field " + excerpt(name))
+	if value := p.rawValue(); !json.Valid(value) || !utf8.Valid(value) {
+		return table.Invalidf("expected a JSON value for the field %s, but found %s", excerpt(name), excerpt(value))
 	}
 	p.out.Drop()
 	return nil
@@ -199,6 +200,9 @@ func (p *parser) value(column int) error {
 	c, v := &p.schema[column], &p.out.batch.Columns[column]
 	if t := c.Type.Primitive; (t == table.Int || t == table.Long || t == table.Double) && p.takeNumber(v) {
 		return nil
+	}
+	if c.Type.Primitive == table.JSON {
+		return p.out.Text(column, p.rawValue())
 	}
 	if text, ok := p.text(); ok {
 		if !isQuoted(c.Type) || !v.acceptText(text) {
@@ -350,7 +354,7 @@ func isNumber(s []byte) bool {
 
 // isQuoted reports whether JSON spells a type's values as strings.
 func isQuoted(t table.Type) bool {
-	return t.Primitive != table.Boolean && t.Primitive != table.Int && t.Primitive != table.Long && !isFloat(t)
+	return t.Primitive != table.Boolean && t.Primitive != table.Int && t.Primitive != table.Long && !isFloat(t) && t.Primitive != table.JSON
 }
 
 // AppendNDJSON appends a line for each row, with every column in order, nulls included.
@@ -394,6 +398,12 @@ func (b *Batch) StreamNDJSON(dst []byte, spill func([]byte) []byte) []byte {
 }
 
 func appendLong(dst []byte, v *Vector, i int, spill func([]byte) []byte) []byte {
+	if v.Type.Primitive == table.JSON {
+		for piece := range v.TextPieces(i) {
+			dst = spill(append(dst, piece...))
+		}
+		return dst
+	}
 	dst = append(dst, '"')
 	for piece := range v.TextPieces(i) {
 		dst = spill(appendEscaped(dst, piece))

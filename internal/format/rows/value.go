@@ -55,6 +55,8 @@ func (v *Vector) acceptBytes(b []byte) (ok bool) {
 	switch v.Type.Primitive {
 	case table.String:
 		ok = utf8.Valid(b)
+	case table.JSON:
+		return v.acceptJSON(b)
 	case table.UUID:
 		ok = len(b) == len(uuid.UUID{})
 	case table.Decimal:
@@ -64,6 +66,21 @@ func (v *Vector) acceptBytes(b []byte) (ok bool) {
 	}
 	if ok {
 		v.addBytes(b)
+	}
+	return ok
+}
+
+// acceptJSON keeps a value's text without the space between its tokens, so that it fits on one line.
+// Numbers, escapes and the order of fields stay as they were sent.
+func (v *Vector) acceptJSON(text []byte) bool {
+	data, ok := appendJSON(v.data, text, maxDepth)
+	switch {
+	case !ok:
+	case string(data[len(v.data):]) == "null":
+		v.addNull()
+	default:
+		v.data = data
+		v.addBytes(nil)
 	}
 	return ok
 }
@@ -177,6 +194,7 @@ var expectations = map[table.Primitive]string{
 	table.String:      "a string of valid UTF-8",
 	table.UUID:        `a string such as "` + exampleUUID + `"`,
 	table.Binary:      "a string of padded base64",
+	table.JSON:        fmt.Sprintf("JSON in UTF-8, at most %d levels deep", maxDepth),
 }
 
 // badValue tells a person what a column takes.

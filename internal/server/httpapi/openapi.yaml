@@ -620,7 +620,7 @@ components:
         name: {type: string, minLength: 1, maxLength: 255}
         type:
           type: string
-          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary)$'
+          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary|json)$'
         required: {type: boolean, default: false}
     Table:
       type: object

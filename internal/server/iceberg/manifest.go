@@ -16,7 +16,7 @@ var primitives = map[table.Primitive]spec.Type{
 	table.Float: spec.PrimitiveTypes.Float32, table.Double: spec.PrimitiveTypes.Float64,
 	table.Date: spec.PrimitiveTypes.Date, table.Timestamp: spec.PrimitiveTypes.Timestamp,
 	table.Timestamptz: spec.PrimitiveTypes.TimestampTz, table.String: spec.PrimitiveTypes.String,
-	table.UUID: spec.PrimitiveTypes.UUID, table.Binary: spec.PrimitiveTypes.Binary,
+	table.UUID: spec.PrimitiveTypes.UUID, table.Binary: spec.PrimitiveTypes.Binary, table.JSON: spec.PrimitiveTypes.String,
 }
 
 // schemaOf returns columns as an Iceberg schema.
