@@ -620,7 +620,7 @@ components:
         name: {type: string, minLength: 1, maxLength: 255}
         type:
           type: string
-          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary)$'
+          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary|json)$'
         required: {type: boolean, default: false}
     Table:
       type: object
@@ -685,6 +685,7 @@ components:
         was: {$ref: "#/components/schemas/Column"}
         name: {type: string}
         old_name: {type: string}
+        by: {type: string, description: "The name of the token that asked for it, unless it is an append."}
         removed: *count
         key: {type: string, description: Of a delete.}
     Cluster:
