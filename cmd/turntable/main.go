@@ -45,7 +45,7 @@ func rootCommand() *cobra.Command {
 		}
 	}
 	group("Run a cluster:", upCommand(), nodeCommand(), catalogCommand(), storeCommand())
-	group("Use it:", createCommand(), addColumnCommand(), loadCommand(), readCommand(), deleteCommand(), retainCommand(),
+	group("Use it:", createCommand(), addColumnCommand(), loadCommand(), readCommand(), sqlCommand(), deleteCommand(), retainCommand(),
 		tablesCommand(), describeCommand(), historyCommand(), statusCommand())
 	group("Change a table:", alterCommands()...)
 	group("Look after it:", tokenCommand(), certsCommand(), verifyCommand(), backupCommand(), restoreCommand(),

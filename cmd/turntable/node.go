@@ -93,6 +93,8 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")
 	flags.StringVar(&config.Store, "store", "", "the store: s3://BUCKET[/PREFIX], or http[s]://HOST:PORT[/BUCKET[/PREFIX]]")
+	flags.StringVar(&config.EngineRole, "engine-role", "",
+		"the ARN of a role to assume for outside engines' keys, on any store but the bundled one (default: engines bring their own keys)")
 	flags.StringSliceVar(&config.PackStores, "pack-stores", nil,
 		"three stores for the packs, one in each zone, the same on all nodes; a pack is durable once two have it (default: --store alone)")
 	flags.StringVar(&config.Token, "token", "", "the admin token (default: derived from the secret); set it as TURNTABLE_TOKEN")

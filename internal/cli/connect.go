@@ -38,7 +38,8 @@ type Session struct {
 	JSON     bool
 	Out, Err io.Writer
 
-	http *http.Client
+	config client.Config
+	caFile string
 }
 
 // Connect finds the cluster. It sends nothing yet.
@@ -73,7 +74,7 @@ func Connect(o Options, out, errOut io.Writer) (*Session, error) {
 	}
 	config.HTTPClient = &http.Client{Transport: transport}
 	c, err := client.New(config)
-	return &Session{Client: c, JSON: o.JSON, Out: out, Err: errOut, http: config.HTTPClient}, err
+	return &Session{Client: c, JSON: o.JSON, Out: out, Err: errOut, config: config, caFile: o.CAFile}, err
 }
 
 // Advise adds what to do next to an error, in terms of commands.

@@ -84,7 +84,7 @@ func (s *Session) whyNotReady(ctx context.Context, url string) string {
 	if err != nil {
 		return err.Error()
 	}
-	response, err := s.http.Do(request)
+	response, err := s.config.HTTPClient.Do(request)
 	if err != nil {
 		return "can't be reached from here"
 	}

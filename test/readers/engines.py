@@ -5,18 +5,20 @@ import os
 import pathlib
 
 import chdb.session
+import polars
 import pyarrow
 import pyiceberg.catalog
 import pyspark.sql
 
 import local
 
+os.environ["POLARS_ICEBERG_PLANNER"] = "pyiceberg"
+
 
 class PyIceberg:
     def __init__(self, cluster, url):
         self.catalog = pyiceberg.catalog.load_catalog(
-            "turntable", type="rest", uri=f"{url}/iceberg", token=cluster.token, **local.s3_keys(cluster.store),
-            **{"s3.region": local.REGION})
+            "turntable", type="rest", uri=f"{url}/iceberg", token=cluster.token, **local.s3_keys(cluster.store))
 
     def read(self, table, where="true", version=None):
         return self.catalog.load_table(f"default.{table}").scan(where, snapshot_id=version).to_arrow()
@@ -33,6 +35,14 @@ class PyIceberg:
 
     def insert(self, table):
         self.catalog.load_table(f"default.{table}").append(pyarrow.table({"n": [1]}))
+
+
+class Polars(PyIceberg):
+    """PyIceberg plans its scans, and Polars reads the files."""
+
+    def read(self, table, where="true", version=None):
+        rows = polars.scan_iceberg(self.catalog.load_table(f"default.{table}"), snapshot_id=version, reader_override="native")
+        return rows.filter(polars.sql_expr(where)).collect().to_arrow()
 
 
 class DuckDB:
@@ -104,11 +114,11 @@ class ClickHouse:
     def __init__(self, cluster, url):
         self.session, self.database, store = chdb.session.Session(), next(self.databases), cluster.store
         self.session.query("SET allow_database_iceberg = 1, session_timezone = 'UTC'")
+        keys = f", '{store['access_key']}', '{store['secret_key']}'" if "access_key" in store else ""
         self.session.query(f"""
-            CREATE DATABASE {self.database}
-            ENGINE = DataLakeCatalog('{url}/iceberg', '{store["access_key"]}', '{store["secret_key"]}')
+            CREATE DATABASE {self.database} ENGINE = DataLakeCatalog('{url}/iceberg'{keys})
             SETTINGS catalog_type = 'rest', warehouse = 'turntable', auth_header = 'Authorization: Bearer {cluster.token}',
-                     storage_endpoint = '{store["endpoint"]}/{store["bucket"]}', vended_credentials = false""")
+                     storage_endpoint = '{store["endpoint"]}/{store["bucket"]}', vended_credentials = {not keys}""")
 
     def select(self, query):
         self.session.query("SELECT 1")  # chdb puts the output of a query that failed before that of the next.

@@ -17,6 +17,7 @@ import pyarrow.fs
 
 BINARY = pathlib.Path(__file__).parents[2] / "bin" / "turntable"
 REGION = "us-east-1"
+DELEGATION = "header.X-Iceberg-Access-Delegation"
 
 
 class Cluster:
@@ -27,8 +28,15 @@ class Cluster:
         self.token, self.store = described["token"], described["store"]
         self.urls = [p["url"] for p in described["processes"] if p["role"] == "node"]
 
-    def read_only(self):
-        """Returns the cluster as an analyst has it, with the store keys for engines."""
+    def token_only(self, right="read", tables=None):
+        """Returns the cluster as an analyst has it: with a token of their own, and no keys for the store."""
+        limited = copy.copy(self)
+        made = self.node(0).call("POST", "/v1/tokens", json.dumps({"name": uuid.uuid4().hex, "right": right, "tables": tables}))
+        limited.token, limited.store = json.loads(made)["token"], {key: self.store[key] for key in ("endpoint", "bucket")}
+        return limited
+
+    def with_engine_keys(self):
+        """Returns the cluster with the store keys for engines that are vended none."""
         limited = copy.copy(self)
         limited.store = self.store | {key: self.store[f"engine_{key}"] for key in ("access_key", "secret_key")}
         return limited
@@ -99,8 +107,10 @@ class Node:
 
 
 def s3_keys(store):
-    """Returns the store's keys as Iceberg's properties name them."""
-    return {"s3.access-key-id": store["access_key"], "s3.secret-access-key": store["secret_key"]}
+    """Returns the Iceberg properties by which an engine uses the store's keys, or asks the catalog for some."""
+    if "access_key" not in store:
+        return {DELEGATION: "vended-credentials"}
+    return {"s3.access-key-id": store["access_key"], "s3.secret-access-key": store["secret_key"], DELEGATION: ""}
 
 
 def file_system(store):
@@ -115,21 +125,22 @@ def duckdb_extension(name):
 
 
 def connect_duckdb(store, *extensions):
-    """Returns a DuckDB of its own that can reach the store."""
+    """Returns a DuckDB of its own, with the store's keys if there are any."""
     db = duckdb.connect(config={"autoinstall_known_extensions": False})
     for name in ("httpfs", *extensions):
         db.load_extension(duckdb_extension(name))
-    endpoint = urllib.parse.urlsplit(store["endpoint"])
-    db.execute(f"""
-        SET TimeZone = 'UTC';
-        CREATE SECRET (TYPE s3, KEY_ID '{store["access_key"]}', SECRET '{store["secret_key"]}', REGION '{REGION}',
-                       ENDPOINT '{endpoint.netloc}', URL_STYLE 'path', USE_SSL {endpoint.scheme == "https"})""")
+    db.execute("SET TimeZone = 'UTC'")
+    if "access_key" in store:
+        endpoint = urllib.parse.urlsplit(store["endpoint"])
+        db.execute(f"""
+            CREATE SECRET (TYPE s3, KEY_ID '{store["access_key"]}', SECRET '{store["secret_key"]}', REGION '{REGION}',
+                           ENDPOINT '{endpoint.netloc}', URL_STYLE 'path', USE_SSL {endpoint.scheme == "https"})""")
     return db
 
 
 def attach_duckdb(cluster, url):
     """Returns a DuckDB in which the cluster's tables are turntable.default.NAME."""
     db = connect_duckdb(cluster.store, "avro", "iceberg")
-    db.execute(f"""ATTACH '' AS turntable (TYPE iceberg, ENDPOINT '{url}/iceberg', TOKEN '{cluster.token}',
-                                           ACCESS_DELEGATION_MODE 'none')""")
+    own_keys = ", ACCESS_DELEGATION_MODE 'none'" if "access_key" in cluster.store else ""
+    db.execute(f"ATTACH '' AS turntable (TYPE iceberg, ENDPOINT '{url}/iceberg', TOKEN '{cluster.token}'{own_keys})")
     return db

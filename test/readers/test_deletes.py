@@ -44,7 +44,7 @@ def count(engine, name):
 
 @pytest.mark.parametrize("engine", engines.ALL)
 def test_an_engine_leaves_out_deleted_rows(erasing, engine):
-    table, engine, gone = Table(erasing), engine(erasing.read_only(), erasing.urls[0]), set()
+    table, engine, gone = Table(erasing), engine(erasing.token_only(), erasing.urls[0]), set()
 
     def check():
         want = [n for n in range(len(table.rows)) if n not in gone]
@@ -101,7 +101,7 @@ def test_a_new_stream_never_starts_with_deleted_rows(patient, tmp_path):  # noqa
 
 @pytest.mark.parametrize("engine", engines.ALL)
 def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows(patient, engine):  # noqa: F811
-    table, engine = Table(patient), engine(patient.read_only(), patient.urls[0])
+    table, engine = Table(patient), engine(patient.token_only(), patient.urls[0])
     table.append(10)
     time.sleep(0.1)
     full = now()
@@ -140,7 +140,7 @@ def test_a_changelog_has_the_appends_and_fails_at_a_delete(patient, first, end):
 
 @pytest.mark.parametrize("engine", engines.ALL)
 def test_an_engine_sees_neither_rejects_nor_their_removal(erasing, engine):
-    node, name, engine = erasing.node(0), f"rejects_{engine.__name__.lower()}", engine(erasing.read_only(), erasing.urls[0])
+    node, name, engine = erasing.node(0), f"rejects_{engine.__name__.lower()}", engine(erasing.token_only(), erasing.urls[0])
     node.create(name, [{"name": "n", "type": "long", "required": True}])
 
     def step(method, path, body, want):

@@ -58,7 +58,7 @@ def now():
 
 
 def spark_on(cluster):
-    return engines.Spark(cluster.read_only(), cluster.urls[0])
+    return engines.Spark(cluster.token_only(), cluster.urls[0])
 
 
 def test_an_incremental_read_gets_each_new_row_once(patient):
@@ -151,7 +151,7 @@ def past(patient):
 @pytest.mark.xdist_group("past")  # which takes a minute and a half to make
 def test_time_travel_shows_a_moment_close_by_or_fails(patient, past, engine, kind):
     began, tables, landed = past
-    engine, answered = engine(patient.read_only(), patient.urls[0]), []
+    engine, answered = engine(patient.token_only(), patient.urls[0]), []
     for seconds in (-100, 1, 30, 55, 63, 68, 73, 80, 84, 85.5):
         at = began + datetime.timedelta(seconds=seconds)
         try:

@@ -53,7 +53,7 @@ def cluster(tmp_path_factory, exported):
 
 @pytest.fixture(scope="module", params=engines.ALL)
 def engine(request, cluster):
-    return request.param(cluster.read_only(), cluster.urls[0])
+    return request.param(cluster.token_only(), cluster.urls[0])
 
 
 @pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT))

@@ -29,7 +29,7 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture(scope="session", params=engines.ALL)
 def engine(request, cluster):
-    return request.param(cluster.read_only(), cluster.urls[0])
+    return request.param(cluster.token_only(), cluster.urls[0])
 
 
 class Table:
@@ -67,6 +67,17 @@ def idle(cluster):
     table = Table(cluster)
     table.append(10)
     return table, table.node.load(table.name)["metadata-location"]
+
+
+@pytest.fixture(scope="session", autouse=True)
+def staged(cluster):
+    """Files that an engine stages at the start, for a table that never comes to be. XML cannot spell the second's name."""
+    store, folder = local.file_system(cluster.with_engine_keys().store), f"{cluster.store['bucket']}/staging/999999"
+    paths = [f"{folder}/a+b %41.parquet", f"{folder}/\uffff"]
+    for path in paths:
+        store.open_output_stream(path).close()
+    assert all(f.is_file for f in store.get_file_info(paths))
+    return paths
 
 
 def test_every_type_right_after_each_acknowledgment(cluster, engine):
@@ -151,7 +162,7 @@ def test_a_commit_is_refused(cluster, engine):
 
 
 def test_spark_reads_the_history_and_travels_by_time(cluster):
-    table, spark = Table(cluster), engines.Spark(cluster.read_only(), cluster.urls[0])
+    table, spark = Table(cluster), engines.Spark(cluster.token_only(), cluster.urls[0])
     table.append(5)
     first = table.node.load(table.name)["metadata"]["current-snapshot-id"]
     between = datetime.datetime.now(datetime.timezone.utc)
@@ -162,7 +173,7 @@ def test_spark_reads_the_history_and_travels_by_time(cluster):
     assert values.rows_of(spark.read(f"{table.name} TIMESTAMP AS OF '{between}'")) == table.rows[:5]
 
 
-def test_no_key_is_handed_out(cluster):
+def test_no_lasting_key_is_handed_out(cluster):
     node = cluster.node(0)
     asking = {"X-Iceberg-Access-Delegation": "vended-credentials"}
     for path in ("config", f"namespaces/default/tables/{Table(cluster).name}"):
@@ -185,6 +196,11 @@ def test_a_table_left_idle_until_its_metadata_is_deleted(cluster, idle):
     wait_until(lambda: not store.get_file_info(location.removeprefix("s3://")).is_file, "old metadata was deleted",
                seconds=4 * GRACE_EPOCHS * EPOCH_SECONDS)
     assert values.rows_of(engines.DuckDB(cluster, cluster.urls[0]).read(table.name)) == table.rows
+
+
+def test_staged_files_are_deleted(cluster, staged):
+    store = local.file_system(cluster.store)
+    wait_until(lambda: not any(f.is_file for f in store.get_file_info(staged)), "they were deleted", seconds=4 * GRACE_EPOCHS * EPOCH_SECONDS)
 
 
 def test_altered_columns_and_tables(cluster, engine):

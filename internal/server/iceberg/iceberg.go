@@ -60,11 +60,15 @@ type Removals interface {
 	RowIDs(ctx context.Context, f *table.DataFile) (table.RowSet, error)
 }
 
-// Bucket tells readers where the store is. It holds no keys: readers bring their own.
+// Bucket tells readers where the store is.
 type Bucket struct {
 	Location string // s3://bucket or s3://bucket/prefix
 	Endpoint string // the server, without the bucket
 	Region   string
+}
+
+func (b Bucket) settings() map[string]string {
+	return map[string]string{"s3.endpoint": b.Endpoint, "s3.path-style-access": "true", "client.region": b.Region}
 }
 
 // Config is what a Server is made from.
@@ -72,6 +76,7 @@ type Config struct {
 	Catalog   Catalog
 	Store     store.Store
 	Bucket    Bucket
+	Vendor    Vendor // may be nil
 	Compactor Compactor
 	Archive   Archive
 	Removals  Removals

@@ -23,6 +23,10 @@ var Bases = []string{readersBase, writersBase}
 // forWriter reports whether r came through the base URI for engines that write.
 func forWriter(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, writersBase+"/") }
 
+func fromDuckDB(r *http.Request) bool {
+	return strings.Contains(strings.ToLower(r.UserAgent()), "duckdb")
+}
+
 // endpoint is one operation of the specification's. Its path continues /v1.
 type endpoint struct {
 	method, path string
@@ -43,6 +47,7 @@ func (s *Server) endpoints(base string) []endpoint {
 		{http.MethodGet, namespacePath + "/tables", s.listTables},
 		{http.MethodGet, TablePath, s.loadTable},
 		{http.MethodHead, TablePath, s.tableExists},
+		{http.MethodGet, TablePath + credentialsPath, s.loadCredentials},
 	}
 	if base == readersBase {
 		return reads
@@ -118,13 +123,11 @@ func refuse(r *http.Request) (any, error) {
 
 // config tells engines how to reach the store, as defaults that their own settings override.
 func (s *Server) config(base string) any {
-	b := s.cfg.Bucket
-	defaults := map[string]string{"s3.endpoint": b.Endpoint, "s3.path-style-access": "true", "client.region": b.Region}
 	var endpoints []string
 	for _, e := range s.endpoints(base) {
 		endpoints = append(endpoints, e.method+" /v1/{prefix}"+e.path)
 	}
-	return map[string]any{"defaults": defaults, "overrides": struct{}{}, "endpoints": endpoints}
+	return map[string]any{"defaults": s.cfg.Bucket.settings(), "overrides": struct{}{}, "endpoints": endpoints}
 }
 
 func loadView(r *http.Request) (any, error) {
@@ -156,9 +159,10 @@ func (s *Server) tableExists(r *http.Request) (any, error) {
 }
 
 type loadResult struct {
-	Location string        `json:"metadata-location"`
-	Metadata tableMetadata `json:"metadata"`
-	Config   struct{}      `json:"config"`
+	Location string            `json:"metadata-location"`
+	Metadata tableMetadata     `json:"metadata"`
+	Config   map[string]string `json:"config"`
+	credentials
 }
 
 func (s *Server) loadTable(r *http.Request) (any, error) {
@@ -171,8 +175,11 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p)}
-	if strings.Contains(strings.ToLower(r.UserAgent()), "duckdb") {
+	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p), Config: map[string]string{}}
+	if err := s.vend(r, p.Table, name, &result); err != nil {
+		return nil, err
+	}
+	if fromDuckDB(r) {
 		err = result.Metadata.backdate(asked, time.Now())
 	}
 	return result, err

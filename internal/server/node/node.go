@@ -58,6 +58,7 @@ type Config struct {
 	Catalog    catalog.Config // where it is, and how to get in
 	Store      string
 	PackStores []string // three, or none
+	EngineRole string   // the ARN of the role whose keys engines are given, if any
 	Trust      *trust.Trust
 	Token      string // defaults to the one that Trust derives
 
@@ -258,7 +259,7 @@ func (n *Node) connect() (err error) {
 	scanner.OnLostIndex = n.maintainer.LostIndex
 	exports := iceberg.New(iceberg.Config{
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
-		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()},
+		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.bucket.Vendor(c.EngineRole),
 	})
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,

@@ -1,0 +1,36 @@
+package maintain
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// The catalog has no table at all, as after a CREATE TABLE AS SELECT that failed.
+func TestStagedFilesOutliveAStatementButNotTheShortestErasureDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(0)
+		gc, grace := newCollector(c.maintainer()), int(DefaultLimits.GraceEpochs)
+		var staged []string
+		for now := range 2 * MinEraseEpochs {
+			staged = append(staged, table.StagingPrefixOf(table.ID(now), "ann")+"data/any name")
+			_ = c.Put(t.Context(), staged[now], nil)
+			if err := gc.step(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(table.EpochLength)
+			for then, key := range staged {
+				// A statement may go on staging what it has read for a grace period after a delete.
+				_, err := c.Get(t.Context(), key, 0, 0)
+				if age := now - then; age <= grace && err != nil || age >= MinEraseEpochs-grace && err == nil {
+					t.Fatalf("reading a file that was staged %d epochs ago gives %v", age, err)
+				}
+			}
+		}
+		if lists := c.lists.Load(); lists > 2*MinEraseEpochs/10 {
+			t.Errorf("that took %d listings", lists)
+		}
+	})
+}

@@ -1,0 +1,79 @@
+package iceberg
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// spellingVendor makes keys that spell out what they may do.
+type spellingVendor struct{ err error }
+
+func (v spellingVendor) Keys(_ context.Context, access store.Access) (aws.Credentials, error) {
+	return aws.Credentials{SessionToken: fmt.Sprint(access)}, v.err
+}
+
+func askForKeys(ctx context.Context, s *Server, path string, has auth.Right) *httptest.ResponseRecorder {
+	ctx = WithCaller(ctx, Caller{Name: "ann", Authorize: func(needed auth.Right, _ string) error {
+		if needed > has {
+			return auth.ErrForbidden
+		}
+		return nil
+	}})
+	r, response := httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil), httptest.NewRecorder()
+	r.Header.Set("X-Iceberg-Access-Delegation", "remote-signing, vended-credentials")
+	s.ServeHTTP(response, r)
+	return response
+}
+
+func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
+	node := newWorld().node()
+	node.cfg.Vendor = spellingVendor{}
+	for _, base := range Bases {
+		for _, right := range []auth.Right{auth.Read, auth.Write} {
+			want := store.Access{Read: table.EnginePrefixes(scans)}
+			if base == writersBase && right == auth.Write {
+				want.Write = []string{table.StagingPrefixOf(scans, "ann")}
+			}
+			// The load, and then the renewal to which it points.
+			path := "v1/namespaces/default/tables/scans"
+			for range 2 {
+				var got credentials
+				answer := askForKeys(t.Context(), node, base+"/"+path, right)
+				if err := json.Unmarshal(answer.Body.Bytes(), &got); err != nil || len(got.Entries) == 0 {
+					t.Fatalf("%s/%s: %s", base, path, answer.Body)
+				}
+				for _, e := range got.Entries {
+					if keys := e.Config["s3.session-token"]; keys != fmt.Sprint(want) {
+						t.Errorf("%s/%s gives a token that may %s the keys %s", base, path, right, keys)
+					}
+				}
+				path = got.Entries[0].Config["client.refresh-credentials-endpoint"]
+			}
+		}
+	}
+	if unasked := request(t.Context(), node, http.MethodGet, tablePath).Body.String(); strings.Contains(unasked, "s3.") {
+		t.Errorf("a load that asked for no keys got %s", unasked)
+	}
+}
+
+func TestALoadFromAStoreThatGivesNoKeys(t *testing.T) {
+	node := newWorld().node()
+	for err, status := range map[error]int{store.ErrNoKeys: http.StatusOK, context.DeadlineExceeded: http.StatusServiceUnavailable} {
+		node.cfg.Vendor = spellingVendor{err}
+		got := askForKeys(t.Context(), node, tablePath, auth.Read)
+		if body := got.Body.String(); got.Code != status || strings.Contains(body, "storage-credentials") || strings.Contains(body, "s3.") {
+			t.Errorf("after %v: %d %s", err, got.Code, body)
+		}
+	}
+}
