@@ -17,6 +17,9 @@ Our first limit was half of the quota. That kept etcd writable, but 512 MiB of d
 the holder to 830 MB, so 4 GiB would have been an outage of another kind. The limit is now 512 MiB at the default quota; a busy cluster's catalog has measured 56 MiB.
 With 200 clients in the loop, the refusals began after 1,978 tables, at 515 MiB. All 1,478 writes to another table landed, the slowest in 0.46 s.
 
+Half of a small quota was still too much, as a test showed by failing now and then. A compaction copies every page that holds a dead revision, so with 32 MiB in use
+the file had 53 to 62 MiB of its 64 (nine runs). With a quarter it has 26 to 33.
+
 ## Recovering
 
 The bundled members could each clear their own alarm, but that does nothing for a stock etcd. So the nodes do it, and all of them,

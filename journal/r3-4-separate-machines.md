@@ -59,7 +59,8 @@ What was left of the tail also showed in a plain commit, whose p99 was 730 ms, s
 Links within the cluster already waited 50 ms before sending again, to stay above Linux's 40 ms for a delayed acknowledgment. But the same option shortens that delay at its own end, and both ends set it, so it is now 20 ms.
 We did not try quick acknowledgments, for the same reason. The nodes' end of links to clients would gain 22 ms more, and the link to the store alone nothing that we could see (114 ms against 116).
 
-## Not fixed
+## One bad machine
 
 In the 20 minutes at 10×, one machine lost over a quarter of a core to other tenants. It evicted six healthy nodes, one at a time, each because "its link to one member is broken".
-That member was itself. The node that keeps losing links should be the one to go.
+That member was itself. The node that keeps losing links should be the one to go, and now is, after its second win.
+We allow two because a healthy holder may well meet one bad peer, and a node that may not win waits 2.6 s and then leaves.

@@ -66,10 +66,11 @@ func (c *Client) measure(ctx context.Context) (*pb.StatusResponse, error) {
 	return status, err
 }
 
-// growthLimit is how many bytes may be in use before tables, columns and tokens are refused. At least
-// half of the quota is left for the tables' tails and for etcd's recent history. A large quota is mostly
-// left, because 512 MiB of columns already take several times as much of etcd's and the nodes' memory.
-func growthLimit(quota int64) int64 { return min(quota/2, max(quota/16, 512<<20)) }
+// growthLimit is how many bytes may be in use before tables, columns and tokens are refused. A compaction
+// may copy every page that is in use, so the file grows to twice that. At least half of the
+// quota is then left for the tables' tails and for etcd's recent history. A large quota is
+// mostly left, because 512 MiB of columns already take several times as much of etcd's and the nodes' memory.
+func growthLimit(quota int64) int64 { return min(quota/4, max(quota/16, 512<<20)) }
 
 // RoomUsed returns the share of growthLimit that the catalog had in use when it was last asked.
 func (c *Client) RoomUsed() float64 {

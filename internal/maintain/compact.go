@@ -86,6 +86,8 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 		}
 		small, large = append(small, moreSmall...), append(large, moreLarge...)
 	}
+	soon := time.Now().Add(time.Duration(m.Limits.GraceEpochs) * m.EpochLength)
+	small = slices.DeleteFunc(small, func(c *compaction) bool { return m.Limits.wasted(c, done.snap.Root.Retention, soon) })
 	var through uint64
 	for _, c := range large {
 		through = max(through, c.base.Files[c.to-1].Last)

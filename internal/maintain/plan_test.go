@@ -1,9 +1,11 @@
 package maintain
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
@@ -116,5 +118,32 @@ func TestACheckpointLeavesNoSmallLastPart(t *testing.T) {
 	parts, taken := DefaultLimits.parts(tail, 1)
 	if last := len(parts[len(parts)-1].records); taken != len(tail) || len(parts) != 3 || last != len(tail)/3 {
 		t.Errorf("%d of %d writes went into %d parts, the last with %d", taken, len(tail), len(parts), last)
+	}
+}
+
+func TestFilesThatAreAboutToExpireAreNotCompacted(t *testing.T) {
+	now, l := time.Now(), DefaultLimits
+	rule := table.Retention{Field: 1, Keep: time.Hour}
+	of := func(files int, age time.Duration, nulls int64) *compaction {
+		m := &archive.Manifest{Files: make([]table.DataFile, files)}
+		newest := binary.LittleEndian.AppendUint64(nil, uint64(now.Add(-age).UnixMicro()))
+		m.Files[0].Columns = []table.ColumnStats{{Field: 1, Nulls: nulls, Upper: newest}}
+		return &compaction{base: m, window: window{to: files}, ofFiles: true}
+	}
+	if !l.wasted(of(l.MinInputs, 61*time.Minute, 0), rule, now) {
+		t.Error("a file that can be dropped is compacted")
+	}
+	erasing := of(l.MinInputs, 61*time.Minute, 0)
+	erasing.erases = true
+	for name, c := range map[string]*compaction{
+		"young": of(l.MinInputs, 59*time.Minute, 0), "with a null": of(l.MinInputs, 61*time.Minute, 1),
+		"too many": of(l.MaxInputs, 61*time.Minute, 0), "erasing": erasing,
+	} {
+		if l.wasted(c, rule, now) {
+			t.Errorf("%s: left undone", name)
+		}
+	}
+	if l.wasted(of(l.MinInputs, 61*time.Minute, 0), table.Retention{}, now) {
+		t.Error("left undone without a rule")
 	}
 }

@@ -2,6 +2,8 @@ package maintain
 
 import (
 	"context"
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -73,4 +75,18 @@ func (m *Maintainer) expire(ctx context.Context, name string) (expired bool, err
 	}
 	defer m.expiries.Release(1)
 	return m.Expire(ctx, name, time.Now())
+}
+
+// wasted reports whether a compaction is better left undone, because its first file will have
+// expired by the given time, and can then be dropped without being read. One of MaxInputs files
+// is never left, since those bound the number of files.
+func (l *Limits) wasted(c *compaction, rule table.Retention, by time.Time) bool {
+	if !c.ofFiles || c.content != table.OfRows || c.erases || len(c.files()) == l.MaxInputs {
+		return false
+	}
+	return slices.ContainsFunc(c.files()[0].Columns, func(s table.ColumnStats) bool {
+		const instant = 8 // bytes in the bound of a timestamp. A date is too coarse for this to matter.
+		return s.Field == rule.Field && s.Nulls == 0 && len(s.Upper) == instant &&
+			time.UnixMicro(int64(binary.LittleEndian.Uint64(s.Upper))).Before(by.Add(-rule.Keep))
+	})
 }

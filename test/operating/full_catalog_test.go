@@ -27,20 +27,25 @@ import (
 
 const smallQuota = 64 << 20
 
-func dialEtcd(t *testing.T, address string, security credentials.TransportCredentials) pb.KVClient {
+type etcdClient struct {
+	pb.KVClient
+	pb.MaintenanceClient
+}
+
+func dialEtcd(t *testing.T, address string, security credentials.TransportCredentials) etcdClient {
 	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security))
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	return pb.NewKVClient(conn)
+	return etcdClient{pb.NewKVClient(conn), pb.NewMaintenanceClient(conn)}
 }
 
 // etcdOf reaches the cluster's catalog as any other user of etcd would.
-func etcdOf(t *testing.T, c *cluster.Cluster) pb.KVClient {
+func etcdOf(t *testing.T, c *cluster.Cluster) etcdClient {
 	return dialEtcd(t, strings.TrimPrefix(c.Info().Catalog.Endpoints[0], "https://"), credentials.NewTLS(c.Trust().ClientTLS()))
 }
 
 // onEveryCatalog runs test beside a depot, on each kind of catalog with a small quota.
-func onEveryCatalog(t *testing.T, test func(*testing.T, *depot, pb.KVClient)) {
+func onEveryCatalog(t *testing.T, test func(*testing.T, *depot, etcdClient)) {
 	for _, members := range []int{1, 3} {
 		t.Run(fmt.Sprint("bundled with ", members), func(t *testing.T) {
 			t.Parallel()
@@ -108,7 +113,7 @@ func (d *depot) wasNeverRefused() {
 
 func TestCreatingAndDroppingCannotFillTheCatalog(t *testing.T) {
 	t.Parallel()
-	onEveryCatalog(t, func(t *testing.T, d *depot, _ pb.KVClient) {
+	onEveryCatalog(t, func(t *testing.T, d *depot, etcd etcdClient) {
 		wide, stop := widestColumns(), d.keepWriting()
 		d.expect(t, http.StatusCreated, http.MethodPut, "/v1/tables/kept", wide)
 		d.expect(t, http.StatusCreated, http.MethodPost, "/v1/tokens", `{"name": "old", "right": "read"}`)
@@ -124,6 +129,10 @@ func TestCreatingAndDroppingCannotFillTheCatalog(t *testing.T) {
 		fill()
 		time.Sleep(12 * time.Second) // two compactions, after which no history is left to make room
 		fill()
+		status, err := etcd.Status(t.Context(), &pb.StatusRequest{})
+		if must(t, err); status.DbSize > smallQuota*3/4 {
+			t.Errorf("the catalog's file has %d MiB, which leaves writes little of its quota", status.DbSize>>20)
+		}
 
 		for _, r := range [][3]string{
 			{http.MethodPut, "/v1/tables/narrow", columns},
@@ -149,7 +158,7 @@ func TestCreatingAndDroppingCannotFillTheCatalog(t *testing.T) {
 // Each change of a column leaves a copy of all the columns in etcd's history, until that is compacted.
 func TestChangingColumnsCannotFillTheCatalog(t *testing.T) {
 	t.Parallel()
-	onEveryCatalog(t, func(t *testing.T, d *depot, _ pb.KVClient) {
+	onEveryCatalog(t, func(t *testing.T, d *depot, _ etcdClient) {
 		stop := d.keepWriting()
 		for client := range 4 {
 			d.expect(t, http.StatusCreated, http.MethodPut, fmt.Sprint("/v1/tables/wide", client), widestColumns())
@@ -172,7 +181,7 @@ func TestChangingColumnsCannotFillTheCatalog(t *testing.T) {
 // fillEtcd stands for whatever else can fill a catalog, such as another user of the same etcd.
 // It also takes whatever the nodes free, until they have found nothing more for a while. It returns when
 // the catalog last had room.
-func fillEtcd(t *testing.T, etcd pb.KVClient) time.Time {
+func fillEtcd(t *testing.T, etcd etcdClient) time.Time {
 	lastPut := time.Now()
 	for i := 0; time.Since(lastPut) < refuseWithin; i++ {
 		_, err := etcd.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "ballast/", i), Value: make([]byte, 256<<10)})
@@ -186,7 +195,7 @@ func fillEtcd(t *testing.T, etcd pb.KVClient) time.Time {
 	return lastPut
 }
 
-func emptyEtcd(t *testing.T, etcd pb.KVClient) {
+func emptyEtcd(t *testing.T, etcd etcdClient) {
 	_, err := etcd.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte("ballast/"), RangeEnd: []byte("ballast0")}, grpc.WaitForReady(true))
 	must(t, err)
 }
@@ -205,7 +214,7 @@ func (d *depot) toldOfFullCatalog(since time.Time) {
 
 func TestAFullCatalogIsNamedAndRecoversByItself(t *testing.T) {
 	t.Parallel()
-	onEveryCatalog(t, func(t *testing.T, d *depot, etcd pb.KVClient) {
+	onEveryCatalog(t, func(t *testing.T, d *depot, etcd etcdClient) {
 		stop := d.keepWriting()
 		d.toldOfFullCatalog(fillEtcd(t, etcd))
 		emptyEtcd(t, etcd)

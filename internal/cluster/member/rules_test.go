@@ -307,11 +307,33 @@ func TestCuts(t *testing.T) {
 		r.evicts(5, BrokenLink, 3*sec)
 		r.accept()
 	}
+	wonAgainstMembers := func(r *rig, names ...string) {
+		r.view.ID++
+		for _, name := range names {
+			r.view.Issued++
+			r.view.Departures = append(r.view.Departures, Departure{Incarnation: r.view.Issued, Name: name, Reason: BrokenLink, By: "n1"})
+		}
+		r.step(ViewSeen{r.view})
+	}
 	rules{
 		"second-link": func(r *rig) {
 			wins(r)
 			r.silence(2)
 			r.evicts(1, SmallerSide, 4*sec)
+		},
+		"third-link-after-both-losers-are-back": func(r *rig) {
+			wonAgainstMembers(r, "n3", "n4")
+			r.silence(2)
+			r.evicts(1, SmallerSide, 4*sec)
+		},
+		"third-link-after-one-loser-twice": func(r *rig) {
+			wonAgainstMembers(r, "n3", "n3")
+			wins(r)
+		},
+		"third-link-much-later": func(r *rig) {
+			wonAgainstMembers(r, "n3", "n4")
+			r.run(10 * time.Minute)
+			wins(r)
 		},
 		"even-split": func(r *rig) {
 			r.evict(verdicts{5: Drained}, "n5")

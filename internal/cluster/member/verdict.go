@@ -12,6 +12,7 @@ const (
 	linkAfter    = 2200 * time.Millisecond
 	resignAfter  = 2600 * time.Millisecond
 	sidesAfter   = 4 * time.Second // of isolation: sides are compared by their heartbeat records
+	disputesKept = 10 * time.Minute
 
 	// A stuck peer that writes wait for gets stuckFor while our own heartbeats are prompt, and
 	// sluggishStuckFor while they are slow. That still lets it repeat a swap whose reply was lost.
@@ -176,12 +177,20 @@ func (m *Machine) halfCannotHear(accused *peer) bool {
 // wonADispute reports whether a node is out of the view because its link to us broke.
 // Which end was at fault, no one could tell. But if we lose another link too, it is likely
 // ours; and were we to win again, two nodes that reach each other would be locked out by
-// one that reaches neither.
+// one that reaches neither. For the same reason, two different losers count even if they are back,
+// until the view has long lost no one.
 func (m *Machine) wonADispute() bool {
-	return slices.ContainsFunc(m.view.Departures, func(d Departure) bool {
-		return d.Reason == BrokenLink && d.By == m.me.Name &&
-			!slices.ContainsFunc(m.view.Members, func(back Member) bool { return back.Name == d.Name })
-	})
+	losers := map[string]bool{}
+	for _, d := range m.view.Departures {
+		if d.Reason == BrokenLink && d.By == m.me.Name {
+			losers[d.Name] = true
+		}
+	}
+	suspect := len(losers) > 1 && m.age(m.shrunk) < disputesKept
+	for _, back := range m.view.Members {
+		delete(losers, back.Name)
+	}
+	return suspect || len(losers) > 0
 }
 
 // resolveCut deals with members that are alive and that too few others miss. Every pair of
