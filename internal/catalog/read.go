@@ -217,7 +217,7 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns func(*ta
 			switch s, err := decodeSnapshot(id, valueOf(resp, 0), found(resp, 1+2*i), found(resp, 2+2*i), NoTail); {
 			case err == nil:
 				if !withColumns(&s.Root) {
-					s.Root.Schema = nil
+					s.Root.Schema, s.Root.Annotations = nil, table.Annotations{}
 				}
 				all = append(all, s)
 			case !errors.Is(err, table.ErrNotFound):

@@ -16,7 +16,7 @@ var alterationNames = [...]string{
 }
 
 // Alters reports whether k is an alteration.
-func (k Kind) Alters() bool { return RenameColumn <= k && k <= EraseTable }
+func (k Kind) Alters() bool { return RenameColumn <= k && k <= EraseTable || k == EditTable }
 
 // KeepsColumns reports whether a change of kind k is sure to leave the table's columns as they are.
 func (k Kind) KeepsColumns() bool {
@@ -81,6 +81,8 @@ func (r Root) alter(c Change) (Root, error) {
 			return r, Invalidf("the table was dropped too recently to be erased")
 		}
 		return r, nil
+	case EditTable:
+		return r.edit(c.Edit)
 	default:
 		return r.alterColumn(c)
 	}
@@ -116,35 +118,43 @@ func (r Root) alterColumn(c Change) (Root, error) {
 	return r, nil
 }
 
-// Before returns the name, columns and generation that the table had before its newest
+// Before returns the name, columns, annotations and generation that the table had before its newest
 // records, which are oldest first. It leaves the rest of the root as it is.
 func (r Root) Before(records []Record) Root {
 	for i := range slices.Backward(records) {
-		kind, c := records[i].Kind, &records[i].Change
-		if kind.Alters() {
+		if records[i].Kind.Alters() {
 			r.Generation--
 		}
-		switch kind {
-		case AddColumn:
-			r.Schema, r.LastField = r.Schema[:len(r.Schema)-1], r.LastField-1
-		case RenameColumn, WidenColumn:
-			r.Schema = r.Schema.With(c.Was)
-		case DropColumn:
-			// Columns are only ever added at the end, so their ids are in order.
-			at, _ := slices.BinarySearchFunc(r.Schema, c.Was.ID, func(c Column, id FieldID) int { return int(c.ID - id) })
-			r.Schema = slices.Insert(slices.Clone(r.Schema), at, c.Was)
-		case RenameTable:
-			r.Name = c.OldName
-		case DropTable:
-			r.Dropped = 0
-		case UndropTable:
-			r.Name, r.Dropped = c.OldName, c.Epoch
-		case EraseTable:
-			r.Erased = false
-		default:
-		}
+		r.undo(&records[i].Change)
 	}
 	return r
+}
+
+func (r *Root) undo(c *Change) {
+	switch c.Kind {
+	case EditTable:
+		for i := range slices.Backward(c.Edit.Steps) {
+			r.undo(&c.Edit.Steps[i])
+		}
+		r.Annotations = c.Edit.Former
+	case AddColumn:
+		r.Schema, r.LastField = r.Schema[:len(r.Schema)-1], r.LastField-1
+	case RenameColumn, WidenColumn:
+		r.Schema = r.Schema.With(c.Was)
+	case DropColumn:
+		// Columns are only ever added at the end, so their ids are in order.
+		at, _ := slices.BinarySearchFunc(r.Schema, c.Was.ID, func(c Column, id FieldID) int { return int(c.ID - id) })
+		r.Schema = slices.Insert(slices.Clone(r.Schema), at, c.Was)
+	case RenameTable:
+		r.Name = c.OldName
+	case DropTable:
+		r.Dropped = 0
+	case UndropTable:
+		r.Name, r.Dropped = c.OldName, c.Epoch
+	case EraseTable:
+		r.Erased = false
+	default:
+	}
 }
 
 // With returns s with c in place of the column that has its id, if there is one.

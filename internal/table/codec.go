@@ -19,7 +19,7 @@ var ErrMalformed = errors.New("malformed bytes")
 
 // Marshal returns the bytes of a message.
 func Marshal(m proto.Message) []byte {
-	b, err := proto.Marshal(m)
+	b, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
 	if err != nil {
 		panic(err) // only a string that is not UTF-8 can fail, and the doors let none in
 	}
@@ -111,20 +111,20 @@ func (r *Root) Proto() *pb.Root {
 	return &pb.Root{
 		Name: r.Name, Columns: r.Schema.Proto(), LastField: int32(r.LastField), Manifest: r.Manifest, Through: r.Through,
 		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased,
-		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased),
+		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased), Annotations: r.Annotations.proto(),
 	}
 }
 
 // RootFromProto is the inverse of Root.Proto.
 func RootFromProto(p *pb.Root) (Root, error) {
-	if err := CheckKnown(p, p.GetRetention()); err != nil {
+	if err := CheckKnown(p, p.GetRetention(), p.GetAnnotations()); err != nil {
 		return Root{}, err
 	}
 	schema, err := SchemaFromProto(p.GetColumns())
 	return Root{
 		Name: p.GetName(), Schema: schema, LastField: FieldID(p.GetLastField()), Manifest: p.GetManifest(), Through: p.GetThrough(),
 		Generation: p.GetGeneration(), Dropped: Epoch(p.GetDropped()), Erased: p.GetErased(),
-		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()),
+		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()), Annotations: annotationsFromProto(p.GetAnnotations()),
 	}, err
 }
 
@@ -178,6 +178,10 @@ func (c *Change) kindProto() *pb.Change {
 		return &pb.Change{Kind: &pb.Change_AddColumn{AddColumn: c.Column.proto()}, Generation: c.Generation}
 	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable:
 		return c.alterationProto()
+	case EditTable:
+		edit := c.Edit.proto()
+		edit.Table = c.OldName
+		return &pb.Change{Kind: &pb.Change_EditTable{EditTable: edit}, Generation: c.Generation}
 	case Checkpoint:
 		checkpoint := &pb.Change_Checkpoint{Base: c.Base, Manifest: c.Manifest, Through: c.Through, Unerased: uint64(c.Unerased)}
 		return &pb.Change{Kind: &pb.Change_Checkpoint_{Checkpoint: checkpoint}}
@@ -225,6 +229,9 @@ func kindFromProto(p *pb.Change) (Change, error) {
 		return alterationFromProto(UndropTable, p.Generation, kind.UndropTable)
 	case *pb.Change_EraseTable:
 		return alterationFromProto(EraseTable, p.Generation, kind.EraseTable)
+	case *pb.Change_EditTable:
+		edit, err := editFromProto(kind.EditTable)
+		return Change{Kind: EditTable, Edit: edit, Generation: p.Generation, Alteration: Alteration{OldName: kind.EditTable.GetTable()}}, err
 	case *pb.Change_Checkpoint_:
 		c := kind.Checkpoint
 		return Change{Kind: Checkpoint, Base: c.GetBase(), Manifest: c.GetManifest(), Through: c.GetThrough(), Unerased: Epoch(c.GetUnerased())}, nil

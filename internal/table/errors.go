@@ -35,6 +35,17 @@ var (
 // It will never land, but the same request may succeed if it is sent again.
 var ErrStale = fmt.Errorf("%w for this request: the table was dropped, renamed or altered meanwhile", ErrUnavailable)
 
+// AfterSubmitting sorts an error from a call that may have started a swap: one that does
+// not promise "this attempt will never land" leaves the outcome unknown.
+func AfterSubmitting(err error) error {
+	for _, sorted := range []error{ErrOutcomeUnknown, ErrInvalid, ErrNotFound, ErrExists, ErrNameReused, ErrExpired, ErrNoRoom, ErrBusy, ErrUnavailable} {
+		if errors.Is(err, sorted) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+}
+
 type invalidError string
 
 func (e invalidError) Error() string { return string(e) }

@@ -70,6 +70,8 @@ const (
 	Delete
 	Expire
 	SetRetention
+	// EditTable is an alteration too: see edit.go.
+	EditTable
 )
 
 func (k Kind) String() string {
@@ -88,6 +90,8 @@ func (k Kind) String() string {
 		return "expire"
 	case SetRetention:
 		return "set_retention"
+	case EditTable:
+		return "edit_table"
 	}
 	return "unknown"
 }
@@ -132,6 +136,7 @@ type Change struct {
 
 	Removal   *Removal  // Delete, Expire
 	Retention Retention // SetRetention
+	Edit      *Edit     // EditTable
 }
 
 // Head sums up a table's newest version. It is not stored: the catalog always keeps that
@@ -184,8 +189,9 @@ type Root struct {
 	Through  uint64
 	// Unerased, unless it is 0, says that the archive still has values of rows that were removed
 	// in the epoch before it, or later. It spares maintenance a look at every manifest.
-	Unerased  Epoch
-	Retention Retention
+	Unerased    Epoch
+	Retention   Retention
+	Annotations Annotations
 }
 
 // NewRoot returns the root of a new table, whose columns it numbers from 1.
@@ -203,9 +209,12 @@ func (r Root) Apply(c Change) (Root, error) {
 		return r, ErrStale
 	}
 	switch c.Kind {
-	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable:
+	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, EditTable:
 		return r.alter(c)
 	case AddColumn:
+		if c.Column.ID != 0 && c.Column.ID != r.LastField+1 {
+			return r, ErrStale // An engine has chosen the id, and its files must not fill another column.
+		}
 		name := folded(c.Column.Name)
 		if slices.ContainsFunc(r.Schema, func(old Column) bool { return folded(old.Name) == name }) {
 			return r, ErrExists

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxCachedColumns bounds the cache. A table's size in it is its number of columns.
+	// maxCachedColumns bounds the cache. A table's size in it is its number of columns; 64 bytes of annotations count as one.
 	maxCachedColumns = 400_000
 	// With thousands of tables and dozens of nodes, most writes would be the first to their table
 	// on their node. So after this many misses a node reads all tables, but not often.
@@ -161,6 +161,6 @@ func (c *Schemas) addAll() {
 func (c *Schemas) add(snap table.Snapshot, forgotten uint64) {
 	old, _ := c.known.Get(snap.Root.Name)
 	if supersedes(snap, old) && c.forgotten.Load() == forgotten {
-		c.known.Add(snap.Root.Name, snap, int64(len(snap.Root.Schema)))
+		c.known.Add(snap.Root.Name, snap, int64(len(snap.Root.Schema)+snap.Root.Annotations.Size()/64))
 	}
 }

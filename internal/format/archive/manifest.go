@@ -30,6 +30,8 @@ type Manifest struct {
 	Former     []FormerColumn
 	// Retention is the table's rule when the manifest was made.
 	Retention table.Retention
+	// Annotations are as of Through.
+	Annotations table.Annotations
 
 	Removed Removed
 	// Trimmed is the last version that retention has dropped from the history, or 0.
@@ -91,7 +93,7 @@ func (m *Manifest) Unerased() table.Epoch {
 func (m *Manifest) Root(key string) table.Root {
 	return table.Root{
 		Name: m.Name, Schema: m.Schema, LastField: m.LastField, Manifest: key, Through: m.Through,
-		Generation: m.Generation, Dropped: m.Dropped,
+		Generation: m.Generation, Dropped: m.Dropped, Annotations: m.Annotations,
 		Retention: m.Retention, Unerased: m.Unerased(),
 	}
 }
@@ -106,7 +108,7 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	}
 	root := snap.Root.Before(snap.Tail[taken:])
 	m.Name, m.Schema, m.LastField, m.Through = root.Name, root.Schema, root.LastField, m.Head.Version
-	m.Generation, m.Dropped = root.Generation, root.Dropped
+	m.Generation, m.Dropped, m.Annotations = root.Generation, root.Dropped, root.Annotations
 	m.Files, m.Retention = append(m.Files, files...), root.Retention
 	if m.Schema.Field(m.Retention.Field) < 0 {
 		m.Retention = table.Retention{} // after a restore another column could get that id
@@ -119,15 +121,18 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	}
 	m.unsaved = slices.Concat(m.unsaved, addition.bytes)
 	for i := range snap.Tail[:taken] {
-		switch r := &snap.Tail[i]; r.Kind {
-		case table.AddColumn:
-			m.Added = append(m.Added, r.Version)
-		case table.RenameColumn, table.WidenColumn:
-			m.Former = append(m.Former, FormerColumn{r.Version, r.Change.Was})
-		case table.DropColumn:
-			m.Former = slices.DeleteFunc(m.Former, func(f FormerColumn) bool { return f.ID == r.Change.Was.ID })
-			m.Removed.ColumnsSince = cmp.Or(m.Removed.ColumnsSince, r.Epoch+1)
-		default:
+		r := &snap.Tail[i]
+		for _, c := range r.Change.Steps() {
+			switch c.Kind {
+			case table.AddColumn:
+				m.Added = append(m.Added, r.Version)
+			case table.RenameColumn, table.WidenColumn:
+				m.Former = append(m.Former, FormerColumn{r.Version, c.Was})
+			case table.DropColumn:
+				m.Former = slices.DeleteFunc(m.Former, func(f FormerColumn) bool { return f.ID == c.Was.ID })
+				m.Removed.ColumnsSince = cmp.Or(m.Removed.ColumnsSince, r.Epoch+1)
+			default:
+			}
 		}
 	}
 }

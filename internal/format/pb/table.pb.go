@@ -207,6 +207,7 @@ type Root struct {
 	Erased        bool                   `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
 	Retention     *Retention             `protobuf:"bytes,12,opt,name=retention,proto3" json:"retention,omitempty"`
 	Unerased      uint64                 `protobuf:"varint,13,opt,name=unerased,proto3" json:"unerased,omitempty"`
+	Annotations   *Annotations           `protobuf:"bytes,75,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +312,65 @@ func (x *Root) GetUnerased() uint64 {
 	return 0
 }
 
+func (x *Root) GetAnnotations() *Annotations {
+	if x != nil {
+		return x.Annotations
+	}
+	return nil
+}
+
+type Annotations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Properties    map[string]string      `protobuf:"bytes,1,rep,name=properties,proto3" json:"properties,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Comments      map[int32]string       `protobuf:"bytes,2,rep,name=comments,proto3" json:"comments,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Annotations) Reset() {
+	*x = Annotations{}
+	mi := &file_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Annotations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Annotations) ProtoMessage() {}
+
+func (x *Annotations) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Annotations.ProtoReflect.Descriptor instead.
+func (*Annotations) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Annotations) GetProperties() map[string]string {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
+func (x *Annotations) GetComments() map[int32]string {
+	if x != nil {
+		return x.Comments
+	}
+	return nil
+}
+
 type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Field         int32                  `protobuf:"varint,1,opt,name=field,proto3" json:"field,omitempty"`
@@ -321,7 +381,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +393,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +406,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{4}
+	return file_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Retention) GetField() int32 {
@@ -382,7 +442,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +454,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +467,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{5}
+	return file_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Removal) GetRows() []byte {
@@ -504,7 +564,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +576,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +589,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{6}
+	return file_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -640,6 +700,7 @@ type Change struct {
 	//	*Change_DropTable
 	//	*Change_UndropTable
 	//	*Change_EraseTable
+	//	*Change_EditTable
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	By            string        `protobuf:"bytes,45,opt,name=by,proto3" json:"by,omitempty"`
@@ -649,7 +710,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +722,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +735,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7}
+	return file_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -792,6 +853,15 @@ func (x *Change) GetEraseTable() *Change_Alteration {
 	return nil
 }
 
+func (x *Change) GetEditTable() *Change_Edit {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_EditTable); ok {
+			return x.EditTable
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -858,6 +928,10 @@ type Change_EraseTable struct {
 	EraseTable *Change_Alteration `protobuf:"bytes,9,opt,name=erase_table,json=eraseTable,proto3,oneof"`
 }
 
+type Change_EditTable struct {
+	EditTable *Change_Edit `protobuf:"bytes,75,opt,name=edit_table,json=editTable,proto3,oneof"`
+}
+
 func (*Change_AddColumn) isChange_Kind() {}
 
 func (*Change_Checkpoint_) isChange_Kind() {}
@@ -882,6 +956,8 @@ func (*Change_UndropTable) isChange_Kind() {}
 
 func (*Change_EraseTable) isChange_Kind() {}
 
+func (*Change_EditTable) isChange_Kind() {}
+
 type Record struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Version         uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -902,7 +978,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +990,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1003,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8}
+	return file_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1028,7 +1104,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1116,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1129,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7, 0}
+	return file_table_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -1098,6 +1174,74 @@ func (x *Change_Alteration) GetEpoch() uint64 {
 	return 0
 }
 
+type Change_Edit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         []*Change              `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	Annotations   *Annotations           `protobuf:"bytes,2,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	Former        *Annotations           `protobuf:"bytes,3,opt,name=former,proto3" json:"former,omitempty"`
+	Table         string                 `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"` // its name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_Edit) Reset() {
+	*x = Change_Edit{}
+	mi := &file_table_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_Edit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_Edit) ProtoMessage() {}
+
+func (x *Change_Edit) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
+func (*Change_Edit) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{8, 1}
+}
+
+func (x *Change_Edit) GetSteps() []*Change {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetAnnotations() *Annotations {
+	if x != nil {
+		return x.Annotations
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetFormer() *Annotations {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
 type Change_Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Base          string                 `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
@@ -1110,7 +1254,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1266,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1279,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7, 1}
+	return file_table_proto_rawDescGZIP(), []int{8, 2}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -1181,7 +1325,7 @@ const file_table_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x1a\n" +
-	"\brequired\x18\x04 \x01(\bR\brequired\"\xbe\x02\n" +
+	"\brequired\x18\x04 \x01(\bR\brequired\"\xf8\x02\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -1195,7 +1339,19 @@ const file_table_proto_rawDesc = "" +
 	"\adropped\x18\a \x01(\x04R\adropped\x12\x16\n" +
 	"\x06erased\x18\b \x01(\bR\x06erased\x122\n" +
 	"\tretention\x18\f \x01(\v2\x14.turntable.RetentionR\tretention\x12\x1a\n" +
-	"\bunerased\x18\r \x01(\x04R\bunerased\"5\n" +
+	"\bunerased\x18\r \x01(\x04R\bunerased\x128\n" +
+	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\"\x93\x02\n" +
+	"\vAnnotations\x12F\n" +
+	"\n" +
+	"properties\x18\x01 \x03(\v2&.turntable.Annotations.PropertiesEntryR\n" +
+	"properties\x12@\n" +
+	"\bcomments\x18\x02 \x03(\v2$.turntable.Annotations.CommentsEntryR\bcomments\x1a=\n" +
+	"\x0fPropertiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rCommentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"5\n" +
 	"\tRetention\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\x05R\x05field\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\"\x86\x02\n" +
@@ -1225,7 +1381,8 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xcd\b\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xb8\n" +
+	"\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1244,7 +1401,9 @@ const file_table_proto_rawDesc = "" +
 	"drop_table\x18\a \x01(\v2\x1c.turntable.Change.AlterationH\x00R\tdropTable\x12A\n" +
 	"\fundrop_table\x18\b \x01(\v2\x1c.turntable.Change.AlterationH\x00R\vundropTable\x12?\n" +
 	"\verase_table\x18\t \x01(\v2\x1c.turntable.Change.AlterationH\x00R\n" +
-	"eraseTable\x12\x1e\n" +
+	"eraseTable\x127\n" +
+	"\n" +
+	"edit_table\x18K \x01(\v2\x16.turntable.Change.EditH\x00R\teditTable\x12\x1e\n" +
 	"\n" +
 	"generation\x18\n" +
 	" \x01(\x04R\n" +
@@ -1257,7 +1416,12 @@ const file_table_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x19\n" +
 	"\bold_name\x18\x04 \x01(\tR\aoldName\x12\x17\n" +
 	"\afree_at\x18\x05 \x01(\x03R\x06freeAt\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x1ar\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x1a\xaf\x01\n" +
+	"\x04Edit\x12'\n" +
+	"\x05steps\x18\x01 \x03(\v2\x11.turntable.ChangeR\x05steps\x128\n" +
+	"\vannotations\x18\x02 \x01(\v2\x16.turntable.AnnotationsR\vannotations\x12.\n" +
+	"\x06former\x18\x03 \x01(\v2\x16.turntable.AnnotationsR\x06former\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\tR\x05table\x1ar\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\tR\x04base\x12\x1a\n" +
@@ -1293,47 +1457,58 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
 	(*Column)(nil),            // 2: turntable.Column
 	(*Root)(nil),              // 3: turntable.Root
-	(*Retention)(nil),         // 4: turntable.Retention
-	(*Removal)(nil),           // 5: turntable.Removal
-	(*Write)(nil),             // 6: turntable.Write
-	(*Change)(nil),            // 7: turntable.Change
-	(*Record)(nil),            // 8: turntable.Record
-	(*Change_Alteration)(nil), // 9: turntable.Change.Alteration
-	(*Change_Checkpoint)(nil), // 10: turntable.Change.Checkpoint
+	(*Annotations)(nil),       // 4: turntable.Annotations
+	(*Retention)(nil),         // 5: turntable.Retention
+	(*Removal)(nil),           // 6: turntable.Removal
+	(*Write)(nil),             // 7: turntable.Write
+	(*Change)(nil),            // 8: turntable.Change
+	(*Record)(nil),            // 9: turntable.Record
+	nil,                       // 10: turntable.Annotations.PropertiesEntry
+	nil,                       // 11: turntable.Annotations.CommentsEntry
+	(*Change_Alteration)(nil), // 12: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 13: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 14: turntable.Change.Checkpoint
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
 	2,  // 1: turntable.Root.columns:type_name -> turntable.Column
-	4,  // 2: turntable.Root.retention:type_name -> turntable.Retention
-	4,  // 3: turntable.Removal.rule:type_name -> turntable.Retention
-	2,  // 4: turntable.Change.add_column:type_name -> turntable.Column
-	10, // 5: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	5,  // 6: turntable.Change.delete:type_name -> turntable.Removal
-	5,  // 7: turntable.Change.expire:type_name -> turntable.Removal
-	4,  // 8: turntable.Change.set_retention:type_name -> turntable.Retention
-	9,  // 9: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	9,  // 10: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	9,  // 11: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	9,  // 12: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	9,  // 13: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	9,  // 14: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	9,  // 15: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	0,  // 16: turntable.Record.ticket:type_name -> turntable.Ticket
-	6,  // 17: turntable.Record.writes:type_name -> turntable.Write
-	7,  // 18: turntable.Record.change:type_name -> turntable.Change
-	2,  // 19: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 20: turntable.Change.Alteration.was:type_name -> turntable.Column
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 2: turntable.Root.retention:type_name -> turntable.Retention
+	4,  // 3: turntable.Root.annotations:type_name -> turntable.Annotations
+	10, // 4: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	11, // 5: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	5,  // 6: turntable.Removal.rule:type_name -> turntable.Retention
+	2,  // 7: turntable.Change.add_column:type_name -> turntable.Column
+	14, // 8: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	6,  // 9: turntable.Change.delete:type_name -> turntable.Removal
+	6,  // 10: turntable.Change.expire:type_name -> turntable.Removal
+	5,  // 11: turntable.Change.set_retention:type_name -> turntable.Retention
+	12, // 12: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	12, // 13: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	12, // 14: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	12, // 15: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	12, // 16: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	12, // 17: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	12, // 18: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	13, // 19: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	0,  // 20: turntable.Record.ticket:type_name -> turntable.Ticket
+	7,  // 21: turntable.Record.writes:type_name -> turntable.Write
+	8,  // 22: turntable.Record.change:type_name -> turntable.Change
+	2,  // 23: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 24: turntable.Change.Alteration.was:type_name -> turntable.Column
+	8,  // 25: turntable.Change.Edit.steps:type_name -> turntable.Change
+	4,  // 26: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	4,  // 27: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -1341,7 +1516,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[7].OneofWrappers = []any{
+	file_table_proto_msgTypes[8].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -1354,6 +1529,7 @@ func file_table_proto_init() {
 		(*Change_DropTable)(nil),
 		(*Change_UndropTable)(nil),
 		(*Change_EraseTable)(nil),
+		(*Change_EditTable)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1361,7 +1537,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

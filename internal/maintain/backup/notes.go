@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -102,6 +103,15 @@ func undone(c table.Change) string {
 		return fmt.Sprintf("the renaming of the column %s to %s is undone", c.Was.Name, c.Column.Name)
 	case table.WidenColumn:
 		return fmt.Sprintf("the widening of the column %s from %s to %s is undone", c.Was.Name, c.Was.Type, c.Column.Type)
+	case table.EditTable:
+		var parts []string
+		for _, step := range c.Steps() {
+			parts = append(parts, undone(step))
+		}
+		if !c.Edit.Annotations.Equal(c.Edit.Former) {
+			parts = append(parts, "a change to properties or comments is undone")
+		}
+		return strings.Join(parts, "; ")
 	case table.RenameTable:
 		return fmt.Sprintf("the renaming of the table %s to %s is undone", c.OldName, c.Name)
 	case table.UndropTable:

@@ -132,7 +132,9 @@ func (r *roller) eachManifest(ctx context.Context, objects map[string]bool, visi
 // firstRoot returns the root at version 0 of a table that has had no checkpoint.
 func firstRoot(saved *table.Snapshot) table.Root {
 	first := saved.Root.Before(saved.Tail)
-	return table.NewRoot(first.Name, first.Schema)
+	root := table.NewRoot(first.Name, first.Schema)
+	root.Annotations, root.Dropped = first.Annotations, first.Dropped
+	return root
 }
 
 // continuation returns the saved records that follow head. There are none if the backup is of

@@ -77,7 +77,9 @@ func (r *roller) settleRetention(t *table.Snapshot, lost []table.Change) *Rule {
 		return nil
 	}
 	on := r.keepRetention && !slices.ContainsFunc(lost, func(c table.Change) bool {
-		return c.Kind == table.SetRetention || c.Kind == table.DropColumn && c.Was.ID == rule.Field
+		return slices.ContainsFunc(c.Steps(), func(c table.Change) bool {
+			return c.Kind == table.SetRetention || c.Kind == table.DropColumn && c.Was.ID == rule.Field
+		})
 	})
 	if !on {
 		t.Root.Retention = table.Retention{}

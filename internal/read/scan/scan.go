@@ -180,13 +180,14 @@ func unavailable(err error) error {
 // It leaves out those that have been dropped since, because compaction discards their values.
 func (src *source) schemaAt(version uint64) table.Schema {
 	schema, lastField := src.Root.Schema, src.Root.LastField
-	for i := range slices.Backward(src.Tail) {
-		switch r := &src.Tail[i]; {
-		case r.Version <= version:
-		case r.Kind == table.AddColumn:
-			lastField--
-		case r.Kind == table.RenameColumn || r.Kind == table.WidenColumn:
-			schema = schema.With(r.Change.Was)
+	for i := len(src.Tail) - 1; i >= 0 && src.Tail[i].Version > version; i-- {
+		for _, c := range slices.Backward(src.Tail[i].Change.Steps()) {
+			switch c.Kind {
+			case table.AddColumn:
+				lastField--
+			case table.RenameColumn, table.WidenColumn:
+				schema = schema.With(c.Was)
+			}
 		}
 	}
 	for _, former := range slices.Backward(src.manifest.Former) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,88 +11,38 @@ import (
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
-const (
-	// generationHeader in an answer names the table as it is between two alterations. In a
-	// request it is a condition, by which a client that tries again is sure to mean the same table.
-	generationHeader = "Turntable-Generation"
-	// maxAlterAttempts bounds how often a change is made anew because another has overtaken it.
-	maxAlterAttempts = 32
-)
+// generationHeader in an answer names the table as it is between two alterations. In a
+// request it is a condition, by which a client that tries again is sure to mean the same table.
+const generationHeader = "Turntable-Generation"
 
-// alter commits the change that plan makes for the table that find returns, unless that is
-// the zero Change. It returns the table afterwards, without a tail.
-func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapshot, error),
-	plan func(*table.Snapshot) (table.Change, error),
-) (table.Snapshot, error) {
-	var first table.ID
-	for range maxAlterAttempts {
-		snap, err := find(r)
-		if err != nil {
-			return snap, err
-		}
-		if first = cmp.Or(first, snap.ID); snap.ID != first {
-			return snap, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, snap.Root.Name)
-		}
-		if err := scan.GenerationOf(&snap).Check(r.Header.Get(generationHeader)); err != nil {
-			return snap, err
-		}
-		change, err := plan(&snap)
-		if err != nil || change.Kind == 0 {
-			return snap, err
-		}
-		if change.Kind == table.AddColumn || change.Kind == table.RenameColumn {
-			if err := table.CheckColumnName(change.Column.Name); err != nil {
-				return snap, err
-			}
-		}
-		if change.Generation = snap.Root.Generation; change.Kind.Alters() {
-			change.OldName = snap.Root.Name
-		}
-		// The holder checks again; this spares it the requests that are plainly wrong, and says why.
-		root, err := snap.Root.Apply(change)
-		if errors.Is(err, table.ErrExists) {
-			return snap, errColumnExists
-		} else if err != nil {
-			return snap, err
-		}
-		// New columns take room in the catalog, and so does a new name, whose namespace stays for good.
-		if !change.Kind.KeepsColumns() || root.Name != snap.Root.Name {
-			if err := h.Catalog.CheckRoom(r.Context()); err != nil {
-				return snap, err
-			}
-		}
-		if change.By, err = h.tokenName(r); err != nil {
-			return snap, err
-		}
-		var oldest table.Epoch
-		if change.Kind == table.DropTable {
-			oldest = change.Epoch // so that it lands in about the epoch that it records, or not at all
-		}
-		version, err := h.Writes.Change(r.Context(), snap.ID, change, oldest)
-		if errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrExists) {
-			continue
-		} else if err != nil {
-			return snap, afterSubmitting(err)
-		}
-		// The change has landed, so nothing from here on may fail the request.
-		h.Notes.Changed(r.Context(), &snap, change, version)
-		if change.Kind != table.DropTable {
-			if now, err := readTable(r.Context(), h.Catalog, root.Name, noTail); err == nil && now.ID == snap.ID {
-				return now, nil
-			}
-		}
-		snap.Root, snap.Head.Version = root, version
-		return snap, nil
+// alter commits the change that plan makes for the table that find returns. It returns the table afterwards, without a tail.
+func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapshot, error), plan alter.Plan) (table.Snapshot, error) {
+	by, err := h.tokenName(r)
+	if err != nil {
+		return table.Snapshot{}, err
 	}
-	return table.Snapshot{}, table.ErrStale
+	var found uint64
+	snap, err := h.alterer.Alter(r.Context(), by, func() (table.Snapshot, error) { return find(r) }, func(s *table.Snapshot) (table.Change, error) {
+		if err := scan.GenerationOf(s).Check(r.Header.Get(generationHeader)); err != nil {
+			return table.Change{}, err
+		}
+		found = s.Head.Version
+		return plan(s)
+	})
+	if err == nil && snap.Head.Version != found && snap.Root.Dropped == 0 {
+		// The change has landed, so this must not fail the request.
+		if now, err := readTable(r.Context(), h.Catalog, snap.Root.Name, noTail); err == nil && now.ID == snap.ID {
+			return now, nil
+		}
+	}
+	return snap, err
 }
 
 // alterAndDescribe is alter for a request that is answered with the table.
-func (h *handler) alterAndDescribe(w http.ResponseWriter, r *http.Request, find func(*http.Request) (table.Snapshot, error),
-	plan func(*table.Snapshot) (table.Change, error),
-) error {
+func (h *handler) alterAndDescribe(w http.ResponseWriter, r *http.Request, find func(*http.Request) (table.Snapshot, error), plan alter.Plan) error {
 	snap, err := h.alter(r, find, plan)
 	if err == nil {
 		sendDescription(w, http.StatusOK, snap)
@@ -129,20 +78,9 @@ func (h *handler) lastDropped(r *http.Request) (table.Snapshot, error) {
 	}), nil
 }
 
-// claim returns a change that gives a table a name. Tokens name tables, so the right is needed
-// on that name too: otherwise a token could put rows where it may not write.
-func (h *handler) claim(r *http.Request, kind table.Kind, name string) (change table.Change, err error) {
-	if err := table.CheckName(name); err != nil {
-		return change, err
-	}
-	change.Kind, change.Name = kind, table.CanonicalName(name)
-	if err := h.Auth.Authorize(bearer(r), auth.Admin, change.Name); err != nil {
-		return change, err
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
-	defer cancel()
-	change.FreeAt, err = h.Catalog.FreeAt(ctx, change.Name)
-	return change, err
+// name returns the plan that gives a table a name.
+func (h *handler) name(r *http.Request, name string) alter.Plan {
+	return h.alterer.Name(r.Context(), name, func(name string) error { return h.Auth.Authorize(bearer(r), auth.Admin, name) })
 }
 
 // patchTable takes one change at a time, so that a request lands whole or not at all.
@@ -161,10 +99,8 @@ func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
 			return table.Change{}, table.Invalidf("the body must be JSON such as %s", example)
 		case request.Retention != nil:
 			return planRetention(request.Retention, &s.Root)
-		case table.CanonicalName(*request.Name) == s.Root.Name:
-			return table.Change{}, nil
 		}
-		return h.claim(r, table.RenameTable, *request.Name)
+		return h.name(r, *request.Name)(s)
 	})
 }
 
@@ -173,9 +109,7 @@ func (h *handler) dropTable(w http.ResponseWriter, r *http.Request) error {
 	if r.URL.RawQuery != "" {
 		return table.Invalidf("this drops the whole table, and takes no parameters")
 	}
-	_, err := h.alter(r, h.byName, func(s *table.Snapshot) (table.Change, error) {
-		return table.Change{Kind: table.DropTable, Alteration: table.Alteration{Epoch: s.Epoch}}, nil
-	})
+	_, err := h.alter(r, h.byName, alter.Drop)
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 	}
@@ -192,15 +126,13 @@ func (h *handler) undropTable(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return h.alterAndDescribe(w, r, h.lastDropped, func(s *table.Snapshot) (table.Change, error) {
-		change, err := h.claim(r, table.UndropTable, cmp.Or(request.Name, s.Root.Name))
-		change.Epoch = s.Root.Dropped
-		return change, err
+		return h.name(r, cmp.Or(request.Name, s.Root.Name))(s)
 	})
 }
 
 // columnChange plans a change of the column in the request's path. If it has to plan again, that
 // must still be the same column.
-func columnChange(r *http.Request, plan func(was table.Column) table.Change) func(*table.Snapshot) (table.Change, error) {
+func columnChange(r *http.Request, plan func(was table.Column) table.Change) alter.Plan {
 	var first table.FieldID
 	return func(s *table.Snapshot) (table.Change, error) {
 		i := s.Root.Schema.Index(r.PathValue("column"))

@@ -27,6 +27,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
+	"github.com/turntable-db/turntable/internal/write/alter"
 	"github.com/turntable-db/turntable/internal/write/remove"
 )
 
@@ -36,7 +37,7 @@ type Writes interface {
 	Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	Recall(write.Write) (version uint64, err error)
-	Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error)
+	alter.Writes
 }
 
 // Account is what requests need of *admission.Account.
@@ -55,8 +56,7 @@ type Catalog interface {
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
 	Tables(ctx context.Context) ([]table.Snapshot, error)
 	DroppedTables(ctx context.Context) ([]table.Snapshot, error)
-	FreeAt(ctx context.Context, name string) (revision int64, err error)
-	CheckRoom(ctx context.Context) error
+	alter.Catalog
 	follow.Catalog
 }
 
@@ -68,12 +68,6 @@ type Scanner interface {
 // Remover deletes rows.
 type Remover interface {
 	Delete(ctx context.Context, q remove.Request) (remove.Result, error)
-}
-
-// Notes tells a later restore of what has landed. See backup.Notes.
-type Notes interface {
-	Created(ctx context.Context, name string)
-	Changed(ctx context.Context, t *table.Snapshot, c table.Change, version uint64)
 }
 
 // Archive reads a table's history, wherever each part of it is kept.
@@ -97,7 +91,7 @@ type Config struct {
 	Scanner Scanner
 	Archive Archive
 	Remover Remover
-	Notes   Notes
+	Notes   alter.Notes
 	Auth    auth.Authorizer
 	Tokens  Tokens
 	// View asks the catalog, since this node's own view may be that of the cut-off.
@@ -131,6 +125,7 @@ const (
 
 type handler struct {
 	Config
+	alterer               alter.Alterer
 	reads, deletes, pages *limit.Limit
 	followers             *follow.Hub
 	gaveWay               prometheus.Counter
@@ -146,6 +141,7 @@ func newHandler(c Config) *handler {
 	c.Watchlist = cmp.Or(c.Watchlist, &door.Watchlist{Auth: c.Auth})
 	h := &handler{
 		Config:   c,
+		alterer:  alter.Alterer{Writes: c.Writes, Catalog: c.Catalog, Notes: c.Notes},
 		reads:    admission.Places("reads", maxReads),
 		deletes:  admission.Places("deletes", maxDeletes),
 		pages:    admission.Places("requests for metrics or pages", 1),

@@ -12,22 +12,43 @@ import (
 
 // versionLine is one line of a history.
 type versionLine struct {
-	Version uint64        `json:"version"`
-	Parent  uint64        `json:"parent"`
-	Kind    string        `json:"kind"`
-	Time    string        `json:"time"`
-	Ticket  string        `json:"ticket"`
-	Node    string        `json:"node"`
-	By      string        `json:"by,omitempty"`
-	Writes  []writeEntry  `json:"writes"`
-	Column  *table.Column `json:"column,omitempty"`
-	Was     *table.Column `json:"was,omitempty"`
-	Name    string        `json:"name,omitempty"`
-	OldName string        `json:"old_name,omitempty"`
-	Removed *int64        `json:"removed,omitempty"` // by a delete or an expiry
-	Key     string        `json:"key,omitempty"`     // of a delete
+	Version uint64       `json:"version"`
+	Parent  uint64       `json:"parent"`
+	Kind    string       `json:"kind"`
+	Time    string       `json:"time"`
+	Ticket  string       `json:"ticket"`
+	Node    string       `json:"node"`
+	By      string       `json:"by,omitempty"`
+	Writes  []writeEntry `json:"writes"`
+	columnLine
+	Steps   []stepLine `json:"steps,omitempty"` // of an edit
+	Name    string     `json:"name,omitempty"`
+	OldName string     `json:"old_name,omitempty"`
+	Removed *int64     `json:"removed,omitempty"` // by a delete or an expiry
+	Key     string     `json:"key,omitempty"`     // of a delete
 
 	RemovedRejects int64 `json:"removed_rejects,omitempty"`
+}
+
+// columnLine is what a version did to one column.
+type columnLine struct {
+	Column *table.Column `json:"column,omitempty"`
+	Was    *table.Column `json:"was,omitempty"`
+}
+
+type stepLine struct {
+	Kind string `json:"kind"`
+	columnLine
+}
+
+func columnLineOf(c *table.Change) (line columnLine) {
+	if c.Column.Name != "" {
+		line.Column = &c.Column
+	}
+	if c.Was.Name != "" {
+		line.Was = &c.Was
+	}
+	return line
 }
 
 type writeEntry struct {
@@ -54,16 +75,16 @@ func lineOf(record table.Record) versionLine {
 		for _, write := range record.Writes {
 			line.Writes = append(line.Writes, writeEntry{Key: write.Name.String(), Rows: write.Rows, Rejected: write.Rejects})
 		}
-	case table.AddColumn:
-		line.Column = &record.Change.Column
+	case table.AddColumn, table.RenameColumn, table.WidenColumn, table.DropColumn:
+		line.columnLine = columnLineOf(&record.Change)
+	case table.EditTable:
+		for _, step := range record.Change.Steps() {
+			line.Steps = append(line.Steps, stepLine{step.Kind.String(), columnLineOf(&step)})
+		}
 	case table.Delete:
 		line.Removed, line.Key = new(record.Removed()), record.Writes[0].Name.String()
 	case table.Expire:
 		line.Removed = new(record.Removed())
-	case table.RenameColumn, table.WidenColumn:
-		line.Column, line.Was = &record.Change.Column, &record.Change.Was
-	case table.DropColumn:
-		line.Was = &record.Change.Was
 	case table.RenameTable, table.UndropTable:
 		line.Name, line.OldName = record.Change.Name, record.Change.OldName
 	case table.Checkpoint, table.DropTable, table.EraseTable, table.SetRetention:

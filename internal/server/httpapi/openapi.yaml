@@ -667,7 +667,7 @@ components:
         version: *count
         parent: *count
         kind: {type: string, enum: [append, add_column, checkpoint,
-          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention]}
+          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, edit_table]}
         time: {type: string, format: date-time}
         ticket: {type: string, pattern: '^\d+\.\d+$', description: COUNTER.INCARNATION of the turn that made the version.}
         node: {type: string, description: The node that held that turn.}
@@ -683,6 +683,16 @@ components:
         removed_rejects: *count
         column: {$ref: "#/components/schemas/Column"}
         was: {$ref: "#/components/schemas/Column"}
+        steps:
+          type: array
+          description: What an edit_table did to the columns, in order.
+          items:
+            type: object
+            required: [kind]
+            properties:
+              kind: {type: string, enum: [add_column, rename_column, widen_column, drop_column]}
+              column: {$ref: "#/components/schemas/Column"}
+              was: {$ref: "#/components/schemas/Column"}
         name: {type: string}
         old_name: {type: string}
         by: {type: string, description: "The name of the token that asked for it, unless it is an append."}

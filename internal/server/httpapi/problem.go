@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -13,17 +12,17 @@ import (
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
 // Errors that arise in HTTP itself.
 var (
-	errNoRoute      = errors.New("no such path")
-	errMethod       = errors.New("this path does not take that method")
-	errIncomplete   = errors.New("the body was cut off, or came too slowly")
-	errTooLarge     = errors.New("the body is too large")
-	errMediaType    = errors.New("the body is in a form that is not supported")
-	errColumnExists = errors.New("the table has this column already, in another shape")
-	errNoColumn     = errors.New("the table has no such column")
+	errNoRoute    = errors.New("no such path")
+	errMethod     = errors.New("this path does not take that method")
+	errIncomplete = errors.New("the body was cut off, or came too slowly")
+	errTooLarge   = errors.New("the body is too large")
+	errMediaType  = errors.New("the body is in a form that is not supported")
+	errNoColumn   = errors.New("the table has no such column")
 )
 
 // problemKind is how one error shows on the wire.
@@ -54,7 +53,7 @@ var problemKinds = []problemKind{
 	{table.ErrExists, http.StatusConflict, "table_exists", "GET the table to see its columns"},
 	{errNoColumn, http.StatusBadRequest, "column_not_found", "GET the table to see its columns"},
 	{scan.ErrAltered, http.StatusConflict, "table_altered", "GET the table to see what it is now"},
-	{errColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
+	{alter.ErrColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
 	{interchange.ErrTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", "send the rows as several writes"},
 	{errTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", ""},
 	{errMediaType, http.StatusUnsupportedMediaType, "unsupported_media_type", ""},
@@ -68,15 +67,6 @@ func kindOf(err error) (problemKind, bool) {
 		}
 	}
 	return problemKind{}, false
-}
-
-// afterSubmitting sorts an error from a call that may have started a swap: one that does
-// not promise "this attempt will never land" leaves the outcome unknown.
-func afterSubmitting(err error) error {
-	if _, known := kindOf(err); known {
-		return err
-	}
-	return fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 }
 
 // problem is an RFC 9457 body.

@@ -110,7 +110,7 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 			return nil
 		}
 		if acceptedFor = prepared.Table; parses == 0 || !errors.Is(err, table.ErrStale) {
-			return afterSubmitting(err)
+			return table.AfterSubmitting(err)
 		}
 	}
 }

@@ -130,6 +130,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 		d.writes.entries = append(d.writes.entries, w)
 	case len(d.change.entries) == 0:
 		d.change.change, d.change.entries, d.operations = w.Change, []*waiting{w}, d.operations+2
+		d.bytes += w.Change.Edit.Size() + j.root.Annotations.Size()
 		for i := range j.root.Schema {
 			d.bytes += bytesPerItem + len(j.root.Schema[i].Name)
 		}

@@ -1,0 +1,137 @@
+// Package alter changes a table's columns, name or settings for a user, whichever door the request came through.
+package alter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// maxAttempts bounds how often a change is made anew because another has overtaken it.
+	maxAttempts = 32
+	// catalogWait leaves time to answer within the 5 s that a cut-off node has.
+	catalogWait = 4 * time.Second
+)
+
+// ErrColumnExists means that a column would get a name that another has.
+var ErrColumnExists = errors.New("the table has this column already, in another shape")
+
+// Writes is what this package needs of *write.Service.
+type Writes interface {
+	Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error)
+}
+
+// Catalog is what it needs of *catalog.Client.
+type Catalog interface {
+	FreeAt(ctx context.Context, name string) (revision int64, err error)
+	CheckRoom(ctx context.Context) error
+}
+
+// Notes tells a later restore of what has landed. See backup.Notes.
+type Notes interface {
+	Created(ctx context.Context, name string)
+	Changed(ctx context.Context, t *table.Snapshot, c table.Change, version uint64)
+}
+
+// Alterer commits changes.
+type Alterer struct {
+	Writes  Writes
+	Catalog Catalog
+	Notes   Notes
+}
+
+// Plan returns the change to make to a table, or the zero Change if there is nothing to do.
+// It is asked again whenever another alteration has landed first.
+type Plan func(*table.Snapshot) (table.Change, error)
+
+// Alter commits the change that plan makes for the table that find returns, in the name of the token by.
+// It returns that table with the root and the version that the change gave it.
+func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapshot, error), plan Plan) (table.Snapshot, error) {
+	var first table.ID
+	for range maxAttempts {
+		snap, err := find()
+		if err != nil {
+			return snap, err
+		}
+		if first = cmp.Or(first, snap.ID); snap.ID != first {
+			return snap, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, snap.Root.Name)
+		}
+		change, err := plan(&snap)
+		if err != nil || change.Kind == 0 {
+			return snap, err
+		}
+		change.By, change.Generation = by, snap.Root.Generation
+		if change.Kind.Alters() {
+			change.OldName = snap.Root.Name
+		}
+		root, err := a.try(ctx, &snap.Root, change)
+		if err != nil {
+			return snap, err
+		}
+		var oldest table.Epoch
+		if change.Kind == table.DropTable {
+			oldest = change.Epoch // so that it lands in about the epoch that it records, or not at all
+		}
+		version, err := a.Writes.Change(ctx, snap.ID, change, oldest)
+		if errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrExists) {
+			continue
+		} else if err != nil {
+			return snap, table.AfterSubmitting(err)
+		}
+		a.Notes.Changed(ctx, &snap, change, version)
+		snap.Root, snap.Head.Version = root, version
+		return snap, nil
+	}
+	return table.Snapshot{}, table.ErrStale
+}
+
+// try returns the root after a change. The holder checks again; this spares it the requests that are plainly wrong, and says why.
+func (a Alterer) try(ctx context.Context, before *table.Root, change table.Change) (table.Root, error) {
+	for _, step := range change.Steps() {
+		if slices.Contains([]table.Kind{table.AddColumn, table.RenameColumn}, step.Kind) {
+			if err := table.CheckColumnName(step.Column.Name); err != nil {
+				return table.Root{}, err
+			}
+		}
+	}
+	root, err := before.Apply(change)
+	if errors.Is(err, table.ErrExists) {
+		return root, ErrColumnExists
+	}
+	// New columns take room in the catalog, and so does a new name, whose namespace stays.
+	if err == nil && (!change.Kind.KeepsColumns() || root.Name != before.Name) {
+		err = a.Catalog.CheckRoom(ctx)
+	}
+	return root, err
+}
+
+// Drop is the Plan that drops a table.
+func Drop(s *table.Snapshot) (table.Change, error) {
+	return table.Change{Kind: table.DropTable, Alteration: table.Alteration{Epoch: s.Epoch}}, nil
+}
+
+// Name returns the Plan that renames a table, or brings a dropped one back under that name. Tokens name
+// tables, so mayAdminister must allow the new name too: otherwise a token could put rows where it may not write.
+func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name string) error) Plan {
+	return func(s *table.Snapshot) (change table.Change, err error) {
+		change.Kind, change.Name, change.Epoch = table.RenameTable, table.CanonicalName(name), s.Root.Dropped
+		if s.Root.Dropped != 0 {
+			change.Kind = table.UndropTable
+		} else if change.Name == s.Root.Name {
+			return table.Change{}, nil
+		}
+		if err := cmp.Or(table.CheckName(name), mayAdminister(change.Name)); err != nil {
+			return change, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, catalogWait)
+		defer cancel()
+		change.FreeAt, err = a.Catalog.FreeAt(ctx, change.Name)
+		return change, err
+	}
+}
