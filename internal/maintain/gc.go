@@ -278,6 +278,18 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]string], 
 	}
 	reached := objectSet(manifest)
 	reached[key] = true
+	if slices.ContainsFunc(t.keys, table.IsPartKey) {
+		// Only a tail refers to parts. These were closed at the mark, so one that it lacks now it lacks for good.
+		snap, err := c.Catalog.ReadID(ctx, t.id, 0)
+		if errors.Is(err, table.ErrNotFound) || c.note("delete", t.id, err) {
+			return nil
+		}
+		for _, r := range snap.Tail {
+			for _, w := range r.Writes {
+				reached[w.File.Object] = true
+			}
+		}
+	}
 	return slices.DeleteFunc(t.keys, func(key string) bool { return reached[key] })
 }
 

@@ -149,7 +149,7 @@ func (w *Write) FillProto(p *pb.Write, objects *[]string) {
 
 // WriteFromProto is the inverse of Write.FillProto.
 func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
-	if p == nil || p.NameKind > uint32(ByStream) || int(p.Object) > len(objects) || min(p.Rows, p.Rejects, p.Offset, p.Length, p.DataSize) < 0 {
+	if p == nil || p.NameKind > uint32(ByPart) || int(p.Object) > len(objects) || min(p.Rows, p.Rejects, p.Offset, p.Length, p.DataSize) < 0 {
 		return Write{}, ErrMalformed
 	}
 	w := Write{
@@ -185,6 +185,8 @@ func (c *Change) kindProto() *pb.Change {
 		return &pb.Change{Kind: &pb.Change_Delete{Delete: c.Removal.proto()}, Generation: c.Generation}
 	case Expire:
 		return &pb.Change{Kind: &pb.Change_Expire{Expire: c.Removal.proto()}, Generation: c.Generation}
+	case Update:
+		return &pb.Change{Kind: &pb.Change_Update{Update: c.Removal.proto()}, Generation: c.Generation}
 	case SetRetention:
 		return &pb.Change{Kind: &pb.Change_SetRetention{SetRetention: cmp.Or(c.Retention.proto(), &pb.Retention{})}, Generation: c.Generation}
 	case Append:
@@ -234,6 +236,9 @@ func kindFromProto(p *pb.Change) (Change, error) {
 	case *pb.Change_Expire:
 		removal, err := removalFromProto(kind.Expire)
 		return Change{Kind: Expire, Removal: removal, Generation: p.Generation}, err
+	case *pb.Change_Update:
+		removal, err := removalFromProto(kind.Update)
+		return Change{Kind: Update, Removal: removal, Generation: p.Generation}, err
 	case *pb.Change_SetRetention:
 		return Change{Kind: SetRetention, Retention: retentionFromProto(kind.SetRetention), Generation: p.Generation}, nil
 	}

@@ -73,6 +73,15 @@ func NewObjectKey(id ID, folder string, e Epoch, extension string) string {
 	return fmt.Sprintf("%s%s/%08x-%s.%s", Prefix(id), folder, uint64(e), strings.ToLower(rand.Text()[:20]), extension)
 }
 
+// partFolder holds the rows of outside engines' commits until a checkpoint, as packs do those of other writes.
+const partFolder = "parts"
+
+// NewPartKey names the object of one part of a write. See Name.Part.
+func NewPartKey(id ID, e Epoch) string { return NewObjectKey(id, partFolder, e, "rows") }
+
+// IsPartKey reports whether a key is from NewPartKey.
+func IsPartKey(key string) bool { return path.Base(path.Dir(key)) == partFolder }
+
 // markerFolder holds one small object for each recent delete. See Removal.
 const markerFolder = "deletes"
 

@@ -70,13 +70,11 @@ func (r Record) Of(c Content) Record {
 	}
 	head, writes := r.Head().Of(c), r.Writes
 	r.FirstRow, r.TableRows, r.Rejects = head.NextRow-RowID(r.rejected()), head.Rows, RejectCounts{}
-	if r.Kind == Append {
-		r.Writes = nil
-		for _, w := range writes {
-			if w.Rejects > 0 {
-				w.Rows, w.Rejects = w.Rejects, 0
-				r.Writes = append(r.Writes, w)
-			}
+	r.Writes = nil
+	for _, w := range writes {
+		if w.Rejects > 0 || w.Rows == 0 { // One without rows may hold the ids of a removal.
+			w.Rows, w.Rejects = w.Rejects, 0
+			r.Writes = append(r.Writes, w)
 		}
 	}
 	if d := r.Change.Removal; d != nil {

@@ -9,13 +9,13 @@ import (
 
 const (
 	// MaxInlineRows is the most bytes of row ids that a record holds. Every read fetches the
-	// tail's records, so more than that go into a pack, as the File of the version's one write.
+	// tail's records, so more than that go into a pack, as the File of the version's first write.
 	MaxInlineRows = 8 << 10
 	// MaxRemovalBytes bounds the row ids of one version. They must fit in a message to the holder.
 	MaxRemovalBytes = 2 << 20
 )
 
-// Removal is what a Delete or an Expire takes out of a table. It names rows by their ids, so it
+// Removal is what a Delete, an Expire or an Update takes out of a table. It names rows by their ids, so it
 // cannot conflict with an append or a compaction, and says nothing about their values.
 //
 // No row is in two landed removals of a table. The holder sees to that, and so the counts are exact.

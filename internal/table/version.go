@@ -54,7 +54,7 @@ func (e Epoch) Covers(pack Epoch) bool { return pack <= e+1 }
 // Kind is what a version did.
 type Kind uint8
 
-// The kinds of version. Only an Append adds rows.
+// The kinds of version. Only an Append and an Update add rows.
 const (
 	Append Kind = iota + 1
 	AddColumn
@@ -70,6 +70,8 @@ const (
 	Delete
 	Expire
 	SetRetention
+	// Update removes rows and adds others. It lands only if all that it removes are still there.
+	Update
 )
 
 func (k Kind) String() string {
@@ -88,6 +90,8 @@ func (k Kind) String() string {
 		return "expire"
 	case SetRetention:
 		return "set_retention"
+	case Update:
+		return "update"
 	}
 	return "unknown"
 }
@@ -108,8 +112,9 @@ type Record struct {
 	FirstRow  RowID
 	TableRows int64
 	Rejects   RejectCounts // after it
-	// Writes are in the order that their rows are read. A version that is no Append has
-	// exactly one, without rows, so that it too lands exactly once. See Removal for its file.
+	// Writes are in the order that their rows are read. A version that is no Append starts with
+	// one without rows, so that it too lands exactly once. See Removal for its file. Only an
+	// Update has more, which are that one's parts.
 	Writes []Write
 	Change Change // unless Kind is Append
 }
@@ -130,7 +135,7 @@ type Change struct {
 	Through        uint64
 	Unerased       Epoch // becomes the root's
 
-	Removal   *Removal  // Delete, Expire
+	Removal   *Removal  // Delete, Expire, Update
 	Retention Retention // SetRetention
 }
 
@@ -229,7 +234,7 @@ func (r Root) Apply(c Change) (Root, error) {
 		if r.Retention.IsZero() || c.Removal.Rule != r.Retention {
 			return r, ErrSuperseded // the rule has changed, and may now keep these rows
 		}
-	case Append, Delete:
+	case Append, Delete, Update:
 	}
 	return r, nil
 }

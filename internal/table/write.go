@@ -21,6 +21,8 @@ const (
 	ByNode
 	// ByStream is a stream and a place in it, remembered for ever. See stream.go.
 	ByStream
+	// ByPart follows from the name of the write that it is a part of. See Name.Part.
+	ByPart
 )
 
 // Expires reports whether the dedup index may forget such a name after NameEpochs.
@@ -30,7 +32,7 @@ func (k NameKind) Expires() bool { return k != ByProducer && k != ByStream }
 type Name struct {
 	Kind     NameKind
 	Key      string // the key, the producer or the stream
-	Sequence uint64 // ByProducer and ByStream only
+	Sequence uint64 // ByProducer, ByStream and ByPart only
 }
 
 // String returns the key that the history shows.
@@ -44,6 +46,13 @@ func (n Name) String() string {
 		return strings.Replace(n.Key, producerKeySeparator, ":", 1)
 	}
 }
+
+// Part returns the name of the i-th part of n's write.
+//
+// An outside engine's commit may have more rows than fit in memory, so it brings them in parts. In the
+// record, a write with the commit's name and no rows is followed by an ordinary write for each part.
+// So whatever reads, archives or indexes writes needs to know nothing of parts.
+func (n Name) Part(i int) Name { return Name{Kind: ByPart, Key: n.String(), Sequence: uint64(i)} }
 
 // producerKeySeparator is not printable, so no client can put it into a key or a producer.
 const producerKeySeparator = "\x1f"
@@ -72,6 +81,8 @@ type Copy struct {
 	Table   ID
 	Attempt Attempt
 	Rows    []byte // the bytes of its File, which nothing may change
+	// PartBytes is the size of its parts, of which there is no copy.
+	PartBytes int64
 }
 
 // Write is one client request as a version records it.
@@ -84,6 +95,15 @@ type Write struct {
 	File    File
 	// DataSize is the total length of its strings, or zero if that is too small to matter to Weight.
 	DataSize int64
+}
+
+// PartsSize is the most bytes that parts take in a record or a message.
+func PartsSize(parts []Write) (n int) {
+	const numbers = 80
+	for i := range parts {
+		n += numbers + len(parts[i].Name.Key) + len(parts[i].File.Object)
+	}
+	return n
 }
 
 // Landing is what must be remembered of a write to answer a repeat of it.

@@ -247,16 +247,16 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 // It may yet land as it was.
 var ErrOutdated = errors.New("the holder cannot tell which of the rows are still in the table")
 
-// removalDigest is the same for all removals, since a digest of a predicate could be guessed.
-var removalDigest = table.Digest([]byte("a removal"))
-
-// Remove commits a delete or an expiry, whose removal has its Rows and Seen.
-func (s *Service) Remove(id table.ID, name table.Name, c table.Change) (table.Receipt, error) {
-	removal, ids := *c.Removal, c.Removal.Rows.Bytes()
-	removal.Count, removal.Large, c.Removal = removal.Rows.Len(), len(ids) > table.MaxInlineRows, &removal
-	a := &machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: s.Epoch(), Write: table.Write{Name: name, Digest: removalDigest}}}
-	if removal.Large {
-		a.Rows, a.Write.File = ids, fileOf(ids)
+// Commit lands an entry whose parts, if it has any, are durable. A removal must have its Rows and Seen.
+func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
+	a := &machine.Attempt{Entry: e}
+	a.Epoch = s.Epoch()
+	if e.Change.Removal != nil {
+		removal, ids := *e.Change.Removal, e.Change.Removal.Rows.Bytes()
+		removal.Count, removal.Large, a.Change.Removal = removal.Rows.Len(), len(ids) > table.MaxInlineRows, &removal
+		if removal.Large {
+			a.Rows, a.Write.File = ids, fileOf(ids)
+		}
 	}
 	return s.submit(a)
 }

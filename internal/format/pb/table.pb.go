@@ -633,6 +633,7 @@ type Change struct {
 	//	*Change_Delete
 	//	*Change_Expire
 	//	*Change_SetRetention
+	//	*Change_Update
 	//	*Change_RenameColumn
 	//	*Change_WidenColumn
 	//	*Change_DropColumn
@@ -724,6 +725,15 @@ func (x *Change) GetSetRetention() *Retention {
 	if x != nil {
 		if x, ok := x.Kind.(*Change_SetRetention); ok {
 			return x.SetRetention
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetUpdate() *Removal {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Update); ok {
+			return x.Update
 		}
 	}
 	return nil
@@ -830,6 +840,10 @@ type Change_SetRetention struct {
 	SetRetention *Retention `protobuf:"bytes,14,opt,name=set_retention,json=setRetention,proto3,oneof"`
 }
 
+type Change_Update struct {
+	Update *Removal `protobuf:"bytes,65,opt,name=update,proto3,oneof"`
+}
+
 type Change_RenameColumn struct {
 	RenameColumn *Change_Alteration `protobuf:"bytes,3,opt,name=rename_column,json=renameColumn,proto3,oneof"`
 }
@@ -867,6 +881,8 @@ func (*Change_Delete) isChange_Kind() {}
 func (*Change_Expire) isChange_Kind() {}
 
 func (*Change_SetRetention) isChange_Kind() {}
+
+func (*Change_Update) isChange_Kind() {}
 
 func (*Change_RenameColumn) isChange_Kind() {}
 
@@ -1225,7 +1241,7 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xcd\b\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xfb\b\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1234,7 +1250,8 @@ const file_table_proto_rawDesc = "" +
 	"checkpoint\x12,\n" +
 	"\x06delete\x18\f \x01(\v2\x12.turntable.RemovalH\x00R\x06delete\x12,\n" +
 	"\x06expire\x18\r \x01(\v2\x12.turntable.RemovalH\x00R\x06expire\x12;\n" +
-	"\rset_retention\x18\x0e \x01(\v2\x14.turntable.RetentionH\x00R\fsetRetention\x12C\n" +
+	"\rset_retention\x18\x0e \x01(\v2\x14.turntable.RetentionH\x00R\fsetRetention\x12,\n" +
+	"\x06update\x18A \x01(\v2\x12.turntable.RemovalH\x00R\x06update\x12C\n" +
 	"\rrename_column\x18\x03 \x01(\v2\x1c.turntable.Change.AlterationH\x00R\frenameColumn\x12A\n" +
 	"\fwiden_column\x18\x04 \x01(\v2\x1c.turntable.Change.AlterationH\x00R\vwidenColumn\x12?\n" +
 	"\vdrop_column\x18\x05 \x01(\v2\x1c.turntable.Change.AlterationH\x00R\n" +
@@ -1317,23 +1334,24 @@ var file_table_proto_depIdxs = []int32{
 	5,  // 6: turntable.Change.delete:type_name -> turntable.Removal
 	5,  // 7: turntable.Change.expire:type_name -> turntable.Removal
 	4,  // 8: turntable.Change.set_retention:type_name -> turntable.Retention
-	9,  // 9: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	9,  // 10: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	9,  // 11: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	9,  // 12: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	9,  // 13: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	9,  // 14: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	9,  // 15: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	0,  // 16: turntable.Record.ticket:type_name -> turntable.Ticket
-	6,  // 17: turntable.Record.writes:type_name -> turntable.Write
-	7,  // 18: turntable.Record.change:type_name -> turntable.Change
-	2,  // 19: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 20: turntable.Change.Alteration.was:type_name -> turntable.Column
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 9: turntable.Change.update:type_name -> turntable.Removal
+	9,  // 10: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	9,  // 11: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	9,  // 12: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	9,  // 13: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	9,  // 14: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	9,  // 15: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	9,  // 16: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	0,  // 17: turntable.Record.ticket:type_name -> turntable.Ticket
+	6,  // 18: turntable.Record.writes:type_name -> turntable.Write
+	7,  // 19: turntable.Record.change:type_name -> turntable.Change
+	2,  // 20: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 21: turntable.Change.Alteration.was:type_name -> turntable.Column
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -1347,6 +1365,7 @@ func file_table_proto_init() {
 		(*Change_Delete)(nil),
 		(*Change_Expire)(nil),
 		(*Change_SetRetention)(nil),
+		(*Change_Update)(nil),
 		(*Change_RenameColumn)(nil),
 		(*Change_WidenColumn)(nil),
 		(*Change_DropColumn)(nil),

@@ -544,6 +544,7 @@ type CommitMessage_Entry struct {
 	Inquiry       bool                   `protobuf:"varint,7,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
 	LastField     int32                  `protobuf:"varint,12,opt,name=last_field,json=lastField,proto3" json:"last_field,omitempty"`
 	ResumesBefore uint64                 `protobuf:"varint,17,opt,name=resumes_before,json=resumesBefore,proto3" json:"resumes_before,omitempty"`
+	Parts         []*Write               `protobuf:"bytes,65,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +633,13 @@ func (x *CommitMessage_Entry) GetResumesBefore() uint64 {
 		return x.ResumesBefore
 	}
 	return 0
+}
+
+func (x *CommitMessage_Entry) GetParts() []*Write {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
 // The three lists have one item for each attempt of the receiver's.
@@ -752,7 +760,7 @@ const file_write_proto_rawDesc = "" +
 	"\aoffsets\x18\x06 \x03(\x03R\aoffsets\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x12\n" +
 	"\x04load\x18\b \x01(\x03R\x04load\x12\x1a\n" +
-	"\brequests\x18\t \x01(\x04R\brequestsJ\x04\b\x04\x10\x05\"\xd1\b\n" +
+	"\brequests\x18\t \x01(\x04R\brequestsJ\x04\b\x04\x10\x05\"\xf9\b\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -772,7 +780,7 @@ const file_write_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.turntable.CommitMessage.EntryR\aentries\x12\x1f\n" +
 	"\vholder_gone\x18\x03 \x01(\bR\n" +
-	"holderGone\x1a\x98\x02\n" +
+	"holderGone\x1a\xc0\x02\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12&\n" +
 	"\x05write\x18\x02 \x01(\v2\x10.turntable.WriteR\x05write\x12)\n" +
@@ -784,7 +792,8 @@ const file_write_proto_rawDesc = "" +
 	"\ainquiry\x18\a \x01(\bR\ainquiry\x12\x1d\n" +
 	"\n" +
 	"last_field\x18\f \x01(\x05R\tlastField\x12%\n" +
-	"\x0eresumes_before\x18\x11 \x01(\x04R\rresumesBeforeJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1a[\n" +
+	"\x0eresumes_before\x18\x11 \x01(\x04R\rresumesBefore\x12&\n" +
+	"\x05parts\x18A \x03(\v2\x10.turntable.WriteR\x05partsJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1a[\n" +
 	"\aResults\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\x04R\aserials\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\rR\boutcomes\x12\x1a\n" +
@@ -842,11 +851,12 @@ var file_write_proto_depIdxs = []int32{
 	6,  // 8: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
 	12, // 9: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
 	13, // 10: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 11: turntable.CommitMessage.Entry.parts:type_name -> turntable.Write
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_write_proto_init() }

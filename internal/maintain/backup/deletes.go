@@ -35,8 +35,8 @@ func (r *roller) lostDeletes(ctx context.Context, t *table.Snapshot, objects map
 		if err != nil {
 			return 0, err
 		}
-		if record.Kind == table.Delete {
-			delete(markers, record.Change.Removal.Marker)
+		if d := record.Change.Removal; d != nil {
+			delete(markers, d.Marker)
 		}
 	}
 	return len(markers), nil

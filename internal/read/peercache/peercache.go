@@ -141,7 +141,7 @@ func (c *Cache) Share(copies []table.Copy) {
 			o.message = new(pb.CacheMessage_Copies)
 		}
 		m := o.message
-		m.Tables, m.Lengths, m.Rows = append(m.Tables, uint64(w.Table)), append(m.Lengths, uint32(len(w.Rows))), append(m.Rows, rows)
+		m.Tables, m.Lengths, m.Rows = append(m.Tables, uint64(w.Table)), append(m.Lengths, uint32(int64(len(w.Rows))+w.PartBytes)), append(m.Rows, rows)
 		m.Origins, m.Serials = append(m.Origins, uint64(w.Attempt.Origin)), append(m.Serials, w.Attempt.Serial)
 		if o.bytes += len(rows) + copyFraming; o.bytes >= messageBytes {
 			flush(o)

@@ -215,7 +215,7 @@ func (s *Scanner) planTail(p *plan, add func(job[*part]) error) error {
 func (p *plan) writes(yield func(rows.Place, *table.Write) bool) {
 	for i := range p.tail {
 		r := &p.tail[i]
-		if r.Kind != table.Append || !p.overlaps(r.Version, r.Version) {
+		if !p.overlaps(r.Version, r.Version) {
 			continue
 		}
 		place := rows.Place{Version: r.Version, FirstRow: r.FirstRow}

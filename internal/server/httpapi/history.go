@@ -24,7 +24,7 @@ type versionLine struct {
 	Was     *table.Column `json:"was,omitempty"`
 	Name    string        `json:"name,omitempty"`
 	OldName string        `json:"old_name,omitempty"`
-	Removed *int64        `json:"removed,omitempty"` // by a delete or an expiry
+	Removed *int64        `json:"removed,omitempty"` // by a delete, an expiry or an update
 	Key     string        `json:"key,omitempty"`     // of a delete
 
 	RemovedRejects int64 `json:"removed_rejects,omitempty"`
@@ -34,6 +34,19 @@ type writeEntry struct {
 	Key      string `json:"key"`
 	Rows     int64  `json:"rows"`
 	Rejected int64  `json:"rejected,omitempty"`
+}
+
+// writeEntries shows a write that came in parts as the one write that it was.
+func writeEntries(writes []table.Write) []writeEntry {
+	entries := make([]writeEntry, 0, len(writes))
+	for _, write := range writes {
+		if write.Name.Kind != table.ByPart || len(entries) == 0 {
+			entries = append(entries, writeEntry{Key: write.Name.String()})
+		}
+		last := &entries[len(entries)-1]
+		last.Rows, last.Rejected = last.Rows+write.Rows, last.Rejected+write.Rejects
+	}
+	return entries
 }
 
 func lineOf(record table.Record) versionLine {
@@ -51,9 +64,9 @@ func lineOf(record table.Record) versionLine {
 	}
 	switch record.Kind {
 	case table.Append:
-		for _, write := range record.Writes {
-			line.Writes = append(line.Writes, writeEntry{Key: write.Name.String(), Rows: write.Rows, Rejected: write.Rejects})
-		}
+		line.Writes = writeEntries(record.Writes)
+	case table.Update:
+		line.Writes, line.Removed = writeEntries(record.Writes), new(record.Removed())
 	case table.AddColumn:
 		line.Column = &record.Change.Column
 	case table.Delete:

@@ -137,6 +137,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 		return false
 	}
 	w.state, d.names[w.Write.Name], d.bytes = swapping, true, d.bytes+bytesPerItem+len(w.Write.Name.Key)+len(w.Change.By)
+	d.bytes += table.PartsSize(w.Parts)
 	w.blocked = false
 	j.note(w)
 	return true
@@ -152,10 +153,11 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 	for i, v := range d.versions {
 		r := &table.Record{
 			Kind: v.change.Kind, Change: v.change, Time: c.wall, Ticket: ticket, Node: c.Name, Epoch: c.epoch,
-			Writes: make([]table.Write, len(v.entries)), Future: c.view.Format.Future(),
+			Writes: make([]table.Write, 0, len(v.entries)), Future: c.view.Format.Future(),
 		}
-		for j, w := range v.entries {
-			r.Writes[j], r.Epoch, s.Oldest = w.Write, max(r.Epoch, w.Epoch), min(s.Oldest, w.Epoch)
+		for _, w := range v.entries {
+			r.Writes = append(append(r.Writes, w.Write), w.Parts...)
+			r.Epoch, s.Oldest = max(r.Epoch, w.Epoch), min(s.Oldest, w.Epoch)
 		}
 		parent := v.table.head
 		if i > 0 && d.versions[i-1].table == v.table {

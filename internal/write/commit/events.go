@@ -125,8 +125,10 @@ func (Answer) effect()    {}
 
 // Entry is one thing to commit: a write, or a change with a write that has no rows.
 type Entry struct {
-	Table  table.ID
-	Write  table.Write
+	Table table.ID
+	Write table.Write
+	// Parts follow Write in its version (see table.Name.Part). They are durable, and the first has the oldest epoch.
+	Parts  []table.Write
 	Change table.Change // Kind is Append for a write
 	Epoch  table.Epoch  // the oldest of the objects that it brings in
 	// Generation is that of the root under which a write was parsed.

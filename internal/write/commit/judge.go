@@ -154,6 +154,7 @@ func (j *judge) onChange(w *waiting) ruling {
 }
 
 // onRemoval leaves out of a delete or an expiry the rows that others have taken since its origin looked.
+// An update takes all its rows or none, so it goes back to its origin, which finds that they are gone.
 func (j *judge) onRemoval(w *waiting) ruling {
 	if r := j.onChange(w); r.action != admit {
 		return r
@@ -168,10 +169,14 @@ func (j *judge) onRemoval(w *waiting) ruling {
 		return ruling{action: block} // The table's writes have been promised the last place in its tail.
 	}
 	taken, known := j.index.removals.taken(asked.Rows, asked.Seen)
-	if !asked.Rows.IsEmpty() && (!known || asked.Seen < j.index.since) {
+	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update
+	switch {
+	case !asked.Rows.IsEmpty() && (!known || asked.Seen < j.index.since) || whole && !taken.IsEmpty():
 		return refuse(Outdated)
+	case whole && !pending.IsEmpty():
+		return ruling{action: block} // The removal ahead of it may yet fail to land.
 	}
-	left, taken := *asked, taken.Or(asked.Rows.And(j.removing))
+	left, taken := *asked, taken.Or(pending)
 	left.Rows = asked.Rows.Without(taken)
 	left.Count = left.Rows.Len()
 	if left.Large {

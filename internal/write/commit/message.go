@@ -98,6 +98,10 @@ func (m *Message) forwardProto() *pb.CommitMessage_Forward {
 		entry.Epoch, entry.ResumesBefore, p.Entries[i] = uint64(e.Epoch), e.ResumesBefore, entry
 		entry.Generation, entry.LastField, entry.Inquiry = e.Generation, int32(e.LastField), e.Inquiry
 		e.Write.FillProto(entry.Write, &p.Objects)
+		for j := range e.Parts {
+			entry.Parts = append(entry.Parts, new(pb.Write))
+			e.Parts[j].FillProto(entry.Parts[j], &p.Objects)
+		}
 	}
 	return p
 }
@@ -159,6 +163,10 @@ func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 		e.Generation, e.LastField, e.Inquiry = entry.Generation, table.FieldID(entry.LastField), entry.Inquiry
 		var changeErr error
 		e.Write, err = table.WriteFromProto(entry.Write, p.Objects)
+		e.Parts = make([]table.Write, len(entry.Parts))
+		for j := 0; j < len(e.Parts) && err == nil; j++ {
+			e.Parts[j], err = table.WriteFromProto(entry.Parts[j], p.Objects)
+		}
 		e.Change, changeErr = table.ChangeFromProto(entry.Change)
 		if err != nil || changeErr != nil {
 			return cmp.Or(err, changeErr)

@@ -88,6 +88,10 @@ func (m *Machine) commit(attempts []*Attempt) {
 		if a.Write.Name == (table.Name{}) {
 			a.Write.Name = a.Write.Attempt.Name()
 		}
+		if len(a.Parts) > 0 {
+			oldest, _ := table.EpochOf(a.Parts[0].File.Object)
+			a.Epoch = min(a.Epoch, oldest)
+		}
 		s.waiting[s.serial], s.entries = a, append(s.entries, a.Entry)
 	}
 	m.emit(Committing{attempts})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 var errNoRule = errors.New("the table has no retention rule")
@@ -37,7 +38,9 @@ func (r *Remover) expire(ctx context.Context, tableName string, content table.Co
 			return expired, nil
 		}
 		if err == nil {
-			_, err = r.commit(ctx, tableName, found, table.Name{}, table.Change{Kind: table.Expire, Removal: &removal})
+			_, err = r.commit(ctx, tableName, found, commit.Entry{
+				Write: table.Write{Digest: removalDigest}, Change: table.Change{Kind: table.Expire, Removal: &removal},
+			})
 		}
 		if expired = expired || err == nil; err != nil || !found.Partial {
 			return expired, err

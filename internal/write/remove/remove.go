@@ -1,5 +1,6 @@
 // Package remove takes rows out of tables: those that match a client's conditions, or those that
-// are too old for a table's retention rule.
+// are too old for a table's retention rule. It also lands outside engines' commits, which name the
+// rows that they remove, and may add others (edit.go).
 //
 // The search is an ordinary read, and takes no turn. Only the ids of the rows that it finds are
 // committed, so the conditions stay in this node's memory. Erasing the values is left to package
@@ -24,6 +25,7 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 // Scanner is what removing needs of *scan.Scanner.
@@ -36,7 +38,8 @@ type Scanner interface {
 type Writes interface {
 	Ready() error
 	Epoch() table.Epoch
-	Remove(id table.ID, name table.Name, c table.Change) (table.Receipt, error)
+	Commit(commit.Entry) (table.Receipt, error)
+	Recall(write.Write) (version uint64, _ error)
 }
 
 // Catalog is what it needs of *catalog.Client.
@@ -56,6 +59,8 @@ type Config struct {
 	Catalog Catalog
 	Archive Archive
 	Store   store.Store
+	// Share tells a table's owner of rows that have landed. It must not block.
+	Share func([]table.Copy)
 }
 
 // Remover is safe for concurrent use. Its errors are those of package table.
@@ -134,34 +139,18 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 	return Result{}, table.ErrStale
 }
 
-func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
-	// The marker also tells a restore that this delete was begun, so it comes before the commit.
-	key := []byte(rand.Text())
-	removal := table.Removal{Marker: table.NewMarkerKey(found.Table, max(found.Epoch, r.Writes.Epoch()), found.Version), Predicate: digest(key, q.Where)}
-	if err := r.Store.Put(ctx, removal.Marker, key); err != nil {
-		return Result{}, fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
-	}
-	var receipt table.Receipt
-	by, err := q.Authorize()
-	if err == nil {
-		receipt, err = r.commit(ctx, q.Table, found, q.Name, table.Change{Kind: table.Delete, By: by, Removal: &removal})
-	}
+// removalDigest is the same for all deletes and expiries, since a digest of a predicate could be guessed.
+var removalDigest = table.Digest([]byte("a removal"))
 
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
-	defer cancel()
-	var landed table.Record
-	if err == nil {
-		if landed, err = r.landed(ctx, found.Table, receipt.Version); err != nil {
-			err = fmt.Errorf("%w: it has landed, but its record could not be read: %w", table.ErrOutcomeUnknown, err)
-		}
-	}
-	if errors.Is(err, table.ErrOutcomeUnknown) {
-		return Result{}, err
-	}
-	if receipt.Duplicate = err == nil && landed.Change.Removal.Marker != removal.Marker; err != nil || receipt.Duplicate {
-		_ = r.Store.Delete(ctx, []string{removal.Marker}) // if it stays, a restore may warn without cause
-	}
-	if receipt.Duplicate {
+func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
+	key := []byte(rand.Text())
+	receipt, landed, err := r.commitMarked(ctx, q.Table, found, key, q.Authorize, commit.Entry{
+		Write:  table.Write{Name: q.Name, Digest: removalDigest},
+		Change: table.Change{Kind: table.Delete, Removal: &table.Removal{Predicate: digest(key, q.Where)}},
+	})
+	if err == nil && receipt.Duplicate {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
+		defer cancel()
 		err = r.checkRepeat(ctx, landed.Change.Removal, q.Where, found)
 	}
 	if err != nil {
@@ -170,19 +159,55 @@ func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) 
 	return Result{receipt, landed.Change.Removal.Count, landed.Rejects.Held}, nil
 }
 
-// commit lands a removal of those of the rows found that are still there.
-func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, name table.Name, c table.Change) (table.Receipt, error) {
-	if name == (table.Name{}) {
-		name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
+// commitMarked is commit for a removal that a user has asked for. It also returns the record that has e's name.
+func (r *Remover) commitMarked(ctx context.Context, tableName string, found scan.Found, key []byte, authorize func() (string, error), e commit.Entry,
+) (receipt table.Receipt, landed table.Record, err error) {
+	// The marker also tells a restore that this removal was begun, so it comes before the commit.
+	marker := table.NewMarkerKey(found.Table, max(found.Epoch, r.Writes.Epoch()), found.Version)
+	if err := r.Store.Put(ctx, marker, key); err != nil {
+		return receipt, landed, errNotStored(err)
 	}
-	weight := int64(min(found.Rows.Size(), table.MaxRemovalBytes))
+	e.Change.Removal.Marker = marker
+	e.Change.By, err = authorize()
+	if err == nil {
+		receipt, err = r.commit(ctx, tableName, found, e)
+	}
+
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
+	defer cancel()
+	if err == nil {
+		if landed, err = r.landed(ctx, found.Table, receipt.Version); err != nil {
+			err = fmt.Errorf("%w: it has landed, but its record could not be read: %w", table.ErrOutcomeUnknown, err)
+		}
+	}
+	receipt.Duplicate = err == nil && landed.Change.Removal.Marker != marker
+	if receipt.Duplicate || err != nil && !errors.Is(err, table.ErrOutcomeUnknown) {
+		_ = r.Store.Delete(ctx, []string{marker}) // if it stays, a restore may warn without cause
+	}
+	return receipt, landed, err
+}
+
+func errNotStored(cause error) error {
+	return fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, cause)
+}
+
+// commit lands e, with a removal of those of the rows found that are still there. For an update, that must be all of them.
+func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, e commit.Entry) (table.Receipt, error) {
+	if e.Write.Name == (table.Name{}) {
+		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
+	}
+	weight := int64(min(found.Rows.Size(), table.MaxRemovalBytes) + table.PartsSize(e.Parts))
 	if err := r.sending.Acquire(ctx, weight); err != nil {
 		return table.Receipt{}, fmt.Errorf("%w: %w", table.ErrBusy, err)
 	}
 	defer r.sending.Release(weight)
+	e.Table, e.Generation = found.Table, found.Generation
+	asked := found.Rows.Len()
 	for attempt := 1; ; attempt++ {
-		c.Generation, c.Removal.Content, c.Removal.Rows, c.Removal.Seen = found.Generation, found.Content, found.Rows, found.Version
-		receipt, err := r.Writes.Remove(found.Table, name, c)
+		if d := e.Change.Removal; d != nil {
+			e.Change.Generation, d.Content, d.Rows, d.Seen = found.Generation, found.Content, found.Rows, found.Version
+		}
+		receipt, err := r.Writes.Commit(e)
 		if attempt == 1 && !errors.Is(err, write.ErrOutdated) || err == nil || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrStale) {
 			return receipt, err
 		}
@@ -193,22 +218,25 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 			// An outdated attempt may still be in another holder's queue.
 			return table.Receipt{}, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 		}
+		if e.Change.Kind == table.Update && found.Rows.Len() < asked {
+			return r.conflict(&e)
+		}
 	}
 }
 
-// landed returns the record of a delete.
+// landed returns the record of a removal.
 func (r *Remover) landed(ctx context.Context, id table.ID, version uint64) (table.Record, error) {
 	snap, err := r.Catalog.ReadID(ctx, id, version-1)
 	if err != nil {
 		return table.Record{}, err
 	}
 	for record, err := range r.Archive.History(ctx, snap, version-1) {
-		if err != nil || record.Kind == table.Delete {
+		if err != nil || record.Change.Removal != nil {
 			return record, err
 		}
 		break
 	}
-	return table.Record{}, fmt.Errorf("%w: version %d is no delete", table.ErrMalformed, version)
+	return table.Record{}, fmt.Errorf("%w: version %d is no removal", table.ErrMalformed, version)
 }
 
 // checkRepeat fails if a delete that landed had other conditions.

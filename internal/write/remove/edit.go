@@ -1,0 +1,164 @@
+package remove
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+const (
+	// BatchBytes is a good size for one of an edit's batches, once it is encoded.
+	BatchBytes = 4 << 20
+	// MaxBatches and MaxEditBytes bound what one edit adds. Each batch takes room in the version's record.
+	// A version is never split between data files, so one checkpoint has to convert all the bytes.
+	MaxBatches, MaxEditBytes = 1024, 2 << 30
+
+	// leadEpochs is how much longer than a write an edit may take, from its first upload to its swap. As
+	// with a checkpoint's objects, its parts are named after an epoch that is still to come. It is far
+	// enough below table.NameEpochs that a try which raced another still finds that one's name.
+	leadEpochs = 16
+)
+
+var (
+	errTooLarge = table.Invalidf("one commit can add at most %d MiB of encoded rows, in at most %d batches; insert them with several statements",
+		MaxEditBytes>>20, MaxBatches)
+	errTooScattered = table.Invalidf("the commit removes more scattered rows than one version can name, which is about a million; " +
+		"narrow the statement, such as by a range of time, and run it several times")
+)
+
+// Edit is an outside engine's commit: rows to remove, rows to add, or both.
+type Edit struct {
+	// TableName, which is canonical, led to Table. The rows were encoded under that Generation of its root.
+	Table      table.ID
+	TableName  string
+	Generation uint64
+
+	// Name must not be zero. Digest tells this edit from another under that name.
+	Name   table.Name
+	Digest uint64
+
+	// Remove is the ids of rows that the engine saw, however long ago. It must not have rows that were
+	// already removed in the engine's view, or an update is taken to conflict with their removal.
+	Remove table.RowSet
+	// Add yields the new rows, and may be nil. It is read at most once. Each batch is uploaded before the
+	// next is asked for. An error from it fails the edit, and is returned as it is.
+	Add iter.Seq2[rows.File, error]
+
+	// Authorize is asked once the rows are durable, and returns the name of the token.
+	Authorize func() (by string, err error)
+}
+
+// Edit lands an edit in one version, at most once under its name, and returns that version.
+//
+//   - One that only adds, or does nothing, is a write in a version of kind append. It never conflicts.
+//   - One that only removes is a version of kind delete, which leaves out rows that are already gone.
+//   - One that does both is a version of kind update. If any row that it removes is gone, it fails with
+//     table.ErrConflict, and no try at it has landed or ever will.
+//
+// A repeat gets the first landing, even while the first try is in flight, and without reading Add if
+// that one has landed. After table.ErrOutcomeUnknown, this try may yet land. After any other error it
+// never will: table.ErrStale means that the table has been altered, renamed or dropped, and
+// table.ErrInvalid that the edit is too large.
+func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
+	if err := r.Writes.Ready(); err != nil {
+		return table.Receipt{}, err
+	}
+	if len(edit.Remove.Bytes()) > table.MaxRemovalBytes {
+		return table.Receipt{}, errTooScattered
+	}
+	e := commit.Entry{Table: edit.Table, Generation: edit.Generation, Write: table.Write{Name: edit.Name, Digest: edit.Digest}}
+	receipt, err := r.recall(&e)
+	if err != nil {
+		// A question changes nothing, even if its answer is lost.
+		return receipt, fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // its outcome is not unknown
+	}
+	if receipt.Duplicate {
+		return receipt, nil
+	}
+	var size int64
+	if edit.Add != nil {
+		if e.Parts, size, err = r.upload(ctx, &edit); err != nil {
+			return receipt, err
+		}
+	}
+	receipt, err = r.commitEdit(ctx, &edit, e)
+	if err == nil && !receipt.Duplicate {
+		r.Share([]table.Copy{{Table: edit.Table, PartBytes: size}})
+	}
+	return receipt, err
+}
+
+func (r *Remover) commitEdit(ctx context.Context, edit *Edit, e commit.Entry) (table.Receipt, error) {
+	found := scan.Found{Table: edit.Table, Generation: edit.Generation, Rows: edit.Remove}
+	if edit.Remove.IsEmpty() {
+		if _, err := edit.Authorize(); err != nil {
+			return table.Receipt{}, err
+		}
+		e.Change.Kind = table.Append
+		return r.commit(ctx, edit.TableName, found, e)
+	}
+	// The ids are foreign input, and the holder relies on their being in the table at some recent version.
+	found, err := r.Scanner.Refresh(ctx, edit.TableName, found)
+	if err != nil {
+		return table.Receipt{}, err
+	}
+	e.Change = table.Change{Kind: table.Delete, Removal: &table.Removal{}}
+	if len(e.Parts) > 0 {
+		e.Change.Kind = table.Update
+		if found.Rows.Len() < edit.Remove.Len() {
+			return r.conflict(&e)
+		}
+	}
+	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, edit.Authorize, e)
+	return receipt, err
+}
+
+// upload makes an edit's new rows durable, one batch at a time, and returns them as parts with their size.
+// They go to the main store and share no object, so no other write waits behind their bytes.
+func (r *Remover) upload(ctx context.Context, edit *Edit) (parts []table.Write, size int64, _ error) {
+	for batch, err := range edit.Add {
+		if err != nil {
+			return nil, 0, err
+		}
+		if batch.Rows == 0 {
+			continue
+		}
+		file := table.File{
+			Object: table.NewPartKey(edit.Table, r.Writes.Epoch()+leadEpochs), Length: int64(len(batch.Bytes)), Checksum: table.Checksum(batch.Bytes),
+		}
+		size += file.Length
+		if size > MaxEditBytes || len(parts) == MaxBatches {
+			return nil, 0, errTooLarge
+		}
+		if err := r.Store.Put(ctx, file.Object, batch.Bytes); err != nil {
+			return nil, 0, errNotStored(err)
+		}
+		parts = append(parts, table.Write{Name: edit.Name.Part(len(parts)), Rows: batch.Rows, DataSize: batch.DataSize, File: file})
+	}
+	return parts, size, nil
+}
+
+// conflict answers an update of which a row has been seen to be gone. From then on no try at it can
+// land, so one question to the holder settles whether it was such a try that removed the row.
+func (r *Remover) conflict(e *commit.Entry) (table.Receipt, error) {
+	receipt, err := r.recall(e)
+	switch {
+	case err != nil:
+		return receipt, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
+	case !receipt.Duplicate:
+		return receipt, table.ErrConflict
+	}
+	return receipt, nil
+}
+
+// recall returns a duplicate's receipt if e has landed, and otherwise the zero one.
+func (r *Remover) recall(e *commit.Entry) (table.Receipt, error) {
+	version, err := r.Writes.Recall(write.Write{Table: e.Table, Generation: e.Generation, Name: e.Write.Name, Digest: e.Write.Digest})
+	return table.Receipt{Version: version, Duplicate: version != 0}, err
+}
