@@ -1,7 +1,7 @@
 package table
 
 // DataFile is a Parquet object of its own that holds every row of the versions First
-// to Last that has not been erased, in order, with VersionColumn beside the table's columns.
+// to Last that has not been erased, in order, with each row's version and id beside the table's columns.
 type DataFile struct {
 	Object   string `json:"object"`
 	Size     int64  `json:"size"`
@@ -9,7 +9,7 @@ type DataFile struct {
 	Rows     int64  `json:"rows"`
 	FirstRow RowID  `json:"first_row"` // the ids of its rows count up from here
 	// Holes is how many ids between its first row's and its last row's are missing, because
-	// those rows were erased. Its footer says which.
+	// those rows were erased. Its column of ids says which.
 	Holes int64  `json:"holes,omitempty"`
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last"`

@@ -112,8 +112,8 @@ const (
 	MaxColumnNameSize = 255
 )
 
-// VersionColumn is the extra column by which a data file tells which version each
-// row came in. It is in no table's schema, so outside engines ignore it.
+// VersionColumn is the name by which a read asks for the version that each row came in.
+// It is in no table's schema.
 const VersionColumn = "_turntable_version"
 
 // MarkName is the one field of the lines by which a followed stream says how far it has got.

@@ -4,7 +4,7 @@
 // without reading rows: see [Selection]. It does no I/O of its own.
 //
 // The package reads only the Parquet that it wrote: flat columns, version 1 data pages,
-// plain or dictionary encoding. That is also the dialect that every outside engine reads.
+// plain, dictionary or delta encoding. That is also the dialect that every outside engine reads.
 package rows
 
 import (
@@ -126,14 +126,19 @@ func (v *Vector) padTo(rows int) {
 	}
 }
 
-// addRepeated adds one number so many times.
-func (v *Vector) addRepeated(n int64, rows int) {
+// addNumbers adds so many rows, and returns their values for the caller to set.
+func (v *Vector) addNumbers(rows int) []int64 {
 	v.reserve(rows, 0)
-	added := v.extend(rows)
-	for i := range added {
-		added[i] = n
-	}
 	v.nulls = append(v.nulls, make([]bool, rows)...)
+	return v.extend(rows)
+}
+
+// addSeries adds so many numbers, each a step above the one before.
+func (v *Vector) addSeries(first, step int64, rows int) {
+	added := v.addNumbers(rows)
+	for i := range added {
+		added[i] = first + int64(i)*step
+	}
 }
 
 // extend returns n more of v's numbers, which must have been reserved, for the caller to set.
@@ -252,11 +257,4 @@ func (b *Batch) Slice(lo, hi int) *Batch {
 		}
 	}
 	return part
-}
-
-// WithVersion returns s followed by table.VersionColumn: the columns of a data file.
-func WithVersion(s table.Schema) table.Schema {
-	return append(slices.Clip(s), table.Column{
-		ID: VersionFieldID, Name: table.VersionColumn, Type: table.Type{Primitive: table.Long}, Required: true,
-	})
 }

@@ -79,7 +79,7 @@ func (d *decoder) appendBlock(b *Batch, from *block, wanted []bool) error {
 	b.Rows += from.rows
 	for c := range b.Schema {
 		if column := &b.Schema[c]; column.Required && b.Columns[c].Len() < b.Rows &&
-			column.ID != VersionFieldID && (wanted == nil || wanted[c]) {
+			!isLineage(column.ID) && (wanted == nil || wanted[c]) {
 			return errLacksRequired(column)
 		}
 	}

@@ -3,8 +3,6 @@ package rows
 import (
 	"bytes"
 	"cmp"
-	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,9 +31,6 @@ type Compactor struct {
 	// LastField is the greatest field id that the table had ever given out, as of the schema. A stored
 	// column up to it that the schema lacks was dropped. It starts as the greatest id in the schema.
 	LastField table.FieldID
-
-	// IDs, if it is set before Close, has the id of each row.
-	IDs table.RowSet
 
 	out splicer
 	*compactionSpace
@@ -77,7 +72,7 @@ var errSchemaTooOld = errors.New("a file to be compacted has columns that are ne
 // NewCompactor starts a data file with the columns of s. A row group is full once its rows
 // take groupBytes in memory; zero means the default. The number of rows to come is a hint, and may be zero.
 func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Compactor {
-	m := &Compactor{out: splicer{w: w, schema: WithVersion(s)}, pool: &smallSpaces, groupBytes: groupBytes, expected: rows, Yield: func() {}}
+	m := &Compactor{out: splicer{w: w, schema: WithLineage(s)}, pool: &smallSpaces, groupBytes: groupBytes, expected: rows, Yield: func() {}}
 	if rows*int64(len(m.out.schema)) >= largeFile {
 		m.pool = &largeSpaces
 	}
@@ -105,8 +100,9 @@ func (m *Compactor) width() (n int) {
 	return n
 }
 
-// versions is the last column of pending.
-func (m *Compactor) versions() int { return len(m.out.schema) - 1 }
+// versions and ids are the last columns of pending.
+func (m *Compactor) versions() int { return len(m.out.schema) - 2 }
+func (m *Compactor) ids() int      { return len(m.out.schema) - 1 }
 
 // place returns which of the output's columns takes a stored one, or -1 if that was dropped.
 func (m *Compactor) place(id table.FieldID, t table.Type, next *int) (int, error) {
@@ -134,10 +130,10 @@ func (m *Compactor) fit(rows int) error {
 }
 
 // AddFile adds the rows of one write.
-func (m *Compactor) AddFile(version uint64, file []byte) error {
+func (m *Compactor) AddFile(at Place, file []byte) error {
 	return eachBlock(file, m.out.schema, func(d *decoder, from *block) error {
 		m.Yield()
-		m.incoming = append(m.incoming[:0], m.versions())
+		m.incoming = append(m.incoming[:0], m.versions(), m.ids())
 		next := 0
 		for i := range from.columns {
 			c, err := m.place(from.columns[i].id, from.columns[i].typ, &next)
@@ -159,13 +155,15 @@ func (m *Compactor) AddFile(version uint64, file []byte) error {
 		if err := d.appendBlock(m.pending, from, nil); err != nil {
 			return err
 		}
-		m.pending.Columns[m.versions()].addRepeated(int64(version), from.rows)
+		m.pending.Columns[m.versions()].addSeries(int64(at.Version), 0, from.rows)
+		m.pending.Columns[m.ids()].addSeries(int64(at.FirstRow), 1, from.rows)
+		at.FirstRow += table.RowID(from.rows)
 		return m.flushIfFull()
 	})
 }
 
 // AddRows adds decoded rows, for a compaction that takes only part of a row group. The batch
-// must come from a Reader of all the Compactor's columns, which puts the version last.
+// must come from a Reader of [Everything] in the Compactor's columns.
 func (m *Compactor) AddRows(b *Batch) error {
 	m.incoming = m.incoming[:0]
 	for c := range b.Columns {
@@ -311,13 +309,6 @@ func (m *Compactor) Close() (f table.DataFile, err error) {
 		return f, fmt.Errorf("encoding a footer: %w", err)
 	}
 	m.out.meta.KeyValueMetadata = []format.KeyValue{{Key: notesKey, Value: string(notes)}}
-	if first, end := m.IDs.Bounds(); !m.IDs.IsEmpty() {
-		holes := table.RowRange(first, end).Without(m.IDs)
-		if f.FirstRow, f.Holes = first, holes.Len(); f.Holes > 0 {
-			entry := format.KeyValue{Key: holesKey, Value: base64.StdEncoding.EncodeToString(holes.Bytes())}
-			m.out.meta.KeyValueMetadata = append(m.out.meta.KeyValueMetadata, entry)
-		}
-	}
 	offset := m.out.offset
 	footer, err := m.out.close()
 	if err != nil {
@@ -325,12 +316,13 @@ func (m *Compactor) Close() (f table.DataFile, err error) {
 	}
 	f.Footer = table.Extent{Offset: offset, Length: int64(len(footer)), Checksum: table.Checksum(footer)}
 	f.Size, f.Checksum, f.Rows = m.out.offset, m.out.checksum, m.out.meta.NumRows
-	last := len(m.out.schema) - 1
-	for c := range last {
+	for c := range m.versions() {
 		f.Columns = append(f.Columns, m.statsOf(c))
 	}
-	versions := m.statsOf(last)
-	f.First, f.Last = binary.LittleEndian.Uint64(versions.Lower), binary.LittleEndian.Uint64(versions.Upper)
+	versions, ids := m.statsOf(m.versions()), m.statsOf(m.ids())
+	f.First, f.Last, _ = lineageBounds(versions.Lower, versions.Upper)
+	least, greatest, _ := lineageBounds(ids.Lower, ids.Upper)
+	f.FirstRow, f.Holes = table.RowID(least), int64(greatest+1-least)-f.Rows
 	return f, nil
 }
 

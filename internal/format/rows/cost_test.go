@@ -41,6 +41,10 @@ func BenchmarkWrite(b *testing.B) {
 			return size
 		})
 	})
+	firstRows := []table.RowID{0}
+	for i, w := range plan.Writes {
+		firstRows = append(firstRows, firstRows[i]+table.RowID(w.Rows))
+	}
 	// compact returns a function that compacts so many writes, or files of so many writes each.
 	var compact func(first, writes, part int) func(io.Writer) table.DataFile
 	compact = func(first, writes, part int) func(io.Writer) table.DataFile {
@@ -51,8 +55,8 @@ func BenchmarkWrite(b *testing.B) {
 		var inputs []func(*rows.Compactor) error
 		for at := first; at < first+writes; at += part {
 			if part == 1 {
-				f := file(at)
-				inputs = append(inputs, func(m *rows.Compactor) error { return m.AddFile(uint64(at+1), f) })
+				f, place := file(at), rows.Place{Version: uint64(at + 1), FirstRow: firstRows[at]}
+				inputs = append(inputs, func(m *rows.Compactor) error { return m.AddFile(place, f) })
 				continue
 			}
 			var out bytes.Buffer

@@ -168,10 +168,12 @@ func (d *decoder) appendPage(v *Vector, c chunk, body []byte, n int) error {
 			return malformed("too few levels")
 		}
 	}
-	switch encoding := d.header.DataPageHeader.V.Encoding; encoding {
-	case format.Plain:
+	switch encoding := d.header.DataPageHeader.V.Encoding; {
+	case encoding == format.DeltaBinaryPacked && isLineage(c.stored.ID) && !hasBytes(v.Type):
+		return d.addDeltas(v, body, n)
+	case encoding == format.Plain:
 		return v.addPlain(c.stored.Type, body, d.levels[:n])
-	case format.RLEDictionary:
+	case encoding == format.RLEDictionary:
 		return d.addIndexed(v, body, d.levels[:n])
 	default:
 		return malformed("the encoding %s", encoding)

@@ -34,7 +34,7 @@ func FuzzAgainstArrowsReader(f *testing.F) {
 			first, m := len(o.rows), rows.NewCompactor(o.schema, &out, groupBytes, 0)
 			for range o.r.UpTo(4) {
 				file := o.write()
-				o.must(m.AddFile(o.version, file))
+				o.must(m.AddFile(at(o.version), file))
 			}
 			parts = append(parts, o.closeAndCheck(m, &out, o.rows[first:]))
 		}

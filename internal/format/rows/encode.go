@@ -14,10 +14,6 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// VersionFieldID is table.VersionColumn's field id. It is an unassigned one of those that Iceberg
-// reserves for metadata columns, because ClickHouse refuses any other id that the table lacks.
-const VersionFieldID = 2_147_483_500
-
 // pageRows is the most rows in a page, and so the least that a lookup must decode.
 const pageRows = 8192
 
@@ -125,7 +121,9 @@ func newWriter(w io.Writer, s table.Schema, repetitive []int, options ...parquet
 	var root record
 	for i, c := range s {
 		node := parquet.Encoded(leaf(c.Type), &parquet.Plain)
-		if slices.Contains(repetitive, i) {
+		if isLineage(c.ID) {
+			node = parquet.Encoded(leaf(c.Type), &parquet.DeltaBinaryPacked)
+		} else if slices.Contains(repetitive, i) {
 			node = parquet.Encoded(leaf(c.Type), &parquet.RLEDictionary)
 		}
 		if !c.Required {

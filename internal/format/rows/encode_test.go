@@ -17,6 +17,7 @@ import (
 	"github.com/parquet-go/parquet-go/bloom"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Anyone can make two values with one XXH64, and a dictionary must still tell them apart.
@@ -59,14 +60,14 @@ func TestValuesWithOneHashStayApartInADictionary(t *testing.T) {
 
 // A compaction copies a row group only if it is at least half full.
 func TestAFileOfKnownLengthHasNoSmallRowGroup(t *testing.T) {
-	const full = 18 * 1000
+	const full = 27 * 1000
 	s := schemaOf(t, "n:long")
 	write := mustFile(t, s, string(bytes.Repeat([]byte(`{"n":1}`+"\n"), 10))).Bytes
 	for writes := 50; writes < 450; writes += 7 {
 		var out bytes.Buffer
 		m := rows.NewCompactor(s, &out, full, int64(10*writes))
-		for range writes {
-			if err := m.AddFile(1, write); err != nil {
+		for i := range writes {
+			if err := m.AddFile(rows.Place{Version: 1, FirstRow: table.RowID(10 * i)}, write); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -100,7 +101,7 @@ func TestAWrongNumberOfRowsAndUnevenRowsStillGiveBoundedRowGroups(t *testing.T) 
 			for i := range writes {
 				body := strings.Repeat(fmt.Sprintf(`{"n":%d,"s":%q}`+"\n", i, strings.Repeat("x", length(i))), 10)
 				want.WriteString(body)
-				if err := m.AddFile(1, mustFile(t, s, body).Bytes); err != nil {
+				if err := m.AddFile(rows.Place{Version: 1, FirstRow: table.RowID(10 * i)}, mustFile(t, s, body).Bytes); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -134,7 +135,7 @@ func TestWorkspacesThatNoFileWillTakeAreNotKept(t *testing.T) {
 	before := live()
 	for range 30 {
 		m := rows.NewCompactor(s, io.Discard, 0, 500)
-		err := m.AddFile(1, write)
+		err := m.AddFile(at(1), write)
 		if _, closing := m.Close(); err != nil || closing != nil {
 			t.Fatal(err, closing)
 		}

@@ -99,7 +99,7 @@ func TestColumnsAreMatchedByFieldID(t *testing.T) {
 			var out bytes.Buffer
 			m := rows.NewCompactor(c.s, &out, 1, 0)
 			m.LastField = 6
-			err := errors.Join(addCompacted(t, m, f, file), m.AddFile(2, write), m.AddFile(3, mustFile(t, c.s, want).Bytes))
+			err := errors.Join(addCompacted(t, m, f, file), m.AddFile(at(2), write), m.AddFile(at(3), mustFile(t, c.s, want).Bytes))
 			f, closing := m.Close()
 			if err := errors.Join(err, closing); err != nil {
 				t.Fatal(err)
@@ -115,12 +115,12 @@ func checkWithArrow(t *testing.T, s table.Schema, file []byte, row string, versi
 	t.Helper()
 	var columns []data.Column
 	var ids []int
-	for _, c := range rows.WithVersion(s) {
+	for _, c := range rows.WithLineage(s) {
 		columns, ids = append(columns, data.Column{Name: c.Name, Type: c.Type.String(), Required: c.Required}), append(ids, int(c.ID))
 	}
 	var text []byte
 	for v := range versions {
-		text = fmt.Appendf(text, "%s,%q:%d}\n", strings.TrimSuffix(row, "}\n"), table.VersionColumn, v+1)
+		text = fmt.Appendf(text, `%s,"_last_updated_sequence_number":%d,"_row_id":%d}`+"\n", strings.TrimSuffix(row, "}\n"), v+1, at(uint64(v+1)).FirstRow)
 	}
 	want, err := data.FromNDJSON(columns, text)
 	got, readErr := data.FromParquet(columns, ids, file, true)
@@ -165,7 +165,7 @@ func TestACompactionRefusesToLoseValues(t *testing.T) {
 		"n:long d:double m:decimal(9,2) z:int more:int!",
 	} {
 		into := schemaOf(t, columns)
-		if rows.NewCompactor(into, io.Discard, 0, 0).AddFile(1, mustFile(t, s, row).Bytes) == nil {
+		if rows.NewCompactor(into, io.Discard, 0, 0).AddFile(at(1), mustFile(t, s, row).Bytes) == nil {
 			t.Errorf("a write was compacted into %s", columns)
 		}
 		if addCompacted(t, rows.NewCompactor(into, io.Discard, 0, 0), f, file) == nil {
@@ -179,8 +179,8 @@ func TestAnOldVersionIsReadFromAFileWithWiderColumns(t *testing.T) {
 	old, wide := schemaOf(t, "n:int f:float m:decimal(9,2)"), schemaOf(t, "n:long f:double m:decimal(30,2)")
 	var out bytes.Buffer
 	m := rows.NewCompactor(wide, &out, 0, 0)
-	err := errors.Join(m.AddFile(1, mustFile(t, old, row).Bytes),
-		m.AddFile(2, mustFile(t, wide, `{"n":-9000000000,"f":1e300,"m":"1e27"}`).Bytes))
+	err := errors.Join(m.AddFile(at(1), mustFile(t, old, row).Bytes),
+		m.AddFile(at(2), mustFile(t, wide, `{"n":-9000000000,"f":1e300,"m":"1e27"}`).Bytes))
 	f, closing := m.Close()
 	if err := errors.Join(err, closing); err != nil {
 		t.Fatal(err)

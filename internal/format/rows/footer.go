@@ -1,9 +1,8 @@
 package rows
 
 import (
-	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/bloom"
@@ -14,10 +13,6 @@ import (
 
 // notesKey is the footer's entry with a groupNotes for each row group, as JSON.
 const notesKey = "turntable.groups.v1"
-
-// holesKey is a further entry in a file from which rows were erased: the ids that are missing
-// between its first row's and its last row's, as a table.RowSet in base64.
-const holesKey = "turntable.holes.v1"
 
 // groupNotes is what we keep about a row group beyond what Parquet does. The manifest
 // has the footer's checksum and the footer has these, so every ranged read can be checked.
@@ -30,8 +25,6 @@ type groupNotes struct {
 // Footer describes the row groups of a data file.
 type Footer struct {
 	Groups []Group
-	// IDs has the id of each of the file's rows.
-	IDs table.RowSet
 
 	meta    *format.FileMetaData
 	schema  table.Schema // the file's own columns
@@ -41,9 +34,10 @@ type Footer struct {
 // Group is one row group of a data file.
 type Group struct {
 	Rows        int
-	Position    int64  // of its first row, in the file
 	First, Last uint64 // the versions of its first and last row; a version may span groups
-	// Chunks has the columns that the table had when the file was written, then table.VersionColumn.
+	// The ids of its rows are from FirstRow to EndRow-1. Erased rows leave gaps among them.
+	FirstRow, EndRow table.RowID
+	// Chunks has the columns that the table had when the file was written, then the lineage.
 	Chunks []table.Extent
 
 	groupNotes
@@ -54,41 +48,28 @@ type Group struct {
 
 // ParseFooter reads the bytes at f.Footer.
 func ParseFooter(f *table.DataFile, data []byte) (*Footer, error) {
-	meta, err := newThriftReader().readFooter(data)
+	footer, err := parseFooter(data, f.Size)
 	if err != nil {
 		return nil, err
-	}
-	var notes []groupNotes
-	if kv := meta.KeyValueMetadata; len(kv) != 1+int(min(f.Holes, 1)) || kv[0].Key != notesKey ||
-		json.Unmarshal([]byte(kv[0].Value), &notes) != nil || len(notes) != len(meta.RowGroups) {
-		return nil, malformed("the footer lacks %s; another version of Turntable may have written it", notesKey)
 	}
 	if f.Stripes != 1 && f.Stripes != maxStripes {
 		return nil, malformed("an index of %d stripes", f.Stripes)
 	}
-	schema, err := storedSchema(meta)
-	if err != nil {
-		return nil, err
-	}
-	if len(schema) != len(f.Columns)+1 || schema[len(f.Columns)].ID != VersionFieldID {
+	if len(footer.schema) != len(f.Columns)+len(lineage) {
 		return nil, malformed("the footer's columns do not fit the file")
 	}
-	footer := &Footer{Groups: make([]Group, len(notes)), meta: meta, schema: schema, stripes: f.Stripes}
-	if footer.IDs, err = idsOf(f, meta.KeyValueMetadata[1:]); err != nil {
-		return nil, err
-	}
-	inStripe, position := 0, int64(0)
+	footer.stripes = f.Stripes
+	inStripe, rows := 0, int64(0)
 	for i := range footer.Groups {
 		g := &footer.Groups[i]
-		*g = Group{groupNotes: notes[i], footer: footer, number: i, inStripe: inStripe, Position: position}
-		if err := g.describe(f); err != nil {
-			return nil, err
-		}
 		_, length := share(g.FilterSize, 0, f.Stripes)
-		inStripe, position = inStripe+length, position+int64(g.Rows)
+		g.inStripe, inStripe, rows = inStripe, inStripe+length, rows+int64(g.Rows)
 	}
-	if position != f.Rows {
-		return nil, malformed("the file holds %d rows, not %d", position, f.Rows)
+	if rows != f.Rows {
+		return nil, malformed("the file holds %d rows, not %d", rows, f.Rows)
+	}
+	if first, end := footer.Groups[0].FirstRow, footer.Groups[len(footer.Groups)-1].EndRow; first != f.FirstRow || end != f.EndRow() {
+		return nil, malformed("the file holds the ids %d to %d, not %d to %d", first, end-1, f.FirstRow, f.EndRow()-1)
 	}
 	if int64(inStripe+checksumSize) != f.StripeSize {
 		return nil, malformed("the filters do not fill the index")
@@ -96,58 +77,87 @@ func ParseFooter(f *table.DataFile, data []byte) (*Footer, error) {
 	return footer, nil
 }
 
-func idsOf(f *table.DataFile, entries []format.KeyValue) (table.RowSet, error) {
-	ids := table.RowRange(f.FirstRow, f.EndRow())
-	for _, entry := range entries {
-		encoded, err := base64.StdEncoding.DecodeString(entry.Value)
-		if err != nil || entry.Key != holesKey {
-			return ids, malformed("the footer lacks %s", holesKey)
-		}
-		holes, err := table.ParseRowSet(encoded)
-		if err != nil {
-			return ids, err
-		}
-		ids = ids.Without(holes)
+// GroupsOf returns the row groups of a data file of which only the size is known. They cannot use its index.
+func GroupsOf(size int64, get func(offset, length int64) ([]byte, error)) ([]Group, error) {
+	const usualFooter = 64 << 10
+	end, err := get(max(size-usualFooter, 0), min(size, usualFooter))
+	if n := footerSize(end) + int64(trailerSize); err == nil && n > int64(len(end)) && n <= size {
+		end, err = get(size-n, n)
 	}
-	if ids.Len() != f.Rows {
-		return ids, malformed("the footer has ids for %d rows, not %d", ids.Len(), f.Rows)
+	if err != nil {
+		return nil, err
 	}
-	return ids, nil
+	data, err := footerOf(end)
+	if err != nil {
+		return nil, err
+	}
+	footer, err := parseFooter(data, size)
+	if err != nil {
+		return nil, err
+	}
+	return footer.Groups, nil
 }
 
-// IDs returns the ids of the group's rows.
-func (g *Group) IDs() table.RowSet {
-	all := g.footer.IDs
-	return all.Within(all.At(g.Position), all.At(g.Position+int64(g.Rows)-1)+1)
+func parseFooter(data []byte, fileSize int64) (*Footer, error) {
+	meta, err := newThriftReader().readFooter(data)
+	if err != nil {
+		return nil, err
+	}
+	var notes []groupNotes
+	if kv := meta.KeyValueMetadata; len(kv) != 1 || kv[0].Key != notesKey ||
+		json.Unmarshal([]byte(kv[0].Value), &notes) != nil || len(notes) != len(meta.RowGroups) || len(notes) == 0 {
+		return nil, malformed("the footer lacks %s; another version of Turntable may have written it", notesKey)
+	}
+	schema, err := storedSchema(meta)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Equal(schema[max(len(schema)-len(lineage), 0):], lineage) {
+		return nil, malformed("the file lacks the lineage columns; another version of Turntable may have written it")
+	}
+	footer := &Footer{Groups: make([]Group, len(notes)), meta: meta, schema: schema}
+	for i := range footer.Groups {
+		g := &footer.Groups[i]
+		*g = Group{groupNotes: notes[i], footer: footer, number: i}
+		if err := g.describe(fileSize); err != nil {
+			return nil, err
+		}
+		if i > 0 && g.FirstRow < footer.Groups[i-1].EndRow {
+			return nil, malformed("the ids of row group %d are out of order", i)
+		}
+	}
+	return footer, nil
 }
 
 // describe fills in and checks the exported fields.
-func (g *Group) describe(f *table.DataFile) error {
+func (g *Group) describe(fileSize int64) error {
 	meta := &g.footer.meta.RowGroups[g.number]
 	blocks := g.FilterSize / bloom.BlockSize
-	if meta.NumRows < 1 || meta.NumRows > maxGroupRows || len(meta.Columns) != len(f.Columns)+1 ||
-		len(g.Checksums) != len(meta.Columns) || blocks < 1 || int64(g.FilterSize) > f.Size ||
+	if meta.NumRows < 1 || meta.NumRows > maxGroupRows || len(meta.Columns) != len(g.footer.schema) ||
+		len(g.Checksums) != len(meta.Columns) || blocks < 1 || int64(g.FilterSize) > fileSize ||
 		blocks%maxStripes != 0 && maxStripes%blocks != 0 {
 		return malformed("row group %d does not fit the file", g.number)
 	}
 	g.Rows = int(meta.NumRows)
 	for c, checksum := range g.Checksums {
 		offset, length := chunkRange(g.chunkMeta(c))
-		if offset < 0 || length < 0 || offset > f.Size-length {
+		if offset < 0 || length < 0 || offset > fileSize-length {
 			return malformed("a column beyond the file's end")
 		}
 		g.Chunks = append(g.Chunks, table.Extent{Offset: offset, Length: length, Checksum: checksum})
 	}
-	versions := &g.chunkMeta(g.columns()).Statistics
-	if len(versions.MinValue) != 8 || len(versions.MaxValue) != 8 {
-		return malformed("row group %d has no versions", g.number)
+	versions, ids := &g.chunkMeta(g.columns()).Statistics, &g.chunkMeta(g.idChunk()).Statistics
+	first, last, hasVersions := lineageBounds(versions.MinValue, versions.MaxValue)
+	least, greatest, hasIDs := lineageBounds(ids.MinValue, ids.MaxValue)
+	if !hasVersions || !hasIDs {
+		return malformed("row group %d has no bounds of its lineage", g.number)
 	}
-	g.First, g.Last = binary.LittleEndian.Uint64(versions.MinValue), binary.LittleEndian.Uint64(versions.MaxValue)
+	g.First, g.Last, g.FirstRow, g.EndRow = first, last, table.RowID(least), table.RowID(greatest+1)
 	return nil
 }
 
 // columns is how many of the table's columns the group has.
-func (g *Group) columns() int { return len(g.Chunks) - 1 }
+func (g *Group) columns() int { return len(g.Chunks) - len(lineage) }
 
 func (g *Group) chunkMeta(c int) *format.ColumnMetaData {
 	return &g.footer.meta.RowGroups[g.number].Columns[c].MetaData
@@ -175,10 +185,14 @@ func (g *Group) checkRequired(c *table.Column) error {
 // appendChunk appends the wanted rows, or all if that is nil, of chunk i to v.
 // chunks has the bytes of g.Chunks, or at least of the one needed.
 func (g *Group) appendChunk(v *Vector, i int, chunks [][]byte, wanted []int32) error {
+	return g.appendPages(v, i, chunks[i], wanted)
+}
+
+func (g *Group) appendPages(v *Vector, i int, pages []byte, wanted []int32) error {
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
 	defer d.trim()
-	return d.appendChunk(v, chunk{g.chunkMeta(i), chunks[i], g.Rows, &g.footer.schema[i]}, wanted)
+	return d.appendChunk(v, chunk{g.chunkMeta(i), pages, g.Rows, &g.footer.schema[i]}, wanted)
 }
 
 // statsOf turns Parquet's statistics into Iceberg's. Only decimals differ.

@@ -12,7 +12,7 @@ import (
 // 1,000 nulls would take 6 GB.
 
 // pad returns a file of one row group: the given group, with a chunk of nulls for each column
-// of s.schema that it lacks. The group has the columns listed in has, which ends with table.VersionColumn.
+// of s.schema that it lacks. The group has the columns listed in has, which ends with the lineage.
 func (s *splicer) pad(has table.Schema, g format.RowGroup, chunks [][]byte) (*format.FileMetaData, [][]byte, error) {
 	meta := s.meta
 	if s.offset == 0 {

@@ -23,7 +23,7 @@ func TestColumnsThatRowsLackAreNullInADataFile(t *testing.T) {
 			var first, second bytes.Buffer
 			m := rows.NewCompactor(s, &first, groupBytes, 0)
 			narrow := mustFile(t, s[:1], strings.Repeat(`{"z":true}`+"\n", old)).Bytes
-			err := errors.Join(m.AddFile(1, narrow), m.AddFile(2, mustFile(t, s, everyValue).Bytes), m.AddFile(3, narrow))
+			err := errors.Join(m.AddFile(at(1), narrow), m.AddFile(at(2), mustFile(t, s, everyValue).Bytes), m.AddFile(at(3), narrow))
 			f, closing := m.Close()
 			if err := errors.Join(err, closing); err != nil {
 				t.Fatal(err)

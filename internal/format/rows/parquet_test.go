@@ -16,13 +16,18 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+// at places the one write of a version. Its rows have ids above those of earlier versions.
+func at(version uint64) rows.Place {
+	return rows.Place{Version: version, FirstRow: table.RowID(version << 20)}
+}
+
 // compacted returns a data file with a version for each body.
 func compacted(t testing.TB, s table.Schema, groupBytes int, bodies ...string) (table.DataFile, []byte) {
 	t.Helper()
 	var out bytes.Buffer
 	m := rows.NewCompactor(s, &out, groupBytes, 0)
 	for i, body := range bodies {
-		if err := m.AddFile(uint64(i+1), mustFile(t, s, body).Bytes); err != nil {
+		if err := m.AddFile(at(uint64(i+1)), mustFile(t, s, body).Bytes); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -66,7 +71,8 @@ func TestAGeneralReaderSeesIcebergsTypesAndFieldIDs(t *testing.T) {
 	optional binary s (STRING) = 13;
 	optional fixed_len_byte_array(16) u (UUID) = 14;
 	optional binary a.b = 15;
-	required int64 _turntable_version (INT(64,true)) = 2147483500;
+	required int64 _last_updated_sequence_number (INT(64,true)) = 2147483539;
+	required int64 _row_id (INT(64,true)) = 2147483540;
 }`
 	if got := opened.Schema().String(); got != want {
 		t.Errorf("the schema is %s", got)
@@ -74,8 +80,8 @@ func TestAGeneralReaderSeesIcebergsTypesAndFieldIDs(t *testing.T) {
 	// Through the library's own reader, so that our encoder and decoder cannot share a mistake.
 	read := make([]parquet.Row, 4)
 	n, _ := parquet.NewReader(opened).ReadRows(read)
-	if got := fmt.Sprint(read[0][1:4], read[0][5], read[0][9:11], read[1][0].IsNull(), read[2][len(s)]); n != 3 ||
-		got != "[-2147483648 9223372036854775807 1.1] -999999999 [-719162 -1] true 2" {
+	if got := fmt.Sprint(read[0][1:4], read[0][5], read[0][9:11], read[1][0].IsNull(), read[2][len(s):], read[1][len(s)+1]); n != 3 ||
+		got != "[-2147483648 9223372036854775807 1.1] -999999999 [-719162 -1] true [2 2097152] 1048577" {
 		t.Errorf("read %d rows, with %s", n, got)
 	}
 }
@@ -164,7 +170,7 @@ func FuzzDecode(f *testing.F) {
 		if err == nil && n < 10_000 {
 			readBack(t, s, rows.File{Bytes: file, Rows: n})
 			m := rows.NewCompactor(s, io.Discard, 0, 0)
-			if m.AddFile(1, file) == nil {
+			if m.AddFile(at(1), file) == nil {
 				_, _ = m.Close() // it must only not panic
 			}
 		}

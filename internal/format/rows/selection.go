@@ -9,12 +9,13 @@ import (
 // Selection is a read's conditions and columns. It tells which bytes the read can do
 // without, and picks its rows out of the rest. It is safe for concurrent use.
 //
-// The batches that it makes have one column more than Schema: the row's version comes last.
+// The batches that it makes have more columns than Schema: the row's version follows.
 type Selection struct {
-	source     table.Schema // the table's columns and table.VersionColumn
+	source     table.Schema // the table's columns, table.VersionColumn and the row's id
 	conditions []condition
 	columns    []int // of source
 	output     table.Schema
+	asked      int    // how many of output are in Schema
 	needed     []bool // for each column of source, whether it is asked for or tested
 }
 
@@ -27,16 +28,17 @@ func NewSelection(s table.Schema, where, columns []string) (*Selection, error) {
 	if len(where) > maxConditions {
 		return nil, table.Invalidf("a read may have %d conditions, not %d", maxConditions, len(where))
 	}
-	sel := &Selection{source: WithVersion(s)}
+	named := WithVersion(s)
+	sel := &Selection{source: append(named, lineage[1])}
 	for _, text := range where {
-		c, err := parseCondition(sel.source, text)
+		c, err := parseCondition(named, text)
 		if err != nil {
 			return nil, err
 		}
 		sel.conditions = append(sel.conditions, c)
 	}
 	for _, name := range columns {
-		c := sel.source.Index(name)
+		c := named.Index(name)
 		if c < 0 {
 			return nil, UnknownColumn(name)
 		}
@@ -50,19 +52,38 @@ func NewSelection(s table.Schema, where, columns []string) (*Selection, error) {
 			sel.columns = append(sel.columns, c)
 		}
 	}
-	sel.columns = append(sel.columns, len(s))
-	sel.needed = make([]bool, len(sel.source))
-	for _, c := range sel.columns {
-		sel.output, sel.needed[c] = append(sel.output, sel.source[c]), true
-	}
-	for _, c := range sel.conditions {
-		sel.needed[c.column] = true
-	}
-	return sel, nil
+	return sel.complete(sel.versions()), nil
 }
 
+// Everything selects all rows of a table with the columns s, as a data file has them.
+func Everything(s table.Schema) *Selection {
+	sel := &Selection{source: WithLineage(s)}
+	for c := range s {
+		sel.columns = append(sel.columns, c)
+	}
+	return sel.complete(sel.versions(), sel.ids())
+}
+
+// complete adds some columns of source after those that were asked for, and works out what must be read.
+func (s *Selection) complete(further ...int) *Selection {
+	s.asked, s.columns = len(s.columns), append(s.columns, further...)
+	s.needed = make([]bool, len(s.source))
+	for _, c := range s.columns {
+		s.output, s.needed[c] = append(s.output, s.source[c]), true
+	}
+	for _, c := range s.conditions {
+		s.needed[c.column] = true
+	}
+	s.needed[s.ids()] = true // They take next to no bytes, and are decoded only if some rows are left out or sought.
+	return s
+}
+
+// versions and ids are the last columns of source.
+func (s *Selection) versions() int { return len(s.source) - 2 }
+func (s *Selection) ids() int      { return len(s.source) - 1 }
+
 // Schema returns the columns that were asked for.
-func (s *Selection) Schema() table.Schema { return slices.Clip(s.output[:len(s.output)-1]) }
+func (s *Selection) Schema() table.Schema { return slices.Clip(s.output[:s.asked]) }
 
 // NeedsFile is false only if no row of a data file can match.
 func (s *Selection) NeedsFile(f *table.DataFile) bool {
@@ -146,7 +167,7 @@ type Reader struct {
 	Found   func(table.RowID)
 
 	after, through uint64
-	ids            []table.RowID // of a page's rows, if they are needed
+	pageIDs        Vector // of a page's rows, if they are needed
 	in, out        *Batch
 	padded         Batch // out, with shared nulls for the columns in which a group has no value
 	tested         Vector
@@ -167,15 +188,10 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 	defer release()
 	defer r.trim()
 	conditions := slices.Concat(r.conditions, r.versionConditions(g))
-	ids, removed := r.identify(g)
-	r.ids = r.ids[:0]
+	removed := r.Removed.Within(g.FirstRow, g.EndRow)
 	for lo := 0; lo < g.Rows; lo += pageRows {
-		r.identifyPage(ids)
-		r.wanted = r.wanted[:0]
-		for row := lo; row < min(lo+pageRows, g.Rows); row++ {
-			if removed.IsEmpty() || !removed.Has(r.ids[row-lo]) {
-				r.wanted = append(r.wanted, int32(row))
-			}
+		if err := r.wantPage(g, chunks, lo, removed); err != nil {
+			return err
 		}
 		if len(r.wanted) == 0 {
 			continue
@@ -184,7 +200,7 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 			return err
 		}
 		for i := 0; r.Found != nil && i < r.out.Rows; i++ {
-			r.Found(r.ids[int(r.wanted[i])-lo])
+			r.Found(table.RowID(r.pageIDs.Int(int(r.wanted[i]) - lo)))
 		}
 		r.padded = Batch{Schema: r.output, Rows: r.out.Rows, Columns: append(r.padded.Columns[:0], r.out.Columns...)}
 		for i, c := range r.columns {
@@ -199,32 +215,21 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 	return nil
 }
 
-// identify returns g's removed rows, and the ids of all its rows if there are any or Found needs them.
-func (r *Reader) identify(g *Group) (ids, removed table.RowSet) {
-	if len(r.Removed) == 0 && r.Found == nil {
-		return ids, removed
+// wantPage sets r.wanted to those of a page's rows, from lo on, that are not removed.
+func (r *Reader) wantPage(g *Group, chunks [][]byte, lo int, removed table.RowSet) error {
+	r.wanted = r.wanted[:0]
+	for row := lo; row < min(lo+pageRows, g.Rows); row++ {
+		r.wanted = append(r.wanted, int32(row))
 	}
-	ids = g.IDs()
-	removed = r.Removed.Within(ids.Bounds())
 	if removed.IsEmpty() && r.Found == nil {
-		return table.RowSet{}, removed
+		return nil
 	}
-	return ids, removed
-}
-
-// identifyPage moves r.ids on to the next page of ids. A whole group's would take up to 32 MB.
-func (r *Reader) identifyPage(ids table.RowSet) {
-	var next table.RowID
-	if n := len(r.ids); n > 0 {
-		next = r.ids[n-1] + 1
+	r.pageIDs.reset(r.source[r.ids()].Type)
+	if err := g.appendChunk(&r.pageIDs, g.idChunk(), chunks, r.wanted); err != nil {
+		return err
 	}
-	r.ids = r.ids[:0]
-	for id := range ids.From(next) {
-		r.ids = append(r.ids, id)
-		if len(r.ids) == pageRows {
-			break
-		}
-	}
+	r.wanted = slices.DeleteFunc(r.wanted, func(row int32) bool { return removed.Has(table.RowID(r.pageIDs.Int(int(row) - lo))) })
+	return nil
 }
 
 func (r *Reader) findChunks(g *Group) error {
@@ -307,7 +312,7 @@ func (r *Reader) pickWanted(g *Group, chunks [][]byte, conditions []condition) e
 // versionConditions returns what it takes to leave out g's rows of other versions.
 func (r *Reader) versionConditions(g *Group) (conditions []condition) {
 	add := func(op operator, version uint64) {
-		c := condition{column: len(r.source) - 1, op: op, value: newVector(table.Type{Primitive: table.Long})}
+		c := condition{column: r.versions(), op: op, value: newVector(table.Type{Primitive: table.Long})}
 		c.value.addInt(int64(version))
 		conditions = append(conditions, c)
 	}
@@ -347,7 +352,8 @@ func (r *Reader) FromFiles(places []Place, files [][]byte, each func(*Batch) err
 			if err := d.appendBlock(r.in, from, r.needed); err != nil {
 				return err
 			}
-			r.in.Columns[len(r.source)-1].addRepeated(int64(places[i].Version), from.rows)
+			r.in.Columns[r.versions()].addSeries(int64(places[i].Version), 0, from.rows)
+			r.in.Columns[r.ids()].addSeries(int64(first), 1, from.rows)
 			// Even if each column in turn held all of a small block, there would be nothing to trim.
 			if err := r.pickMatching(first, pass); err != nil || size <= OrdinaryBytes/int64(2*len(r.source)) {
 				return err

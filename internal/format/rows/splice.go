@@ -56,16 +56,13 @@ func (s *splicer) encodeGroup(e *groupEncoder, b *Batch) (g encodedGroup, err er
 	var repetitive []int
 	g.keys = e.keys[:0]
 	for c := range b.Columns {
-		if !isKey(b.Schema[c].Type) {
+		if !isKey(b.Schema[c].Type) || isLineage(b.Schema[c].ID) { // lineage is in order, so its bounds say it all
 			continue
 		}
 		before := len(g.keys)
 		g.keys = e.set.appendDistinct(g.keys, b.Schema[c].ID, &b.Columns[c])
 		if n := len(g.keys) - before; n > 0 && n <= b.Rows/2 {
 			repetitive = append(repetitive, c)
-		}
-		if b.Schema[c].Name == table.VersionColumn {
-			g.keys = g.keys[:before] // versions are in order, so their bounds say it all
 		}
 	}
 	e.keys = g.keys
@@ -152,14 +149,18 @@ func (s *splicer) close() (footer []byte, err error) {
 	return footer, s.write(append(binary.LittleEndian.AppendUint32(footer, uint32(len(footer))), magic...))
 }
 
-func footerOf(file []byte) ([]byte, error) {
-	end := len(file) - trailerSize
-	if end < 0 || !bytes.HasSuffix(file, []byte(magic)) {
-		return nil, malformed("no trailer")
+// footerSize takes the last bytes of a file. It returns -1 if they are no trailer.
+func footerSize(end []byte) int64 {
+	if len(end) < trailerSize || !bytes.HasSuffix(end, []byte(magic)) {
+		return -1
 	}
-	size := int64(binary.LittleEndian.Uint32(file[end:]))
-	if size > int64(end) {
-		return nil, malformed("a footer longer than the file")
+	return int64(binary.LittleEndian.Uint32(end[len(end)-trailerSize:]))
+}
+
+func footerOf(file []byte) ([]byte, error) {
+	size, end := footerSize(file), len(file)-trailerSize
+	if size < 0 || size > int64(end) {
+		return nil, malformed("no trailer, or a footer longer than the file")
 	}
 	return file[end-int(size) : end], nil
 }

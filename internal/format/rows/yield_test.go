@@ -12,10 +12,10 @@ func TestACompactorYieldsForEachWriteAndEachPage(t *testing.T) {
 	s := table.Schema{{ID: 1, Name: "x", Type: table.Type{Primitive: table.Double}}}
 	m, yields := rows.NewCompactor(s, io.Discard, 0, 0), 0
 	m.Yield = func() { yields++ }
-	const writes, pages = 40_000, 2 * 5 // The version is a column too.
+	const writes, pages = 40_000, 3 * 5 // The version and the id are columns too.
 	write := mustFile(t, s, `{"x":1}`).Bytes
 	for version := range uint64(writes) {
-		if err := m.AddFile(version+1, write); err != nil {
+		if err := m.AddFile(at(version+1), write); err != nil {
 			t.Fatal(err)
 		}
 	}

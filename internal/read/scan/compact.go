@@ -20,11 +20,10 @@ import (
 )
 
 // everything plans to fetch all rows of some files and records, past the cache.
-func everything(schema table.Schema, files []table.DataFile, tail []table.Record) (plan, error) {
-	selection, err := rows.NewSelection(schema, nil, nil)
+func everything(schema table.Schema, files []table.DataFile, tail []table.Record) plan {
 	return plan{
-		files: files, tail: tail, through: math.MaxUint64, selection: selection, wholeIndex: true, window: compactionWindow,
-	}, err
+		files: files, tail: tail, through: math.MaxUint64, selection: rows.Everything(schema), wholeIndex: true, window: compactionWindow,
+	}
 }
 
 // Compact writes the rows of some data files, and then those of a tail, into one new data file with the
@@ -67,7 +66,6 @@ func (s *Scanner) Copy(ctx context.Context, id table.ID, root table.Root, key fu
 
 // CopyAfter is a Copy of those rows of a data file whose versions are above after, of which
 // there must be some. Nothing says how many they should be, so the caller must check f.Rows.
-// The copy does not know its rows' ids.
 func (s *Scanner) CopyAfter(ctx context.Context, id table.ID, root table.Root, key func() string, compacted table.DataFile, after uint64,
 ) (f table.DataFile, uploaded func() error, err error) {
 	return s.startCompaction(ctx, id, root, key, []table.DataFile{compacted}, nil, after, table.RowSet{})
@@ -77,20 +75,16 @@ func (s *Scanner) startCompaction(ctx context.Context, id table.ID, root table.R
 	compacted []table.DataFile, tail []table.Record, after uint64, without table.RowSet,
 ) (f table.DataFile, uploaded func() error, err error) {
 	defer tuning.Busy()()
-	p, err := everything(root.Schema, compacted, tail)
-	if err != nil {
-		return f, nil, err
-	}
+	p := everything(root.Schema, compacted, tail)
 	p.table, p.after = id, after
-	ids, err := s.idsIn(ctx, compacted, func(*table.DataFile) bool { return true })
-	if err != nil {
-		return f, nil, err
-	}
-	if len(tail) > 0 {
-		ids = ids.Or(table.RowRange(tail[0].FirstRow, tail[len(tail)-1].Head().NextRow))
-	}
+	count := p.rows()
 	if !without.IsEmpty() {
-		if p.removed, ids = (table.RowSets{without}), ids.Without(without); ids.IsEmpty() {
+		ids, err := s.idsIn(ctx, compacted, func(*table.DataFile) bool { return true })
+		if err != nil {
+			return f, nil, err
+		}
+		p.removed, count = table.RowSets{without}, ids.Without(without).Len()
+		if count == 0 {
 			return f, func() error { return nil }, nil
 		}
 	}
@@ -108,7 +102,7 @@ func (s *Scanner) startCompaction(ctx context.Context, id table.ID, root table.R
 		}
 		return nil
 	})
-	f, err = s.write(ctx, root, p, ids, w)
+	f, err = s.write(ctx, root, p, count, w)
 	if w.CloseWithError(err); err != nil {
 		return f, nil, cmp.Or(upload.Wait(), err)
 	}
@@ -136,7 +130,7 @@ func leaveCore(cores *semaphore.Weighted) (retake func()) {
 	return func() { _ = cores.Acquire(context.Background(), 1) }
 }
 
-func (s *Scanner) write(ctx context.Context, root table.Root, p plan, ids table.RowSet, w io.Writer) (table.DataFile, error) {
+func (s *Scanner) write(ctx context.Context, root table.Root, p plan, count int64, w io.Writer) (table.DataFile, error) {
 	if size := p.compactionSize(len(root.Schema)); size > largeCompaction {
 		release, err := s.wide.Await(ctx, size)
 		if err != nil {
@@ -145,11 +139,8 @@ func (s *Scanner) write(ctx context.Context, root table.Root, p plan, ids table.
 		defer release()
 	}
 	out := bufio.NewWriterSize(offCore{s.compactionCores, w}, 64<<10)
-	compactor := rows.NewCompactor(root.Schema, out, s.groupBytes, ids.Len())
+	compactor := rows.NewCompactor(root.Schema, out, s.groupBytes, count)
 	compactor.LastField = max(compactor.LastField, root.LastField)
-	if p.after == 0 {
-		compactor.IDs = ids
-	}
 	compactor.Reserve = func(bytes int64) (func(), error) {
 		// Whoever has the room may need this core to finish.
 		defer leaveCore(s.compactionCores)()
@@ -187,14 +178,14 @@ func (s *Scanner) write(ctx context.Context, root table.Root, p plan, ids table.
 		return out.Flush()
 	})
 	// The inputs are deleted on the strength of this file, so count before anyone commits it.
-	if want := ids.Len(); err == nil && p.after == 0 && f.Rows != want {
-		err = fmt.Errorf("the inputs should hold %d rows, but hold %d", want, f.Rows)
+	if err == nil && p.after == 0 && f.Rows != count {
+		err = fmt.Errorf("the inputs should hold %d rows, but hold %d", count, f.Rows)
 	}
 	return f, err
 }
 
 func (p *part) addTo(compactor *rows.Compactor, of *plan) error {
-	if p.group != nil && (p.group.First <= of.after || len(of.removed) > 0 && !of.removed.Within(p.group.IDs().Bounds()).IsEmpty()) {
+	if p.group != nil && (p.group.First <= of.after || !of.removed.Within(p.group.FirstRow, p.group.EndRow).IsEmpty()) {
 		reader := of.selection.Reader(of.after, of.through)
 		reader.Removed, reader.Reserve = of.removed, compactor.Reserve
 		return p.decode(reader, compactor.AddRows)
@@ -203,7 +194,7 @@ func (p *part) addTo(compactor *rows.Compactor, of *plan) error {
 		return compactor.AddGroup(p.group, p.data, p.stripes)
 	}
 	for i, file := range p.data {
-		if err := compactor.AddFile(p.places[i].Version, file); err != nil {
+		if err := compactor.AddFile(p.places[i], file); err != nil {
 			return fmt.Errorf("a file of version %d: %w", p.places[i].Version, err)
 		}
 	}
@@ -233,19 +224,16 @@ func (p *plan) rows() (n int64) {
 // Verify reads all that reads can need of a data file, with bounded memory, and reports
 // the first thing that is missing, damaged, out of order or at odds with f.
 func (s *Scanner) Verify(ctx context.Context, schema table.Schema, f table.DataFile) error {
-	p, err := everything(schema, []table.DataFile{f}, nil)
-	if err != nil {
-		return err
-	}
-	count, version := int64(0), f.First
+	p := everything(schema, []table.DataFile{f}, nil)
+	count, version, next := int64(0), f.First, f.FirstRow
 	check := func(b *rows.Batch) error {
-		versions := &b.Columns[len(b.Columns)-1]
+		versions, ids := &b.Columns[len(schema)], &b.Columns[len(schema)+1]
 		for i := range b.Rows {
-			v := uint64(versions.Int(i))
-			if v < version || v > f.Last {
-				return fmt.Errorf("a row of version %d is out of place", v)
+			v, id := uint64(versions.Int(i)), table.RowID(ids.Int(i))
+			if v < version || v > f.Last || id < next || id >= f.EndRow() {
+				return fmt.Errorf("row %d of version %d is out of place", id, v)
 			}
-			count, version = count+1, v
+			count, version, next = count+1, v, id+1
 		}
 		return nil
 	}

@@ -33,8 +33,7 @@ func (s *Scanner) wantedFiles(ctx context.Context, p *plan) ([]wanted, error) {
 	byIndex, indexed, isLookup := map[string][]int{}, 0, p.selection.IsLookup()
 	for i := range p.files {
 		f := &p.files[i]
-		if !p.overlaps(f.First, f.Last) || !p.selection.NeedsFile(f) ||
-			p.allRemoved(func() table.RowSet { return table.RowRange(f.FirstRow, f.EndRow()) }) {
+		if !p.overlaps(f.First, f.Last) || !p.selection.NeedsFile(f) || p.allRemoved(f.FirstRow, f.EndRow()) {
 			continue
 		}
 		if isLookup && rows.HasFilter(f) {

@@ -31,9 +31,9 @@ type plan struct {
 
 func (p *plan) overlaps(first, last uint64) bool { return last > p.after && first <= p.through }
 
-// allRemoved reports whether none of some rows is wanted.
-func (p *plan) allRemoved(ids func() table.RowSet) bool {
-	return len(p.removed) > 0 && p.removed.Cover(ids())
+// allRemoved reports whether none of the ids from first to end-1 is wanted.
+func (p *plan) allRemoved(first, end table.RowID) bool {
+	return len(p.removed) > 0 && p.removed.Cover(table.RowRange(first, end))
 }
 
 // part is checked bytes: of one row group, or else of the files of some consecutive writes.
@@ -158,7 +158,7 @@ func (s *Scanner) openFile(ctx context.Context, f *table.DataFile, extents []tab
 func (s *Scanner) planGroups(p *plan, o *opened, add func(job[*part]) error) error {
 	for i := range o.footer.Groups {
 		g := &o.footer.Groups[i]
-		if !p.overlaps(g.First, g.Last) || !p.selection.NeedsGroup(g, o.stripes) || p.allRemoved(g.IDs) {
+		if !p.overlaps(g.First, g.Last) || !p.selection.NeedsGroup(g, o.stripes) || p.allRemoved(g.FirstRow, g.EndRow) {
 			continue
 		}
 		extents := p.selection.Chunks(g)

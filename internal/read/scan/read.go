@@ -112,7 +112,7 @@ func (p *part) end() (version uint64, next table.RowID) {
 	if p.group == nil {
 		return p.places[len(p.places)-1].Version, p.next
 	}
-	return p.group.Last, p.footer.IDs.At(p.group.Position+int64(p.group.Rows)-1) + 1
+	return p.group.Last, p.group.EndRow
 }
 
 // decode gives the part's matching rows to each.

@@ -87,7 +87,7 @@ func again[T any](look func() (T, error)) (result T, err error) {
 	return result, err
 }
 
-// RowIDs returns the ids of a data file's rows.
+// RowIDs returns the ids of a data file's rows. They rise with the rows' positions.
 func (s *Scanner) RowIDs(ctx context.Context, f *table.DataFile) (table.RowSet, error) {
 	if f.Holes == 0 {
 		return table.RowRange(f.FirstRow, f.EndRow()), nil
@@ -96,7 +96,58 @@ func (s *Scanner) RowIDs(ctx context.Context, f *table.DataFile) (table.RowSet, 
 	if err != nil {
 		return table.RowSet{}, err
 	}
-	return o.footer.IDs, nil
+	var ids table.RowSetBuilder
+	var gapped []rows.Group
+	for _, g := range o.footer.Groups {
+		if g.EndRow-g.FirstRow == table.RowID(g.Rows) {
+			ids.AddRange(g.FirstRow, g.EndRow)
+		} else {
+			gapped = append(gapped, g)
+		}
+	}
+	read, err := s.readIDs(ctx, f.Object, gapped)
+	return ids.Finish().Or(read), err
+}
+
+// PublishedIDs is RowIDs for a data file of which only the key is known, as from an engine's position delete.
+// The row at position p has the id At(p), if p is below Len. No checksum vouches for the footer here, so all ids
+// are read from the chunks whose checksums it has. Damage to either is then an error.
+func (s *Scanner) PublishedIDs(ctx context.Context, key string) (table.RowSet, error) {
+	for o, err := range s.fetcher.store.List(ctx, key, "") {
+		if err != nil {
+			return table.RowSet{}, unavailable(err)
+		}
+		if o.Key != key {
+			break
+		}
+		groups, err := rows.GroupsOf(o.Size, func(offset, length int64) ([]byte, error) {
+			data, err := s.fetcher.store.Get(ctx, key, offset, length)
+			return data, unavailable(err)
+		})
+		if err != nil {
+			return table.RowSet{}, fmt.Errorf("%s: %w", key, err)
+		}
+		return s.readIDs(ctx, key, groups)
+	}
+	return table.RowSet{}, fmt.Errorf("%s: %w", key, store.ErrNotFound)
+}
+
+func (s *Scanner) readIDs(ctx context.Context, object string, groups []rows.Group) (table.RowSet, error) {
+	extents := make([]table.Extent, len(groups))
+	for i := range groups {
+		extents[i] = groups[i].IDChunk()
+	}
+	chunks, err := s.fetcher.fetch(ctx, object, extents, true)
+	if err != nil {
+		return table.RowSet{}, err
+	}
+	var ids table.RowSetBuilder
+	for i := range groups {
+		if err := groups[i].AddIDs(&ids, chunks[i]); err != nil {
+			return table.RowSet{}, fmt.Errorf("%s: %w", object, err)
+		}
+	}
+	return ids.Finish(), nil
 }
 
 // idsIn returns the ids of the rows in those files for which wanted is true.
@@ -164,7 +215,13 @@ func (r *Result) find(ctx context.Context) (Found, error) {
 	}
 	var ids table.RowSetBuilder
 	ids.AddSet(whole.Without(r.removed.Within(whole.Bounds())))
-	r.removed, r.Schema = append(slices.Clip(r.removed), whole), r.selection.Schema()
+	var done table.RowSetBuilder // with the ids that erasure has left out, or those files would still be read
+	for i := range r.source.manifest.Files {
+		if f := &r.source.manifest.Files[i]; r.selection.MatchesFile(f) {
+			done.AddRange(f.FirstRow, f.EndRow())
+		}
+	}
+	r.removed, r.Schema = append(slices.Clip(r.removed), done.Finish()), r.selection.Schema()
 	unchecked := 0
 	r.found = func(id table.RowID) {
 		ids.Add(id)
