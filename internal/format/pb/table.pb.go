@@ -693,6 +693,7 @@ type Change struct {
 	//	*Change_Delete
 	//	*Change_Expire
 	//	*Change_SetRetention
+	//	*Change_Update
 	//	*Change_RenameColumn
 	//	*Change_WidenColumn
 	//	*Change_DropColumn
@@ -785,6 +786,15 @@ func (x *Change) GetSetRetention() *Retention {
 	if x != nil {
 		if x, ok := x.Kind.(*Change_SetRetention); ok {
 			return x.SetRetention
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetUpdate() *Removal {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Update); ok {
+			return x.Update
 		}
 	}
 	return nil
@@ -900,6 +910,10 @@ type Change_SetRetention struct {
 	SetRetention *Retention `protobuf:"bytes,14,opt,name=set_retention,json=setRetention,proto3,oneof"`
 }
 
+type Change_Update struct {
+	Update *Removal `protobuf:"bytes,65,opt,name=update,proto3,oneof"`
+}
+
 type Change_RenameColumn struct {
 	RenameColumn *Change_Alteration `protobuf:"bytes,3,opt,name=rename_column,json=renameColumn,proto3,oneof"`
 }
@@ -941,6 +955,8 @@ func (*Change_Delete) isChange_Kind() {}
 func (*Change_Expire) isChange_Kind() {}
 
 func (*Change_SetRetention) isChange_Kind() {}
+
+func (*Change_Update) isChange_Kind() {}
 
 func (*Change_RenameColumn) isChange_Kind() {}
 
@@ -1381,7 +1397,7 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xb8\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xe6\n" +
 	"\n" +
 	"\x06Change\x122\n" +
 	"\n" +
@@ -1391,7 +1407,8 @@ const file_table_proto_rawDesc = "" +
 	"checkpoint\x12,\n" +
 	"\x06delete\x18\f \x01(\v2\x12.turntable.RemovalH\x00R\x06delete\x12,\n" +
 	"\x06expire\x18\r \x01(\v2\x12.turntable.RemovalH\x00R\x06expire\x12;\n" +
-	"\rset_retention\x18\x0e \x01(\v2\x14.turntable.RetentionH\x00R\fsetRetention\x12C\n" +
+	"\rset_retention\x18\x0e \x01(\v2\x14.turntable.RetentionH\x00R\fsetRetention\x12,\n" +
+	"\x06update\x18A \x01(\v2\x12.turntable.RemovalH\x00R\x06update\x12C\n" +
 	"\rrename_column\x18\x03 \x01(\v2\x1c.turntable.Change.AlterationH\x00R\frenameColumn\x12A\n" +
 	"\fwiden_column\x18\x04 \x01(\v2\x1c.turntable.Change.AlterationH\x00R\vwidenColumn\x12?\n" +
 	"\vdrop_column\x18\x05 \x01(\v2\x1c.turntable.Change.AlterationH\x00R\n" +
@@ -1488,27 +1505,28 @@ var file_table_proto_depIdxs = []int32{
 	6,  // 9: turntable.Change.delete:type_name -> turntable.Removal
 	6,  // 10: turntable.Change.expire:type_name -> turntable.Removal
 	5,  // 11: turntable.Change.set_retention:type_name -> turntable.Retention
-	12, // 12: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	12, // 13: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	12, // 14: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	12, // 15: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	12, // 16: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	12, // 17: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	12, // 18: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	13, // 19: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	0,  // 20: turntable.Record.ticket:type_name -> turntable.Ticket
-	7,  // 21: turntable.Record.writes:type_name -> turntable.Write
-	8,  // 22: turntable.Record.change:type_name -> turntable.Change
-	2,  // 23: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 24: turntable.Change.Alteration.was:type_name -> turntable.Column
-	8,  // 25: turntable.Change.Edit.steps:type_name -> turntable.Change
-	4,  // 26: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	4,  // 27: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	6,  // 12: turntable.Change.update:type_name -> turntable.Removal
+	12, // 13: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	12, // 14: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	12, // 15: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	12, // 16: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	12, // 17: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	12, // 18: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	12, // 19: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	13, // 20: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	0,  // 21: turntable.Record.ticket:type_name -> turntable.Ticket
+	7,  // 22: turntable.Record.writes:type_name -> turntable.Write
+	8,  // 23: turntable.Record.change:type_name -> turntable.Change
+	2,  // 24: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 25: turntable.Change.Alteration.was:type_name -> turntable.Column
+	8,  // 26: turntable.Change.Edit.steps:type_name -> turntable.Change
+	4,  // 27: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	4,  // 28: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -1522,6 +1540,7 @@ func file_table_proto_init() {
 		(*Change_Delete)(nil),
 		(*Change_Expire)(nil),
 		(*Change_SetRetention)(nil),
+		(*Change_Update)(nil),
 		(*Change_RenameColumn)(nil),
 		(*Change_WidenColumn)(nil),
 		(*Change_DropColumn)(nil),
