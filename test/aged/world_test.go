@@ -47,6 +47,8 @@ func must(t testing.TB, err error) {
 
 // world is one table, its catalog and its store.
 type world struct {
+	iceberg.Catalog // for what only engines that write call
+
 	objects      store.Store
 	limits       maintain.Limits
 	catalogDelay time.Duration

@@ -3,6 +3,7 @@ package iceberg
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
@@ -34,6 +35,25 @@ type update struct {
 	RefName    string            `json:"ref-name"`
 	Type       string            `json:"type"`
 	SnapshotID int64             `json:"snapshot-id"`
+	refRetention
+
+	Schema        schemaRequest     `json:"schema"`
+	SchemaID      int               `json:"schema-id"`
+	Properties    map[string]string `json:"updates"`
+	Removals      []string          `json:"removals"`
+	Spec          layout            `json:"spec"`
+	SpecID        int               `json:"spec-id"`
+	SortOrder     layout            `json:"sort-order"`
+	SortOrderID   int               `json:"sort-order-id"`
+	UUID          string            `json:"uuid"`
+	FormatVersion int               `json:"format-version"`
+	Location      string            `json:"location"`
+}
+
+type refRetention struct {
+	MaxRefAge      int64 `json:"max-ref-age-ms"`
+	MaxSnapshotAge int64 `json:"max-snapshot-age-ms"`
+	MinSnapshots   int   `json:"min-snapshots-to-keep"`
 }
 
 // statement is the part of a commit that changes rows.
@@ -45,7 +65,16 @@ type statement struct {
 	Requirements []requirement
 }
 
-const mainBranch = "main"
+const (
+	mainBranch = "main"
+
+	addSnapshot, setSnapshotRef = "add-snapshot", "set-snapshot-ref"
+	assertCreate, assertSchema  = "assert-create", "assert-current-schema-id"
+)
+
+func (c *commitRequest) requires(kind string) bool {
+	return slices.ContainsFunc(c.Requirements, func(q requirement) bool { return q.Type == kind })
+}
 
 // decode reads a request's body, which the door has received and bounded.
 func decode(r *http.Request, v any) error {
@@ -92,54 +121,63 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	if err := callerOf(r.Context()).Authorize(auth.Write, name); err != nil {
 		return nil, err
 	}
-	rows, others, err := c.split()
+	rows, err := c.statement()
 	if err != nil {
 		return nil, err
 	}
-	if len(others) > 0 {
-		return nil, unsupported("the update %s", others[0].Action)
+	if c.requires(assertCreate) {
+		return s.commitCreation(r, c, rows)
 	}
 	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.check(c.Requirements, &t); err != nil {
+	plan := func(t *table.Snapshot) (table.Change, error) { return s.plan(r, t, c) }
+	switch change, err := plan(&t); {
+	case err != nil:
+		return nil, err
+	case change.Kind != 0 && len(rows.Snapshots) > 0:
+		return nil, unsupported("altering a table and changing its rows in one commit: do one after the other")
+	case len(rows.Snapshots) > 0:
+		return s.commitStatement(r, &t, rows)
+	case change.Kind == 0:
+		return s.describe(r, t, name)
+	}
+	if t, err = s.alter(r, plan); err != nil {
 		return nil, err
 	}
-	if len(rows.Snapshots) == 0 {
-		return s.loadTable(r)
-	}
-	return s.commitStatement(r, &t, rows)
+	return s.changed(r, t)
 }
 
-// split parts the updates that change rows from the others.
-func (c *commitRequest) split() (rows statement, others []update, _ error) {
+// statement returns the part of c that changes rows.
+func (c *commitRequest) statement() (rows statement, _ error) {
 	rows.Requirements = c.Requirements
 	var head *int64
 	for _, u := range c.Updates {
 		switch u.Action {
-		case "add-snapshot":
+		case addSnapshot:
 			if u.Snapshot == nil {
-				return rows, nil, table.Invalidf("add-snapshot needs a snapshot")
+				return rows, table.Invalidf("add-snapshot needs a snapshot")
 			}
 			rows.Snapshots = append(rows.Snapshots, *u.Snapshot)
-		case "set-snapshot-ref":
+		case setSnapshotRef:
 			if u.RefName != mainBranch || u.Type != "branch" {
-				return rows, nil, unsupported("branches or tags, such as %q: a table has only the branch main", u.RefName)
+				return rows, unsupported("branches or tags, such as %q: a table has only the branch main", u.RefName)
+			}
+			if u.refRetention != (refRetention{}) {
+				return rows, unsupported("a branch's own rules for keeping snapshots")
 			}
 			head = &u.SnapshotID
-		default:
-			others = append(others, u)
 		}
 	}
 	n := len(rows.Snapshots)
 	if n > 0 && head == nil {
-		return rows, nil, unsupported("snapshots that are staged without becoming the head of the branch main")
+		return rows, unsupported("snapshots that are staged without becoming the head of the branch main")
 	}
 	if head != nil && (n == 0 || rows.Snapshots[n-1].ID != *head) {
-		return rows, nil, unsupported("moving the branch main to an earlier snapshot")
+		return rows, unsupported("moving the branch main to an earlier snapshot")
 	}
-	return rows, others, nil
+	return rows, nil
 }
 
 // check refuses a commit that was made for another table than t, or for other columns.
@@ -150,7 +188,7 @@ func (s *Server) check(requirements []requirement, t *table.Snapshot) error {
 			if q.UUID != s.uuidOf(t.ID).String() {
 				return conflict("Requirement failed: UUID does not match: the table has been replaced by another of its name")
 			}
-		case "assert-current-schema-id":
+		case assertSchema:
 			if q.CurrentSchemaID != schemaID(t.Root.LastField, t.Root.Generation) {
 				return conflict("Requirement failed: current schema changed: the table has been altered")
 			}
@@ -158,6 +196,8 @@ func (s *Server) check(requirements []requirement, t *table.Snapshot) error {
 			if q.LastFieldID != int(t.Root.LastField) {
 				return conflict("Requirement failed: last assigned field id changed: a column has been added")
 			}
+		case assertCreate:
+			// The table gets its name only if that is free.
 		case "assert-ref-snapshot-id":
 			// Appends and compaction move the branch all the time, so a statement is rebased instead.
 		case "assert-default-spec-id", "assert-last-assigned-partition-id", "assert-default-sort-order-id":

@@ -30,7 +30,7 @@ type draft struct {
 func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *publication, id int64) (*draft, error) {
 	d := &draft{server: s, snap: snap, objects: map[string][]byte{}, publication: &publication{
 		Stem: newStem(snap), Table: snap.ID, Version: snap.Head.Version, Time: snap.Head.Time,
-		Schema: columnsOf(snap.Root.Schema), LastField: snap.Root.LastField, Generation: snap.Root.Generation,
+		Schema: columnsOf(&snap.Root), Properties: snap.Root.Annotations.Properties, LastField: snap.Root.LastField, Generation: snap.Root.Generation,
 		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0),
 	}}
 	var after table.Head // as far as the listed snapshots reach

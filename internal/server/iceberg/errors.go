@@ -7,6 +7,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
 // restError is the specification's error. Clients choose their exception by Code and Type.
@@ -19,14 +20,14 @@ type restError struct {
 func (e *restError) Error() string { return e.Message }
 
 var errorTypes = map[int]string{
-	http.StatusUnauthorized:       "NotAuthorizedException",
-	http.StatusForbidden:          "ForbiddenException",
-	http.StatusNotFound:           "NotFoundException",
-	http.StatusNotAcceptable:      "UnsupportedOperationException",
-	http.StatusConflict:           "CommitFailedException",
-	http.StatusTooManyRequests:    "SlowDownException",
-	http.StatusServiceUnavailable: "ServiceUnavailableException",
-	http.StatusGatewayTimeout:     "CommitStateUnknownException",
+	http.StatusUnauthorized:        "NotAuthorizedException",
+	http.StatusForbidden:           "ForbiddenException",
+	http.StatusNotFound:            "NotFoundException",
+	http.StatusConflict:            "CommitFailedException",
+	http.StatusUnprocessableEntity: "UnprocessableEntityException",
+	http.StatusTooManyRequests:     "SlowDownException",
+	http.StatusServiceUnavailable:  "ServiceUnavailableException",
+	http.StatusGatewayTimeout:      "CommitStateUnknownException",
 }
 
 func refusal(status int, format string, args ...any) *restError {
@@ -42,7 +43,7 @@ func Refusal(status int, message string) any { return refusal(status, "%s", mess
 
 var errReadOnly = refusal(http.StatusForbidden, "this Iceberg catalog is read-only: engines that write use the base URI %s", writersBase)
 
-// unsupported refuses a feature of Iceberg's. Its status is 400, since at a 406 PyIceberg and DuckDB hide the message.
+// unsupported refuses a feature of Iceberg's.
 func unsupported(format string, args ...any) *restError {
 	return refusal(http.StatusBadRequest, "Turntable does not support "+format, args...)
 }
@@ -59,6 +60,10 @@ func noSuch(kind, name string) *restError {
 	}
 }
 
+func alreadyExists(kind, name string) *restError {
+	return &restError{Code: http.StatusConflict, Type: "AlreadyExistsException", Message: fmt.Sprintf("%s already exists: %s", kind, name)}
+}
+
 // asRefusal is the one place where an error becomes a status. It returns nil for an error of no known kind.
 // An unknown outcome comes first: after any other answer, an engine may delete the files of its commit.
 func asRefusal(r *http.Request, err error) *restError {
@@ -70,7 +75,7 @@ func asRefusal(r *http.Request, err error) *restError {
 		return e
 	case errors.Is(err, table.ErrNotFound):
 		return noSuch("Table", r.PathValue("namespace")+"."+r.PathValue("table"))
-	case errors.Is(err, table.ErrInvalid):
+	case errors.Is(err, table.ErrInvalid), errors.Is(err, alter.ErrColumnExists):
 		return refusal(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, auth.ErrUnauthenticated):
 		return refusal(http.StatusUnauthorized, "%v", err)

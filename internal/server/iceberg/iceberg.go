@@ -1,5 +1,5 @@
-// Package iceberg shows Turntable's tables to outside engines, as a read-only Apache
-// Iceberg REST catalog.
+// Package iceberg shows Turntable's tables to outside engines, as an Apache Iceberg REST catalog.
+// Its base URI /iceberg is read-only. /iceberg/rw also takes commits, which start in commit.go, and new tables (create.go).
 //
 // Nothing Iceberg-shaped is written when a version lands. Instead a load *publishes* the
 // head: it gives the rows since the last load Parquet objects of their own, writes Iceberg
@@ -27,6 +27,7 @@ import (
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
 // Catalog is what this package needs of Turntable's catalog. Reads are linearizable.
@@ -35,6 +36,10 @@ type Catalog interface {
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Names(ctx context.Context) ([]string, error)
 	Namespaces(ctx context.Context) ([]string, error)
+	Namespace(ctx context.Context, name string) (properties map[string]string, err error)
+	ChangeNamespace(ctx context.Context, name string, change func(map[string]string) (map[string]string, error)) error
+	CreateRoot(ctx context.Context, root table.Root) (table.ID, error)
+	LastID(ctx context.Context) (table.ID, table.Epoch, error)
 	Setting(ctx context.Context, key string) ([]byte, error)
 	SwapSetting(ctx context.Context, key string, old, value []byte) (bool, error)
 }
@@ -70,6 +75,7 @@ type Bucket struct {
 // Config is what a Server is made from.
 type Config struct {
 	Catalog   Catalog
+	Alterer   alter.Alterer
 	Store     store.Store
 	Bucket    Bucket
 	Compactor Compactor

@@ -19,14 +19,18 @@ var primitives = map[table.Primitive]spec.Type{
 	table.UUID: spec.PrimitiveTypes.UUID, table.Binary: spec.PrimitiveTypes.Binary, table.JSON: spec.PrimitiveTypes.String,
 }
 
+func typeOf(t table.Type) spec.Type {
+	if t.Primitive == table.Decimal {
+		return spec.DecimalTypeOf(t.Precision, t.Scale)
+	}
+	return primitives[t.Primitive]
+}
+
 // schemaOf returns columns as an Iceberg schema.
 func schemaOf(id int, columns []column) *spec.Schema {
 	fields := make([]spec.NestedField, len(columns))
 	for i, c := range columns {
-		fields[i] = spec.NestedField{ID: int(c.ID), Name: c.Name, Type: primitives[c.Type.Primitive], Required: c.Required}
-		if c.Type.Primitive == table.Decimal {
-			fields[i].Type = spec.DecimalTypeOf(c.Type.Precision, c.Type.Scale)
-		}
+		fields[i] = spec.NestedField{ID: int(c.ID), Name: c.Name, Type: typeOf(c.Type), Required: c.Required, Doc: c.Comment}
 	}
 	return spec.NewSchema(id, fields...)
 }

@@ -1,6 +1,9 @@
 package iceberg
 
 import (
+	"encoding/binary"
+	"maps"
+	"net/http"
 	"strings"
 	"time"
 
@@ -57,9 +60,26 @@ type branch struct {
 	Type       string `json:"type"`
 }
 
+func (s *Server) location(id table.ID) string {
+	return s.url(strings.TrimSuffix(table.Prefix(id), "/"))
+}
+
+func (s *Server) locationFor(_ *http.Request, id table.ID) string { return s.location(id) }
+
+// idBytes is how many bytes at the end of a table's UUID are its id.
+const idBytes = 6
+
 // uuidOf depends on the table's id, so a new table under an old name gets another UUID.
 func (s *Server) uuidOf(id table.ID) uuid.UUID {
-	return uuid.NewSHA1(uuid.NameSpaceURL, []byte(s.url(strings.TrimSuffix(table.Prefix(id), "/"))))
+	u := uuid.NewSHA1(uuid.NameSpaceURL, []byte(s.location(id)))
+	copy(u[len(u)-idBytes:], binary.BigEndian.AppendUint64(nil, uint64(id))[8-idBytes:])
+	return u
+}
+
+// idIn is the inverse of uuidOf. For any other text it returns an arbitrary id.
+func idIn(text string) table.ID {
+	u, _ := uuid.Parse(text)
+	return table.ID(binary.BigEndian.Uint64(u[8:]) % (1 << (8 * idBytes)))
 }
 
 // metadata returns p's metadata file. It depends on nothing but p and the store's
@@ -68,7 +88,7 @@ func (s *Server) metadata(p *publication) tableMetadata {
 	m := tableMetadata{
 		FormatVersion:      formatVersion,
 		UUID:               s.uuidOf(p.Table),
-		Location:           s.url(strings.TrimSuffix(table.Prefix(p.Table), "/")),
+		Location:           s.location(p.Table),
 		LastSequenceNumber: p.Version,
 		LastUpdated:        time.UnixMicro(p.Time).UnixMilli(),
 		LastColumnID:       int(p.LastField),
@@ -76,12 +96,12 @@ func (s *Server) metadata(p *publication) tableMetadata {
 		PartitionSpecs:     []spec.PartitionSpec{*spec.UnpartitionedSpec},
 		LastPartitionID:    spec.PartitionDataIDStart - 1,
 		SortOrders:         []sortOrder{{}},
-		// gc.enabled keeps an engine's own garbage collection away from files that it cannot account for.
-		Properties:  map[string]string{"gc.enabled": "false"},
-		Snapshots:   []snapshotMetadata{},
-		SnapshotLog: []snapshotLogEntry{},
-		Refs:        map[string]branch{},
+		Properties:         maps.Clone(ownProperties),
+		Snapshots:          []snapshotMetadata{},
+		SnapshotLog:        []snapshotLogEntry{},
+		Refs:               map[string]branch{},
 	}
+	maps.Copy(m.Properties, p.Properties)
 	addSchema := func(id int, columns []column) {
 		if n := len(m.Schemas); n == 0 || m.Schemas[n-1].ID != id {
 			m.Schemas = append(m.Schemas, schemaOf(id, columns))

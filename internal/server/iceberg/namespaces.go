@@ -2,10 +2,13 @@ package iceberg
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -77,9 +80,112 @@ func (s *Server) listNamespaces(r *http.Request) (any, error) {
 	return map[string]any{"namespaces": found}, err
 }
 
+type namespaceBody struct {
+	Namespace  []string          `json:"namespace"`
+	Properties map[string]string `json:"properties"`
+}
+
+// namespace returns a namespace's properties, whether or not the caller may know of it.
+func (s *Server) namespace(ctx context.Context, name string) (map[string]string, error) {
+	properties, err := s.cfg.Catalog.Namespace(ctx, name)
+	if err == nil && properties == nil {
+		err = noSuch("Namespace", name)
+	}
+	return properties, err
+}
+
 func (s *Server) loadNamespace(r *http.Request) (any, error) {
-	namespace := r.PathValue("namespace")
-	return map[string]any{"namespace": []string{namespace}, "properties": struct{}{}}, s.checkNamespace(r.Context(), namespace)
+	name := r.PathValue("namespace")
+	if err := s.checkNamespace(r.Context(), name); err != nil {
+		return nil, err
+	}
+	properties, err := s.namespace(r.Context(), name)
+	return namespaceBody{[]string{name}, properties}, err
+}
+
+// changeNamespace needs the right to administer every table, since tokens do not name namespaces.
+func (s *Server) changeNamespace(r *http.Request, name string, change func(map[string]string) (map[string]string, error)) error {
+	if err := mayAdminister(r)(auth.AllTables); err != nil {
+		return err
+	}
+	return s.cfg.Catalog.ChangeNamespace(r.Context(), name, func(old map[string]string) (map[string]string, error) {
+		next, err := change(old)
+		if _, chosen := next["location"]; chosen && err == nil {
+			err = unsupported("choosing a namespace's location")
+		}
+		return next, err
+	})
+}
+
+func (s *Server) createNamespace(r *http.Request) (any, error) {
+	var request namespaceBody
+	if err := decode(r, &request); err != nil {
+		return nil, err
+	}
+	if len(request.Namespace) != 1 {
+		return nil, unsupported("namespaces that have other than one level")
+	}
+	name := request.Namespace[0]
+	if table.CheckName(name+".t") != nil {
+		return nil, table.Invalidf("namespace %q must be a lower-case letter followed by up to 62 lower-case letters, digits or underscores", name)
+	}
+	created := namespaceBody{request.Namespace, map[string]string{}}
+	maps.Copy(created.Properties, request.Properties)
+	return created, s.changeNamespace(r, name, func(old map[string]string) (map[string]string, error) {
+		if old != nil {
+			return nil, alreadyExists("Namespace", name)
+		}
+		return created.Properties, nil
+	})
+}
+
+func (s *Server) dropNamespace(r *http.Request) (any, error) {
+	name := r.PathValue("namespace")
+	if name == table.DefaultNamespace {
+		return nil, unsupported("dropping the namespace %s", name)
+	}
+	err := s.changeNamespace(r, name, func(old map[string]string) (map[string]string, error) {
+		if old == nil {
+			return nil, noSuch("Namespace", name)
+		}
+		return nil, nil
+	})
+	if errors.Is(err, catalog.ErrNotEmpty) {
+		err = &restError{Code: http.StatusConflict, Type: "NamespaceNotEmptyException", Message: "Namespace " + name + " is not empty: drop its tables first"}
+	}
+	return nil, err
+}
+
+func (s *Server) updateNamespace(r *http.Request) (any, error) {
+	var request struct {
+		Removals []string
+		Updates  map[string]string
+	}
+	if err := decode(r, &request); err != nil {
+		return nil, err
+	}
+	name := r.PathValue("namespace")
+	var done map[string][]string
+	err := s.changeNamespace(r, name, func(properties map[string]string) (map[string]string, error) {
+		if properties == nil {
+			return nil, noSuch("Namespace", name)
+		}
+		done = map[string][]string{"updated": slices.AppendSeq([]string{}, maps.Keys(request.Updates)), "removed": {}, "missing": {}}
+		for _, key := range request.Removals {
+			if _, both := request.Updates[key]; both {
+				return nil, refusal(http.StatusUnprocessableEntity, "the property %s is both set and removed", key)
+			}
+			list := "missing"
+			if _, had := properties[key]; had {
+				list = "removed"
+			}
+			done[list] = append(done[list], key)
+			delete(properties, key)
+		}
+		maps.Copy(properties, request.Updates)
+		return properties, nil
+	})
+	return done, err
 }
 
 func (s *Server) listViews(r *http.Request) (any, error) {

@@ -47,6 +47,8 @@ type publication struct {
 	Time      int64         `json:"time"` // of Version, in Unix microseconds
 	Schema    []column      `json:"schema"`
 	LastField table.FieldID `json:"last_field"`
+	// Properties are those that users have set.
+	Properties map[string]string `json:"properties,omitempty"`
 	// Generation is the table's. Earlier has the last columns of each earlier one that a snapshot is of.
 	Generation uint64              `json:"generation,omitempty"`
 	Earlier    map[uint64][]column `json:"earlier,omitempty"`
@@ -67,12 +69,13 @@ type column struct {
 	Name     string        `json:"name"`
 	Type     table.Type    `json:"type"`
 	Required bool          `json:"required"`
+	Comment  string        `json:"comment,omitempty"`
 }
 
-func columnsOf(schema table.Schema) []column {
-	columns := make([]column, len(schema))
-	for i, c := range schema {
-		columns[i] = column(c)
+func columnsOf(root *table.Root) []column {
+	columns := make([]column, len(root.Schema))
+	for i, c := range root.Schema {
+		columns[i] = column{ID: c.ID, Name: c.Name, Type: c.Type, Required: c.Required, Comment: root.Annotations.Comments[c.ID]}
 	}
 	return columns
 }

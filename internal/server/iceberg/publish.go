@@ -18,12 +18,8 @@ const noTail = math.MaxUint64 // as the version to read a tail after
 
 func pointerKey(id table.ID) string { return table.PublicationSetting(id) }
 
-// load returns a publication that shows every write acknowledged before the call.
-func (s *Server) load(ctx context.Context, name string) (*publication, error) {
-	asked, err := s.cfg.Catalog.Read(ctx, name, noTail)
-	if err != nil {
-		return nil, err
-	}
+// load returns a publication that shows at least the version of a table that a read of the catalog has found.
+func (s *Server) load(ctx context.Context, asked table.Snapshot) (*publication, error) {
 	asked.Root = table.Root{} // Thousands of loads may wait below, and must not each keep a wide table's columns.
 	if p, _, err := s.current(ctx, asked.ID, asked.Epoch); err != nil || p.serves(asked.Head.Version, asked.Epoch) {
 		return p, err

@@ -48,6 +48,12 @@ func (s *Server) endpoints(base string) []endpoint {
 		return reads
 	}
 	return append(reads, []endpoint{
+		{http.MethodPost, "/namespaces", s.createNamespace},
+		{http.MethodDelete, namespacePath, s.dropNamespace},
+		{http.MethodPost, namespacePath + "/properties", s.updateNamespace},
+		{http.MethodPost, namespacePath + "/tables", s.createTable},
+		{http.MethodPost, "/tables/rename", s.renameTable},
+		{http.MethodDelete, TablePath, s.dropTable},
 		{http.MethodPost, TablePath, s.commitTable},
 		{http.MethodPost, "/transactions/commit", s.commitTransaction},
 	}...)
@@ -156,7 +162,7 @@ func (s *Server) tableExists(r *http.Request) (any, error) {
 }
 
 type loadResult struct {
-	Location string        `json:"metadata-location"`
+	Location string        `json:"metadata-location,omitempty"` // which a staged table lacks
 	Metadata tableMetadata `json:"metadata"`
 	Config   struct{}      `json:"config"`
 }
@@ -167,13 +173,22 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 		return nil, err
 	}
 	asked := time.Now()
-	p, err := s.load(r.Context(), name)
+	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {
 		return nil, err
 	}
-	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p)}
-	if strings.Contains(strings.ToLower(r.UserAgent()), "duckdb") {
+	result, err := s.describe(r, t, name)
+	if err == nil && strings.Contains(strings.ToLower(r.UserAgent()), "duckdb") {
 		err = result.Metadata.backdate(asked, time.Now())
 	}
 	return result, err
+}
+
+// describe shows at least the version t of the table that the caller knows by a canonical name.
+func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadResult, error) {
+	p, err := s.load(r.Context(), t)
+	if err != nil {
+		return loadResult{}, err
+	}
+	return loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p)}, nil
 }

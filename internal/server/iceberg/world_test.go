@@ -31,7 +31,8 @@ const (
 // world is a cluster with one table, "scans". A data file's content is the list of the
 // versions whose rows it holds, one row each.
 type world struct {
-	store store.Memory
+	Catalog // for what only writers call
+	store   store.Memory
 
 	mu           sync.Mutex
 	snap         table.Snapshot
@@ -126,6 +127,10 @@ func (w *world) Names(ctx context.Context) ([]string, error) {
 func (w *world) Namespaces(context.Context) ([]string, error) {
 	namespace, _ := table.SplitName(w.snap.Root.Name)
 	return slices.Compact([]string{table.DefaultNamespace, namespace}), nil
+}
+
+func (w *world) Namespace(context.Context, string) (map[string]string, error) {
+	return map[string]string{}, nil
 }
 
 func (w *world) Setting(_ context.Context, key string) ([]byte, error) {

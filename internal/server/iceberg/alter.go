@@ -1,0 +1,195 @@
+package iceberg
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/alter"
+)
+
+// lastAdded stands for the id of the schema, spec or order that a commit has just added.
+const lastAdded = -1
+
+// plan returns the one change to t that a commit's updates amount to, apart from its snapshots.
+// That is the zero Change if they only repeat what is so already, as engines' commits often do.
+func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (table.Change, error) {
+	if err := s.check(c.Requirements, t); err != nil {
+		return table.Change{}, err
+	}
+	edit := &table.Edit{Former: t.Root.Annotations, Annotations: table.Annotations{Properties: map[string]string{}, Comments: t.Root.Annotations.Comments}}
+	maps.Copy(edit.Annotations.Properties, edit.Former.Properties)
+	added := map[int]*schemaRequest{}
+	var chosen *int
+	for _, u := range c.Updates {
+		var err error
+		switch u.Action {
+		case addSnapshot, setSnapshotRef:
+		case "add-schema":
+			added[u.Schema.ID], added[lastAdded] = &u.Schema, &u.Schema
+		case "set-current-schema":
+			chosen = &u.SchemaID
+		case "set-properties":
+			err = setProperties(edit.Annotations.Properties, u.Properties)
+		case "remove-properties":
+			err = removeProperties(edit.Annotations.Properties, u.Removals)
+		default:
+			err = s.checkUnchanged(r, t.ID, &u)
+		}
+		if err != nil {
+			return table.Change{}, err
+		}
+	}
+	if chosen == nil && len(added) > 0 {
+		return table.Change{}, unsupported("adding a schema without making it the current one")
+	}
+	if chosen != nil {
+		wanted, err := added[*chosen], error(nil)
+		if wanted == nil {
+			wanted, err = s.listedSchema(r, t, *chosen)
+		}
+		if err = cmp.Or(err, evolve(edit, &t.Root, wanted, c)); err != nil {
+			return table.Change{}, err
+		}
+	}
+	switch {
+	case len(edit.Steps) > 1 || !edit.Annotations.Equal(edit.Former):
+		return table.Change{Kind: table.EditTable, Edit: edit}, nil
+	case len(edit.Steps) == 1:
+		return edit.Steps[0], nil
+	}
+	return table.Change{}, nil
+}
+
+// evolve adds to edit what takes root to the wanted schema.
+func evolve(edit *table.Edit, root *table.Root, wanted *schemaRequest, c *commitRequest) error {
+	if wanted == nil {
+		return conflict("Requirement failed: current schema changed: the schema that the commit goes back to is no longer listed")
+	}
+	columns, comments, err := wanted.columns()
+	if err != nil {
+		return err
+	}
+	edit.Annotations.Comments = commentsByID(columns, comments)
+	if maps.Equal(edit.Annotations.Comments, commentsOf(root)) {
+		edit.Annotations.Comments = edit.Former.Comments // which may still have that of a dropped column
+	}
+	edit.Steps, err = steps(root, columns)
+	if len(edit.Steps) > 0 && !c.requires(assertSchema) && !c.requires(assertCreate) {
+		// Otherwise a column that was added meanwhile would look like one that is to be dropped.
+		return table.Invalidf("a commit that changes the columns needs the requirement %s", assertSchema)
+	}
+	return err
+}
+
+// commentsOf returns the comments of the columns that a table has now.
+func commentsOf(root *table.Root) map[table.FieldID]string {
+	comments := maps.Clone(root.Annotations.Comments)
+	maps.DeleteFunc(comments, func(id table.FieldID, _ string) bool { return root.Schema.Field(id) < 0 })
+	return comments
+}
+
+// listedSchema returns one of the schemas that a load shows, or nil. An engine names it instead of sending it,
+// if its change leads back to that.
+func (s *Server) listedSchema(r *http.Request, t *table.Snapshot, id int) (listed *schemaRequest, _ error) {
+	p, err := s.load(r.Context(), *t)
+	if err != nil {
+		return nil, err
+	}
+	for _, schema := range s.metadata(p).Schemas {
+		if schema.ID == id {
+			text, err := json.Marshal(schema)
+			err = errors.Join(err, json.Unmarshal(text, &listed))
+			return listed, err
+		}
+	}
+	return nil, nil
+}
+
+// checkUnchanged refuses an update of anything that Turntable decides by itself, unless it leaves that as it is.
+func (s *Server) checkUnchanged(r *http.Request, id table.ID, u *update) error {
+	switch u.Action {
+	case "add-spec", "add-sort-order":
+		return checkLayout(u.Spec, u.SortOrder)
+	case "set-default-spec", "set-default-sort-order":
+		if max(u.SpecID, u.SortOrderID) > 0 {
+			return table.Invalidf("%s names one that the table does not have", u.Action)
+		}
+	case "assign-uuid":
+		if u.UUID != s.uuidOf(id).String() {
+			return unsupported("changing a table's UUID")
+		}
+	case "upgrade-format-version":
+		if u.FormatVersion != formatVersion {
+			return unsupported("format version %d: every table has version %d", u.FormatVersion, formatVersion)
+		}
+	case "set-location":
+		if u.Location != s.locationFor(r, id) {
+			return errLocation
+		}
+	case "remove-snapshot-ref":
+		return unsupported("replacing a table, or removing a branch: drop the table, and create it again")
+	case "remove-snapshots", "remove-schemas", "remove-partition-specs":
+		return unsupported("expiring snapshots or metadata: it does so by itself")
+	default:
+		return unsupported("the update %q", u.Action)
+	}
+	return nil
+}
+
+var errLocation = unsupported("choosing a table's location")
+
+// alter commits what plan makes of the table in r's path, if the caller may.
+func (s *Server) alter(r *http.Request, plan alter.Plan) (table.Snapshot, error) {
+	name, err := tableName(r)
+	if err == nil {
+		err = mayAdminister(r)(name)
+	}
+	if err != nil {
+		return table.Snapshot{}, err
+	}
+	find := func() (table.Snapshot, error) { return s.cfg.Catalog.Read(r.Context(), name, noTail) }
+	return s.cfg.Alterer.Alter(r.Context(), callerOf(r.Context()).Name, find, plan)
+}
+
+func mayAdminister(r *http.Request) func(name string) error {
+	return func(name string) error { return callerOf(r.Context()).Authorize(auth.Admin, name) }
+}
+
+// changed answers a request that has changed t. Its failure must not be taken for a refusal of the change.
+func (s *Server) changed(r *http.Request, t table.Snapshot) (any, error) {
+	result, err := s.describe(r, t, t.Root.Name)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the change has landed, but the table cannot be shown: %w", table.ErrOutcomeUnknown, err)
+	}
+	return result, nil
+}
+
+// dropTable treats a purge like any drop: the table can be brought back for a while, and is then erased.
+func (s *Server) dropTable(r *http.Request) (any, error) {
+	_, err := s.alter(r, alter.Drop)
+	return nil, err
+}
+
+func (s *Server) renameTable(r *http.Request) (any, error) {
+	var request struct{ Source, Destination identifier }
+	if err := decode(r, &request); err != nil {
+		return nil, err
+	}
+	request.Destination.address(r)
+	to, err := s.newName(r)
+	if err != nil {
+		return nil, err
+	}
+	request.Source.address(r)
+	_, err = s.alter(r, s.cfg.Alterer.Name(r.Context(), to, mayAdminister(r)))
+	if errors.Is(err, table.ErrExists) {
+		err = alreadyExists("Table", to)
+	}
+	return nil, err
+}

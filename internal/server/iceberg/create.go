@@ -1,0 +1,137 @@
+package iceberg
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// CREATE TABLE … AS SELECT comes in two requests. The first, a staged create, makes a table that is dropped from
+// the start, so no name leads to it. The second commits the rows to that table, and then brings it back under
+// the name. So the name shows all the rows or no table, and what a failure leaves is erased like any dropped table.
+
+// unfinished returns what a staged table is called. It is no valid name, so an undrop never takes it for the table that a user means.
+func unfinished(name string) string { return name + " (unfinished)" }
+
+type createRequest struct {
+	Name       string            `json:"name"`
+	Location   string            `json:"location"`
+	Schema     schemaRequest     `json:"schema"`
+	Partitions layout            `json:"partition-spec"`
+	Order      layout            `json:"write-order"`
+	Staged     bool              `json:"stage-create"`
+	Properties map[string]string `json:"properties"`
+}
+
+func (q *createRequest) root(name string) (table.Root, error) {
+	if q.Location != "" {
+		return table.Root{}, errLocation
+	}
+	columns, comments, err := q.Schema.columns()
+	if err != nil {
+		return table.Root{}, err
+	}
+	root := table.NewRoot(name, columns)
+	root.Annotations = table.Annotations{Properties: map[string]string{}, Comments: commentsByID(root.Schema, comments)}
+	return root, cmp.Or(checkLayout(q.Partitions, q.Order), columns.Validate(), setProperties(root.Annotations.Properties, q.Properties), root.Annotations.Check())
+}
+
+// newName returns the canonical name in r's path, if the caller may give it to a table.
+func (s *Server) newName(r *http.Request) (string, error) {
+	name := TableName(r)
+	if err := mayAdminister(r)(name); err != nil {
+		return "", err
+	}
+	if _, err := s.namespace(r.Context(), r.PathValue("namespace")); err != nil {
+		return "", err
+	}
+	return name, table.CheckName(r.PathValue("namespace") + "." + r.PathValue("table"))
+}
+
+func (s *Server) createTable(r *http.Request) (any, error) {
+	var request createRequest
+	if err := decode(r, &request); err != nil {
+		return nil, err
+	}
+	r.SetPathValue("table", request.Name)
+	name, err := s.newName(r)
+	if err != nil {
+		return nil, err
+	}
+	t := table.Snapshot{}
+	if t.Root, err = request.root(name); err != nil {
+		return nil, err
+	}
+	if _, t.Epoch, err = s.cfg.Catalog.LastID(r.Context()); err != nil {
+		return nil, err
+	}
+	if request.Staged {
+		t.Root.Name, t.Root.Dropped = unfinished(name), t.Epoch
+		_, err = s.cfg.Alterer.Catalog.FreeAt(r.Context(), name) // so that the engine need not run its query in vain
+	}
+	if err == nil {
+		t.ID, err = s.cfg.Catalog.CreateRoot(r.Context(), t.Root)
+	}
+	switch {
+	case errors.Is(err, table.ErrExists):
+		return nil, alreadyExists("Table", name)
+	case errors.Is(err, table.ErrUnavailable) && !request.Staged:
+		return nil, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
+	case err != nil:
+		return nil, err
+	case request.Staged:
+		result, err := s.describe(r, t, name)
+		result.Location = ""
+		return result, err
+	}
+	s.cfg.Alterer.Notes.Created(r.Context(), name)
+	return s.changed(r, t)
+}
+
+// commitCreation finishes a staged create. Each step can be repeated.
+func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statement) (any, error) {
+	name, err := s.newName(r)
+	if err != nil {
+		return nil, err
+	}
+	find := func() (table.Snapshot, error) { return s.staged(r, c, name) }
+	t, err := find()
+	if err != nil {
+		return nil, err
+	}
+	if change, err := s.plan(r, &t, c); err != nil {
+		return nil, err
+	} else if change.Kind != 0 {
+		return nil, unsupported("altering a table in the transaction that creates it")
+	}
+	if len(rows.Snapshots) > 0 && t.Root.Dropped != 0 {
+		if _, err := s.commitStatement(r, &t, rows); err != nil {
+			return nil, err
+		}
+	}
+	t, err = s.cfg.Alterer.Alter(r.Context(), callerOf(r.Context()).Name, find, s.cfg.Alterer.Name(r.Context(), name, mayAdminister(r)))
+	if errors.Is(err, table.ErrExists) {
+		return nil, conflict("Requirement failed: table already exists: %s", name)
+	} else if err != nil {
+		return nil, err
+	}
+	s.cfg.Alterer.Notes.Created(r.Context(), name)
+	return s.changed(r, t)
+}
+
+// staged finds, by the UUID in a commit, the table that was staged for a name, or has got it since.
+func (s *Server) staged(r *http.Request, c *commitRequest, name string) (t table.Snapshot, err error) {
+	err = table.ErrNotFound
+	if i := slices.IndexFunc(c.Updates, func(u update) bool { return u.Action == "assign-uuid" }); i >= 0 {
+		t, err = s.cfg.Catalog.ReadID(r.Context(), idIn(c.Updates[i].UUID), noTail)
+	}
+	waits, named := t.Root.Name == unfinished(name) && !t.Root.Erased, t.Root.Name == name && t.Root.Dropped == 0
+	if errors.Is(err, table.ErrNotFound) || err == nil && !waits && !named {
+		return t, table.Invalidf("no creation of %s has been staged under this UUID, or it was too long ago", name)
+	}
+	return t, err
+}
