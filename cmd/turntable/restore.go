@@ -137,6 +137,9 @@ func printRestored(w io.Writer, report *backup.Report) error {
 			fmt.Fprintf(columns, "\nRetention is OFF for %s. If its restored rule is still wanted, confirm it:\n"+
 				"  turntable retain %[1]s --column %q --keep %s\n", o.Table, rule.Column, rule.Keep)
 		}
+		if o.Rescue != "" {
+			fmt.Fprintf(columns, "\nThe rescue column of %s is %s.\n", o.Table, o.Rescue)
+		}
 		for _, object := range o.LostIndexes {
 			fmt.Fprintf(columns, "\nThe store has lost %s, an index of %s. Nodes make it again when they first need it.\n", object, o.Table)
 		}

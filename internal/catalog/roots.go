@@ -13,7 +13,7 @@ import (
 
 // A table's columns can take 280 KB, and etcd keeps every value that is written until the next
 // compaction. So a root has two keys. The first holds the whole root, as of the last change of
-// its columns. The second, if it was written later, replaces everything in it but the columns.
+// its columns. The second, if it was written later, replaces everything in it but the columns and their Intake.
 //
 // A version writes one or the other and never both, because a swap has no operation to spare.
 // The two are neighbours, so that one operation also reads or deletes them.
@@ -38,7 +38,7 @@ func putChangedRoot(v table.Version) *pb.RequestOp {
 		return putRoot(v.Table, v.Root)
 	}
 	short := *v.Root
-	short.Schema = nil
+	short.Schema, short.Intake = nil, table.Intake{}
 	return put(rootKey(v.Table)+shortRootSuffix, table.Marshal(short.Proto()))
 }
 
@@ -52,9 +52,9 @@ func decodeRoot(id table.ID, kvs []*mvccpb.KeyValue) (table.Root, error) {
 	}
 	root, err := table.Unmarshal(kvs[0].Value, table.RootFromProto)
 	if err == nil && len(kvs) > 1 && kvs[1].ModRevision > kvs[0].ModRevision {
-		columns := root.Schema
+		whole := root
 		root, err = table.Unmarshal(kvs[1].Value, table.RootFromProto)
-		root.Schema = columns
+		root.Schema, root.Intake = whole.Schema, whole.Intake
 	}
 	if err != nil {
 		return root, damaged(fmt.Sprint("table ", id), err)

@@ -1,10 +1,11 @@
 package table
 
 import (
+	"cmp"
 	"slices"
 )
 
-// An alteration renames, widens or drops a column, or renames, drops, brings back or erases
+// An alteration renames, widens or drops a column, sets the rescue column, or renames, drops, brings back or erases
 // a table. Unlike an added column, it can make a write wrong that was right before.
 //
 // So each alteration raises the root's generation. Every version but a checkpoint
@@ -16,9 +17,9 @@ var alterationNames = [...]string{
 }
 
 // Alters reports whether k is an alteration.
-func (k Kind) Alters() bool { return RenameColumn <= k && k <= EraseTable }
+func (k Kind) Alters() bool { return RenameColumn <= k && k <= EraseTable || k == SetRescue }
 
-// KeepsColumns reports whether a change of kind k is sure to leave the table's columns as they are.
+// KeepsColumns reports whether a change of kind k is sure to leave the table's columns and its Intake as they are.
 func (k Kind) KeepsColumns() bool {
 	return slices.Contains([]Kind{Checkpoint, SetRetention, RenameTable, DropTable, UndropTable, EraseTable}, k)
 }
@@ -81,6 +82,8 @@ func (r Root) alter(c Change) (Root, error) {
 			return r, Invalidf("the table was dropped too recently to be erased")
 		}
 		return r, nil
+	case SetRescue:
+		return r, r.Intake.check(r.Schema)
 	default:
 		return r.alterColumn(c)
 	}
@@ -111,7 +114,7 @@ func (r Root) alterColumn(c Change) (Root, error) {
 			return r, ErrExists
 		}
 		r.Schema[i].Name = c.Column.Name
-		return r, r.Schema[i].validate(i)
+		return r, cmp.Or(r.Schema[i].validate(i), r.Intake.check(r.Schema))
 	}
 	return r, nil
 }

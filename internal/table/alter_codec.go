@@ -26,6 +26,8 @@ func (c *Change) alterationProto() *pb.Change {
 		p.Kind = &pb.Change_DropTable{DropTable: a}
 	case UndropTable:
 		p.Kind = &pb.Change_UndropTable{UndropTable: a}
+	case SetRescue:
+		p.Kind = &pb.Change_SetRescue{SetRescue: a}
 	default:
 		p.Kind = &pb.Change_EraseTable{EraseTable: a}
 	}

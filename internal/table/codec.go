@@ -111,20 +111,20 @@ func (r *Root) Proto() *pb.Root {
 	return &pb.Root{
 		Name: r.Name, Columns: r.Schema.Proto(), LastField: int32(r.LastField), Manifest: r.Manifest, Through: r.Through,
 		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased,
-		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased),
+		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased), Intake: r.Intake.proto(),
 	}
 }
 
 // RootFromProto is the inverse of Root.Proto.
 func RootFromProto(p *pb.Root) (Root, error) {
-	if err := CheckKnown(p, p.GetRetention()); err != nil {
+	if err := CheckKnown(p, p.GetRetention(), p.GetIntake()); err != nil {
 		return Root{}, err
 	}
 	schema, err := SchemaFromProto(p.GetColumns())
 	return Root{
 		Name: p.GetName(), Schema: schema, LastField: FieldID(p.GetLastField()), Manifest: p.GetManifest(), Through: p.GetThrough(),
 		Generation: p.GetGeneration(), Dropped: Epoch(p.GetDropped()), Erased: p.GetErased(),
-		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()),
+		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()), Intake: intakeFromProto(p.GetIntake()),
 	}, err
 }
 
@@ -168,7 +168,7 @@ func (c *Change) Proto() *pb.Change {
 	switch c.Kind {
 	case AddColumn:
 		return &pb.Change{Kind: &pb.Change_AddColumn{AddColumn: c.Column.proto()}, Generation: c.Generation}
-	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable:
+	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, SetRescue:
 		return c.alterationProto()
 	case Checkpoint:
 		checkpoint := &pb.Change_Checkpoint{Base: c.Base, Manifest: c.Manifest, Through: c.Through, Unerased: uint64(c.Unerased)}
@@ -211,6 +211,8 @@ func ChangeFromProto(p *pb.Change) (Change, error) {
 		return alterationFromProto(UndropTable, p.Generation, kind.UndropTable)
 	case *pb.Change_EraseTable:
 		return alterationFromProto(EraseTable, p.Generation, kind.EraseTable)
+	case *pb.Change_SetRescue:
+		return alterationFromProto(SetRescue, p.Generation, kind.SetRescue)
 	case *pb.Change_Checkpoint_:
 		c := kind.Checkpoint
 		return Change{Kind: Checkpoint, Base: c.GetBase(), Manifest: c.GetManifest(), Through: c.GetThrough(), Unerased: Epoch(c.GetUnerased())}, nil

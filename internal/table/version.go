@@ -70,6 +70,7 @@ const (
 	Delete
 	Expire
 	SetRetention
+	SetRescue // an alteration too
 )
 
 func (k Kind) String() string {
@@ -88,6 +89,8 @@ func (k Kind) String() string {
 		return "expire"
 	case SetRetention:
 		return "set_retention"
+	case SetRescue:
+		return "set_rescue"
 	}
 	return "unknown"
 }
@@ -120,7 +123,7 @@ type Change struct {
 
 	// Generation is that of the root which an AddColumn or an alteration was made for.
 	Generation uint64
-	Column     Column // AddColumn, and as RenameColumn or WidenColumn leaves it
+	Column     Column // AddColumn, as RenameColumn or WidenColumn leaves it, and SetRescue unless that turns it off
 	Alteration
 
 	// Checkpoint: Manifest replaces Base, and covers the versions up to Through.
@@ -168,6 +171,7 @@ func (r *Record) Head() Head {
 type Root struct {
 	Name   string // canonical
 	Schema Schema
+	Intake Intake
 	// LastField is the highest field id that the table has ever used.
 	LastField FieldID
 	// Generation counts the table's alterations.
@@ -195,13 +199,24 @@ func NewRoot(name string, columns Schema) Root {
 	return r
 }
 
+// Size is at least how many bytes its columns and their earlier names take when it is stored.
+func (r *Root) Size() int {
+	const bytesPerColumn = 80 // besides its name
+	n := r.Intake.renamedBytes() + r.Intake.droppedBytes()
+	for i := range r.Schema {
+		n += bytesPerColumn + len(r.Schema[i].Name)
+	}
+	return n
+}
+
 // Apply returns the root after c, or the reason why c cannot follow r.
 func (r Root) Apply(c Change) (Root, error) {
 	if r.Erased || c.Kind != Append && c.Kind != Checkpoint && c.Generation != r.Generation {
 		return r, ErrStale
 	}
+	r.Intake = r.Intake.After(&c)
 	switch c.Kind {
-	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable:
+	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, SetRescue:
 		return r.alter(c)
 	case AddColumn:
 		name := folded(c.Column.Name)

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxCachedColumns bounds the cache. A table's size in it is its number of columns.
+	// maxCachedColumns bounds the cache. A table's size in it is its number of columns and earlier names.
 	maxCachedColumns = 400_000
 	// With thousands of tables and dozens of nodes, most writes would be the first to their table
 	// on their node. So after this many misses a node reads all tables, but not often.
@@ -64,12 +64,12 @@ func NewSchemas(ctx context.Context, source SchemaSource) *Schemas {
 }
 
 // Prepare is Service.Prepare, without its metric.
-func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (Write, error) {
+func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (Write, error) {
 	known, err := c.get(ctx, name)
 	if err != nil {
 		return Write{}, err
 	}
-	file, err := parse(known.Root.Schema)
+	file, err := parse(known.Root)
 	if errors.Is(err, table.ErrInvalid) || file.Rejects > 0 {
 		// Another node may have changed the columns, so only the catalog can say that a row is wrong.
 		newest, refreshErr := c.refresh(ctx, name)
@@ -78,12 +78,12 @@ func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.Sch
 		}
 		if supersedes(newest, known) {
 			known = newest
-			file, err = parse(known.Root.Schema)
+			file, err = parse(known.Root)
 		}
 	}
 	w := Write{Table: known.ID, TableName: name, Generation: known.Root.Generation, File: file}
-	if file.Dropped {
-		w.LastField = known.Root.LastField // What was dropped may be a column by now, which only the holder knows.
+	if file.OtherNames {
+		w.LastField = known.Root.LastField // One of them may be a column by now, which only the holder knows.
 	}
 	return w, err
 }
@@ -161,6 +161,6 @@ func (c *Schemas) addAll() {
 func (c *Schemas) add(snap table.Snapshot, forgotten uint64) {
 	old, _ := c.known.Get(snap.Root.Name)
 	if supersedes(snap, old) && c.forgotten.Load() == forgotten {
-		c.known.Add(snap.Root.Name, snap, int64(len(snap.Root.Schema)))
+		c.known.Add(snap.Root.Name, snap, int64(len(snap.Root.Schema)+len(snap.Root.Intake.Renamed)+len(snap.Root.Intake.Dropped)))
 	}
 }

@@ -173,10 +173,10 @@ type Write struct {
 // Prepare finds the table with a canonical name, and has parse make rows for its columns.
 // It may call parse again with newer columns, if that has made rejects or failed with table.ErrInvalid. If
 // parse fails, the Write still says which table it was for.
-func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (Write, error) {
-	return s.schemas.Prepare(ctx, name, func(schema table.Schema) (rows.File, error) {
+func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (Write, error) {
+	return s.schemas.Prepare(ctx, name, func(root table.Root) (rows.File, error) {
 		defer prometheus.NewTimer(s.metrics.parse).ObserveDuration()
-		return parse(schema)
+		return parse(root)
 	})
 }
 
@@ -237,7 +237,7 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 		}
 	}
 	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: oldest}})
-	if err == nil && c.Kind.Alters() {
+	if err == nil && c.OldName != "" {
 		s.announce(id, &c, receipt.Version)
 	}
 	return receipt.Version, err

@@ -69,7 +69,7 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 			return nil, err
 		}
 	}
-	m.Generation, m.Dropped = root.Generation, root.Dropped
+	m.Generation, m.Dropped, m.Intake = root.Generation, root.Dropped, root.Intake
 	for _, f := range p.Former {
 		column, err := table.SchemaFromProto([]*pb.Column{f.GetColumn()})
 		if err = cmp.Or(err, table.CheckKnown(f)); err != nil {

@@ -28,6 +28,8 @@ type Manifest struct {
 	Generation uint64
 	Dropped    table.Epoch
 	Former     []FormerColumn
+	// Intake is as of Through as well.
+	Intake table.Intake
 	// Retention is the table's rule when the manifest was made.
 	Retention table.Retention
 
@@ -91,7 +93,7 @@ func (m *Manifest) Unerased() table.Epoch {
 func (m *Manifest) Root(key string) table.Root {
 	return table.Root{
 		Name: m.Name, Schema: m.Schema, LastField: m.LastField, Manifest: key, Through: m.Through,
-		Generation: m.Generation, Dropped: m.Dropped,
+		Generation: m.Generation, Dropped: m.Dropped, Intake: m.Intake,
 		Retention: m.Retention, Unerased: m.Unerased(),
 	}
 }
@@ -119,7 +121,9 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	}
 	m.unsaved = slices.Concat(m.unsaved, addition.bytes)
 	for i := range snap.Tail[:taken] {
-		switch r := &snap.Tail[i]; r.Kind {
+		r := &snap.Tail[i]
+		m.Intake = m.Intake.After(&r.Change)
+		switch r.Kind {
 		case table.AddColumn:
 			m.Added = append(m.Added, r.Version)
 		case table.RenameColumn, table.WidenColumn:

@@ -3,15 +3,19 @@ package interchange
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"math/big"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/extensions"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/arrow/memory"
 
@@ -46,12 +50,13 @@ func FromArrow(schema table.Schema, body []byte, limit int64, options ...rows.Op
 		return file, notArrow(err)
 	}
 	defer reader.Release()
-	var names []string
+	var names [][]byte
 	for _, field := range reader.Schema().Fields() {
-		names = append(names, field.Name)
+		names = append(names, []byte(field.Name))
 	}
-	in := arrowInput{schema: schema, left: limit, builder: rows.NewBuilder(schema)}
-	if in.columns, err = positions(in.builder, schema, names, options); err != nil {
+	in := arrowInput{schema: schema, left: limit, builder: rows.NewBuilder(schema, options...)}
+	in.targets, err = targetsOf(in.builder, schema, names)
+	if err != nil {
 		return file, err
 	}
 	for reader.Next() {
@@ -95,7 +100,7 @@ func (a *boundedAllocator) Reallocate(size int, b []byte) []byte {
 
 type arrowInput struct {
 	schema  table.Schema
-	columns []int // for each of the stream's columns, the table's, or -1
+	targets []target // for each of the stream's columns
 	builder *rows.Builder
 	row     int
 	left    int64 // a value costs 1 and its bytes, if it is a string or binary
@@ -108,7 +113,7 @@ func (in *arrowInput) addBatch(batch arrow.RecordBatch) error {
 	}
 	adders := make([]adder, batch.NumCols())
 	for c, values := range batch.Columns() {
-		adders[c] = in.adderFor(in.columns[c], values)
+		adders[c] = in.adderFor(in.targets[c], values)
 	}
 	for i := range int(batch.NumRows()) {
 		in.row++
@@ -136,9 +141,13 @@ type adder func(row int) error
 
 // adderFor looks at the types once for a whole batch. Values that are as the column keeps them
 // are copied, and the others go through add.
-func (in *arrowInput) adderFor(column int, values arrow.Array) adder {
-	if column < 0 {
+func (in *arrowInput) adderFor(to target, values arrow.Array) adder {
+	column := to.column
+	switch column {
+	case rows.Discarded:
 		return func(int) error { return nil }
+	case rows.Rescued:
+		return func(i int) error { return in.rescue(to.name, values, i) }
 	}
 	copyValue := in.copierFor(column, values)
 	switch {
@@ -247,11 +256,48 @@ func (in *arrowInput) add(column int, values arrow.Array, i int) error {
 	return table.Invalidf("column %q is %s, and cannot take Arrow's %s", in.schema[column].Name, in.schema[column].Type, values.DataType())
 }
 
+// rescue spells a value as a read of a column of its type would, and leaves out a null.
+func (in *arrowInput) rescue(name []byte, values arrow.Array, i int) error {
+	if values.DataType().ID() == arrow.NULL || values.IsNull(i) {
+		return nil
+	}
+	var text string
+	switch a := values.(type) {
+	case *array.Dictionary:
+		return in.rescue(name, a.Dictionary(), a.GetValueIndex(i))
+	case *extensions.UUIDArray, *array.Date32, *array.Date64, interface{ Value(int) string }, interface{ Value(int) []byte }:
+		text = values.ValueStr(i)
+	case array.ExtensionArray:
+		return in.rescue(name, a.Storage(), i)
+	case *array.Timestamp:
+		t, _ := a.DataType().(*arrow.TimestampType)
+		text = a.Value(i).ToTime(t.Unit).Format(time.RFC3339Nano)
+		if t.TimeZone == "" {
+			text = strings.TrimSuffix(text, "Z")
+		}
+	case *array.Boolean, *array.Float32, *array.Float64:
+		// JSON has no NaN and no infinity, so those are kept as strings.
+		if text = values.ValueStr(i); json.Valid([]byte(text)) {
+			return in.builder.Rescue(name, []byte(text))
+		}
+	default:
+		number, ok := appendNumber(in.text[:0], values, i, table.Decimal)
+		if !ok {
+			return table.Invalidf("the field %.64q cannot be rescued from Arrow's %s", name, values.DataType())
+		}
+		if arrow.IsInteger(values.DataType().ID()) {
+			return in.builder.Rescue(name, number)
+		}
+		text = string(number)
+	}
+	return in.builder.RescueString(name, []byte(text))
+}
+
 // HasOtherZone reports whether t is a time in another zone than UTC. Arrow keeps such a time in
 // UTC, so a timestamp column would show another hour than its sender sees.
 func HasOtherZone(t arrow.DataType) bool {
-	time, ok := t.(*arrow.TimestampType)
-	return ok && !slices.Contains([]string{"", "UTC", "utc", "Etc/UTC", "GMT", "Z", "+00:00"}, time.TimeZone)
+	stamp, ok := t.(*arrow.TimestampType)
+	return ok && !slices.Contains([]string{"", "UTC", "utc", "Etc/UTC", "GMT", "Z", "+00:00"}, stamp.TimeZone)
 }
 
 // appendNumber spells a number, which leaves it to the builder to say whether it fits. A

@@ -101,12 +101,12 @@ func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.Fil
 	if err != nil {
 		return rows.File{}, err
 	}
-	names := make([]string, len(header))
+	names := make([][]byte, len(header))
 	for i := range header {
-		names[i] = string(header[i].Value)
+		names[i] = header[i].Value
 	}
 	b := rows.NewBuilder(schema, options...)
-	columns, badHeader := positions(b, schema, names, options)
+	targets, badHeader := targetsOf(b, schema, names)
 	if badHeader != nil && !b.Diverts() {
 		return rows.File{}, fmt.Errorf("line 1: %w", badHeader)
 	}
@@ -122,7 +122,7 @@ func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.Fil
 			continue // a blank line
 		}
 		if err = badHeader; err == nil {
-			err = addRecord(b, schema, columns, record)
+			err = addRecord(b, schema, targets, record)
 		}
 		if err != nil {
 			err = b.Reject(rows.TrimLineEnd(start[:len(start)-len(reader.rest)]), err)
@@ -133,36 +133,45 @@ func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.Fil
 	}
 }
 
-// positions finds each named column in the schema. It gives -1 for one that is to be dropped, and tells b.
-func positions(b *rows.Builder, schema table.Schema, names []string, options []rows.Option) ([]int, error) {
-	columns := make([]int, len(names))
-	for i, name := range names {
-		if columns[i] = schema.Index(name); columns[i] < 0 {
-			if !slices.Contains(options, rows.IgnoreUnknown) {
-				return nil, rows.UnknownColumn(name)
-			}
-			b.Drop()
-		} else if slices.Contains(columns[:i], columns[i]) {
-			return nil, table.Invalidf("column %q is given twice", name)
-		}
-	}
-	return columns, nil
+// target is where the values of one of a body's columns go.
+type target struct {
+	name   []byte
+	column int // as from rows.Builder.Find
 }
 
-func addRecord(b *rows.Builder, schema table.Schema, columns []int, record []CSVField) error {
-	if len(record) != len(columns) {
-		return table.Invalidf("it has %d fields, but the header has %d", len(record), len(columns))
+// targetsOf finds each named column in the schema.
+func targetsOf(b *rows.Builder, schema table.Schema, names [][]byte) ([]target, error) {
+	targets := make([]target, len(names))
+	for i, name := range names {
+		column, err := b.Find(name)
+		if err != nil {
+			return nil, err
+		}
+		if column >= 0 && slices.ContainsFunc(targets[:i], func(t target) bool { return t.column == column }) {
+			return nil, table.Invalidf("column %q is given twice", schema[column].Name)
+		}
+		targets[i] = target{name, column}
+	}
+	return targets, nil
+}
+
+func addRecord(b *rows.Builder, schema table.Schema, targets []target, record []CSVField) error {
+	if len(record) != len(targets) {
+		return table.Invalidf("it has %d fields, but the header has %d", len(record), len(targets))
 	}
 	for i, field := range record {
-		if columns[i] < 0 {
-			continue
+		var err error
+		switch column := targets[i].column; {
+		case field.Null || column == rows.Discarded:
+		case column == rows.Rescued:
+			err = b.RescueString(targets[i].name, field.Value)
+		default:
+			// Some tools quote every field, so "" is null too where it can't be a value.
+			if kind := schema[column].Type.Primitive; len(field.Value) > 0 || kind == table.String || kind == table.Binary {
+				err = AddText(b, column, kind, field.Value)
+			}
 		}
-		kind := schema[columns[i]].Type.Primitive
-		// Some tools quote every field, so "" is null too where it can't be a value.
-		if field.Null || len(field.Value) == 0 && kind != table.String && kind != table.Binary {
-			continue
-		}
-		if err := AddText(b, columns[i], kind, field.Value); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -164,7 +164,7 @@ func TestUnknownColumnsCanBeDropped(t *testing.T) {
 	const want = `{"long":9223372036854775807}` + "\n" + `{"long":null}` + "\n" + `{"long":null}`
 	expect(t, s, "CSV", csv, csvErr, want)
 	expect(t, s, "Arrow", stream, streamErr, want)
-	if !csv.Dropped || !stream.Dropped {
+	if !csv.OtherNames || !stream.OtherNames {
 		t.Error("a file does not say that it lacks something")
 	}
 }

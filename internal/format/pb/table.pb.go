@@ -207,6 +207,7 @@ type Root struct {
 	Erased        bool                   `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
 	Retention     *Retention             `protobuf:"bytes,12,opt,name=retention,proto3" json:"retention,omitempty"`
 	Unerased      uint64                 `protobuf:"varint,13,opt,name=unerased,proto3" json:"unerased,omitempty"`
+	Intake        *Intake                `protobuf:"bytes,40,opt,name=intake,proto3" json:"intake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +312,73 @@ func (x *Root) GetUnerased() uint64 {
 	return 0
 }
 
+func (x *Root) GetIntake() *Intake {
+	if x != nil {
+		return x.Intake
+	}
+	return nil
+}
+
+type Intake struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rescue        int32                  `protobuf:"varint,1,opt,name=rescue,proto3" json:"rescue,omitempty"`
+	Renamed       []*Column              `protobuf:"bytes,2,rep,name=renamed,proto3" json:"renamed,omitempty"` // with only an id and a name
+	Dropped       []string               `protobuf:"bytes,3,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Intake) Reset() {
+	*x = Intake{}
+	mi := &file_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intake) ProtoMessage() {}
+
+func (x *Intake) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intake.ProtoReflect.Descriptor instead.
+func (*Intake) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Intake) GetRescue() int32 {
+	if x != nil {
+		return x.Rescue
+	}
+	return 0
+}
+
+func (x *Intake) GetRenamed() []*Column {
+	if x != nil {
+		return x.Renamed
+	}
+	return nil
+}
+
+func (x *Intake) GetDropped() []string {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
 type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Field         int32                  `protobuf:"varint,1,opt,name=field,proto3" json:"field,omitempty"`
@@ -321,7 +389,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +401,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +414,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{4}
+	return file_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Retention) GetField() int32 {
@@ -382,7 +450,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +462,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +475,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{5}
+	return file_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Removal) GetRows() []byte {
@@ -504,7 +572,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +584,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +597,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{6}
+	return file_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -640,6 +708,7 @@ type Change struct {
 	//	*Change_DropTable
 	//	*Change_UndropTable
 	//	*Change_EraseTable
+	//	*Change_SetRescue
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -648,7 +717,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +729,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +742,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7}
+	return file_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -791,6 +860,15 @@ func (x *Change) GetEraseTable() *Change_Alteration {
 	return nil
 }
 
+func (x *Change) GetSetRescue() *Change_Alteration {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_SetRescue); ok {
+			return x.SetRescue
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -850,6 +928,10 @@ type Change_EraseTable struct {
 	EraseTable *Change_Alteration `protobuf:"bytes,9,opt,name=erase_table,json=eraseTable,proto3,oneof"`
 }
 
+type Change_SetRescue struct {
+	SetRescue *Change_Alteration `protobuf:"bytes,40,opt,name=set_rescue,json=setRescue,proto3,oneof"`
+}
+
 func (*Change_AddColumn) isChange_Kind() {}
 
 func (*Change_Checkpoint_) isChange_Kind() {}
@@ -874,6 +956,8 @@ func (*Change_UndropTable) isChange_Kind() {}
 
 func (*Change_EraseTable) isChange_Kind() {}
 
+func (*Change_SetRescue) isChange_Kind() {}
+
 type Record struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Version         uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -894,7 +978,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +990,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1003,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8}
+	return file_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1020,7 +1104,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1116,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1129,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7, 0}
+	return file_table_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -1102,7 +1186,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1198,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1211,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7, 1}
+	return file_table_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -1173,7 +1257,7 @@ const file_table_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x1a\n" +
-	"\brequired\x18\x04 \x01(\bR\brequired\"\xbe\x02\n" +
+	"\brequired\x18\x04 \x01(\bR\brequired\"\xe9\x02\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -1187,7 +1271,12 @@ const file_table_proto_rawDesc = "" +
 	"\adropped\x18\a \x01(\x04R\adropped\x12\x16\n" +
 	"\x06erased\x18\b \x01(\bR\x06erased\x122\n" +
 	"\tretention\x18\f \x01(\v2\x14.turntable.RetentionR\tretention\x12\x1a\n" +
-	"\bunerased\x18\r \x01(\x04R\bunerased\"5\n" +
+	"\bunerased\x18\r \x01(\x04R\bunerased\x12)\n" +
+	"\x06intake\x18( \x01(\v2\x11.turntable.IntakeR\x06intake\"g\n" +
+	"\x06Intake\x12\x16\n" +
+	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
+	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
+	"\adropped\x18\x03 \x03(\tR\adropped\"5\n" +
 	"\tRetention\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\x05R\x05field\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\"\x86\x02\n" +
@@ -1217,7 +1306,7 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xbd\b\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xfc\b\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1236,7 +1325,9 @@ const file_table_proto_rawDesc = "" +
 	"drop_table\x18\a \x01(\v2\x1c.turntable.Change.AlterationH\x00R\tdropTable\x12A\n" +
 	"\fundrop_table\x18\b \x01(\v2\x1c.turntable.Change.AlterationH\x00R\vundropTable\x12?\n" +
 	"\verase_table\x18\t \x01(\v2\x1c.turntable.Change.AlterationH\x00R\n" +
-	"eraseTable\x12\x1e\n" +
+	"eraseTable\x12=\n" +
+	"\n" +
+	"set_rescue\x18( \x01(\v2\x1c.turntable.Change.AlterationH\x00R\tsetRescue\x12\x1e\n" +
 	"\n" +
 	"generation\x18\n" +
 	" \x01(\x04R\n" +
@@ -1284,47 +1375,51 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
 	(*Column)(nil),            // 2: turntable.Column
 	(*Root)(nil),              // 3: turntable.Root
-	(*Retention)(nil),         // 4: turntable.Retention
-	(*Removal)(nil),           // 5: turntable.Removal
-	(*Write)(nil),             // 6: turntable.Write
-	(*Change)(nil),            // 7: turntable.Change
-	(*Record)(nil),            // 8: turntable.Record
-	(*Change_Alteration)(nil), // 9: turntable.Change.Alteration
-	(*Change_Checkpoint)(nil), // 10: turntable.Change.Checkpoint
+	(*Intake)(nil),            // 4: turntable.Intake
+	(*Retention)(nil),         // 5: turntable.Retention
+	(*Removal)(nil),           // 6: turntable.Removal
+	(*Write)(nil),             // 7: turntable.Write
+	(*Change)(nil),            // 8: turntable.Change
+	(*Record)(nil),            // 9: turntable.Record
+	(*Change_Alteration)(nil), // 10: turntable.Change.Alteration
+	(*Change_Checkpoint)(nil), // 11: turntable.Change.Checkpoint
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
 	2,  // 1: turntable.Root.columns:type_name -> turntable.Column
-	4,  // 2: turntable.Root.retention:type_name -> turntable.Retention
-	4,  // 3: turntable.Removal.rule:type_name -> turntable.Retention
-	2,  // 4: turntable.Change.add_column:type_name -> turntable.Column
-	10, // 5: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	5,  // 6: turntable.Change.delete:type_name -> turntable.Removal
-	5,  // 7: turntable.Change.expire:type_name -> turntable.Removal
-	4,  // 8: turntable.Change.set_retention:type_name -> turntable.Retention
-	9,  // 9: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	9,  // 10: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	9,  // 11: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	9,  // 12: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	9,  // 13: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	9,  // 14: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	9,  // 15: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	0,  // 16: turntable.Record.ticket:type_name -> turntable.Ticket
-	6,  // 17: turntable.Record.writes:type_name -> turntable.Write
-	7,  // 18: turntable.Record.change:type_name -> turntable.Change
-	2,  // 19: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 20: turntable.Change.Alteration.was:type_name -> turntable.Column
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 2: turntable.Root.retention:type_name -> turntable.Retention
+	4,  // 3: turntable.Root.intake:type_name -> turntable.Intake
+	2,  // 4: turntable.Intake.renamed:type_name -> turntable.Column
+	5,  // 5: turntable.Removal.rule:type_name -> turntable.Retention
+	2,  // 6: turntable.Change.add_column:type_name -> turntable.Column
+	11, // 7: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	6,  // 8: turntable.Change.delete:type_name -> turntable.Removal
+	6,  // 9: turntable.Change.expire:type_name -> turntable.Removal
+	5,  // 10: turntable.Change.set_retention:type_name -> turntable.Retention
+	10, // 11: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	10, // 12: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	10, // 13: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	10, // 14: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	10, // 15: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	10, // 16: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	10, // 17: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	10, // 18: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	0,  // 19: turntable.Record.ticket:type_name -> turntable.Ticket
+	7,  // 20: turntable.Record.writes:type_name -> turntable.Write
+	8,  // 21: turntable.Record.change:type_name -> turntable.Change
+	2,  // 22: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 23: turntable.Change.Alteration.was:type_name -> turntable.Column
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -1332,7 +1427,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[7].OneofWrappers = []any{
+	file_table_proto_msgTypes[8].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -1345,6 +1440,7 @@ func file_table_proto_init() {
 		(*Change_DropTable)(nil),
 		(*Change_UndropTable)(nil),
 		(*Change_EraseTable)(nil),
+		(*Change_SetRescue)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1352,7 +1448,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

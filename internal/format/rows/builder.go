@@ -18,9 +18,9 @@ type File struct {
 	Rejects int64
 	// DataSize is the total length of its strings, or zero below minDataSize.
 	DataSize int64
-	// Dropped says that IgnoreUnknown left something out. The file is then right only if the schema
-	// was the newest, or else a column that has just been added would lose its values.
-	Dropped bool
+	// OtherNames says that some field had no column's name. The file is then right only if the schema
+	// was the newest, or else a column that has just been added under that name would lose its values.
+	OtherNames bool
 }
 
 // minDataSize keeps the version records of ordinary writes as short as they can be.
@@ -63,9 +63,9 @@ const smallWorkspace = 512 << 10
 // A Builder is spent after an error that Reject has not dealt with, and after File.
 type Builder struct {
 	*workspace
+	names
 	rows, data int64
-	dropped    bool
-	diversion  Option
+	options    Option
 	rejects    *Builder // nil until there is one
 	// A full block is encoded by another goroutine while the next is being filled. That has the
 	// encoder, the output and full to itself, until encoding is done.
@@ -79,10 +79,8 @@ func NewBuilder(s table.Schema, options ...Option) *Builder {
 	w.batch.reset(s)
 	w.output = append(w.output[:0], compactFormat)
 	b := &Builder{workspace: w}
-	for _, o := range options {
-		if o.divert {
-			b.diversion = o
-		}
+	for i := range options {
+		b.options.add(&options[i])
 	}
 	return b
 }
@@ -119,11 +117,13 @@ func (b *Builder) Bytes(column int, value []byte) error {
 	return nil
 }
 
-// Drop notes that a field was left out because it is no column.
-func (b *Builder) Drop() { b.dropped = true }
-
 // EndRow completes a row.
 func (b *Builder) EndRow() error {
+	if len(b.rescued) > 0 {
+		if err := b.endRescued(); err != nil {
+			return err
+		}
+	}
 	batch, data := &b.batch, 0
 	for i := range batch.Columns {
 		v, c := &batch.Columns[i], &batch.Schema[i]
@@ -202,7 +202,7 @@ func (b *Builder) File() (File, error) {
 		b.output, b.data, small = append(b.output, rejects.Bytes[1:]...), b.data+rejects.DataSize, small && len(rejects.Bytes) <= smallWorkspace
 	}
 	// A copy has no spare capacity, which caches and queues would hold without counting it.
-	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, Dropped: b.dropped}
+	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, OtherNames: b.otherNames}
 	if b.data >= minDataSize {
 		f.DataSize = b.data
 	}

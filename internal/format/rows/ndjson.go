@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/bits"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -39,16 +38,14 @@ func FromNDJSON(s table.Schema, body []byte, options ...Option) (File, error) {
 type parser struct {
 	out       *Builder
 	schema    table.Schema
-	positions map[string]int // made when a key first comes out of order
-	rest      []byte         // of the current unit
-	unit      string         // "line", "record" or "body"
-	ignore    bool           // IgnoreUnknown
+	rest      []byte // of the current unit
+	unit      string // "line", "record" or "body"
 	unescaped []byte
 	plain     int // so many of the first columns are known to have names that JSON need not escape
 }
 
 func newParser(s table.Schema, unit string, options []Option) parser {
-	return parser{out: NewBuilder(s, options...), schema: s, unit: unit, ignore: slices.Contains(options, IgnoreUnknown)}
+	return parser{out: NewBuilder(s, options...), schema: s, unit: unit}
 }
 
 // TrimLineEnd returns a line without its "\n" or "\r\n".
@@ -106,7 +103,7 @@ func (p *parser) fields() error {
 const noColumn = -1
 
 // key reads a name and its colon. Most writers send columns in order, so guess is tried first.
-// If the field is to be dropped, it reads the value too, and returns noColumn.
+// If the field is no column, it reads the value too, and returns noColumn.
 func (p *parser) key(guess int) (column int, err error) {
 	name, ok := p.text()
 	if !ok {
@@ -118,28 +115,18 @@ func (p *parser) key(guess int) (column int, err error) {
 	if guess < len(p.schema) && p.schema[guess].Name == string(name) {
 		return guess, nil
 	}
-	if p.positions == nil {
-		p.positions = make(map[string]int, len(p.schema))
-		for i, c := range p.schema {
-			p.positions[c.Name] = i
-		}
+	column, err = p.out.Find(name)
+	if err != nil || column >= 0 {
+		return column, err
 	}
-	if column, ok = p.positions[string(name)]; !ok {
-		return noColumn, p.unknown(name)
+	value := p.rawValue()
+	if column == Rescued {
+		return noColumn, p.out.Rescue(name, value)
 	}
-	return column, nil
-}
-
-// unknown deals with a field that is no column, whose name and colon have been read.
-func (p *parser) unknown(name []byte) error {
-	if !p.ignore || !utf8.Valid(name) {
-		return UnknownColumn(string(name))
+	if !json.Valid(value) || !utf8.Valid(value) {
+		return noColumn, badField(name, value)
 	}
-	if value := p.rawValue(); !json.Valid(value) || !utf8.Valid(value) {
-		return table.Invalidf("expected a JSON value for the field %s, but found %s", excerpt(name), excerpt(value))
-	}
-	p.out.Drop()
-	return nil
+	return noColumn, nil
 }
 
 // takeKey reads a name and its colon if they are spelt in the plainest way.

@@ -12,6 +12,7 @@ import (
 
 // Option changes how a body is parsed.
 type Option struct {
+	intake        table.Intake
 	ignoreUnknown bool
 
 	divert     bool
@@ -19,7 +20,22 @@ type Option struct {
 	receivedAt int64
 }
 
-// IgnoreUnknown drops the fields that are no column, instead of refusing them. See File.Dropped.
+// WithIntake applies a table's earlier names and its rescue column. See File.OtherNames.
+func WithIntake(in table.Intake) Option { return Option{intake: in} }
+
+// add merges another option into o.
+func (o *Option) add(other *Option) {
+	switch {
+	case other.ignoreUnknown:
+		o.ignoreUnknown = true
+	case other.divert:
+		o.divert, o.token, o.receivedAt = true, other.token, other.receivedAt
+	default:
+		o.intake = other.intake
+	}
+}
+
+// IgnoreUnknown drops the fields that are no column, instead of refusing or rescuing them. See File.OtherNames.
 var IgnoreUnknown = Option{ignoreUnknown: true}
 
 // Divert keeps each bad row as a reject, instead of refusing the write. token is the name of the sender's.
@@ -33,7 +49,7 @@ type overLimit struct{ error }
 func (e overLimit) Unwrap() error { return e.error }
 
 // Diverts reports whether b was made with Divert.
-func (b *Builder) Diverts() bool { return b.diversion.divert }
+func (b *Builder) Diverts() bool { return b.options.divert }
 
 // Reject gives up the row that is being built, because of cause. If b diverts, it keeps the row's
 // bytes as a reject, and can go on. Otherwise it returns cause. A nil record is kept as a null.
@@ -44,12 +60,13 @@ func (b *Builder) Reject(record []byte, cause error) error {
 	for i := range b.batch.Columns {
 		b.batch.Columns[i].truncate(b.batch.Rows)
 	}
+	b.rescued = b.rescued[:0]
 	if b.rejects == nil {
 		b.rejects = NewBuilder(table.RejectSchema)
 	}
 	columns := b.rejects.batch.Columns
-	columns[table.RejectToken].addBytes([]byte(b.diversion.token))
-	columns[table.RejectReceivedAt].addInt(b.diversion.receivedAt)
+	columns[table.RejectToken].addBytes([]byte(b.options.token))
+	columns[table.RejectReceivedAt].addInt(b.options.receivedAt)
 	columns[table.RejectError].addBytes([]byte(strings.ToValidUTF8(cause.Error(), "\uFFFD")))
 	if record != nil {
 		columns[table.RejectRecord].addBytes(record)

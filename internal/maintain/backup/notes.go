@@ -106,6 +106,11 @@ func undone(c table.Change) string {
 		return fmt.Sprintf("the renaming of the table %s to %s is undone", c.OldName, c.Name)
 	case table.UndropTable:
 		return fmt.Sprintf("the undrop of the table as %s is undone, so it will be erased", c.Name)
+	case table.SetRescue:
+		if c.Column.ID == 0 {
+			return "its rescue column had been turned off"
+		}
+		return fmt.Sprintf("the choice of %s as its rescue column is undone", c.Column.Name)
 	case table.SetRetention:
 		if c.Retention.IsZero() {
 			return "its retention had been turned off"

@@ -31,6 +31,8 @@ type Outcome struct {
 	LostChanges []string `json:"lost_changes,omitempty"`
 	// Retention is the rule that the backup or the store had for it.
 	Retention *Rule `json:"retention,omitempty"`
+	// Rescue is the name of its rescue column, which stays on.
+	Rescue string `json:"rescue,omitempty"`
 	// LostIndexes are objects that the store lacks, and that nodes make again when they miss them.
 	LostIndexes []string `json:"lost_indexes,omitempty"`
 }

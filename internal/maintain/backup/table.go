@@ -51,7 +51,7 @@ func (r *roller) restore(ctx context.Context, id table.ID, saved *table.Snapshot
 		return result, err
 	}
 	result.LostIndexes, _ = missing(manifest, objects)
-	result.Retention = r.settleRetention(t, lost)
+	result.Retention, result.Rescue = r.settleRetention(t, lost), t.Root.RescueColumn()
 	result.table, result.Table, result.Version, result.Rows = t, t.Root.Name, t.Head.Version, t.Head.Rows
 	result.Dropped = t.Root.Dropped != 0
 	if !result.Dropped && r.drops.newest[id] > reached {

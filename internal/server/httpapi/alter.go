@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
@@ -48,7 +49,10 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 				return snap, err
 			}
 		}
-		if change.Generation = snap.Root.Generation; change.Kind.Alters() {
+		change.Generation = snap.Root.Generation
+		// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
+		// producer the error for a batch in which an added column's values had been rescued.
+		if change.Kind.Alters() || change.Kind == table.AddColumn && !snap.Root.Intake.IsZero() {
 			change.OldName = snap.Root.Name
 		}
 		// The holder checks again; this spares it the requests that are plainly wrong, and says why.
@@ -144,25 +148,52 @@ func (h *handler) claim(r *http.Request, kind table.Kind, name string) (change t
 
 // patchTable takes one change at a time, so that a request lands whole or not at all.
 func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
-	const example = `{"name": "other"} or ` + retentionExample
+	const example = `{"name": "other"}, {"rescue": "extra"} or ` + retentionExample
 	var request struct {
 		Name      *string         `json:"name"`
 		Retention json.RawMessage `json:"retention"`
+		Rescue    json.RawMessage `json:"rescue"`
 	}
 	if err := h.receiveJSON(w, r, &request, example); err != nil {
 		return err
 	}
 	return h.alterAndDescribe(w, r, h.byName, func(s *table.Snapshot) (table.Change, error) {
 		switch {
-		case (request.Name == nil) == (request.Retention == nil):
+		case howMany(request.Name != nil, request.Retention != nil, request.Rescue != nil) != 1:
 			return table.Change{}, table.Invalidf("the body must be JSON such as %s", example)
 		case request.Retention != nil:
 			return planRetention(request.Retention, &s.Root)
+		case request.Rescue != nil:
+			return planRescue(request.Rescue, &s.Root)
 		case table.CanonicalName(*request.Name) == s.Root.Name:
 			return table.Change{}, nil
 		}
 		return h.claim(r, table.RenameTable, *request.Name)
 	})
+}
+
+func howMany(given ...bool) int {
+	return len(slices.DeleteFunc(given, func(b bool) bool { return !b }))
+}
+
+// planRescue takes a column's name, or null for none. It returns the zero Change if the table has that already.
+func planRescue(text json.RawMessage, root *table.Root) (table.Change, error) {
+	change := table.Change{Kind: table.SetRescue}
+	var name *string
+	if json.Unmarshal(text, &name) != nil {
+		return change, table.Invalidf("rescue must be a column's name, or null")
+	}
+	if name != nil {
+		i := root.Schema.Index(*name)
+		if i < 0 {
+			return change, fmt.Errorf("%w: add it first, with the type json", rows.UnknownColumn(*name))
+		}
+		change.Column = root.Schema[i]
+	}
+	if change.Column.ID == root.Intake.Rescue {
+		return table.Change{}, nil
+	}
+	return change, nil
 }
 
 func (h *handler) dropTable(w http.ResponseWriter, r *http.Request) error {

@@ -33,7 +33,7 @@ import (
 // Writes is what requests need of *write.Service.
 type Writes interface {
 	Ready() error
-	Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error)
+	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	Recall(write.Write) (version uint64, err error)
 	Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error)

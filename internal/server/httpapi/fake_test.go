@@ -131,7 +131,7 @@ func (f *fake) Admit(w *admission.Write, bytes int64) error {
 	return f.Account.Admit(w, bytes)
 }
 
-func (f *fake) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error) {
+func (f *fake) Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error) {
 	return f.schemas.Prepare(ctx, name, parse)
 }
 

@@ -29,7 +29,7 @@ const (
 )
 
 // parser turns a body into a file, and does not keep the body.
-type parser func(context.Context, table.Schema, []byte) (rows.File, error)
+type parser func(table.Schema, []byte, ...rows.Option) (rows.File, error)
 
 // inflater opens a compressed body, of which no more than limit bytes will be read.
 type inflater func(compressed io.Reader, limit int64) (io.ReadCloser, error)
@@ -40,8 +40,9 @@ type form struct {
 	parse   parser
 	rows    func(body []byte) int64 // at least as many as parse will make
 
-	ignoresUnknown, diverts bool
-	expands                 bool // parsing may take far more memory than the body does
+	options []rows.Option
+	diverts bool
+	expands bool // parsing may take far more memory than the body does
 }
 
 // countLines is at least the number of rows in a body of text.
@@ -52,8 +53,7 @@ func countObjects(body []byte) int64 { return int64(bytes.Count(body, []byte("{"
 
 func (h *handler) formOf(r *http.Request) (f form, err error) {
 	header := r.Header
-	options, err := h.parseOptions(r, &f)
-	if err != nil {
+	if err := h.parseOptions(r, &f); err != nil {
 		return f, err
 	}
 	switch strings.ToLower(strings.Join(header["Content-Encoding"], ",")) {
@@ -69,24 +69,18 @@ func (h *handler) formOf(r *http.Request) (f form, err error) {
 	mediaType, _, _ := strings.Cut(header.Get("Content-Type"), ";")
 	switch strings.ToLower(strings.TrimSpace(mediaType)) {
 	case ndjsonType, "":
-		f.parse = func(_ context.Context, s table.Schema, b []byte) (rows.File, error) {
-			return rows.FromNDJSON(s, b, options...)
-		}
+		f.parse = rows.FromNDJSON
 	case jsonType:
 		f.rows = countObjects
-		f.parse = func(_ context.Context, s table.Schema, b []byte) (rows.File, error) {
-			return rows.FromJSON(s, b, options...)
-		}
+		f.parse = rows.FromJSON
 	case csvType:
-		f.parse = func(_ context.Context, s table.Schema, b []byte) (rows.File, error) {
-			return interchange.FromCSV(s, b, options...)
-		}
+		f.parse = interchange.FromCSV
 	case arrowType:
 		if f.diverts {
 			return f, table.Invalidf("bad_rows=divert is for NDJSON, JSON and CSV: a row of Arrow has no bytes of its own to keep")
 		}
 		f.rows, f.expands = interchange.ArrowRows, true
-		f.parse = func(_ context.Context, s table.Schema, b []byte) (rows.File, error) {
+		f.parse = func(s table.Schema, b []byte, options ...rows.Option) (rows.File, error) {
 			return interchange.FromArrow(s, b, h.MaxBody, options...)
 		}
 	default:
@@ -97,9 +91,9 @@ func (h *handler) formOf(r *http.Request) (f form, err error) {
 }
 
 // parseOptions reads a write's two parameters into f. Others pass, since a misspelt one only makes the write stricter.
-func (h *handler) parseOptions(r *http.Request, f *form) (options []rows.Option, err error) {
+func (h *handler) parseOptions(r *http.Request, f *form) (err error) {
 	if r.URL.RawQuery == "" {
-		return nil, nil
+		return nil
 	}
 	query := r.URL.Query()
 	relaxed := func(name, word string) bool {
@@ -109,15 +103,16 @@ func (h *handler) parseOptions(r *http.Request, f *form) (options []rows.Option,
 		}
 		return given == word
 	}
-	f.ignoresUnknown, f.diverts = relaxed("unknown", "ignore"), relaxed("bad_rows", "divert")
-	if f.ignoresUnknown {
-		options = append(options, rows.IgnoreUnknown)
+	if relaxed("unknown", "ignore") {
+		f.options = append(f.options, rows.IgnoreUnknown)
 	}
+	f.diverts = relaxed("bad_rows", "divert")
 	if err != nil || !f.diverts {
-		return options, err
+		return err
 	}
 	sender, err := h.Auth.Identify(bearer(r))
-	return append(options, rows.Divert(sender.TokenName(), time.Now())), err
+	f.options = append(f.options, rows.Divert(sender.TokenName(), time.Now()))
+	return err
 }
 
 // httpZstdWindow is what RFC 9659 lets any sender use.

@@ -60,6 +60,10 @@ func lineOf(record table.Record) versionLine {
 		line.Removed = new(record.Removed())
 	case table.RenameColumn, table.WidenColumn:
 		line.Column, line.Was = &record.Change.Column, &record.Change.Was
+	case table.SetRescue:
+		if record.Change.Column.ID != 0 {
+			line.Column = &record.Change.Column
+		}
 	case table.DropColumn:
 		line.Was = &record.Change.Was
 	case table.RenameTable, table.UndropTable:

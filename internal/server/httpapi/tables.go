@@ -29,13 +29,21 @@ type description struct {
 	Version   uint64       `json:"version"`
 	Rows      int64        `json:"rows"`
 	Retention *retention   `json:"retention,omitempty"`
+	Rescue    string       `json:"rescue,omitempty"`
+	// EarlierNames leads from each name that writes may still use to the column's present one.
+	EarlierNames map[string]string `json:"earlier_names,omitempty"`
 	// Generation is only for the list of dropped tables, which their names do not tell apart.
 	Generation string `json:"generation,omitempty"`
 }
 
 func describe(snap table.Snapshot) description {
 	d := description{Name: snap.Root.Name, Columns: snap.Root.Schema, Version: snap.Head.Version, Rows: snap.Head.Rows}
-	d.Retention = retentionOf(&snap.Root)
+	d.Retention, d.Rescue, d.EarlierNames = retentionOf(&snap.Root), snap.Root.RescueColumn(), map[string]string{}
+	for _, earlier := range snap.Root.Intake.Renamed {
+		if i := snap.Root.Schema.Field(earlier.Field); i >= 0 {
+			d.EarlierNames[earlier.Name] = snap.Root.Schema[i].Name
+		}
+	}
 	if snap.Root.Dropped != 0 {
 		d.Generation = scan.GenerationOf(&snap).String()
 	}

@@ -72,15 +72,9 @@ const maxParses = 8
 // land parses a write, and waits for its version.
 func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *body, name table.Name, charge *admission.Write) error {
 	tbl, digest := r.PathValue("table"), digestOf(b.bytes)
-	// A large body is not kept in memory just in case. Its client has to send it again instead.
-	// But one whose unknown fields are dropped is overtaken by every added column, so it is kept.
-	parses := maxParses
-	if len(b.bytes) > mediumBody && !form.ignoresUnknown {
-		parses = 1
-	}
-	for acceptedFor := table.ID(0); ; {
-		prepared, err := h.Writes.Prepare(r.Context(), tbl, func(schema table.Schema) (rows.File, error) {
-			return h.parse(r.Context(), charge.Client, form, schema, b.bytes)
+	for acceptedFor, parses := table.ID(0), 1; ; parses++ {
+		prepared, err := h.Writes.Prepare(r.Context(), tbl, func(root table.Root) (rows.File, error) {
+			return h.parse(r.Context(), charge.Client, form, &root, b.bytes)
 		})
 		prepared.Name, prepared.Digest = name, digest.wait()
 		switch {
@@ -91,7 +85,10 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		case err != nil:
 			return err
 		}
-		if parses--; parses == 0 {
+		// A large body is not kept in memory just in case. Its client has to send it again instead.
+		// But one with fields that have no column's name is overtaken by every added column, so it is kept.
+		last := parses == maxParses || len(b.bytes) > mediumBody && !prepared.OtherNames
+		if last {
 			b.drop()
 		}
 		// The token may have been revoked while the body came, or waited to be parsed.
@@ -109,7 +106,7 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 			sendReceipt(w, tbl, receipt, form, prepared.File)
 			return nil
 		}
-		if acceptedFor = prepared.Table; parses == 0 || !errors.Is(err, table.ErrStale) {
+		if acceptedFor = prepared.Table; last || !errors.Is(err, table.ErrStale) {
 			return afterSubmitting(err)
 		}
 	}
@@ -181,14 +178,14 @@ func (h *handler) wouldAdmit(c limit.Client, size int64) error {
 }
 
 // parse makes a costly body wait its turn.
-func (h *handler) parse(ctx context.Context, c limit.Client, f form, schema table.Schema, body []byte) (rows.File, error) {
+func (h *handler) parse(ctx context.Context, c limit.Client, f form, root *table.Root, body []byte) (rows.File, error) {
 	// Arrow may claim any number of rows, and the product must not overflow.
-	done, err := h.Account.Parse(ctx, c, len(body), min(f.rows(body), math.MaxInt32)*int64(len(schema)), f.expands)
+	done, err := h.Account.Parse(ctx, c, len(body), min(f.rows(body), math.MaxInt32)*int64(len(root.Schema)), f.expands)
 	if err != nil {
 		return rows.File{}, err
 	}
 	defer done()
-	return f.parse(ctx, schema, body)
+	return f.parse(root.Schema, body, append(f.options, rows.WithIntake(root.Intake))...)
 }
 
 const maxNameSize = 128

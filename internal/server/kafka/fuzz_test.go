@@ -44,8 +44,8 @@ func (f *fake) NextSerial(context.Context) (uint64, table.Epoch, error) {
 	return f.serial.Add(1), 100, nil
 }
 
-func (*fake) Prepare(_ context.Context, _ string, parse func(table.Schema) (rows.File, error)) (write.Write, error) {
-	file, err := parse(schema)
+func (*fake) Prepare(_ context.Context, _ string, parse func(table.Root) (rows.File, error)) (write.Write, error) {
+	file, err := parse(table.Root{Schema: schema})
 	return write.Write{Table: 1, File: file}, err
 }
 

@@ -32,7 +32,7 @@ type Writes interface {
 	Ready() error
 	Epoch() table.Epoch
 	Find(ctx context.Context, name string) (table.ID, error)
-	Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error)
+	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
 	Landing(ctx context.Context, w write.Write, former []table.ID) (version, head uint64, err error)

@@ -158,13 +158,13 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission
 	}
 	// A batch that failed for a bad record would make its producer lose or double good ones.
 	divert := rows.Divert(sender.TokenName(), time.Now())
-	w, err := c.Writes.Prepare(c.on(name), name, func(schema table.Schema) (rows.File, error) {
-		done, err := c.Account.Parse(c.ctx, charge.Client, len(body), int64(records.NumRecords)*int64(len(schema)), false)
+	w, err := c.Writes.Prepare(c.on(name), name, func(root table.Root) (rows.File, error) {
+		done, err := c.Account.Parse(c.ctx, charge.Client, len(body), int64(records.NumRecords)*int64(len(root.Schema)), false)
 		if err != nil {
 			return rows.File{}, err
 		}
 		defer done()
-		return rows.FromRecords(schema, eachValue(body), divert)
+		return rows.FromRecords(root.Schema, eachValue(body), divert, rows.WithIntake(root.Intake))
 	})
 	// Of the values alone, since a producer may compress a batch differently when it sends it again.
 	w.Digest = table.Digest(body)

@@ -10,8 +10,7 @@ import (
 const (
 	maxSwapOperations = 120
 	maxSwapBytes      = 768 << 10
-	// bytesPerItem is what a write takes in a record at most, besides its name and its pack's key,
-	// or a column in a root besides its name.
+	// bytesPerItem is what a write takes in a record at most, besides its name and its pack's key.
 	bytesPerItem = 80
 )
 
@@ -130,9 +129,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 		d.writes.entries = append(d.writes.entries, w)
 	case len(d.change.entries) == 0:
 		d.change.change, d.change.entries, d.operations = w.Change, []*waiting{w}, d.operations+2
-		for i := range j.root.Schema {
-			d.bytes += bytesPerItem + len(j.root.Schema[i].Name)
-		}
+		d.bytes += j.root.Size()
 	default:
 		return false
 	}

@@ -131,8 +131,8 @@ type Entry struct {
 	Epoch  table.Epoch  // the oldest of the objects that it brings in
 	// Generation is that of the root under which a write was parsed.
 	Generation uint64
-	// LastField, unless it is 0, is that root's too. The write has dropped fields that were no
-	// columns, so it is stale once a column is added. Like the generation, it only rises.
+	// LastField, unless it is 0, is that root's too. The write had fields without a column's
+	// name, so it is stale once a column is added. Like the generation, it only rises.
 	LastField table.FieldID
 	// Inquiry marks a write that never lands, and only asks whether its name has.
 	Inquiry bool

@@ -1,0 +1,122 @@
+package rows
+
+import (
+	"unicode/utf8"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// What Find returns for a field that is no column.
+const (
+	// Discarded is to be left out.
+	Discarded = -1 - iota
+	// Rescued is to be given to Rescue or RescueString.
+	Rescued
+)
+
+// maxRescued bounds what one write rescues. CSV and Arrow name a field once, but it is rescued under its name in every row.
+const maxRescued = 64 << 20
+
+// names is the part of a Builder that applies a table.Intake. A write whose fields are its
+// table's columns, in order, never gets here.
+type names struct {
+	positions   map[string]int // made when the first name is looked up
+	otherNames  bool           // positions has the earlier names too, since one was not found
+	rescued     []byte         // the object of the row that is being built, without its closing brace
+	rescuedSize int            // of all rows
+	rescue      int            // the position of the rescue column, if otherNames is set
+}
+
+// Find returns the position of the column that a field's name means, Discarded, Rescued, or an error.
+func (b *Builder) Find(name []byte) (int, error) {
+	if b.positions == nil {
+		b.positions = make(map[string]int, len(b.batch.Schema))
+		for i, c := range b.batch.Schema {
+			b.positions[c.Name] = i
+		}
+	}
+	column, known := b.positions[string(name)]
+	if !known && !b.otherNames {
+		b.addOtherNames()
+		column, known = b.positions[string(name)]
+	}
+	switch {
+	case known:
+		return column, nil
+	case !utf8.Valid(name):
+	case b.options.ignoreUnknown:
+		return Discarded, nil
+	case b.rescue >= 0:
+		return Rescued, nil
+	}
+	return 0, UnknownColumn(string(name))
+}
+
+func (b *Builder) addOtherNames() {
+	in, s := &b.options.intake, b.batch.Schema
+	b.otherNames, b.rescue = true, s.Field(in.Rescue)
+	for _, earlier := range in.Renamed {
+		if column := s.Field(earlier.Field); column >= 0 {
+			b.positions[earlier.Name] = column
+		}
+	}
+	if b.rescue >= 0 {
+		for _, name := range in.Dropped {
+			b.positions[name] = Discarded
+		}
+	}
+}
+
+// Rescue adds a field to the row's rescued object. value is JSON text.
+func (b *Builder) Rescue(name, value []byte) error {
+	object, ok := appendJSON(b.startField(name), value, maxDepth-1)
+	if !ok {
+		return badField(name, value)
+	}
+	return b.endField(object)
+}
+
+// RescueString is Rescue for a string, without quotes or escapes.
+func (b *Builder) RescueString(name, value []byte) error {
+	if !utf8.Valid(value) {
+		return table.Invalidf("the field %s needs valid UTF-8, not %s", excerpt(name), excerpt(value))
+	}
+	return b.endField(appendString(b.startField(name), value))
+}
+
+func badField(name, value []byte) error {
+	return table.Invalidf("expected a JSON value for the field %s, in UTF-8 and less than %d levels deep, but found %s",
+		excerpt(name), maxDepth, excerpt(value))
+}
+
+func (b *Builder) startField(name []byte) []byte {
+	separator := byte(',')
+	if len(b.rescued) == 0 {
+		separator = '{'
+	}
+	return append(appendString(append(b.rescued, separator), name), ':')
+}
+
+func (b *Builder) endField(object []byte) error {
+	b.rescuedSize += len(object) - len(b.rescued)
+	b.rescued = object
+	if b.rescuedSize > maxRescued {
+		return overLimit{table.Invalidf("a write's rescued fields may take %d MiB, with their names: split it", maxRescued>>20)}
+	}
+	return nil
+}
+
+// endRescued gives the rescue column its value. The row may have given it a null, as one that was read from the table does.
+func (b *Builder) endRescued() error {
+	v, row := &b.batch.Columns[b.rescue], b.batch.Rows
+	if v.Len() == row+1 && v.IsNull(row) {
+		v.truncate(row)
+	}
+	if v.Len() > row {
+		return table.Invalidf("column %q is given, but must take the row's fields that are no column: %s",
+			b.batch.Schema[b.rescue].Name, excerpt(b.rescued))
+	}
+	v.addBytes(append(b.rescued, '}'))
+	b.rescued = b.rescued[:0]
+	return nil
+}
