@@ -16,14 +16,16 @@ type Token struct {
 	// idempotency keys are then that producer's own.
 	Producer string    `json:"producer,omitempty"`
 	Created  time.Time `json:"created,omitzero"`
+	// ExpiresAt, if set, is the time from which the token is as if revoked.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// Secret is what a client sends. Only CreateToken returns it.
 	Secret string `json:"token,omitempty"`
 }
 
-// CreateToken makes a token with t's name, right, tables and producer. If an answer is lost on the way,
+// CreateToken makes a token with t's name, right, tables, producer and expiry. If an answer is lost on the way,
 // it fails with token_exists: revoke that token, whose secret no one has, and call it again.
 func (c *Client) CreateToken(ctx context.Context, t Token) (Token, error) {
-	return call[Token](ctx, c, http.MethodPost, "/v1/tokens", Token{Name: t.Name, Right: t.Right, Tables: t.Tables, Producer: t.Producer})
+	return call[Token](ctx, c, http.MethodPost, "/v1/tokens", Token{Name: t.Name, Right: t.Right, Tables: t.Tables, Producer: t.Producer, ExpiresAt: t.ExpiresAt})
 }
 
 // Tokens lists the tokens that CreateToken has made.

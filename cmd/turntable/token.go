@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,7 @@ func tokenCommand() *cobra.Command {
 	})
 	create.Flags().StringVar(&token.Right, "right", "read", "read, append (rows, and nothing else), write (both of those) or admin")
 	create.Flags().StringVar(&token.Producer, "producer", "", "bind it to this producer: it can use no other's sequence numbers or keys")
+	create.Flags().TimeVar(&token.ExpiresAt, "expires-at", time.Time{}, []string{time.RFC3339, time.DateOnly}, "end it at this RFC 3339 time, or as this date begins in UTC (default: never)")
 	create.Flags().StringSliceVar(&token.Tables, "tables", nil, "limit it to these tables (default: all)")
 
 	cmd := &cobra.Command{

@@ -163,14 +163,15 @@ func (c *Client) PutToken(ctx context.Context, asker, token TokenID, record []by
 	})
 }
 
-// RevokeToken removes a token, on the same terms.
-func (c *Client) RevokeToken(ctx context.Context, asker TokenID, name string) (TokenOutcome, error) {
+// RevokeToken removes a token, on the same terms. If only is given, a token whose hash it
+// does not accept counts as absent, so that a name which has passed to a new token can be spared.
+func (c *Client) RevokeToken(ctx context.Context, asker TokenID, name string, only func(hash string) bool) (TokenOutcome, error) {
 	resp, err := c.do(ctx, get(tokenNamePrefix+name))
 	if err != nil {
 		return 0, err
 	}
 	entry := valueOf(resp, 0)
-	if len(entry) <= hashDigits {
+	if len(entry) <= hashDigits || only != nil && !only(string(entry[:hashDigits])) {
 		entry = make([]byte, hashDigits+1) // which is refused, after the asker has been checked
 	}
 	hash, place := string(entry[:hashDigits]), string(entry[hashDigits:])

@@ -46,7 +46,7 @@ func TestCopiesOfTheTokensCatchUpFromAnywhere(t *testing.T) {
 		}
 	}
 	put := func(id catalog.TokenID) { changed(c.PutToken(t.Context(), catalog.TokenID{}, id, []byte(id.Hash))) }
-	revoke := func(name string) { changed(c.RevokeToken(t.Context(), catalog.TokenID{}, name)) }
+	revoke := func(name string) { changed(c.RevokeToken(t.Context(), catalog.TokenID{}, name, nil)) }
 	var eager, asleep, fresh, restored tokenCopy
 	put(tokenID("early"))
 	asleep.refresh(t, c)
@@ -97,7 +97,7 @@ func TestCopiesOfTheTokensCatchUpFromAnywhere(t *testing.T) {
 			t.Errorf("the %s copy has %d tokens, want %d", name, len(k.hashes), len(want))
 		}
 	}
-	changed(other.RevokeToken(t.Context(), catalog.TokenID{}, "0-1"))
+	changed(other.RevokeToken(t.Context(), catalog.TokenID{}, "0-1", nil))
 	if changes := restored.refresh(t, other); !slices.Contains(changes.Revoked, tokenID("0-1").Hash) || len(changes.Made) > len(want)/4 {
 		t.Errorf("after one revocation, %d records and %d revocations were sent", len(changes.Made), len(changes.Revoked))
 	}
@@ -115,14 +115,15 @@ func TestAChangeToTheTokensChecksItsNameAndItsAsker(t *testing.T) {
 	expect(catalog.TokenChanged)(c.PutToken(ctx, catalog.TokenID{}, admin, nil))
 	expect(catalog.TokenChanged)(c.PutToken(ctx, admin, tokenID("depot"), nil))
 	expect(catalog.TokenNameRefused)(c.PutToken(ctx, admin, tokenID("depot"), nil))
-	expect(catalog.TokenNameRefused)(c.RevokeToken(ctx, admin, "no-one"))
-	expect(catalog.TokenChanged)(c.RevokeToken(ctx, admin, "admin"))
+	expect(catalog.TokenNameRefused)(c.RevokeToken(ctx, admin, "no-one", nil))
+	expect(catalog.TokenNameRefused)(c.RevokeToken(ctx, admin, "admin", func(hash string) bool { return hash != admin.Hash }))
+	expect(catalog.TokenChanged)(c.RevokeToken(ctx, admin, "admin", nil))
 	// Nor does it help the old admin if its name is given to a new token.
 	for _, digit := range "0f" {
 		expect(catalog.TokenAskerRevoked)(c.PutToken(ctx, admin, tokenID("heir"), nil))
 		expect(catalog.TokenChanged)(c.PutToken(ctx, catalog.TokenID{}, catalog.TokenID{Name: "admin", Hash: string(slices.Repeat([]rune{digit}, 64))}, nil))
 		expect(catalog.TokenAskerRevoked)(c.PutToken(ctx, admin, tokenID("heir"), nil))
-		expect(catalog.TokenAskerRevoked)(c.RevokeToken(ctx, admin, "depot"))
-		expect(catalog.TokenChanged)(c.RevokeToken(ctx, catalog.TokenID{}, "admin"))
+		expect(catalog.TokenAskerRevoked)(c.RevokeToken(ctx, admin, "depot", nil))
+		expect(catalog.TokenChanged)(c.RevokeToken(ctx, catalog.TokenID{}, "admin", nil))
 	}
 }

@@ -31,8 +31,12 @@ func (s *Session) Tokens(ctx context.Context) error {
 	}
 	return s.show(map[string]any{"tokens": tokens}, func() error {
 		return printGrid(s.Out, tokens, func(t client.Token) []string {
-			return []string{t.Name, t.Right, tablesOf(t), cmp.Or(t.Producer, "any"), t.Created.Format(time.RFC3339)}
-		}, "TOKEN", "RIGHT", "TABLES", "PRODUCER", "CREATED")
+			expires := "never"
+			if !t.ExpiresAt.IsZero() {
+				expires = t.ExpiresAt.Format(time.RFC3339)
+			}
+			return []string{t.Name, t.Right, tablesOf(t), cmp.Or(t.Producer, "any"), t.Created.Format(time.RFC3339), expires}
+		}, "TOKEN", "RIGHT", "TABLES", "PRODUCER", "CREATED", "EXPIRES")
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -49,7 +50,7 @@ func (r *Right) UnmarshalText(b []byte) error {
 const AllTables = "*"
 
 var (
-	// ErrUnauthenticated means that the token is missing or not known.
+	// ErrUnauthenticated means that the token is missing, not known, or no longer valid.
 	ErrUnauthenticated = errors.New("the token is missing or wrong")
 	// ErrForbidden means that the token is known but lacks the right.
 	ErrForbidden = errors.New("the token does not allow this")
@@ -60,14 +61,15 @@ type Authorizer interface {
 	// Authorize returns nil if token has right on table. The table is empty for a request
 	// that is about no one table.
 	Authorize(token string, right Right, table string) error
-	// Identify says whose token it is. It fails if the token has been revoked.
+	// Identify says whose token it is. It fails if the token has been revoked or has expired.
 	Identify(token string) (Identity, error)
 }
 
 // Identity is who holds a token. It is zero for the first admin token.
 type Identity struct {
 	Name     string
-	Producer string // that the token is bound to, if any
+	Producer string    // that the token is bound to, if any
+	Expires  time.Time // zero for never
 }
 
 // FirstTokenName stands for the token that is derived from the secret.

@@ -3,6 +3,7 @@ package auth
 import (
 	"fmt"
 	"strings"
+	"time"
 	"unique"
 )
 
@@ -10,19 +11,30 @@ import (
 type grant struct {
 	names    string                // the token's name, and then its producer
 	tables   unique.Handle[string] // joined by commas, and shared with like tokens; empty for all
+	expires  int64                 // in Unix microseconds; zero for never
 	nameSize uint8
 	right    Right
 }
 
 func grantOf(t *Token) grant {
-	return grant{names: t.Name + t.Producer, nameSize: uint8(len(t.Name)), right: t.Right, tables: unique.Make(strings.Join(t.Tables, ","))}
+	g := grant{names: t.Name + t.Producer, nameSize: uint8(len(t.Name)), right: t.Right, tables: unique.Make(strings.Join(t.Tables, ","))}
+	if !t.Expires.IsZero() {
+		g.expires = t.Expires.UnixMicro()
+	}
+	return g
 }
 
+func (g grant) expired(now time.Time) bool { return g.expires != 0 && now.UnixMicro() >= g.expires }
+
 // size is about the most memory that the grant takes, with its place in the map.
-func (g grant) size() int { return 100 + len(g.names) + len(g.tables.Value()) }
+func (g grant) size() int { return 108 + len(g.names) + len(g.tables.Value()) }
 
 func (g grant) identity() Identity {
-	return Identity{Name: g.names[:g.nameSize], Producer: g.names[g.nameSize:]}
+	id := Identity{Name: g.names[:g.nameSize], Producer: g.names[g.nameSize:]}
+	if g.expires != 0 {
+		id.Expires = time.UnixMicro(g.expires)
+	}
+	return id
 }
 
 func (g grant) allows(right Right, tbl string) error {

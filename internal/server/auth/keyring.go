@@ -29,7 +29,7 @@ type Catalog interface {
 	TokenChanges(ctx context.Context, known catalog.TokenCursor) (catalog.TokenChanges, error)
 	Tokens(ctx context.Context) iter.Seq2[[]byte, error]
 	PutToken(ctx context.Context, asker, token catalog.TokenID, record []byte) (catalog.TokenOutcome, error)
-	RevokeToken(ctx context.Context, asker catalog.TokenID, name string) (catalog.TokenOutcome, error)
+	RevokeToken(ctx context.Context, asker catalog.TokenID, name string, only func(hash string) bool) (catalog.TokenOutcome, error)
 }
 
 // Keyring is an Authorizer that knows the admin token and those made through it, on any node.
@@ -114,7 +114,7 @@ func (k *Keyring) find(secret string) (grant, error) {
 		}
 		g, known, _ = k.lookUp(key)
 	}
-	if !known {
+	if !known || g.expired(time.Now()) {
 		return grant{}, ErrUnauthenticated
 	}
 	return g, nil

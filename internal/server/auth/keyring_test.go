@@ -36,7 +36,17 @@ func (s *fakeCatalog) TokenChanges(_ context.Context, known catalog.TokenCursor)
 	return catalog.TokenChanges{Cursor: catalog.TokenCursor{Revision: s.revision}, Whole: true, Made: slices.Collect(maps.Values(s.records))}, nil
 }
 
-func (s *fakeCatalog) Tokens(context.Context) iter.Seq2[[]byte, error] { panic("not used") }
+func (s *fakeCatalog) Tokens(context.Context) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, record := range s.records {
+			if !yield(record, nil) {
+				return
+			}
+		}
+	}
+}
 
 func (s *fakeCatalog) readCount() int {
 	s.mu.Lock()
@@ -48,7 +58,13 @@ func (s *fakeCatalog) PutToken(_ context.Context, asker, token catalog.TokenID, 
 	return s.set(asker, token.Name, record), nil
 }
 
-func (s *fakeCatalog) RevokeToken(_ context.Context, asker catalog.TokenID, name string) (catalog.TokenOutcome, error) {
+func (s *fakeCatalog) RevokeToken(_ context.Context, asker catalog.TokenID, name string, only func(string) bool) (catalog.TokenOutcome, error) {
+	s.mu.Lock()
+	r, _ := decode(s.records[name])
+	s.mu.Unlock()
+	if !only(r.SHA256) {
+		return catalog.TokenNameRefused, nil
+	}
 	return s.set(asker, name, nil), nil
 }
 
@@ -282,4 +298,56 @@ func TestNoTokenCanTakeTheNameOfTheFirst(t *testing.T) {
 	if !errors.Is(err, table.ErrInvalid) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAnExpiredTokenIsAsIfRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &fakeCatalog{}
+		maker, other := newKeyring(s), newKeyring(s)
+		expires := time.Now().Add(time.Hour)
+		secret := create(t, maker, Token{Name: "depot", Right: Admin, Expires: expires})
+		time.Sleep(time.Hour - time.Second)
+		if id, err := other.Identify(secret); err != nil || !id.Expires.Equal(expires) {
+			t.Fatalf("just before its time: %v, %v", id, err)
+		}
+		time.Sleep(time.Until(expires))
+		if err := other.Authorize(secret, Read, ""); !errors.Is(err, ErrUnauthenticated) {
+			t.Errorf("at its time: %v", err)
+		}
+		if _, err := other.Create(t.Context(), secret, &Token{Name: "heir", Right: Admin}); !errors.Is(err, ErrUnauthenticated) {
+			t.Errorf("making a token: %v", err)
+		}
+		for token := range other.List(t.Context()) {
+			t.Errorf("%v is listed", token)
+		}
+		if err := other.Revoke(t.Context(), "root", "depot"); !errors.Is(err, ErrNoSuchToken) {
+			t.Errorf("revoking it: %v", err)
+		}
+		if _, err := other.Create(t.Context(), "root", &Token{Name: "late", Right: Read, Expires: expires}); !errors.Is(err, table.ErrInvalid) {
+			t.Errorf("making one that has expired: %v", err)
+		}
+		create(t, newKeyring(s), Token{Name: "depot", Right: Read})
+		if _, err := other.Create(t.Context(), "root", &Token{Name: "depot", Right: Read}); !errors.Is(err, ErrTokenExists) {
+			t.Errorf("taking the name of its successor: %v", err)
+		}
+	})
+}
+
+func TestTheSweepTakesOnlyExpiredTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &fakeCatalog{}
+		maker, sweeper := newKeyring(s), newKeyring(s)
+		for name, life := range map[string]time.Duration{"short": time.Second, "renewed": time.Second, "long": 290 * 365 * 24 * time.Hour} {
+			create(t, maker, Token{Name: name, Right: Read, Expires: time.Now().Add(life)})
+		}
+		create(t, sweeper, Token{Name: "endless", Right: Read})
+		time.Sleep(time.Second)
+		create(t, maker, Token{Name: "renewed", Right: Read}) // which the sweeper's copy does not show
+		ctx, stop := context.WithTimeout(t.Context(), 2*sweepEvery)
+		defer stop()
+		sweeper.Sweep(ctx, func() bool { return true })
+		if left := slices.Sorted(maps.Keys(s.records)); !slices.Equal(left, []string{"endless", "long", "renewed"}) {
+			t.Errorf("the catalog has %v", left)
+		}
+	})
 }

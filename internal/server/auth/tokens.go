@@ -16,10 +16,11 @@ import (
 
 const (
 	// maxCopySize bounds a node's copy, but for the tokens made since its last refresh. It has
-	// room for about 250,000 depots.
+	// room for about 240,000 depots.
 	maxCopySize = 32 << 20
 	// maxChanging keeps a rush of new tokens from filling the catalog's queue ahead of swaps.
 	maxChanging = 16
+	sweepEvery  = 5 * time.Second
 )
 
 var (
@@ -39,6 +40,7 @@ type Token struct {
 	Tables   []string  `json:"tables,omitempty"`   // none means all
 	Producer string    `json:"producer,omitempty"` // none means any
 	Created  time.Time `json:"created"`
+	Expires  time.Time `json:"expires_at,omitzero"` // zero means never
 }
 
 func (t *Token) validate() error {
@@ -51,6 +53,8 @@ func (t *Token) validate() error {
 		return table.Invalidf("a token needs a right: read, append, write or admin")
 	case t.Tables != nil && len(t.Tables) == 0:
 		return table.Invalidf("tables is empty: name some, or leave it out to allow all")
+	case !t.Expires.IsZero() && !t.Expires.After(time.Now()):
+		return table.Invalidf("expires_at has passed already: the time is %s", time.Now().UTC().Format(time.RFC3339))
 	case t.Producer == "":
 	// A header's value loses the spaces around it, so such a producer could never be sent.
 	case !producerName.MatchString(t.Producer) || t.Producer[0] == ' ' || t.Producer[len(t.Producer)-1] == ' ':
@@ -86,13 +90,16 @@ func digestOf(digits string) (d digest) {
 	return d
 }
 
-// List yields every token, oldest first.
+// List yields every token that has not expired, oldest first.
 func (k *Keyring) List(ctx context.Context) iter.Seq2[Token, error] {
 	return func(yield func(Token, error) bool) {
 		for value, err := range k.catalog.Tokens(ctx) {
 			var r record
 			if err == nil {
 				r, err = decode(value)
+			}
+			if err == nil && grantOf(&r.Token).expired(time.Now()) {
+				continue
 			}
 			if !yield(r.Token, err) || err != nil {
 				return
@@ -119,6 +126,14 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 		return "", table.Invalidf("the cluster has too many tokens: revoke some, or let several clients share one")
 	}
 	return secret, k.change(ctx, by, fmt.Errorf("%w: %s", ErrTokenExists, t.Name), func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
+		outcome, err := k.catalog.PutToken(ctx, asker, id, value)
+		if outcome != catalog.TokenNameRefused || k.load(ctx, time.Now()) != nil {
+			return outcome, err
+		}
+		// The name is free if its token has expired, whether or not the sweep has come by.
+		if _, err := k.catalog.RevokeToken(ctx, asker, t.Name, k.hasExpired); err != nil {
+			return 0, err
+		}
 		return k.catalog.PutToken(ctx, asker, id, value)
 	})
 }
@@ -126,7 +141,7 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 // Revoke removes a token. Within MaxAge no node accepts it.
 func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 	err := k.change(ctx, by, ErrNoSuchToken, func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
-		return k.catalog.RevokeToken(ctx, asker, name)
+		return k.catalog.RevokeToken(ctx, asker, name, func(hash string) bool { return !k.hasExpired(hash) })
 	})
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, refreshWait)
@@ -134,6 +149,43 @@ func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 		_ = k.load(ctx, time.Now()) // so that this node follows at once; failing that, within MaxAge
 	}
 	return err
+}
+
+func (k *Keyring) hasExpired(hash string) bool {
+	g, _, _ := k.lookUp(digestOf(hash))
+	return g.expired(time.Now())
+}
+
+// Sweep takes expired tokens out of the catalog until ctx ends, whenever that is this node's job.
+// It only frees their room: every node refuses them by its own clock.
+func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
+	for ticks := time.Tick(sweepEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if !isMyJob() {
+			continue
+		}
+		for _, name := range k.expiredNames() {
+			if _, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.hasExpired); err != nil {
+				break // until the next sweep
+			}
+		}
+	}
+}
+
+func (k *Keyring) expiredNames() (names []string) {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	now := time.Now()
+	for _, g := range k.grants {
+		if g.expired(now) {
+			names = append(names, g.identity().Name)
+		}
+	}
+	return names
 }
 
 // change runs apply on behalf of the secret by. The catalog checks the asker in the transaction

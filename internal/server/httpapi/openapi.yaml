@@ -715,6 +715,7 @@ components:
           type: string
           pattern: "^[ -~]{1,128}$"
           description: The only producer under which the token may number its writes. Its idempotency keys are that producer's own.
+        expires_at: {type: string, format: date-time, description: From then on the token is as if revoked. Left out for never.}
         created: {type: string, format: date-time, readOnly: true}
         token: {type: string, readOnly: true, description: What a client sends as its bearer token.}
     Problem:

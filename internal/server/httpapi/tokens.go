@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"iter"
 	"net/http"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
@@ -31,7 +32,8 @@ func (h *handler) unlimited(serve serveFunc) serveFunc {
 func (h *handler) createToken(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
 		auth.Token
-		Producer *string `json:"producer"`
+		Producer *string    `json:"producer"`
+		Expires  *time.Time `json:"expires_at"`
 	}
 	if err := h.receiveJSON(w, r, &asked, `{"name": "depot-9", "right": "append", "tables": ["scans"], "producer": "depot-9"}`); err != nil {
 		return err
@@ -43,11 +45,17 @@ func (h *handler) createToken(w http.ResponseWriter, r *http.Request) error {
 			return table.Invalidf("producer is empty: name one, or leave it out to allow any")
 		}
 	}
+	if asked.Expires != nil {
+		token.Expires = asked.Expires.UTC()
+		if token.Expires.IsZero() || token.Expires.Year() > 9999 {
+			return table.Invalidf("expires_at is out of range: give a time to come, or leave it out for never")
+		}
+	}
 	secret, err := h.Tokens.Create(r.Context(), bearer(r), &token)
 	if err != nil {
 		return err
 	}
-	h.Log.Info("made a token", "name", token.Name, "right", token.Right, "tables", token.Tables, "producer", token.Producer)
+	h.Log.Info("made a token", "name", token.Name, "right", token.Right, "tables", token.Tables, "producer", token.Producer, "expires", asked.Expires)
 	w.Header().Set("Cache-Control", "no-store")
 	sendJSON(w, http.StatusCreated, jsonType, struct {
 		auth.Token

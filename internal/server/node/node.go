@@ -176,6 +176,7 @@ func (n *Node) start() {
 	n.background.Go(n.tendCatalog)
 	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
+	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
 	n.background.Go(func() {
