@@ -3,11 +3,14 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net"
+	"strconv"
 	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
+	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/node"
@@ -44,8 +47,14 @@ func nodeCommand() *cobra.Command {
 			if n := len(config.PackStores); n != 0 && n != packs.Zones {
 				return errors.New("--pack-stores must name three stores")
 			}
-			if !utf8.ValidString(config.Name + config.Advertise) {
-				return errors.New("--name and --advertise must be UTF-8")
+			if !utf8.ValidString(config.Name + config.Advertise + config.KafkaAdvertise) {
+				return errors.New("--name, --advertise and --kafka-advertise must be UTF-8")
+			}
+			if err := checkKafkaAdvertise(&config); err != nil {
+				return err
+			}
+			if config.Listen, config.PeerListen, err = up.NodeAddresses(up.DefaultBasePort, config.Listen, config.PeerListen); err != nil {
+				return err
 			}
 			if config.EpochLength < 100*time.Millisecond {
 				return errors.New("--epoch-length must be at least 100ms")
@@ -87,9 +96,11 @@ func nodeCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Name, "name", "", "the name that the API shows (default: its peer address)")
-	flags.StringVar(&config.Listen, "listen", "127.0.0.1:7400", "the address to serve clients on")
+	flags.StringVar(&config.Listen, "listen", "", "the address to serve clients on (default: 127.0.0.1:7400, or the next port that is free)")
 	flags.StringVar(&config.KafkaListen, "kafka-listen", "", "the address to serve Kafka producers on (default: none)")
-	flags.StringVar(&config.PeerListen, "peer-listen", "127.0.0.1:7600", "the address to serve peers on")
+	flags.StringVar(&config.KafkaAdvertise, "kafka-advertise", "",
+		"the HOST:PORT to which Kafka producers are sent, behind NAT or a load balancer (default: --advertise and the port of --kafka-listen)")
+	flags.StringVar(&config.PeerListen, "peer-listen", "", "the address to serve peers on (default: on 127.0.0.1, 600 above the port of --listen)")
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")
 	flags.StringVar(&config.Store, "store", "", "the store: s3://BUCKET[/PREFIX], or http[s]://HOST:PORT[/BUCKET[/PREFIX]]")
@@ -115,4 +126,18 @@ func nodeCommand() *cobra.Command {
 	etcd.register(flags)
 	serving.register(flags)
 	return cmd
+}
+
+func checkKafkaAdvertise(c *node.Config) error {
+	if c.KafkaAdvertise == "" {
+		return nil
+	}
+	host, port, _ := net.SplitHostPort(c.KafkaAdvertise) // both are empty if it fails
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {
+		return errors.New("--kafka-advertise must be HOST:PORT")
+	}
+	if c.KafkaListen == "" {
+		return errors.New("--kafka-advertise needs --kafka-listen")
+	}
+	return nil
 }

@@ -64,7 +64,7 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&cfg.CatalogMembers, "catalog-members", 1, "1, 3 or 5; fixed on a directory's first run")
 	flags.Int64Var(&cfg.CatalogQuota, "catalog-quota", etcd.DefaultQuota, "the most bytes that the catalog's database may take")
 	flags.StringVar(&cfg.Dir, "dir", up.DefaultDir, "where all data goes, and one log file for each process")
-	flags.IntVar(&cfg.BasePort, "base-port", 7400, "the first node's HTTP port, and the first of the 1000 that may be used; 0 picks a free one")
+	flags.IntVar(&cfg.BasePort, "base-port", up.DefaultBasePort, "the first node's HTTP port, and the first of the 1000 that may be used; 0 picks a free one")
 	flags.StringVar(&cfg.Turns, "turns", "", "how nodes take turns: classic or shared (default shared)")
 	flags.DurationVar(&cfg.StoreLatency, "store-latency", 0, "imitate cloud storage: the median added to a store request, with five times that at p99")
 	flags.StringVar(&cfg.StoreProfile, "store-profile", "", "in place of --store-latency: s3 imitates S3 Standard, and s3-express the latency of S3 Express")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -98,16 +99,7 @@ func TestMetadataSpreadsPartitionsOverTheLiveNodes(t *testing.T) {
 	s.Kill("node-3")
 	cluster.Eventually(t, patience, leaders(2))
 
-	// It comes back with a way to the store that can be closed. It stays a member then, but refuses writes.
-	endpoint, _ := url.Parse(s.Info().Store.Endpoint)
-	store := httptest.NewServer(httputil.NewSingleHostReverseProxy(endpoint))
-	defer store.Close()
-	part := s.Part("node-3")
-	node := exec.Command(part.Argv[0], append(part.Argv[1:], "--store", store.URL)...)
-	node.Env = part.Env
-	s.must(node.Start())
-	defer node.Wait()
-	defer node.Process.Kill()
+	store := s.restartBehindAStoreProxy("node-3")
 	cluster.Eventually(t, patience, leaders(3))
 	s.connect(2)
 	store.Close()
@@ -115,6 +107,47 @@ func TestMetadataSpreadsPartitionsOverTheLiveNodes(t *testing.T) {
 	if members := bytes.Count(s.call("GET", "/v1/cluster", ""), []byte(`"kafka"`)); members != 3 {
 		t.Errorf("there are %d members, which proves nothing", members)
 	}
+}
+
+// restartBehindAStoreProxy brings a node back with a way to the store that can be closed. It stays a
+// member then, but refuses writes.
+func (s site) restartBehindAStoreProxy(name string) *httptest.Server {
+	endpoint, _ := url.Parse(s.Info().Store.Endpoint)
+	store := httptest.NewServer(httputil.NewSingleHostReverseProxy(endpoint))
+	s.Cleanup(store.Close)
+	part := s.Part(name)
+	node := exec.Command(part.Argv[0], append(part.Argv[1:], "--store", store.URL)...)
+	node.Env = part.Env
+	s.must(node.Start())
+	s.Cleanup(func() { node.Process.Kill(); node.Wait() })
+	return store
+}
+
+func TestBehindALoadBalancerThereIsOneBrokerAndANodeThatRefusesHangsUp(t *testing.T) {
+	s := start(t, 3, "TURNTABLE_KAFKA_ADVERTISE=kafka.example.com:9092")
+	response, err := s.connect(0).conn.Call(&kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new("t")}}})
+	s.must(err)
+	if brokers := response.(*kmsg.MetadataResponse).Brokers; len(brokers) != 1 || brokers[0].Host != "kafka.example.com" || brokers[0].Port != 9092 {
+		t.Errorf("the brokers are %v", brokers)
+	}
+	s.Kill("node-3")
+	store := s.restartBehindAStoreProxy("node-3")
+	awaitReadyz := func(want int) {
+		cluster.Eventually(t, patience, func() error {
+			if a := s.Caller("node-3", patience).Call("GET", "/readyz", ""); a.Status != want {
+				return errors.New(a.String())
+			}
+			return nil
+		})
+	}
+	awaitReadyz(200)
+	c := s.connect(2)
+	c.send(batch(-1, -1, -1, 1)).expect(ok)
+	c.send(batch(-1, -1, -1, bad)).expect(invalid)
+	store.Close()
+	awaitReadyz(503)
+	c.send(batch(-1, -1, -1, 2)).expect([]*kerr.Error{kerr.NotLeaderForPartition})
+	c.expectClosed(patience)
 }
 
 // kafka-go asks for all topics, and never for one by name.
@@ -130,5 +163,18 @@ func TestATokenIsShownTheTopicsThatItMayWriteTo(t *testing.T) {
 		if topics := response.(*kmsg.MetadataResponse).Topics; len(topics) != i+1 || *topics[i].Topic != name {
 			t.Errorf("after %s was made, the token is shown %d topics", name, len(topics))
 		}
+	}
+}
+
+func TestExpiryClosesOpenConnections(t *testing.T) {
+	s := start(t, 1)
+	expires := time.Now().Add(10 * time.Second)
+	var made struct{ Token string }
+	s.must(json.Unmarshal(s.call("POST", "/v1/tokens", `{"name": "depot", "right": "append", "expires_at": "`+expires.Format(time.RFC3339Nano)+`"}`), &made))
+	c := s.connectAs(0, made.Token)
+	c.send(batch(-1, -1, -1, 1)).expect(ok)
+	c.expectClosed(patience)
+	if err := s.dial(0).conn.SignIn(made.Token); err == nil || time.Now().Before(expires) {
+		t.Errorf("%v after its expiry, signing in gave %v", time.Since(expires), err)
 	}
 }

@@ -98,7 +98,7 @@ class Librdkafka(Producer):
         self.flush()
         self.closed = True
         self.poller.join()
-        del self.producer
+        self.producer = None
 
 
 class Java(Producer):

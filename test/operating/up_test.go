@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -137,4 +138,29 @@ func TestOwnAddressesAreAllDifferent(t *testing.T) {
 			t.Errorf("the cluster does not list %s", url)
 		}
 	}
+}
+
+func TestANodeWithDefaultPortsJoinsUp(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, up.Config{Nodes: 2})
+	first, err := url.Parse(c.Part("node-1").URL)
+	must(t, err)
+	base, _ := strconv.Atoi(first.Port())
+	// The default base port is the machine's, so this takes the step from it by itself.
+	listen, peers, err := up.NodeAddresses(base, "", "")
+	must(t, err)
+	if at, _ := net.ResolveTCPAddr("tcp", listen); at.Port < base+2 || peers != ports.Loopback(at.Port+600) {
+		t.Fatalf("beside a cluster on %d, a node takes %s and %s", base, listen, peers)
+	}
+	free, release, err := ports.Reserve([]int{0, 600})
+	must(t, err)
+	defer release()
+	node := launch(t, []string{
+		cluster.Binary(t), "node", "--catalog", c.Info().Catalog.Endpoints[0], "--store", c.Info().Store.Endpoint,
+		"--secret-file", filepath.Join(c.Config().Dir, "secret"), "--listen", ports.Loopback(free),
+	}, nil)
+	awaitLog(t, node.log, ports.Loopback(free+600))
+	d := depotOf(t, c, "scans")
+	d.caller = d.at("http://" + ports.Loopback(free))
+	cluster.Eventually(t, patience, d.attempt)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/objects"
+	"github.com/turntable-db/turntable/internal/local/ports"
 	"github.com/turntable-db/turntable/internal/store/packs"
 )
 
@@ -68,6 +69,33 @@ const (
 	peerOffset    = 600
 	portSpan      = 1000
 )
+
+// DefaultBasePort is where the command line puts a cluster's first node.
+const DefaultBasePort = 7400
+
+// NodeAddresses fills in the addresses that a node was not given. It takes those that the next node
+// of a cluster on base would have, so that it collides with no part of one that is running.
+func NodeAddresses(base int, clients, peers string) (_, _ string, err error) {
+	for i := 0; clients == "" && i < MaxNodes; i++ {
+		if address := ports.Loopback(base + nodeOffset + i); ports.Check(address) == nil {
+			clients = address
+		}
+	}
+	if clients == "" {
+		return "", "", fmt.Errorf("no port from %d to %d is free: give --listen", base, base+MaxNodes-1)
+	}
+	if peers != "" {
+		return clients, peers, nil
+	}
+	address, err := net.ResolveTCPAddr("tcp", clients)
+	switch {
+	case err != nil:
+		return "", "", fmt.Errorf("--listen: %w", err)
+	case address.Port == 0 || address.Port+peerOffset >= 1<<16:
+		return clients, ports.Loopback(0), nil
+	}
+	return clients, ports.Loopback(address.Port + peerOffset), nil
+}
 
 const bucket = "turntable"
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/semaphore"
 
@@ -219,13 +220,19 @@ func (c *conn) dequeue() *reply {
 
 // answer sends the replies in order, until none is left. After a failure it only gives back their room.
 func (c *conn) answer(r *reply) {
+	var failure *kerr.Error
 	for ; r != nil; r = c.dequeue() {
-		failed := c.settle(r)
-		if r.silent && failed || !r.silent && c.send(r) != nil {
+		failure = c.settle(r)
+		if r.silent && failure != nil || !r.silent && c.send(r) != nil {
 			c.close() // which is how a broker tells a producer that asked for no answers
 		}
 		c.openItems.Add(-r.items)
 		c.room.Release(r.weight)
+	}
+	// Told to ask who leads, the producer would hear the same address, and stay on this connection for
+	// as long as the node refuses. Only a new connection lets a load balancer choose another node.
+	if c.Proxied && failure == kerr.NotLeaderForPartition {
+		c.close()
 	}
 }
 

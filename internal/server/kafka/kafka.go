@@ -55,6 +55,8 @@ type Config struct {
 	Watchlist *door.Watchlist
 	// Brokers returns the members that take produce requests now.
 	Brokers func() []member.Member
+	// Proxied says that the address which producers are given may lead to other nodes too.
+	Proxied bool
 	// Secret is the same on all nodes, and ties producer ids to tokens.
 	Secret []byte
 

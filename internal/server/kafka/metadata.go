@@ -38,7 +38,12 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 		return nil, errNoBrokers
 	}
 	response := q.ResponseKind().(*kmsg.MetadataResponse)
+	listed := map[string]bool{} // The nodes behind one load balancer are one broker.
 	for _, m := range view.Members {
+		if listed[m.Kafka] {
+			continue
+		}
+		listed[m.Kafka] = true
 		broker := kmsg.NewMetadataResponseBroker()
 		host, port, _ := net.SplitHostPort(m.Kafka) // the node joined them itself
 		number, _ := strconv.ParseUint(port, 10, 16)

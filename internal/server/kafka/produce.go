@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -194,10 +195,11 @@ func (c *conn) expand(records *kmsg.RecordBatch, charge *admission.Write) ([]byt
 	return body, admit(int64(len(body)))
 }
 
-// settle waits for a reply's batches, fills in their outcomes, and reports whether any has failed.
-func (c *conn) settle(r *reply) (failed bool) {
+// settle waits for a reply's batches, fills in their outcomes, and returns the code of one that has
+// failed, if any has. That this node does not lead goes before any other.
+func (c *conn) settle(r *reply) (failure *kerr.Error) {
 	if len(r.batches) == 0 {
-		return false
+		return nil
 	}
 	rest, messages := r.batches, 0
 	for _, topic := range r.response.(*kmsg.ProduceResponse).Topics {
@@ -212,11 +214,14 @@ func (c *conn) settle(r *reply) (failed bool) {
 			}
 			code := codeOf(err)
 			c.batches.WithLabelValues(code.Message).Inc()
-			p.BaseOffset, p.ErrorCode, failed = -1, code.Code, true
+			p.BaseOffset, p.ErrorCode = -1, code.Code
+			if failure != kerr.NotLeaderForPartition {
+				failure = code
+			}
 			if messages++; messages <= maxMessages {
 				p.ErrorMessage = new(err.Error())
 			}
 		}
 	}
-	return failed
+	return failure
 }

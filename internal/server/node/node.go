@@ -51,8 +51,10 @@ type Config struct {
 	Listen      string
 	PeerListen  string
 	KafkaListen string // empty for no Kafka door
-	Advertise   string // the host by which peers and clients reach it
-	DialFrom    net.IP
+	// KafkaAdvertise is the HOST:PORT to which producers are sent, if that is not Advertise and the door's port.
+	KafkaAdvertise string
+	Advertise      string // the host by which peers and clients reach it
+	DialFrom       net.IP
 
 	TLS        *tls.Config    // towards clients; nil for plain HTTP
 	Catalog    catalog.Config // where it is, and how to get in
@@ -126,7 +128,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	me := member.Member{Process: rand.Uint64(), URL: scheme + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
 	me.Name, me.NewestFormat = cmp.Or(c.Name, me.Address), table.NewestFormat()
 	if producers != nil {
-		me.Kafka = advertised(c.Advertise, producers)
+		me.Kafka = cmp.Or(c.KafkaAdvertise, advertised(c.Advertise, producers))
 	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
