@@ -7,6 +7,7 @@ import signal
 import subprocess
 import uuid
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -177,3 +178,42 @@ def test_delete_and_retention(db):
         db.delete("removals", [])
     assert db.set_retention("removals", "at", "2160h")["retention"] == {"column": "at", "keep": "2160h"}
     assert "retention" not in db.set_retention("removals", None)
+
+
+def test_values_of_numpy_and_pandas_in_dicts(db):
+    db.create_table("scalars", {"n": "long", "x": "double", "ok": "boolean", "at": "timestamp", "day": "date", "more": "json"})
+    at = datetime.datetime(2026, 1, 31, 8, 0, 0, 123456)
+    db.append("scalars", [
+        {"n": np.int64(2**63 - 1), "x": np.float32(0.1), "ok": np.True_, "at": np.datetime64("2026-01-31T08:00:00.123456789"),
+         "day": np.datetime64("2026-01-31"), "more": {"a": np.array([[1, 2]], np.uint8), "b": pd.NA}},
+        {"n": pd.NA, "x": np.float64(2), "ok": pd.NA, "at": pd.Timestamp("2026-01-31T08:00:00.123456789"), "day": pd.NaT},
+        {"at": np.datetime64("NaT", "ns")},
+    ], producer="p", sequence=np.int64(7))
+    assert db.read("scalars", limit=np.int64(3)).to_pydict() | {"more": None} == {
+        "n": [2**63 - 1, None, None], "x": [0.1, 2, None], "ok": [True, None, None], "at": [at, at, None],
+        "day": [at.date(), None, None], "more": None,
+    }
+    assert json.loads(db.read("scalars")["more"][0].as_py()) == {"a": [[1, 2]], "b": None}
+    assert db.last_sequence("scalars", "p") == 7
+    with pytest.raises(TypeError, match="complex"):
+        db.append("scalars", {"x": np.complex64(1)})
+
+
+def test_a_timedelta_is_a_duration(db):
+    db.create_table("kept", {"at": "timestamptz"})
+    want = db.set_retention("kept", "at", "2160h")["retention"]
+    for keep in [datetime.timedelta(days=90), pd.Timedelta(days=90), np.timedelta64(90, "D"), np.timedelta64(90 * 86400 * 10**9, "ns")]:
+        db.set_retention("kept", None)
+        assert db.set_retention("kept", "at", keep)["retention"] == want
+
+
+def test_a_depots_token(db, directory):
+    db.create_table("depots", {"n": "long"})
+    secret = db.create_token("depot-1", "append", tables=["depots"], producer="..", expires_at=datetime.timedelta(days=1))
+    assert "expires_at" in next(t for t in db.tokens() if t["name"] == "depot-1")
+    urls = [p["url"] for p in json.loads((directory / "cluster.json").read_text())["processes"] if p["role"] == "node"]
+    with turntable.Client(urls, secret) as depot:
+        depot.append("depots", {"n": 1}, producer="..", sequence=41)
+        for duplicate in [False, True]:
+            assert depot.append("depots", pa.table({"n": [2, 3]}), key="k", in_pieces=True).duplicate == duplicate
+        assert depot.last_sequence("depots", "..") == 41

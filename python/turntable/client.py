@@ -1,6 +1,7 @@
 """The calls."""
 
 import dataclasses
+import datetime
 import hashlib
 import json
 import pathlib
@@ -10,7 +11,7 @@ from urllib.parse import quote, urlencode
 import pyarrow as pa
 
 from . import frames
-from .encode import ARROW, NDJSON, as_ndjson
+from .encode import ARROW, NDJSON, as_json, as_ndjson
 from .errors import OutcomeUnknown, PartlyWritten, Refused, Unavailable
 from .nodes import Nodes
 
@@ -122,11 +123,11 @@ class Client:
     def _write_pieces(self, table, frame, name):
         # They are numbered and not keyed, since a key might be forgotten before the last one is sent.
         spelt = json.dumps({part: str(value) for part, value in name.items()}, sort_keys=True)
-        producer, duplicate = "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], True
+        series, duplicate = "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], True
         name = {**name, "in_pieces": True}
         for sequence, (landed, body) in enumerate(frames.pieces(frame), 1):
             try:
-                receipt = self._write(table, ARROW, body, {"producer": producer, "sequence": sequence})
+                receipt = self._write(table, ARROW, body, {"series": series, "sequence": sequence})
             except (OutcomeUnknown, Unavailable, Refused) as error:
                 if not landed and not isinstance(error, OutcomeUnknown):
                     raise
@@ -141,6 +142,10 @@ class Client:
         headers["Content-Type"] = content_type
         answer = self._nodes.request("POST", _path(table) + "/rows", headers, body, name).json()
         return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"])
+
+    def last_sequence(self, table, producer):
+        """Returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones may be missing."""
+        return self._json("GET", f"{_path(table)}/producers/{_segment(producer)}")["last_sequence"]
 
     def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None):
         """Returns a pyarrow.Table, with the version read under b"turntable.version" in its schema's metadata.
@@ -160,15 +165,18 @@ class Client:
     def _alter(self, method, table, path, value=None):
         # With the generation, a retry can't hit a table or a column that has taken the name since.
         headers = {"Content-Type": "application/json", "Turntable-Generation": self.generation(table)}
-        return self._nodes.request(method, _path(table) + path, headers, None if value is None else json.dumps(value).encode())
+        return self._nodes.request(method, _path(table) + path, headers, None if value is None else as_json(value))
 
-    def create_token(self, name, right="read", *, tables=None, producer=None):
+    def create_token(self, name, right="read", *, tables=None, producer=None, expires_at=None):
         """Makes a token and returns its secret, which cannot be had again.
 
         right is "read", "append" (rows, and nothing else), "write" (both) or "admin". A token with
-        a producer can use no other producer's sequence numbers or keys.
+        a producer can use no other producer's sequence numbers or keys. From expires_at on it is
+        as if revoked: that is a datetime with a zone, or a timedelta from now.
         """
-        token = {"name": name, "right": right, "tables": tables, "producer": producer}
+        if isinstance(expires_at, datetime.timedelta):
+            expires_at += datetime.datetime.now(datetime.timezone.utc)
+        token = {"name": name, "right": right, "tables": tables, "producer": producer, "expires_at": expires_at}
         return self._json("POST", "/v1/tokens", {k: v for k, v in token.items() if v is not None})["token"]
 
     def tokens(self):
@@ -192,15 +200,18 @@ class Client:
         return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"])
 
     def set_retention(self, table, column, keep=None):
-        """Makes rows leave once their time in column is older than keep, such as "2160h". A column of None turns that off."""
+        """Makes rows leave once their time in column is older than keep, a timedelta or a text such as "2160h".
+
+        A column of None turns that off.
+        """
         return self._alter("PATCH", table, "", {"retention": column and {"column": column, "keep": keep}}).json()
 
     def _json(self, method, path, value=None):
-        body = None if value is None else json.dumps(value).encode()
+        body = None if value is None else as_json(value)
         return self._nodes.request(method, path, {"Content-Type": "application/json"}, body).json()
 
 
-_NAME_HEADERS = {"key": "Idempotency-Key", "producer": "Turntable-Producer", "sequence": "Turntable-Sequence"}
+_NAME_HEADERS = {"key": "Idempotency-Key", "producer": "Turntable-Producer", "series": "Turntable-Series", "sequence": "Turntable-Sequence"}
 
 
 def _path(table):
@@ -208,4 +219,8 @@ def _path(table):
 
 
 def _column_path(column):
-    return "/columns/" + quote(column, safe="").replace(".", "%2E")  # a column may be called ".."
+    return "/columns/" + _segment(column)
+
+
+def _segment(name):
+    return quote(name, safe="").replace(".", "%2E")  # it may be ".."

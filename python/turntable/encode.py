@@ -1,9 +1,10 @@
-"""Turns dicts into a request's body."""
+"""Turns Python's values into a request's body."""
 
 import base64
 import datetime
 import decimal
 import json
+import sys
 import uuid
 
 NDJSON = "application/x-ndjson"
@@ -14,20 +15,47 @@ def as_ndjson(rows):
     """Returns a body for a dict, or for several. The same rows always give the same bytes."""
     if isinstance(rows, dict):
         rows = [rows]
-    return "".join(_line(row) for row in rows).encode()
+    return b"".join(as_json(dict(row.items())) + b"\n" for row in rows)
 
 
-def _line(row):
-    return json.dumps({column: _value(v) for column, v in row.items()}, ensure_ascii=False) + "\n"
+def as_json(value):
+    return _ENCODER.encode(value).encode()
 
 
-def _value(v):
+def _plain(v):
+    """Returns what stands for a value that JSON lacks. The encoder calls it again if need be."""
+    # A library that was never imported has made no values.
+    pandas, numpy = sys.modules.get("pandas"), sys.modules.get("numpy")
+    if pandas and (v is pandas.NA or v is pandas.NaT):
+        return None
+    if numpy and isinstance(v, (numpy.generic, numpy.ndarray)):
+        return _from_numpy(v)
     if isinstance(v, datetime.date):
         return v.isoformat()
+    if isinstance(v, datetime.timedelta):
+        seconds, rest = divmod(v, datetime.timedelta(seconds=1))
+        return f"{v // datetime.timedelta(microseconds=1)}us" if rest else f"{seconds}s"
     if isinstance(v, decimal.Decimal):
         return format(v, "f")
     if isinstance(v, uuid.UUID):
         return str(v)
     if isinstance(v, (bytes, bytearray, memoryview)):
         return base64.b64encode(v).decode()
-    return v
+    raise TypeError(f"no column can hold a {type(v).__name__}")
+
+
+def _from_numpy(v):
+    if v.ndim:
+        return list(v)
+    if v.dtype.kind == "f":
+        return float(str(v))  # A float32's 0.1 is 0.1, and not 0.10000000149011612.
+    if v.dtype.kind in "Mm" and isinstance(v.item(), int):
+        # NumPy gives a bare count for what Python's own types cannot hold, such as nanoseconds.
+        rounded = v.astype(f"{v.dtype.kind}8[us]").item()
+        if isinstance(rounded, int):
+            raise ValueError(f"{v!r} is out of range")
+        return rounded
+    return v.item()
+
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, default=_plain)
