@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 )
@@ -33,6 +34,9 @@ type Write struct {
 
 	Key      string
 	Producer string
+	// Series stands in for Producer, for a job with numbers of its own. A token that is bound
+	// to a producer may use any series.
+	Series   string
 	Sequence uint64
 }
 
@@ -76,18 +80,19 @@ func Append[Row any](ctx context.Context, c *Client, table string, rows []Row) (
 
 // Write returns once w is durable.
 func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, error) {
-	if !printable(w.Key + w.Producer) {
-		return Receipt{}, fmt.Errorf("the write's name %q must be printable ASCII", w.Key+w.Producer)
+	if !printable(w.Key + w.Producer + w.Series) {
+		return Receipt{}, fmt.Errorf("the write's name %q must be printable ASCII", w.Key+w.Producer+w.Series)
 	}
 	header := http.Header{"Content-Type": {string(cmp.Or(w.Format, NDJSON))}}
-	if w.Producer != "" || w.Sequence != 0 {
-		header.Set("Turntable-Producer", w.Producer)
+	if w.Producer+w.Series != "" || w.Sequence != 0 {
 		header.Set("Turntable-Sequence", strconv.FormatUint(w.Sequence, 10))
 	} else if w.Key == "" {
 		w.Key = rand.Text()
 	}
-	if w.Key != "" {
-		header.Set("Idempotency-Key", w.Key)
+	for name, value := range map[string]string{"Idempotency-Key": w.Key, "Turntable-Producer": w.Producer, "Turntable-Series": w.Series} {
+		if value != "" {
+			header.Set(name, value)
+		}
 	}
 	var receipt Receipt
 	r := &request{method: http.MethodPost, path: tablePath(table) + "/rows", header: header, body: w.Body, into: &receipt}
@@ -96,6 +101,19 @@ func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, err
 		err = &UnknownOutcomeError{Write: w, Err: err}
 	}
 	return receipt, err
+}
+
+// LastSequence returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones
+// may be missing. It needs the right to read, or a token that is bound to that producer.
+func (c *Client) LastSequence(ctx context.Context, table, producer string) (uint64, error) {
+	path := tablePath(table) + "/producers/" + strings.ReplaceAll(url.PathEscape(producer), ".", "%2E") // it may be called ".."
+	answer, err := call[map[string]uint64](ctx, c, http.MethodGet, path, nil)
+	return answer["last_sequence"], err
+}
+
+// Columns is Table for a token that may only append. It fills in only Name and Columns.
+func (c *Client) Columns(ctx context.Context, table string) (Table, error) {
+	return call[Table](ctx, c, http.MethodOptions, tablePath(table)+"/rows", nil)
 }
 
 // printable keeps out of headers what net/http would refuse to send, which would look like a node's failure.

@@ -156,3 +156,15 @@ func versionCells(v client.Version) []string {
 		strconv.Itoa(len(v.Writes)), thousands(rows),
 	}
 }
+
+// LastSequence prints only the number, so that a script can capture it.
+func (s *Session) LastSequence(ctx context.Context, table, producer string) error {
+	last, err := s.Client.LastSequence(ctx, table, producer)
+	if err != nil {
+		return err
+	}
+	return s.show(map[string]any{"last_sequence": last}, func() error {
+		_, err := fmt.Fprintln(s.Out, last)
+		return err
+	})
+}

@@ -35,13 +35,14 @@ type Name struct {
 
 // String returns the key that the history shows.
 func (n Name) String() string {
+	key := strings.Replace(n.Key, producerKeySeparator, ":", 1)
 	switch n.Kind {
 	case ByProducer:
-		return n.Key + "/" + strconv.FormatUint(n.Sequence, 10)
+		return key + "/" + strconv.FormatUint(n.Sequence, 10)
 	case ByStream:
-		return n.Key + "/" + n.Place().String()
+		return key + "/" + n.Place().String()
 	default:
-		return strings.Replace(n.Key, producerKeySeparator, ":", 1)
+		return key
 	}
 }
 

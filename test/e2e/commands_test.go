@@ -68,6 +68,7 @@ func TestCommands(t *testing.T) {
 	s.run("a file that is all header", testLoadOfAFileThatIsAllHeader)
 	s.run("delimiters and null markers", testLoadOfOtherDialects)
 	s.run("Parquet with a bad row", testLoadOfParquetWithABadRow)
+	s.run("a depot's token", testLoadWithADepotsToken)
 	s.run("a load keeps every value", testLoadKeepsEveryValue)
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/turntable-db/turntable/client"
 )
 
 func writeBelow(t *testing.T, sh shell, path, content string) {
@@ -166,4 +169,39 @@ func testLoadOfParquetWithABadRow(t *testing.T, s site) {
 	sh.prints("load readings.parquet", "loaded 1 NaN as null")
 	sh.prints("load readings.parquet", "loaded nothing")
 	sh.prints("describe readings", "readings: 200,000 rows")
+}
+
+func testLoadWithADepotsToken(t *testing.T, s site) {
+	type row struct {
+		N int64 `parquet:"n"`
+	}
+	type rawRow struct {
+		Note []byte `parquet:"note"`
+	}
+	var file, raw bytes.Buffer
+	if err := errors.Join(parquet.Write(&file, []row{{3}}), parquet.Write(&raw, []rawRow{{[]byte("x")}})); err != nil {
+		t.Fatal(err)
+	}
+	sh := s.shell()
+	sh.prints("create depots n:long note:string", "depots")
+	sh.write("raw.parquet", raw.String())
+	files := map[string]string{"a.csv": "n\n1\n", "a.ndjson": `{"n":2}`, "note=7/a.parquet": file.String()}
+	for _, depot := range []string{"north", "south"} { // whose files look alike, and are not the same rows
+		token, err := s.client().CreateToken(t.Context(), client.Token{Name: depot, Right: "append", Tables: []string{"depots"}, Producer: depot})
+		if err != nil {
+			t.Fatal(err)
+		}
+		as := " --token " + token.Secret
+		for name, content := range files {
+			writeBelow(t, sh, name, content)
+			sh.prints("load --table depots "+name+as, "loaded 1 row")
+			sh.prints("load --table depots "+name+as, "loaded nothing")
+		}
+		sh.fails("load --table depots raw.parquet"+as, `"note" is binary`)
+		sh.prints("last-sequence --json depots "+depot+as, `{"last_sequence":0}`)
+		sh.fails("describe depots"+as, "may only append")
+	}
+	sh.prints("describe depots", "depots: 6 rows")
+	sh.prints("read depots --where n=3 --format csv", "n,note\n3,7\n3,7\n")
+	sh.prints("history depots --json", `"key":"north:load-`)
 }

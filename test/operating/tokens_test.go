@@ -1,8 +1,11 @@
 package operating
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -166,4 +169,66 @@ func TestOneTokensFloodGetsThe429s(t *testing.T) {
 			clients.Wait()
 		})
 	}
+}
+
+func TestAReinstalledDepotLearnsItsLastSequence(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, up.Config{Nodes: 2, Env: fastEpochs})
+	d := depotOf(t, c, "scans")
+	depotOf(t, c, "wages")
+	const path = "/v1/tables/scans/producers/a%2Fb"
+	own := newCaller(d.URLs, makeToken(t, c, "own", "--right", "append", "--tables", "scans", "--producer", "a/b"))
+	expectLast := func(want int) {
+		t.Helper()
+		for _, url := range d.URLs {
+			if got := own.at(url).expect(t, http.StatusOK, http.MethodGet, path, ""); got != fmt.Sprintf("{\"last_sequence\":%d}\n", want) {
+				t.Fatalf("want %d, got %s", want, got)
+			}
+		}
+	}
+	expectLast(0)
+	own.Expect(t, http.StatusOK, http.MethodPost, "/v1/tables/scans/rows", `{"id": 1}`, "Turntable-Series", "a/b", "Turntable-Sequence", "99")
+	highest := 0
+	for _, sequence := range []int{7, 3, 40, 39} {
+		own.Expect(t, http.StatusOK, http.MethodPost, "/v1/tables/scans/rows", `{"id": 1}`, "Turntable-Producer", "a/b", "Turntable-Sequence", fmt.Sprint(sequence))
+		highest = max(highest, sequence)
+		cluster.Eventually(t, patience, func() error { // at every stage of the write's way into the archive
+			expectLast(highest)
+			history := lines[struct{ Kind string }](t, d.expect(t, http.StatusOK, http.MethodGet, "/v1/tables/scans/versions", ""))
+			if history[len(history)-1].Kind != "checkpoint" {
+				return errors.New("there is no checkpoint")
+			}
+			return nil
+		})
+		expectLast(highest)
+	}
+	newCaller(d.URLs, makeToken(t, c, "reader", "--tables", "scans")).expect(t, http.StatusOK, http.MethodGet, path, "")
+	newCaller(d.URLs, makeToken(t, c, "unbound", "--right", "append")).expect(t, http.StatusForbidden, http.MethodGet, path, "")
+	own.expect(t, http.StatusForbidden, http.MethodGet, "/v1/tables/scans/producers/other", "")
+	own.expect(t, http.StatusForbidden, http.MethodGet, "/v1/tables/wages/producers/a%2Fb", "")
+	d.expect(t, http.StatusBadRequest, http.MethodGet, path+"%1Fa%2Fb", "")
+	d.expect(t, http.StatusNotFound, http.MethodGet, "/v1/tables/absent/producers/p", "")
+}
+
+func TestExpiryEndsATokenAndWhatItHasOpen(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, up.Config{Nodes: 2})
+	d := depotOf(t, c, "scans")
+	for _, when := range []string{"", "2020-01-01T00:00:00Z", "0001-01-01T00:00:00Z", "9999-12-31T23:59:59-01:00"} {
+		d.expect(t, http.StatusBadRequest, http.MethodPost, "/v1/tokens", `{"name": "slip", "right": "read", "expires_at": "`+when+`"}`)
+	}
+	expires := time.Now().Add(10 * time.Second)
+	token := makeToken(t, c, "brief", "--right", "write", "--expires-at", expires.Format(time.RFC3339Nano))
+	follower := hold(t, d.URLs[1], 1, head("GET /v1/tables/scans/rows?follow=true", token, 0))[0]
+	if status := statusOn(t, follower); status != http.StatusOK {
+		t.Fatalf("the follower got %d", status)
+	}
+	if _, err := io.Copy(io.Discard, follower); errors.Is(err, os.ErrDeadlineExceeded) || time.Now().Before(expires) {
+		t.Fatalf("the follower ended %v after the token: %v", time.Since(expires), err)
+	}
+	for _, path := range []string{"/v1/tables/scans/rows", "/iceberg/v1/config"} {
+		newCaller(d.URLs, token).expect(t, http.StatusUnauthorized, http.MethodGet, path, "")
+	}
+	newCaller(d.URLs, token).expect(t, http.StatusUnauthorized, http.MethodPost, "/v1/tables/scans/rows", `{"id": 1}`)
+	makeToken(t, c, "brief")
 }

@@ -2,7 +2,7 @@
 // once however often the loading is killed and started again.
 //
 // It keeps no state. An input is cut into batches at places that depend only on its
-// contents, and batch N goes out as sequence N of a producer named after the input. A second
+// contents, and batch N goes out as sequence N of a series named after the input. A second
 // run sends the same writes under the same names, and the cluster knows which it has.
 package load
 
@@ -53,7 +53,7 @@ type Progress struct {
 // the columns that they suggest.
 func (l *Loader) Load(ctx context.Context, paths []string) error {
 	open := l.opener()
-	t, err := l.Client.Table(ctx, l.Table)
+	t, err := l.Client.Columns(ctx, l.Table)
 	if client.Code(err) == "table_not_found" {
 		t, err = l.create(ctx, paths, open)
 	}
@@ -132,6 +132,8 @@ func (l *Loader) create(ctx context.Context, paths []string, open func(string) (
 	created, err := l.Client.CreateTable(ctx, l.Table, columns)
 	if err == nil {
 		l.Created(created)
+	} else if client.Code(err) == "forbidden" {
+		err = fmt.Errorf("there is no table %s, and this token cannot create it: %w", l.Table, err)
 	}
 	return created, err
 }
@@ -163,7 +165,7 @@ func (l *Loader) send(ctx context.Context, in *input, t client.Table, names prod
 			return err
 		}
 		receipt, err := l.Client.Write(ctx, l.Table, client.Write{
-			Body: b.body, Format: in.format, Producer: producer, Sequence: sequence,
+			Body: b.body, Format: in.format, Series: producer, Sequence: sequence,
 		})
 		if err != nil {
 			return explain(err, in, b)

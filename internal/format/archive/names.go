@@ -110,19 +110,24 @@ func (p *part) rulesOut(q *query) bool {
 
 // covers reports whether r's spans cover s, and loads what it needs for that.
 func (r *run) covers(ctx context.Context, s span) (bool, error) {
+	block, err := r.spansAround(ctx, s)
+	return err == nil && block.hold(s), err
+}
+
+// spansAround loads the block with the last span that does not start after s, or else the first block.
+func (r *run) spansAround(ctx context.Context, s span) (spans, error) {
 	if len(r.spans) == 0 {
-		return false, r.failed(table.ErrMalformed)
+		return nil, r.failed(table.ErrMalformed)
 	}
 	i := 0
 	if len(r.spans) > 1 {
 		index, err := r.loadIndex(ctx)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		i = max(spans(index.Fences).before(s), 0)
 	}
-	block, err := r.loadSpans(ctx, i)
-	return err == nil && block.hold(s), err
+	return r.loadSpans(ctx, i)
 }
 
 // filterHolds reports whether r's Bloom filter may hold a name, and loads what it needs for that.

@@ -25,13 +25,17 @@ const (
 	Write
 	// Admin covers creating and changing tables, and all else.
 	Admin
+	// Any is no token's right. It is what a request needs that any token for its table may make.
+	Any
 )
 
 var rightNames = []string{Read: "read", Append: "append", Write: "write", Admin: "admin"}
 
 func (r Right) String() string { return rightNames[r] }
 
-func (r Right) includes(needed Right) bool { return r == needed || r >= Write && r > needed }
+func (r Right) includes(needed Right) bool {
+	return needed == Any || r == needed || r >= Write && r > needed
+}
 
 // MarshalText spells the right as people do.
 func (r Right) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
@@ -89,6 +93,15 @@ func (id Identity) Scope(name table.Name) (table.Name, error) {
 		return table.Name{}, fmt.Errorf("%w: token %s may number its writes only as the producer %q", ErrForbidden, id.Name, id.Producer)
 	}
 	return name, nil
+}
+
+// Series returns the producer that stands for one of this holder's series. A bound token's series
+// are its producer's own, as its keys are, so they use up none of that producer's numbers.
+func (id Identity) Series(name string) string {
+	if id.Producer == "" {
+		return name
+	}
+	return table.ProducerKey(id.Producer, name).Key
 }
 
 // AdminToken is an Authorizer that knows one token, which may do everything.

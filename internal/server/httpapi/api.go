@@ -79,6 +79,7 @@ type Notes interface {
 // Archive reads a table's history, wherever each part of it is kept.
 type Archive interface {
 	History(ctx context.Context, snap table.Snapshot, after uint64) iter.Seq2[table.Record, error]
+	LastSequence(ctx context.Context, snap table.Snapshot, producer string) (uint64, error)
 	Trimmed(ctx context.Context, root table.Root) (uint64, error)
 }
 
@@ -132,6 +133,7 @@ const (
 type handler struct {
 	Config
 	reads, deletes, pages *limit.Limit
+	tails                 limit.Fresh[string, table.Snapshot]
 	followers             *follow.Hub
 	gaveWay               prometheus.Counter
 	problems              *prometheus.CounterVec

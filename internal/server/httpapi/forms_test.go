@@ -142,7 +142,10 @@ func TestReadsBeyondTheBoundAreRefusedAndWritesAreNot(t *testing.T) {
 	f.send(t, postRows, oneRow).expect(t, 200)
 }
 
-type stuckArchive struct{ entered chan struct{} }
+type stuckArchive struct {
+	Archive
+	entered chan struct{}
+}
 
 func (a stuckArchive) History(ctx context.Context, _ table.Snapshot, _ uint64) iter.Seq2[table.Record, error] {
 	a.entered <- struct{}{}

@@ -92,7 +92,10 @@ func TestABodyFinishedJustAfterARevocationDoesNothing(t *testing.T) {
 }
 
 // endlessArchive has a history that never ends, and takes no notice of its context.
-type endlessArchive struct{ lines *atomic.Int64 }
+type endlessArchive struct {
+	Archive
+	lines *atomic.Int64
+}
 
 func (a endlessArchive) History(context.Context, table.Snapshot, uint64) iter.Seq2[table.Record, error] {
 	return func(yield func(table.Record, error) bool) {
@@ -106,7 +109,7 @@ func TestRevocationEndsRequestsThatAreWaiting(t *testing.T) {
 	for verdict, status := range map[error]int{auth.ErrUnauthenticated: 401, table.ErrUnavailable: 503} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
 			lines := new(atomic.Int64)
-			f, revoke := serveRevocable(t, func(c *Config) { c.Archive = endlessArchive{lines} })
+			f, revoke := serveRevocable(t, func(c *Config) { c.Archive = endlessArchive{lines: lines} })
 			f.send(t, postRows, oneRow).expect(t, 200)
 			const follow = getRows + "?follow=true&after=1"
 			follower := f.open(t, follow, http.NoBody)

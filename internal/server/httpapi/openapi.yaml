@@ -232,6 +232,10 @@ paths:
           in: header
           description: With Turntable-Sequence, remembered for ever.
           schema: *name
+        - name: Turntable-Series
+          in: header
+          description: In place of Turntable-Producer. A token that is bound to a producer may name any series, which is then that producer's own.
+          schema: *name
         - name: Turntable-Sequence
           in: header
           description: Counts from 1 for each producer and table. Sequences may arrive in any order.
@@ -274,6 +278,24 @@ paths:
         "429": *later
         "503": *later
         "504": *unknown
+    options:
+      operationId: describeWrites
+      summary: The columns that a row may have (append)
+      responses:
+        "200":
+          description: The table's name and columns.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, columns]
+                properties: {name: {type: string}, columns: {type: array, items: {$ref: "#/components/schemas/Column"}}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "429": *later
+        "503": *later
     delete:
       operationId: deleteRows
       summary: Delete the rows that match, in one version (admin)
@@ -445,6 +467,24 @@ paths:
         "404": *refused
         "409": *refused
         "410": *refused
+        "429": *later
+        "503": *later
+
+  /v1/tables/{table}/producers/{producer}:
+    parameters: [{$ref: "#/components/parameters/Table"}, {name: producer, in: path, required: true, schema: *name}]
+    get:
+      operationId: lastSequence
+      summary: A producer's highest sequence number (read, or a token that is bound to that producer)
+      responses:
+        "200":
+          description: The highest that has landed, or 0. Lower ones may be missing.
+          content:
+            application/json:
+              schema: {type: object, required: [last_sequence], properties: {last_sequence: {type: integer, format: int64, minimum: 0}}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
         "429": *later
         "503": *later
 

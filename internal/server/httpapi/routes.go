@@ -35,6 +35,8 @@ const (
 func (h *handler) routes() []route {
 	return []route{
 		{http.MethodPost, "/v1/tables/{table}/rows", auth.Append, h.write},
+		{http.MethodOptions, "/v1/tables/{table}/rows", auth.Append, h.describeWrites},
+		{http.MethodGet, "/v1/tables/{table}/producers/{producer}", auth.Any, h.lastSequence},
 		{http.MethodGet, "/v1/tables/{table}/rows", auth.Read, h.read},
 		{http.MethodDelete, "/v1/tables/{table}/rows", auth.Admin, h.deleteRows},
 		{http.MethodGet, "/v1/tables/{table}/rejects", auth.Read, h.readRejects},

@@ -191,7 +191,7 @@ func (h *handler) parse(ctx context.Context, c limit.Client, f form, schema tabl
 	return f.parse(ctx, schema, body)
 }
 
-const maxNameSize = 128
+const maxNameSize, seriesHeader = 128, "Turntable-Series"
 
 // scopedName returns the name of a request's write, as far as its token may choose it.
 func (h *handler) scopedName(r *http.Request) (table.Name, error) {
@@ -203,12 +203,19 @@ func (h *handler) scopedName(r *http.Request) (table.Name, error) {
 	if err != nil {
 		return name, err
 	}
+	if r.Header[seriesHeader] != nil {
+		name.Key = holder.Series(name.Key)
+		return name, nil
+	}
 	return holder.Scope(name)
 }
 
 // writeName returns the name that the client gave its write, or the zero Name.
 func writeName(header http.Header) (table.Name, error) {
 	key, producer, sequence := header["Idempotency-Key"], header["Turntable-Producer"], header["Turntable-Sequence"]
+	if series := header[seriesHeader]; series != nil {
+		producer = slices.Concat(producer, series)
+	}
 	switch {
 	case len(key)+len(producer)+len(sequence) == 0:
 		return table.Name{}, nil
@@ -219,10 +226,10 @@ func writeName(header http.Header) (table.Name, error) {
 		if err != nil || n == 0 {
 			return table.Name{}, table.Invalidf("Turntable-Sequence must be a whole number from 1 to %d", math.MaxInt64)
 		}
-		return table.Name{Kind: table.ByProducer, Key: producer[0], Sequence: n}, checkPrintable("Turntable-Producer", producer[0])
+		return table.Name{Kind: table.ByProducer, Key: producer[0], Sequence: n}, checkPrintable("Turntable-Producer or Turntable-Series", producer[0])
 	}
 	return table.Name{}, table.Invalidf("name a write with one Idempotency-Key, " +
-		"or else with one Turntable-Producer and one Turntable-Sequence")
+		"or else with one Turntable-Producer and one Turntable-Sequence (Turntable-Series may stand for the producer)")
 }
 
 func checkPrintable(header, value string) error {

@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// lastSequence tells a producer that has lost its state where to go on. The tail and the dedup index
+// are those of one snapshot, so together they have every write that was acknowledged before.
+func (h *handler) lastSequence(w http.ResponseWriter, r *http.Request) error {
+	name, producer := r.PathValue("table"), r.PathValue("producer")
+	holder, err := h.Auth.Identify(bearer(r))
+	if err == nil && holder.Producer != producer {
+		err = h.Auth.Authorize(bearer(r), auth.Read, name)
+	}
+	if err != nil {
+		return err
+	}
+	if err := checkPrintable("a producer", producer); err != nil {
+		return err
+	}
+	release, err := h.reads.Take(r.Context(), 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	// After an outage thousands of depots ask at once, and a busy table's tail is long.
+	snap, err := h.tails.Get(r.Context(), name, func() (table.Snapshot, error) {
+		return readTable(context.WithoutCancel(r.Context()), h.Catalog, name, 0)
+	})
+	if err != nil {
+		return err
+	}
+	last, err := h.Archive.LastSequence(r.Context(), snap, producer)
+	if err != nil {
+		return err
+	}
+	sendJSON(w, http.StatusOK, jsonType, map[string]uint64{"last_sequence": last})
+	return nil
+}
+
+// describeWrites tells a writer what a row may have, and nothing of the rows that are there.
+func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
+	snap, err := readTable(r.Context(), h.Catalog, r.PathValue("table"), noTail)
+	if err != nil {
+		return err
+	}
+	sendJSON(w, http.StatusOK, jsonType, map[string]any{"name": snap.Root.Name, "columns": snap.Root.Schema})
+	return nil
+}
