@@ -57,7 +57,7 @@ func (c *Client) RenameTable(ctx context.Context, t Table, name string) (Table, 
 	return c.alter(ctx, t, http.MethodPatch, "", map[string]string{"name": name})
 }
 
-// RenameColumn renames a column.
+// RenameColumn renames a column. Writes may go on using the old name, until another column takes it.
 func (c *Client) RenameColumn(ctx context.Context, t Table, column, name string) (Table, error) {
 	return c.alter(ctx, t, http.MethodPatch, columnPath(column), map[string]string{"name": name})
 }
@@ -65,6 +65,15 @@ func (c *Client) RenameColumn(ctx context.Context, t Table, column, name string)
 // WidenColumn makes an int a long, a float a double, or gives a decimal more digits.
 func (c *Client) WidenColumn(ctx context.Context, t Table, column, columnType string) (Table, error) {
 	return c.alter(ctx, t, http.MethodPatch, columnPath(column), map[string]string{"type": columnType})
+}
+
+// SetRescue makes an optional json column take each row's fields that are no column. An empty name turns that off.
+func (c *Client) SetRescue(ctx context.Context, t Table, column string) (Table, error) {
+	var name *string
+	if column != "" {
+		name = &column
+	}
+	return c.alter(ctx, t, http.MethodPatch, "", map[string]*string{"rescue": name})
 }
 
 // DropColumn drops a column from every version. It can't be undone.

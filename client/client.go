@@ -110,10 +110,13 @@ type Table struct {
 	Columns []Column `json:"columns"`
 	Version uint64   `json:"version"`
 	Rows    int64    `json:"rows"`
-	// Generation changes when the table is replaced or renamed, or a column is renamed, widened or dropped.
+	// Generation changes when the table is replaced or renamed, or a column is renamed, widened, dropped or made the rescue column.
 	// CreateTable and Tables may leave it empty.
 	Generation string     `json:"generation,omitempty"`
 	Retention  *Retention `json:"retention,omitempty"`
+	Rescue     string     `json:"rescue,omitempty"` // see SetRescue
+	// EarlierNames leads from each name that writes may still use to the column's present one.
+	EarlierNames map[string]string `json:"earlier_names,omitempty"`
 }
 
 // Cluster lists the live nodes.

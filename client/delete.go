@@ -17,6 +17,8 @@ type Delete struct {
 	// name since. If it is empty, the table is described first. A key means nothing to another
 	// table, so whoever saves a Key for a later repeat must save this with it.
 	Generation string
+	// Rejects removes rejects instead of rows. Where is then on version, token and received_at.
+	Rejects bool
 }
 
 // UnknownDeleteError means that the client gave up on a delete that may have landed. Any other
@@ -47,8 +49,12 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 		return Receipt{}, err
 	}
 	var receipt Receipt
+	content := "/rows?"
+	if d.Rejects {
+		content = "/rejects?"
+	}
 	r := &request{
-		method: http.MethodDelete, path: tablePath(table) + "/rows?" + url.Values{"where": d.Where}.Encode(),
+		method: http.MethodDelete, path: tablePath(table) + content + url.Values{"where": d.Where}.Encode(),
 		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt,
 	}
 	err = c.do(ctx, r)

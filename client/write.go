@@ -31,6 +31,8 @@ const (
 type Write struct {
 	Body   []byte
 	Format Format // NDJSON if empty
+	// Divert keeps each bad row as a Reject, instead of refusing the write. It is not for Arrow.
+	Divert bool
 
 	Key      string
 	Producer string
@@ -45,6 +47,8 @@ type Receipt struct {
 	Table   string `json:"table"`
 	Version uint64 `json:"version"`
 	Rows    int64  `json:"rows"`
+	// Rejected counts the rows that a write with Divert has kept as rejects. They are not among Rows.
+	Rejected int64 `json:"rejected,omitempty"`
 	// Rejects is set by a delete, which does not search them: it is how many the table holds.
 	Rejects int64 `json:"rejects,omitempty"`
 	// Duplicate means that an earlier attempt had landed already, in Version.
@@ -96,6 +100,9 @@ func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, err
 	}
 	var receipt Receipt
 	r := &request{method: http.MethodPost, path: tablePath(table) + "/rows", header: header, body: w.Body, into: &receipt}
+	if w.Divert {
+		r.path += "?bad_rows=divert"
+	}
 	err := c.do(ctx, r)
 	if err != nil && r.mayLand {
 		err = &UnknownOutcomeError{Write: w, Err: err}
@@ -111,7 +118,7 @@ func (c *Client) LastSequence(ctx context.Context, table, producer string) (uint
 	return answer["last_sequence"], err
 }
 
-// Columns is Table for a token that may only append. It fills in only Name and Columns.
+// Columns is Table for a token that may only append. It fills in only Name, Columns, Rescue and EarlierNames.
 func (c *Client) Columns(ctx context.Context, table string) (Table, error) {
 	return call[Table](ctx, c, http.MethodOptions, tablePath(table)+"/rows", nil)
 }

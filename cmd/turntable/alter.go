@@ -17,7 +17,7 @@ func alterCommands() []*cobra.Command {
 			func(ctx context.Context, c *client.Client, t client.Table, args []string) (client.Table, error) {
 				return c.RenameTable(ctx, t, args[1])
 			}),
-		alteration("rename-column TABLE COLUMN NAME", "Rename a column", "rename-column scans note remark", 3,
+		alteration("rename-column TABLE COLUMN NAME", "Rename a column; writes may go on using its old name", "rename-column scans note remark", 3,
 			func(ctx context.Context, c *client.Client, t client.Table, args []string) (client.Table, error) {
 				return c.RenameColumn(ctx, t, args[1], args[2])
 			}),
@@ -26,7 +26,7 @@ func alterCommands() []*cobra.Command {
 			func(ctx context.Context, c *client.Client, t client.Table, args []string) (client.Table, error) {
 				return c.WidenColumn(ctx, t, args[1], args[2])
 			}),
-		dropColumnCommand(), dropCommand(), undropCommand(),
+		rescueCommand(), dropColumnCommand(), dropCommand(), undropCommand(),
 	}
 }
 

@@ -46,7 +46,7 @@ func rootCommand() *cobra.Command {
 	}
 	group("Run a cluster:", upCommand(), nodeCommand(), catalogCommand(), storeCommand())
 	group("Use it:", createCommand(), addColumnCommand(), loadCommand(), readCommand(), deleteCommand(), retainCommand(),
-		tablesCommand(), describeCommand(), historyCommand(), lastSequenceCommand(), statusCommand())
+		tablesCommand(), describeCommand(), historyCommand(), rejectsCommand(), lastSequenceCommand(), statusCommand())
 	group("Change a table:", alterCommands()...)
 	group("Look after it:", tokenCommand(), certsCommand(), verifyCommand(), backupCommand(), restoreCommand(),
 		packStoresCommand(), finishUpgradeCommand(), benchCommand())

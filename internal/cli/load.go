@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +32,7 @@ func tableFor(paths []string) (string, error) {
 // LoadOptions is the flags of the command load.
 type LoadOptions struct {
 	Table, As, Delimiter string
+	BadRows              string // "divert", or else "refuse" or nothing
 	Nulls                []string
 	PartitionColumns     bool
 	// DryRun only shows the columns that a new table would get, and so needs no Client.
@@ -42,6 +44,9 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 	delimiter, err := load.ParseDelimiter(o.Delimiter)
 	if err != nil {
 		return err
+	}
+	if !slices.Contains([]string{"", "refuse", "divert"}, o.BadRows) {
+		return fmt.Errorf("--bad-rows must be refuse or divert, not %q", o.BadRows)
 	}
 	name := o.Table
 	if name == "" && !o.DryRun {
@@ -59,7 +64,7 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 	defer bar.restart()
 	var printErr error
 	loader := load.Loader{
-		Client: s.Client, Table: name, As: o.As, Stdin: stdin, PartitionColumns: o.PartitionColumns,
+		Client: s.Client, Table: name, As: o.As, Stdin: stdin, PartitionColumns: o.PartitionColumns, Divert: o.BadRows == "divert",
 		Dialect:   load.Dialect{Delimiter: delimiter, Nulls: o.Nulls},
 		Inferring: func(file string) { bar.print("Reading " + file + " to infer the columns") },
 		Created: func(t client.Table) {
@@ -76,6 +81,9 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 				return
 			}
 			bar.restart()
+			if p.Rejected > 0 {
+				fmt.Fprintf(s.Err, "%s: kept %s as rejects, which `turntable rejects %s` shows\n", p.File, count(p.Rejected, "bad row"), name)
+			}
 			if p.NaNs > 0 {
 				fmt.Fprintf(s.Err, "%s: loaded %s as null, since no column can hold NaN\n", p.File, count(p.NaNs, "NaN"))
 			}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -57,6 +59,12 @@ func (s *Session) showTable(t client.Table, err error) error {
 		fmt.Fprintf(s.Out, "%s: %s at version %d\n\n", t.Name, count(t.Rows, "row"), t.Version)
 		if rule := t.Retention; rule != nil {
 			fmt.Fprintf(s.Out, "Rows leave once %s is older than %s.\n\n", rule.Column, rule.Keep)
+		}
+		if t.Rescue != "" {
+			fmt.Fprintf(s.Out, "Fields that are no column are rescued into %s.\n\n", t.Rescue)
+		}
+		for _, name := range slices.Sorted(maps.Keys(t.EarlierNames)) {
+			fmt.Fprintf(s.Out, "Writes may still say %s for %s.\n\n", name, t.EarlierNames[name])
 		}
 		return printGrid(s.Out, t.Columns, func(c client.Column) []string {
 			return []string{c.Name, c.Type, yesOrNo(c.Required)}

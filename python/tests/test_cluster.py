@@ -217,3 +217,16 @@ def test_a_depots_token(db, directory):
         for duplicate in [False, True]:
             assert depot.append("depots", pa.table({"n": [2, 3]}), key="k", in_pieces=True).duplicate == duplicate
         assert depot.last_sequence("depots", "..") == 41
+
+
+def test_dirty_rows_are_rescued_or_diverted(db):
+    db.create_table("dirty", {"n": "int", "extra": "json"})
+    assert db.set_rescue("dirty", "extra")["rescue"] == "extra"
+    receipt = db.append("dirty", [{"n": 1, "tags": ["a", {"b": 2**70}]}, {"n": "heavy"}], divert=True)
+    assert (receipt.rows, receipt.rejected) == (1, 1)
+    db.append("dirty", pd.DataFrame({"n": [2], "volts": [3.5]}))
+    assert db.append("dirty", pd.DataFrame({"n": [3, 3.5]}), divert=True).rejected == 1
+    assert [e and json.loads(e) for e in db.read("dirty")["extra"].to_pylist()] == [{"tags": ["a", {"b": 2**70}]}, {"volts": 3.5}, None]
+    assert [json.loads(r["record"]) for r in db.rejects("dirty")] == [{"n": "heavy"}, {"n": 3.5}]
+    assert db.delete("dirty", [f"version.eq.{receipt.version}"], rejects=True).rows == 1
+    assert "rescue" not in db.set_rescue("dirty", None)

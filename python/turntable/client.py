@@ -1,5 +1,6 @@
 """The calls."""
 
+import base64
 import dataclasses
 import datetime
 import hashlib
@@ -24,6 +25,7 @@ class Receipt:
     version: int
     rows: int
     duplicate: bool  # an earlier attempt had landed already, in this version
+    rejected: int = 0  # the bad rows that divert has kept as rejects, which are not among rows
 
 
 class Client:
@@ -80,12 +82,16 @@ class Client:
         return self._alter("PATCH", table, "", {"name": name}).json()
 
     def rename_column(self, table, column, name):
-        """Renames a column."""
+        """Renames a column. Writes may go on using the old name, until another column takes it."""
         return self._alter("PATCH", table, _column_path(column), {"name": name}).json()
 
     def widen_column(self, table, column, kind):
         """Makes an int a long, a float a double, or gives a decimal more digits."""
         return self._alter("PATCH", table, _column_path(column), {"type": kind}).json()
+
+    def set_rescue(self, table, column):
+        """Makes an optional json column take each row's fields that are no column. None turns that off."""
+        return self._alter("PATCH", table, "", {"rescue": column}).json()
 
     def drop_column(self, table, column):
         """Drops a column from every version. It can't be undone."""
@@ -99,7 +105,7 @@ class Client:
         """Returns the names of the tables that the token may read."""
         return [table["name"] for table in self._json("GET", "/v1/tables")["tables"]]
 
-    def append(self, table, rows, *, key=None, producer=None, sequence=None, in_pieces=False):
+    def append(self, table, rows, *, key=None, producer=None, sequence=None, in_pieces=False, divert=False):
         """Writes rows, all or none, and returns a Receipt once they are durable.
 
         rows is dicts, or a frame of pandas, Polars or Arrow. Leave the name out unless the
@@ -110,12 +116,15 @@ class Client:
         order, but not together. The Receipt then has all their rows, and the last one's version.
         in_pieces does that for a frame of any size. An error's name has it, in case a correction
         makes the frame small enough for one write.
+
+        divert keeps each bad row as a reject, and lets the others land. A frame then goes as dicts, in one write.
         """
         given = {"key": key, "producer": producer, "sequence": sequence}
         name = {part: value for part, value in given.items() if value is not None} or {"key": uuid.uuid4().hex}
         frame = frames.as_table(rows)
-        if frame is None:
-            return self._write(table, NDJSON, as_ndjson(rows), name)
+        if frame is None or divert:
+            body = as_ndjson(rows if frame is None else frame.to_pylist())
+            return self._write(table, NDJSON, body, name, "?bad_rows=divert" if divert else "")
         if not (in_pieces and frame.num_rows) and (body := frames.as_one_body(frame)):
             return self._write(table, ARROW, body, name)
         return self._write_pieces(table, frame, name)
@@ -137,11 +146,17 @@ class Client:
             duplicate = duplicate and receipt.duplicate
         return Receipt(receipt.table, receipt.version, frame.num_rows, duplicate)
 
-    def _write(self, table, content_type, body, name):
+    def _write(self, table, content_type, body, name, query=""):
         headers = {_NAME_HEADERS[part]: str(value) for part, value in name.items()}
         headers["Content-Type"] = content_type
-        answer = self._nodes.request("POST", _path(table) + "/rows", headers, body, name).json()
-        return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"])
+        answer = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, name).json()
+        return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"], answer.get("rejected", 0))
+
+    def rejects(self, table, *, where=(), after=None, limit=None):
+        """Returns a dict for each reject, oldest first. Its record is the bytes as sent, or None for a Kafka tombstone."""
+        query = {k: v for k, v in {"where": where, "after": after, "limit": limit}.items() if v is not None}
+        lines = self._nodes.request("GET", f"{_path(table)}/rejects?{urlencode(query, doseq=True)}").data.splitlines()
+        return [r if r["record"] is None else {**r, "record": base64.b64decode(r["record"])} for r in map(json.loads, lines)]
 
     def last_sequence(self, table, producer):
         """Returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones may be missing."""
@@ -187,15 +202,16 @@ class Client:
         """Ends a token on every node within five seconds."""
         self._json("DELETE", "/v1/tokens/" + quote(name, safe=""))
 
-    def delete(self, table, where, *, key=None, generation=None):
+    def delete(self, table, where, *, key=None, generation=None, rejects=False):
         """Removes the rows that match all the filters in where, and returns a Receipt that counts them.
 
         It applies to the table of that generation, by default the present one, and never to one that
         takes the name later. If you save a key for a later repeat, save generation(table) with it.
+        With rejects it removes those instead of rows, by version, token and received_at.
         """
         name = {"key": key or uuid.uuid4().hex, "generation": generation or self.generation(table)}
         headers = {"Idempotency-Key": name["key"], "Turntable-Generation": name["generation"]}
-        path = f"{_path(table)}/rows?{urlencode({'where': where}, doseq=True)}"
+        path = f"{_path(table)}/{'rejects' if rejects else 'rows'}?{urlencode({'where': where}, doseq=True)}"
         answer = self._nodes.request("DELETE", path, headers, None, name).json()
         return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"])
 

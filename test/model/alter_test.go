@@ -14,7 +14,7 @@ func (r *run) nameOr(fresh string) string {
 	if len(r.oldNames) == 0 || r.random.OneIn(3) {
 		return fresh
 	}
-	name := r.oldNames[0]
+	name := r.oldNames[0].name
 	r.oldNames = r.oldNames[1:]
 	return name
 }
@@ -47,7 +47,7 @@ func (r *run) renameColumn() {
 	r.writes++
 	now := was
 	now.Name = r.nameOr(r.random.Column(1000 + r.writes).Name)
-	r.oldNames = append(r.oldNames, was.Name)
+	r.oldNames = append(r.oldNames, oldName{was.Name, was.id})
 	r.alterColumn("rename_column", was, now, map[string]string{"name": now.Name})
 }
 
@@ -72,7 +72,7 @@ func (r *run) dropColumn() {
 	}
 	r.note("%v goes", was)
 	r.remove(r.path("/columns/" + url.PathEscape(was.Name)))
-	r.oldNames = append(r.oldNames, was.Name)
+	r.oldNames = append(r.oldNames, oldName{was.Name, was.id})
 	r.changed("drop_column")
 	r.model[len(r.model)-1].drops = was.id
 }

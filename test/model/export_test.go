@@ -23,7 +23,8 @@ func (r *run) export() {
 	s := r.model.now()
 	var filters []filter
 	for range conditions {
-		c := drawCondition(r.random, data.Pick(r.random, s.columns...), s.rows)
+		filtered := data.Pick(r.random, s.columns...)
+		c := drawCondition(r.random, column{filtered.ForEngines(), filtered.id}, s.rows)
 		f := filter{Column: c.column.Name, Type: c.column.Type, Op: c.op, Text: c.column.Text(c.constant), Rows: []int{}}
 		if n, ok := c.constant.(int64); ok {
 			f.Number = &n

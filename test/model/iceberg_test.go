@@ -29,7 +29,7 @@ type dataFile struct {
 // checkIceberg reads the table as an engine does, and holds each file's statistics against its rows.
 func (r *run) checkIceberg() {
 	s, p := r.model.now(), r.icebergFiles(data.Pick(r.random, r.nodes...))
-	if !slices.Equal(p.columns, s.columns) {
+	if !slices.EqualFunc(p.columns, s.columns, func(got, c column) bool { return got == column{c.ForEngines(), c.id} }) {
 		r.Fatalf("Iceberg's columns are %v, want %v", p.columns, s.columns)
 	}
 	var ids []int

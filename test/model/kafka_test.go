@@ -16,6 +16,7 @@ import (
 // produce sends rows as one batch of a Kafka producer, through any node, and perhaps again through another.
 func (r *run) produce() {
 	columns, rows, byID := r.drawRows(maxRowsInAWrite)
+	columns, rows, byID = r.asAnotherFirmware(ndjsonType, false, columns, rows, byID)
 	b := producer.Batch{Topic: r.table, Partition: int32(r.random.IntN(kafka.Partitions)), Time: time.Now()}
 	for i, size := 0, 0; i < len(rows) && size < maxBody/4; i++ {
 		b.Values = append(b.Values, r.random.NDJSON(columns, rows[i:i+1]))

@@ -60,6 +60,9 @@ func (r *run) drawQuery(timeTravel bool) (q query) {
 
 // drawCondition mostly takes a row's own value, and often the least or greatest, where bounds go wrong.
 func drawCondition(random data.Random, c column, rows []row) condition {
+	if c.Type == "json" {
+		c = versionColumn // JSON cannot be compared.
+	}
 	drawn := condition{c, data.Pick(random, append([]string{"eq"}, data.Operators...)...), random.Value(c.Column)}
 	if len(rows) == 0 || random.OneIn(5) {
 		return drawn
@@ -143,11 +146,14 @@ func (r *run) readInEveryWay() {
 
 func (r *run) checkDescription() {
 	var got struct {
-		Columns []data.Column
-		Version uint64
-		Rows    int
+		Columns      []data.Column
+		Version      uint64
+		Rows         int
+		Rescue       string
+		EarlierNames map[string]string `json:"earlier_names"`
 	}
 	r.call("GET", r.path(""), nil, &got)
+	r.checkIntake(got.Rescue, got.EarlierNames)
 	if s := r.model.now(); !slices.Equal(got.Columns, plain(s.columns)) || got.Rows != len(s.rows) || got.Version < r.model.head() {
 		r.Fatalf("the table is described as %+v, want %d rows of %v", got, len(s.rows), s.columns)
 	}

@@ -39,6 +39,23 @@ func (r *run) spoil(records [][]byte, end string) (all, bad [][]byte) {
 	return all, bad
 }
 
+// spoilBody is spoil for the body of a request, whose rows have so many fields.
+func (r *run) spoilBody(format string, body []byte, fields int) (spoilt []byte, bad [][]byte) {
+	switch {
+	case r.spoiler == nil:
+	case format == ndjsonType:
+		lines, bad := r.spoil(slices.Collect(bytes.Lines(body)), "\n")
+		return slices.Concat(lines...), bad
+	case format == jsonType && body[0] == '[':
+		item := []byte(data.Pick(*r.spoiler, `null`, `[{}]`, `{"novel":1,"\ud800":2}`))
+		return slices.Concat(body[:1], item, []byte(","), body[1:]), [][]byte{item}
+	case format == csvType:
+		line := bytes.Repeat([]byte("?,"), fields)
+		return slices.Concat(body, line), [][]byte{line}
+	}
+	return body, nil
+}
+
 // tendRejects follows each step. It may write only bad rows, or delete rejects, and then reads them.
 func (r *run) tendRejects() {
 	if r.spoiler == nil {

@@ -61,6 +61,7 @@ var operations = []operation{
 	{"read the history", 1, (*run).checkHistory},
 	{"read through Iceberg", 2, (*run).checkIceberg},
 	{"rename a column", 2, (*run).renameColumn},
+	{"set the rescue column", 3, (*run).setRescue},
 	{"widen a column", 3, (*run).widenColumn},
 	{"drop a column", 2, (*run).dropColumn},
 	{"rename the table", 1, (*run).renameTable},
@@ -90,7 +91,7 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 	}
 	// The test must not go on passing once it no longer gets as far as these.
 	for _, event := range []string{"await a checkpoint", "data files", "writes that shared a version", "reads with rows", "Kafka batches", "bounds", "widened columns",
-		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects"} {
+		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects", "earlier names", "rescued fields", "discarded fields"} {
 		if reached.counts[event] == 0 {
 			t.Errorf("no seed reached %q", event)
 		}
@@ -121,8 +122,9 @@ type run struct {
 	model   model
 	reached *tally
 
-	firstColumns, lastID int      // how many columns it began with, and has ever had
-	oldNames             []string // that columns have had, and none has now
+	firstColumns, lastID int // how many columns it began with, and has ever had
+	oldNames             []oldName
+	rescue               int // the id of the rescue column, or 0
 
 	spoiler *data.Random // see rejects_test.go
 	rejects []reject     // that the table holds

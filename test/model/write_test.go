@@ -37,9 +37,11 @@ func (r *run) create() {
 	r.model = model{{apply: func(s *state) { s.columns = slices.Clone(columns) }}}
 }
 
-func (r *run) addColumn() {
+func (r *run) addColumn() { r.add(r.random.Column(r.lastID + 1)) }
+
+func (r *run) add(c data.Column) column {
 	r.lastID++
-	added := column{r.random.Column(r.lastID), r.lastID}
+	added := column{c, r.lastID}
 	added.Name = r.nameOr(added.Name)
 	r.call("POST", r.path("/columns"), added.Column, new(any))
 	r.model = append(r.model, change{
@@ -47,6 +49,7 @@ func (r *run) addColumn() {
 		history: historyLine{Kind: "add_column", Column: added.Column},
 		apply:   func(s *state) { s.columns = append(s.columns, added) },
 	})
+	return added
 }
 
 // write is some rows, and a request that appends them.
@@ -94,10 +97,10 @@ func (r *run) encode(format string, columns []data.Column, rows []data.Row) []by
 	}
 }
 
-// withUnknownColumn returns the rows with a field that the table has no column for, in any place.
-func (r *run) withUnknownColumn(columns []data.Column, rows []data.Row) ([]data.Column, []data.Row) {
+// withColumn returns the rows with one more field, of any type and in any place.
+func (r *run) withColumn(name string, columns []data.Column, rows []data.Row) ([]data.Column, []data.Row) {
 	extra, at := r.random.Column(0), r.random.IntN(len(columns)+1)
-	extra.Name = "nonesuch"
+	extra.Name = name
 	wider := r.random.Rows([]data.Column{extra}, len(rows), 100)
 	for i := range wider {
 		wider[i] = slices.Concat(rows[i][:at], wider[i], rows[i][at:])
@@ -107,10 +110,12 @@ func (r *run) withUnknownColumn(columns []data.Column, rows []data.Row) ([]data.
 
 func (r *run) newWrite(columns []data.Column, rows, byID []data.Row) *write {
 	r.writes++
-	path := "/rows?"
-	if r.random.OneIn(4) {
+	path, format := "/rows?", data.Pick(r.random, ndjsonType, jsonType, csvType, arrowType)
+	ignores := r.random.OneIn(4)
+	columns, rows, byID = r.asAnotherFirmware(format, ignores, columns, rows, byID)
+	if ignores {
 		path += "unknown=ignore"
-		columns, rows = r.withUnknownColumn(columns, rows)
+		columns, rows = r.withColumn("nonesuch", columns, rows)
 	}
 	w := &write{request: r.request("POST", r.path(path)), key: fmt.Sprint("w", r.writes)}
 	if r.random.OneIn(2) {
@@ -119,17 +124,16 @@ func (r *run) newWrite(columns []data.Column, rows, byID []data.Row) *write {
 		w.header["Turntable-Producer"], w.header["Turntable-Sequence"] = "p", fmt.Sprint(r.writes)
 		w.key = fmt.Sprint("p/", r.writes)
 	}
-	format := data.Pick(r.random, ndjsonType, jsonType, csvType, arrowType)
 	w.header["Content-Type"] = format
 	for w.body = r.encode(format, columns, rows); len(w.body) > maxBody; w.body = r.encode(format, columns, rows) {
 		rows = rows[:len(rows)/2]
 	}
 	w.rows = byID[:len(rows)]
-	if format == ndjsonType && len(w.body) < maxBody/2 {
-		lines, bad := r.spoil(slices.Collect(bytes.Lines(w.body)), "\n")
-		if bad != nil {
-			w.path, w.body, w.rejects = w.path+"&bad_rows=divert", slices.Concat(lines...), bad
-		}
+	if len(w.body) < maxBody/2 {
+		w.body, w.rejects = r.spoilBody(format, w.body, len(columns))
+	}
+	if w.rejects != nil {
+		w.path += "&bad_rows=divert"
 	}
 	r.note("%s: %d rows as %s, %d bytes", w.key, len(rows), format, len(w.body))
 
@@ -227,10 +231,10 @@ func (r *run) writeAtOnce() {
 func (r *run) writeBadRow() {
 	columns, rows, _ := r.drawRows(10_000)
 	q := r.request("POST", r.path("/rows"))
-	q.body = append(r.random.NDJSON(columns, rows[:min(len(rows), 1+maxBody/100/len(columns)/4)]), `{"nonesuch":1}`...)
+	q.body = append(r.random.NDJSON(columns, rows[:min(len(rows), 1+maxBody/100/len(columns)/4)]), r.misnamedRow(columns, rows[0])...)
 	var refused refusal
 	if _, _, err := r.send(q); !errors.As(err, &refused) || refused.status != 400 {
-		r.Fatalf("a write with an unknown column got %v", err)
+		r.Fatalf("a write with a misnamed field got %v", err)
 	}
 }
 
@@ -240,13 +244,14 @@ func (r *run) load() {
 	r.longBytes = min(longBytes, 2000)
 	columns, rows, byID := r.drawRows(50)
 	r.longBytes = longBytes
+	format := data.Pick(r.random, "ndjson", "csv", "parquet")
+	columns, rows, byID = r.asAnotherFirmware(map[string]string{"ndjson": ndjsonType}[format], false, columns, rows, byID)
 
 	files := map[string][]byte{"ndjson": r.random.NDJSON(columns, rows), "csv": r.random.CSV(columns, rows)}
 	var err error
 	files["parquet"], err = data.Parquet(columns, rows)
 	r.must(err)
 	r.writes++
-	format := data.Pick(r.random, "ndjson", "csv", "parquet")
 	path := filepath.Join(r.TempDir(), fmt.Sprint("file", r.writes, ".", format))
 	r.must(os.WriteFile(path, files[format], 0o600))
 	r.command("load", "--table", r.table, path)

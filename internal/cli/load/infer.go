@@ -27,6 +27,7 @@ var (
 
 // inference narrows down each column's type, value by value. All columns come out optional.
 type inference struct {
+	diverts bool // A line that is no object will be a reject, and says nothing of the columns.
 	columns []*guess
 	byName  map[string]*guess
 }
@@ -228,7 +229,7 @@ func (g *inference) addNDJSON(body []byte) error {
 			continue
 		}
 		var row map[string]json.RawMessage
-		if err := json.Unmarshal(line, &row); err != nil {
+		if err := json.Unmarshal(line, &row); err != nil && !g.diverts {
 			return fmt.Errorf("line %d is no JSON object: %w", number, err)
 		}
 		g.addNames(line, row)

@@ -3,6 +3,7 @@ package load
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -124,6 +125,7 @@ func (in *input) checkHeader(t client.Table) error {
 
 // typeIn returns the type of a column, or nothing if t lacks it.
 func typeIn(t client.Table, name string) string {
+	name = cmp.Or(t.EarlierNames[name], name)
 	if at := slices.IndexFunc(t.Columns, func(c client.Column) bool { return c.Name == name }); at >= 0 {
 		return t.Columns[at].Type
 	}

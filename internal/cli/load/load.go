@@ -31,6 +31,8 @@ type Loader struct {
 	// PartitionColumns turns directories named COLUMN=VALUE into columns of the files below them.
 	PartitionColumns bool
 	Dialect          Dialect
+	// Divert keeps the bad rows of CSV and NDJSON as rejects, and goes on.
+	Divert bool
 
 	Inferring func(file string)  // called before an input is read for a new table's columns
 	Created   func(client.Table) // called if the table had to be created
@@ -40,12 +42,13 @@ type Loader struct {
 // Progress is how far one input has got.
 type Progress struct {
 	File     string  `json:"file"`
-	Rows     int64   `json:"rows"`           // that this run added
-	Repeated int64   `json:"repeated"`       // that an earlier run had added, and may have been deleted since
-	Resent   bool    `json:"-"`              // part of it had landed before, even if its version has expired and so counts no rows
-	Version  uint64  `json:"version"`        // in which the last of them landed
-	NaNs     int64   `json:"nans,omitempty"` // among the values that this run added, which became nulls
-	Fraction float64 `json:"-"`              // of the input; negative if its size is unknown
+	Rows     int64   `json:"rows"`               // that this run added
+	Repeated int64   `json:"repeated"`           // that an earlier run had added, and may have been deleted since
+	Rejected int64   `json:"rejected,omitempty"` // bad rows that this run or an earlier one has diverted
+	Resent   bool    `json:"-"`                  // part of it had landed before, even if its version has expired and so counts no rows
+	Version  uint64  `json:"version"`            // in which the last of them landed
+	NaNs     int64   `json:"nans,omitempty"`     // among the values that this run added, which became nulls
+	Fraction float64 `json:"-"`                  // of the input; negative if its size is unknown
 	Done     bool    `json:"-"`
 }
 
@@ -102,7 +105,7 @@ func (l *Loader) Infer(ctx context.Context, paths []string) ([]client.Column, er
 // infer reads the whole of each file, since a wrong type is hard to change later, and the
 // first batch of standard input.
 func (l *Loader) infer(ctx context.Context, paths []string, open func(string) (*input, error)) ([]client.Column, error) {
-	var guess inference
+	guess := inference{diverts: l.Divert}
 	for _, path := range paths {
 		in, err := open(path)
 		if err != nil {
@@ -142,6 +145,9 @@ func (l *Loader) create(ctx context.Context, paths []string, open func(string) (
 // follows a bad row is unsent when the row is corrected.
 func (l *Loader) send(ctx context.Context, in *input, t client.Table, names producers) error {
 	if in.parquet != nil {
+		if l.Divert {
+			return errors.New("--bad-rows divert is for CSV and NDJSON: a row of Parquet has no bytes of its own to keep")
+		}
 		in.parquet.start(t, in.partitions)
 		defer in.parquet.stop()
 	}
@@ -165,7 +171,7 @@ func (l *Loader) send(ctx context.Context, in *input, t client.Table, names prod
 			return err
 		}
 		receipt, err := l.Client.Write(ctx, l.Table, client.Write{
-			Body: b.body, Format: in.format, Series: producer, Sequence: sequence,
+			Body: b.body, Format: in.format, Series: producer, Sequence: sequence, Divert: l.Divert,
 		})
 		if err != nil {
 			return explain(err, in, b)
@@ -177,6 +183,7 @@ func (l *Loader) send(ctx context.Context, in *input, t client.Table, names prod
 			progress.Rows += receipt.Rows
 			progress.NaNs += b.nans
 		}
+		progress.Rejected += receipt.Rejected
 		progress.Version, progress.Fraction = receipt.Version, in.fraction()
 		l.Progress(progress)
 	}

@@ -127,6 +127,9 @@ func (o *oddTable) closeAndCheck(m *rows.Compactor, out *bytes.Buffer, want []da
 	o.checkRead(f, columns, nil, want)
 	for range 8 {
 		c, op := o.r.IntN(len(columns)), data.Pick(o.r, data.Operators...)
+		if columns[c].Type == "json" {
+			continue // It cannot be compared.
+		}
 		constant := data.Pick(o.r, want...)[c]
 		if constant == nil || o.r.OneIn(3) {
 			constant = o.r.Value(columns[c])

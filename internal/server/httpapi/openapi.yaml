@@ -69,9 +69,9 @@ paths:
         "503": *later
     patch:
       operationId: alterTable
-      summary: Rename a table, or set its retention rule (admin)
+      summary: Rename a table, or set its retention rule or its rescue column (admin)
       description: >-
-        Give one of the two. A retention of null turns it off. On a rename its rows, history and dedup index go with it. The right is needed on both names. 409 means that the name is taken.
+        Give one of the three. A retention or a rescue of null turns it off. On a rename its rows, history and dedup index go with it. The right is needed on both names. 409 means that the name is taken.
       parameters: &sameGeneration [{$ref: "#/components/parameters/Generation"}]
       requestBody:
         required: true
@@ -83,6 +83,7 @@ paths:
               properties:
                 name: {type: string}
                 retention: {$ref: "#/components/schemas/Retention"}
+                rescue: {type: string, nullable: true, description: "An optional json column, which takes each row's fields that are no column."}
       responses:
         "200": *described
         "400": *refused
@@ -671,6 +672,8 @@ components:
         version: *count
         rows: *count
         generation: {type: string, description: Only of a dropped table.}
+        rescue: {type: string, description: The column that takes the fields that are no column.}
+        earlier_names: {type: object, additionalProperties: {type: string}, description: "From each name that writes may still use, to the column's present one."}
         retention: {$ref: "#/components/schemas/Retention"}
     Retention:
       type: object
@@ -707,7 +710,7 @@ components:
         version: *count
         parent: *count
         kind: {type: string, enum: [append, add_column, checkpoint,
-          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention]}
+          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, set_rescue]}
         time: {type: string, format: date-time}
         ticket: {type: string, pattern: '^\d+\.\d+$', description: COUNTER.INCARNATION of the turn that made the version.}
         node: {type: string, description: The node that held that turn.}

@@ -29,7 +29,7 @@ func (r Random) UpTo(n int) int { return min(n, int(math.Pow(float64(n+1), r.Flo
 // Column draws an optional column. Columns with different numbers have different names.
 func (r Random) Column(number int) Column {
 	c := Column{Name: fmt.Sprint("c", number), Type: Pick(r, "boolean", "int", "long", "float", "double", "decimal", "decimal",
-		"date", "timestamp", "timestamptz", "string", "string", "uuid", "binary")}
+		"date", "timestamp", "timestamptz", "string", "string", "uuid", "binary", "json")}
 	if r.OneIn(6) {
 		c.Name = Pick(r, "Mixed", "a b", "a.b", `"q"`, "größe", "1st", "a-b", "x&y=z", "back\\slash") + c.Name
 	}
@@ -105,9 +105,34 @@ func (r Random) Value(c Column) Value {
 		return Pick(r, strings.Repeat(Pick(r, "\x00", "\x7f", "\x80", "\xff"), 16), strings.Repeat("\x01", 8)+r.bytes(8), r.bytes(16))
 	case "binary":
 		return Pick(r, "", "\x00", "\x80", strings.Repeat("\xff", r.UpTo(70)), r.bytes(r.UpTo(70)), r.bytes(3))
+	case "json":
+		return r.json(3)
 	default:
 		return r.text()
 	}
+}
+
+// json draws compact JSON other than null. Its numbers are those that a float would change.
+func (r Random) json(depth int) string {
+	if depth == 0 || r.OneIn(2) {
+		return Pick(r, "true", "-0", "1.10", "1E+400", "123456789012345678901234567890.000000000000000000001", "[null]", "{}",
+			`"\u00e9\/"`, string(quote(r.text())), string(quote(r.text())), fmt.Sprint(r.Uint64()))
+	}
+	if r.OneIn(200) {
+		return strings.Repeat("[", 256) + strings.Repeat("]", 256)
+	}
+	open, end := "[", "]"
+	items := make([]string, r.IntN(4))
+	for i := range items {
+		items[i] = r.json(depth - 1)
+	}
+	if r.OneIn(2) {
+		open, end = "{", "}"
+		for i := range items {
+			items[i] = string(quote(fmt.Sprint(r.text(), i))) + ":" + items[i]
+		}
+	}
+	return open + strings.Join(items, ",") + end
 }
 
 func (r Random) integer(least, most int64) int64 {
@@ -166,13 +191,17 @@ func (r Random) text() string {
 	}
 }
 
-// long draws a string or binary of up to about size bytes.
+// long draws a string, binary or json of up to about size bytes.
 func (r Random) long(c Column, size int) string {
 	if c.Type == "binary" && r.OneIn(2) {
 		return r.bytes(r.UpTo(size))
 	}
 	piece := r.text() + "x"
-	return strings.Repeat(piece, 1+Pick(r, size, r.UpTo(size))/len(piece))
+	text := strings.Repeat(piece, 1+Pick(r, size, r.UpTo(size))/len(piece))
+	if c.Type == "json" {
+		return string(quote(text))
+	}
+	return text
 }
 
 // Rows draws n rows. Each column is made of runs, each with a pattern of its own.
@@ -188,7 +217,7 @@ func (r Random) Rows(columns []Column, n, longBytes int) []Row {
 			left := n - len(values)
 			values = append(values, r.run(column, Pick(r, left, r.Count(left), r.Count(left)))...)
 		}
-		if (column.Type == "string" || column.Type == "binary") && longBytes > 0 && r.OneIn(2) {
+		if (column.Type == "string" || column.Type == "binary" || column.Type == "json") && longBytes > 0 && r.OneIn(2) {
 			repeats := r.UpTo(min(n, 100))
 			v := r.long(column, 1+longBytes/repeats/len(columns))
 			for range repeats {

@@ -55,7 +55,7 @@ func (s Statistics) bound(c Column, b []byte) (Value, error) {
 		return nil, nil
 	}
 	switch kind, size := c.Kind(), len(b); {
-	case kind == "binary", kind == "string" && utf8.Valid(b):
+	case kind == "binary", (kind == "string" || kind == "json") && utf8.Valid(b):
 		return string(b), nil
 	case kind == "uuid":
 		return nil, errors.New("a uuid has bounds, which Iceberg's Java library compares in another order than Parquet")

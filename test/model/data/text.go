@@ -14,7 +14,7 @@ import (
 // quotedInJSON reports whether the column's values are JSON strings.
 func (c Column) quotedInJSON() bool {
 	t := c.Type
-	return t != "boolean" && t != "int" && t != "long" && t != "float" && t != "double"
+	return t != "boolean" && t != "int" && t != "long" && t != "float" && t != "double" && t != "json"
 }
 
 // offsetForms are the ways to spell an offset, each with the step in seconds that it can show.
@@ -33,6 +33,11 @@ func (r Random) spell(c Column, v Value) string {
 	switch c.Kind() {
 	case "int", "long":
 		return text + Pick(r, ".0", ".000", "e0", ".0E+0")
+	case "json":
+		if text[0] == '[' || text[0] == '{' {
+			text = text[:1] + " \t" + text[1:]
+		}
+		return " " + text + " "
 	case "uuid":
 		return strings.ToUpper(text)
 	case "decimal":
@@ -122,7 +127,12 @@ func fromJSON(columns []Column, line []byte) (row Row, err error) {
 		if name, _, line = cutJSON(line); name != column.Name {
 			return nil, fmt.Errorf("column %d is %q, want %q", c, name, column.Name)
 		}
-		if text, quoted, line = cutJSON(line); !quoted && text == "null" {
+		if column.Type == "json" {
+			text, quoted, line = cutRawJSON(line)
+		} else {
+			text, quoted, line = cutJSON(line)
+		}
+		if !quoted && text == "null" {
 			continue
 		}
 		if row[c], err = column.Parse(text); err != nil || quoted != column.quotedInJSON() {
@@ -154,6 +164,13 @@ func cutJSON(b []byte) (text string, quoted bool, rest []byte) {
 		_ = json.Unmarshal(b[:end+1], &text) // the line is valid
 	}
 	return text, true, b[end+2:]
+}
+
+// cutRawJSON is cutJSON for a value that is to stay JSON text.
+func cutRawJSON(b []byte) (text string, quoted bool, rest []byte) {
+	var raw json.RawMessage
+	_ = json.NewDecoder(bytes.NewReader(b)).Decode(&raw) // the line is valid
+	return string(raw), false, b[len(raw)+1:]
 }
 
 // CSV writes a header and rows, with the columns in a random order.

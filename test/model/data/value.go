@@ -25,7 +25,7 @@ type Column struct {
 }
 
 // Value is nil for a null, a bool, a float64, a decimal's unscaled decimal128.Num, a string
-// with the bytes of a string, binary or uuid, or else an int64. Dates are in days since 1970,
+// with the bytes of a string, binary or uuid or with compact JSON, or else an int64. Dates are in days since 1970,
 // and times in microseconds.
 type Value = any
 
@@ -118,7 +118,7 @@ func (c Column) Text(v Value) string {
 // Parse is the inverse of Text, and takes no other spelling, except of a float or double.
 func (c Column) Parse(text string) (v Value, err error) {
 	switch c.Kind() {
-	case "string":
+	case "string", "json":
 		return text, nil
 	case "float", "double":
 		return strconv.ParseFloat(text, c.floatBits())
@@ -156,4 +156,12 @@ func (c Column) show(v Value) string {
 		return "null"
 	}
 	return fmt.Sprintf("%.80q", c.Text(v))
+}
+
+// ForEngines returns c as Iceberg engines see it.
+func (c Column) ForEngines() Column {
+	if c.Type == "json" {
+		c.Type = "string"
+	}
+	return c
 }

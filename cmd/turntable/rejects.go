@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/cli"
+)
+
+func rescueCommand() *cobra.Command {
+	var off bool
+	cmd := &cobra.Command{
+		Use:         "rescue TABLE [COLUMN]",
+		Short:       "Keep the fields that are no column in an optional json column, instead of refusing their rows",
+		Example:     "  turntable add-column scans extra:json\n  turntable rescue scans extra\n  turntable rescue scans --off",
+		Args:        arguments(1, 2),
+		Annotations: namesATable,
+	}
+	cmd.Flags().BoolVar(&off, "off", false, "refuse such rows again")
+	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
+		column := append(args, "")[1]
+		if off != (column == "") {
+			return errors.New("give either a column or --off")
+		}
+		return s.Alter(ctx, args[0], func(t client.Table) (client.Table, error) { return s.Client.SetRescue(ctx, t, column) })
+	})
+}
+
+func rejectsCommand() *cobra.Command {
+	var q client.Query
+	var records bool
+	cmd := &cobra.Command{
+		Use:         "rejects TABLE",
+		Short:       "Show the records that were acknowledged but could not be rows",
+		Example:     "  turntable rejects scans --after 800\n  turntable rejects scans --records > again.ndjson",
+		Args:        arguments(1, 1),
+		Annotations: namesATable,
+	}
+	cmd.Flags().Uint64Var(&q.After, "after", 0, "only those of the versions above this")
+	cmd.Flags().Int64Var(&q.Limit, "limit", 0, "at most so many; 0 for all")
+	cmd.Flags().BoolVar(&records, "records", false, "print only the records as they were sent, each followed by a newline")
+	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
+		return s.Rejects(ctx, args[0], q, records)
+	})
+}
