@@ -111,20 +111,21 @@ func (r *Root) Proto() *pb.Root {
 	return &pb.Root{
 		Name: r.Name, Columns: r.Schema.Proto(), LastField: int32(r.LastField), Manifest: r.Manifest, Through: r.Through,
 		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased,
-		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased), Annotations: r.Annotations.proto(),
+		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased), Intake: r.Intake.proto(), Annotations: r.Annotations.proto(),
 	}
 }
 
 // RootFromProto is the inverse of Root.Proto.
 func RootFromProto(p *pb.Root) (Root, error) {
-	if err := CheckKnown(p, p.GetRetention(), p.GetAnnotations()); err != nil {
+	if err := CheckKnown(p, p.GetRetention(), p.GetIntake(), p.GetAnnotations()); err != nil {
 		return Root{}, err
 	}
 	schema, err := SchemaFromProto(p.GetColumns())
 	return Root{
 		Name: p.GetName(), Schema: schema, LastField: FieldID(p.GetLastField()), Manifest: p.GetManifest(), Through: p.GetThrough(),
 		Generation: p.GetGeneration(), Dropped: Epoch(p.GetDropped()), Erased: p.GetErased(),
-		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()), Annotations: annotationsFromProto(p.GetAnnotations()),
+		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()), Intake: intakeFromProto(p.GetIntake()),
+		Annotations: annotationsFromProto(p.GetAnnotations()),
 	}, err
 }
 
@@ -176,7 +177,7 @@ func (c *Change) kindProto() *pb.Change {
 	switch c.Kind {
 	case AddColumn:
 		return &pb.Change{Kind: &pb.Change_AddColumn{AddColumn: c.Column.proto()}, Generation: c.Generation}
-	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable:
+	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, SetRescue:
 		return c.alterationProto()
 	case EditTable:
 		edit := c.Edit.proto()
@@ -231,6 +232,8 @@ func kindFromProto(p *pb.Change) (Change, error) {
 		return alterationFromProto(UndropTable, p.Generation, kind.UndropTable)
 	case *pb.Change_EraseTable:
 		return alterationFromProto(EraseTable, p.Generation, kind.EraseTable)
+	case *pb.Change_SetRescue:
+		return alterationFromProto(SetRescue, p.Generation, kind.SetRescue)
 	case *pb.Change_EditTable:
 		edit, err := editFromProto(kind.EditTable)
 		return Change{Kind: EditTable, Edit: edit, Generation: p.Generation, Alteration: Alteration{OldName: kind.EditTable.GetTable()}}, err

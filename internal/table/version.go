@@ -70,6 +70,7 @@ const (
 	Delete
 	Expire
 	SetRetention
+	SetRescue // an alteration too
 	// Update removes rows and adds others. It lands only if all that it removes are still there.
 	Update
 	// EditTable is an alteration too: see edit.go.
@@ -92,6 +93,8 @@ func (k Kind) String() string {
 		return "expire"
 	case SetRetention:
 		return "set_retention"
+	case SetRescue:
+		return "set_rescue"
 	case Update:
 		return "update"
 	case EditTable:
@@ -131,7 +134,7 @@ type Change struct {
 
 	// Generation is that of the root which an AddColumn or an alteration was made for.
 	Generation uint64
-	Column     Column // AddColumn, and as RenameColumn or WidenColumn leaves it
+	Column     Column // AddColumn, as RenameColumn or WidenColumn leaves it, and SetRescue unless that turns it off
 	Alteration
 
 	// Checkpoint: Manifest replaces Base, and covers the versions up to Through.
@@ -180,6 +183,7 @@ func (r *Record) Head() Head {
 type Root struct {
 	Name   string // canonical
 	Schema Schema
+	Intake Intake
 	// LastField is the highest field id that the table has ever used.
 	LastField FieldID
 	// Generation counts the table's alterations.
@@ -208,13 +212,24 @@ func NewRoot(name string, columns Schema) Root {
 	return r
 }
 
+// Size is at least how many bytes its columns, their earlier names and its annotations take when it is stored.
+func (r *Root) Size() int {
+	const bytesPerColumn = 80 // besides its name
+	n := r.Intake.renamedBytes() + r.Intake.droppedBytes() + r.Annotations.Size()
+	for i := range r.Schema {
+		n += bytesPerColumn + len(r.Schema[i].Name)
+	}
+	return n
+}
+
 // Apply returns the root after c, or the reason why c cannot follow r.
 func (r Root) Apply(c Change) (Root, error) {
 	if r.Erased || c.Kind != Append && c.Kind != Checkpoint && c.Generation != r.Generation {
 		return r, ErrStale
 	}
+	r.Intake = r.Intake.After(&c)
 	switch c.Kind {
-	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, EditTable:
+	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, SetRescue, EditTable:
 		return r.alter(c)
 	case AddColumn:
 		if c.Column.ID != 0 && c.Column.ID != r.LastField+1 {

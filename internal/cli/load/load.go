@@ -2,7 +2,7 @@
 // once however often the loading is killed and started again.
 //
 // It keeps no state. An input is cut into batches at places that depend only on its
-// contents, and batch N goes out as sequence N of a producer named after the input. A second
+// contents, and batch N goes out as sequence N of a series named after the input. A second
 // run sends the same writes under the same names, and the cluster knows which it has.
 package load
 
@@ -31,6 +31,8 @@ type Loader struct {
 	// PartitionColumns turns directories named COLUMN=VALUE into columns of the files below them.
 	PartitionColumns bool
 	Dialect          Dialect
+	// Divert keeps the bad rows of CSV and NDJSON as rejects, and goes on.
+	Divert bool
 
 	Inferring func(file string)  // called before an input is read for a new table's columns
 	Created   func(client.Table) // called if the table had to be created
@@ -40,12 +42,13 @@ type Loader struct {
 // Progress is how far one input has got.
 type Progress struct {
 	File     string  `json:"file"`
-	Rows     int64   `json:"rows"`           // that this run added
-	Repeated int64   `json:"repeated"`       // that an earlier run had added, and may have been deleted since
-	Resent   bool    `json:"-"`              // part of it had landed before, even if its version has expired and so counts no rows
-	Version  uint64  `json:"version"`        // in which the last of them landed
-	NaNs     int64   `json:"nans,omitempty"` // among the values that this run added, which became nulls
-	Fraction float64 `json:"-"`              // of the input; negative if its size is unknown
+	Rows     int64   `json:"rows"`               // that this run added
+	Repeated int64   `json:"repeated"`           // that an earlier run had added, and may have been deleted since
+	Rejected int64   `json:"rejected,omitempty"` // bad rows that this run or an earlier one has diverted
+	Resent   bool    `json:"-"`                  // part of it had landed before, even if its version has expired and so counts no rows
+	Version  uint64  `json:"version"`            // in which the last of them landed
+	NaNs     int64   `json:"nans,omitempty"`     // among the values that this run added, which became nulls
+	Fraction float64 `json:"-"`                  // of the input; negative if its size is unknown
 	Done     bool    `json:"-"`
 }
 
@@ -53,7 +56,7 @@ type Progress struct {
 // the columns that they suggest.
 func (l *Loader) Load(ctx context.Context, paths []string) error {
 	open := l.opener()
-	t, err := l.Client.Table(ctx, l.Table)
+	t, err := l.Client.Columns(ctx, l.Table)
 	if client.Code(err) == "table_not_found" {
 		t, err = l.create(ctx, paths, open)
 	}
@@ -102,7 +105,7 @@ func (l *Loader) Infer(ctx context.Context, paths []string) ([]client.Column, er
 // infer reads the whole of each file, since a wrong type is hard to change later, and the
 // first batch of standard input.
 func (l *Loader) infer(ctx context.Context, paths []string, open func(string) (*input, error)) ([]client.Column, error) {
-	var guess inference
+	guess := inference{diverts: l.Divert}
 	for _, path := range paths {
 		in, err := open(path)
 		if err != nil {
@@ -132,6 +135,8 @@ func (l *Loader) create(ctx context.Context, paths []string, open func(string) (
 	created, err := l.Client.CreateTable(ctx, l.Table, columns)
 	if err == nil {
 		l.Created(created)
+	} else if client.Code(err) == "forbidden" {
+		err = fmt.Errorf("there is no table %s, and this token cannot create it: %w", l.Table, err)
 	}
 	return created, err
 }
@@ -140,6 +145,9 @@ func (l *Loader) create(ctx context.Context, paths []string, open func(string) (
 // follows a bad row is unsent when the row is corrected.
 func (l *Loader) send(ctx context.Context, in *input, t client.Table, names producers) error {
 	if in.parquet != nil {
+		if l.Divert {
+			return errors.New("--bad-rows divert is for CSV and NDJSON: a row of Parquet has no bytes of its own to keep")
+		}
 		in.parquet.start(t, in.partitions)
 		defer in.parquet.stop()
 	}
@@ -163,7 +171,7 @@ func (l *Loader) send(ctx context.Context, in *input, t client.Table, names prod
 			return err
 		}
 		receipt, err := l.Client.Write(ctx, l.Table, client.Write{
-			Body: b.body, Format: in.format, Producer: producer, Sequence: sequence,
+			Body: b.body, Format: in.format, Series: producer, Sequence: sequence, Divert: l.Divert,
 		})
 		if err != nil {
 			return explain(err, in, b)
@@ -175,6 +183,7 @@ func (l *Loader) send(ctx context.Context, in *input, t client.Table, names prod
 			progress.Rows += receipt.Rows
 			progress.NaNs += b.nans
 		}
+		progress.Rejected += receipt.Rejected
 		progress.Version, progress.Fraction = receipt.Version, in.fraction()
 		l.Progress(progress)
 	}

@@ -69,7 +69,7 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 			return nil, err
 		}
 	}
-	m.Generation, m.Dropped, m.Annotations = root.Generation, root.Dropped, root.Annotations
+	m.Generation, m.Dropped, m.Intake, m.Annotations = root.Generation, root.Dropped, root.Intake, root.Annotations
 	for _, f := range p.Former {
 		column, err := table.SchemaFromProto([]*pb.Column{f.GetColumn()})
 		if err = cmp.Or(err, table.CheckKnown(f)); err != nil {

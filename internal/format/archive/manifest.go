@@ -28,10 +28,11 @@ type Manifest struct {
 	Generation uint64
 	Dropped    table.Epoch
 	Former     []FormerColumn
+	// Intake and Annotations are as of Through as well.
+	Intake      table.Intake
+	Annotations table.Annotations
 	// Retention is the table's rule when the manifest was made.
 	Retention table.Retention
-	// Annotations are as of Through.
-	Annotations table.Annotations
 
 	Removed Removed
 	// Trimmed is the last version that retention has dropped from the history, or 0.
@@ -93,7 +94,7 @@ func (m *Manifest) Unerased() table.Epoch {
 func (m *Manifest) Root(key string) table.Root {
 	return table.Root{
 		Name: m.Name, Schema: m.Schema, LastField: m.LastField, Manifest: key, Through: m.Through,
-		Generation: m.Generation, Dropped: m.Dropped, Annotations: m.Annotations,
+		Generation: m.Generation, Dropped: m.Dropped, Intake: m.Intake, Annotations: m.Annotations,
 		Retention: m.Retention, Unerased: m.Unerased(),
 	}
 }
@@ -123,6 +124,7 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	for i := range snap.Tail[:taken] {
 		r := &snap.Tail[i]
 		for _, c := range r.Change.Steps() {
+			m.Intake = m.Intake.After(&c)
 			switch c.Kind {
 			case table.AddColumn:
 				m.Added = append(m.Added, r.Version)

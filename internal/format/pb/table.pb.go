@@ -207,6 +207,7 @@ type Root struct {
 	Erased        bool                   `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
 	Retention     *Retention             `protobuf:"bytes,12,opt,name=retention,proto3" json:"retention,omitempty"`
 	Unerased      uint64                 `protobuf:"varint,13,opt,name=unerased,proto3" json:"unerased,omitempty"`
+	Intake        *Intake                `protobuf:"bytes,40,opt,name=intake,proto3" json:"intake,omitempty"`
 	Annotations   *Annotations           `protobuf:"bytes,75,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -312,9 +313,76 @@ func (x *Root) GetUnerased() uint64 {
 	return 0
 }
 
+func (x *Root) GetIntake() *Intake {
+	if x != nil {
+		return x.Intake
+	}
+	return nil
+}
+
 func (x *Root) GetAnnotations() *Annotations {
 	if x != nil {
 		return x.Annotations
+	}
+	return nil
+}
+
+type Intake struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rescue        int32                  `protobuf:"varint,1,opt,name=rescue,proto3" json:"rescue,omitempty"`
+	Renamed       []*Column              `protobuf:"bytes,2,rep,name=renamed,proto3" json:"renamed,omitempty"` // with only an id and a name
+	Dropped       []string               `protobuf:"bytes,3,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Intake) Reset() {
+	*x = Intake{}
+	mi := &file_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intake) ProtoMessage() {}
+
+func (x *Intake) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intake.ProtoReflect.Descriptor instead.
+func (*Intake) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Intake) GetRescue() int32 {
+	if x != nil {
+		return x.Rescue
+	}
+	return 0
+}
+
+func (x *Intake) GetRenamed() []*Column {
+	if x != nil {
+		return x.Renamed
+	}
+	return nil
+}
+
+func (x *Intake) GetDropped() []string {
+	if x != nil {
+		return x.Dropped
 	}
 	return nil
 }
@@ -329,7 +397,7 @@ type Annotations struct {
 
 func (x *Annotations) Reset() {
 	*x = Annotations{}
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +409,7 @@ func (x *Annotations) String() string {
 func (*Annotations) ProtoMessage() {}
 
 func (x *Annotations) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +422,7 @@ func (x *Annotations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Annotations.ProtoReflect.Descriptor instead.
 func (*Annotations) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{4}
+	return file_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Annotations) GetProperties() map[string]string {
@@ -381,7 +449,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +461,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +474,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{5}
+	return file_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Retention) GetField() int32 {
@@ -442,7 +510,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +522,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +535,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{6}
+	return file_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Removal) GetRows() []byte {
@@ -564,7 +632,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +644,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +657,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7}
+	return file_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -701,6 +769,7 @@ type Change struct {
 	//	*Change_DropTable
 	//	*Change_UndropTable
 	//	*Change_EraseTable
+	//	*Change_SetRescue
 	//	*Change_EditTable
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -711,7 +780,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +792,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +805,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8}
+	return file_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -863,6 +932,15 @@ func (x *Change) GetEraseTable() *Change_Alteration {
 	return nil
 }
 
+func (x *Change) GetSetRescue() *Change_Alteration {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_SetRescue); ok {
+			return x.SetRescue
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetEditTable() *Change_Edit {
 	if x != nil {
 		if x, ok := x.Kind.(*Change_EditTable); ok {
@@ -942,6 +1020,10 @@ type Change_EraseTable struct {
 	EraseTable *Change_Alteration `protobuf:"bytes,9,opt,name=erase_table,json=eraseTable,proto3,oneof"`
 }
 
+type Change_SetRescue struct {
+	SetRescue *Change_Alteration `protobuf:"bytes,40,opt,name=set_rescue,json=setRescue,proto3,oneof"`
+}
+
 type Change_EditTable struct {
 	EditTable *Change_Edit `protobuf:"bytes,75,opt,name=edit_table,json=editTable,proto3,oneof"`
 }
@@ -972,6 +1054,8 @@ func (*Change_UndropTable) isChange_Kind() {}
 
 func (*Change_EraseTable) isChange_Kind() {}
 
+func (*Change_SetRescue) isChange_Kind() {}
+
 func (*Change_EditTable) isChange_Kind() {}
 
 type Record struct {
@@ -994,7 +1078,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1090,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1103,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9}
+	return file_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1120,7 +1204,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1216,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1229,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8, 0}
+	return file_table_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -1202,7 +1286,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1298,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1311,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8, 1}
+	return file_table_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *Change_Edit) GetSteps() []*Change {
@@ -1270,7 +1354,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1366,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1379,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8, 2}
+	return file_table_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -1341,7 +1425,7 @@ const file_table_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x1a\n" +
-	"\brequired\x18\x04 \x01(\bR\brequired\"\xf8\x02\n" +
+	"\brequired\x18\x04 \x01(\bR\brequired\"\xa3\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -1355,8 +1439,13 @@ const file_table_proto_rawDesc = "" +
 	"\adropped\x18\a \x01(\x04R\adropped\x12\x16\n" +
 	"\x06erased\x18\b \x01(\bR\x06erased\x122\n" +
 	"\tretention\x18\f \x01(\v2\x14.turntable.RetentionR\tretention\x12\x1a\n" +
-	"\bunerased\x18\r \x01(\x04R\bunerased\x128\n" +
-	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\"\x93\x02\n" +
+	"\bunerased\x18\r \x01(\x04R\bunerased\x12)\n" +
+	"\x06intake\x18( \x01(\v2\x11.turntable.IntakeR\x06intake\x128\n" +
+	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\"g\n" +
+	"\x06Intake\x12\x16\n" +
+	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
+	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
+	"\adropped\x18\x03 \x03(\tR\adropped\"\x93\x02\n" +
 	"\vAnnotations\x12F\n" +
 	"\n" +
 	"properties\x18\x01 \x03(\v2&.turntable.Annotations.PropertiesEntryR\n" +
@@ -1397,8 +1486,7 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xe6\n" +
-	"\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xa5\v\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1418,7 +1506,9 @@ const file_table_proto_rawDesc = "" +
 	"drop_table\x18\a \x01(\v2\x1c.turntable.Change.AlterationH\x00R\tdropTable\x12A\n" +
 	"\fundrop_table\x18\b \x01(\v2\x1c.turntable.Change.AlterationH\x00R\vundropTable\x12?\n" +
 	"\verase_table\x18\t \x01(\v2\x1c.turntable.Change.AlterationH\x00R\n" +
-	"eraseTable\x127\n" +
+	"eraseTable\x12=\n" +
+	"\n" +
+	"set_rescue\x18( \x01(\v2\x1c.turntable.Change.AlterationH\x00R\tsetRescue\x127\n" +
 	"\n" +
 	"edit_table\x18K \x01(\v2\x16.turntable.Change.EditH\x00R\teditTable\x12\x1e\n" +
 	"\n" +
@@ -1474,59 +1564,63 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
 	(*Column)(nil),            // 2: turntable.Column
 	(*Root)(nil),              // 3: turntable.Root
-	(*Annotations)(nil),       // 4: turntable.Annotations
-	(*Retention)(nil),         // 5: turntable.Retention
-	(*Removal)(nil),           // 6: turntable.Removal
-	(*Write)(nil),             // 7: turntable.Write
-	(*Change)(nil),            // 8: turntable.Change
-	(*Record)(nil),            // 9: turntable.Record
-	nil,                       // 10: turntable.Annotations.PropertiesEntry
-	nil,                       // 11: turntable.Annotations.CommentsEntry
-	(*Change_Alteration)(nil), // 12: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 13: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 14: turntable.Change.Checkpoint
+	(*Intake)(nil),            // 4: turntable.Intake
+	(*Annotations)(nil),       // 5: turntable.Annotations
+	(*Retention)(nil),         // 6: turntable.Retention
+	(*Removal)(nil),           // 7: turntable.Removal
+	(*Write)(nil),             // 8: turntable.Write
+	(*Change)(nil),            // 9: turntable.Change
+	(*Record)(nil),            // 10: turntable.Record
+	nil,                       // 11: turntable.Annotations.PropertiesEntry
+	nil,                       // 12: turntable.Annotations.CommentsEntry
+	(*Change_Alteration)(nil), // 13: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 14: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 15: turntable.Change.Checkpoint
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
 	2,  // 1: turntable.Root.columns:type_name -> turntable.Column
-	5,  // 2: turntable.Root.retention:type_name -> turntable.Retention
-	4,  // 3: turntable.Root.annotations:type_name -> turntable.Annotations
-	10, // 4: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	11, // 5: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
-	5,  // 6: turntable.Removal.rule:type_name -> turntable.Retention
-	2,  // 7: turntable.Change.add_column:type_name -> turntable.Column
-	14, // 8: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	6,  // 9: turntable.Change.delete:type_name -> turntable.Removal
-	6,  // 10: turntable.Change.expire:type_name -> turntable.Removal
-	5,  // 11: turntable.Change.set_retention:type_name -> turntable.Retention
-	6,  // 12: turntable.Change.update:type_name -> turntable.Removal
-	12, // 13: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	12, // 14: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	12, // 15: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	12, // 16: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	12, // 17: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	12, // 18: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	12, // 19: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	13, // 20: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	0,  // 21: turntable.Record.ticket:type_name -> turntable.Ticket
-	7,  // 22: turntable.Record.writes:type_name -> turntable.Write
-	8,  // 23: turntable.Record.change:type_name -> turntable.Change
-	2,  // 24: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 25: turntable.Change.Alteration.was:type_name -> turntable.Column
-	8,  // 26: turntable.Change.Edit.steps:type_name -> turntable.Change
-	4,  // 27: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	4,  // 28: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 2: turntable.Root.retention:type_name -> turntable.Retention
+	4,  // 3: turntable.Root.intake:type_name -> turntable.Intake
+	5,  // 4: turntable.Root.annotations:type_name -> turntable.Annotations
+	2,  // 5: turntable.Intake.renamed:type_name -> turntable.Column
+	11, // 6: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	12, // 7: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	6,  // 8: turntable.Removal.rule:type_name -> turntable.Retention
+	2,  // 9: turntable.Change.add_column:type_name -> turntable.Column
+	15, // 10: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	7,  // 11: turntable.Change.delete:type_name -> turntable.Removal
+	7,  // 12: turntable.Change.expire:type_name -> turntable.Removal
+	6,  // 13: turntable.Change.set_retention:type_name -> turntable.Retention
+	7,  // 14: turntable.Change.update:type_name -> turntable.Removal
+	13, // 15: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	13, // 16: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	13, // 17: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	13, // 18: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	13, // 19: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	13, // 20: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	13, // 21: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	13, // 22: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	14, // 23: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	0,  // 24: turntable.Record.ticket:type_name -> turntable.Ticket
+	8,  // 25: turntable.Record.writes:type_name -> turntable.Write
+	9,  // 26: turntable.Record.change:type_name -> turntable.Change
+	2,  // 27: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 28: turntable.Change.Alteration.was:type_name -> turntable.Column
+	9,  // 29: turntable.Change.Edit.steps:type_name -> turntable.Change
+	5,  // 30: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	5,  // 31: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -1534,7 +1628,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[8].OneofWrappers = []any{
+	file_table_proto_msgTypes[9].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -1548,6 +1642,7 @@ func file_table_proto_init() {
 		(*Change_DropTable)(nil),
 		(*Change_UndropTable)(nil),
 		(*Change_EraseTable)(nil),
+		(*Change_SetRescue)(nil),
 		(*Change_EditTable)(nil),
 	}
 	type x struct{}
@@ -1556,7 +1651,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
@@ -85,23 +86,50 @@ func (h *handler) name(r *http.Request, name string) alter.Plan {
 
 // patchTable takes one change at a time, so that a request lands whole or not at all.
 func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
-	const example = `{"name": "other"} or ` + retentionExample
+	const example = `{"name": "other"}, {"rescue": "extra"} or ` + retentionExample
 	var request struct {
 		Name      *string         `json:"name"`
 		Retention json.RawMessage `json:"retention"`
+		Rescue    json.RawMessage `json:"rescue"`
 	}
 	if err := h.receiveJSON(w, r, &request, example); err != nil {
 		return err
 	}
 	return h.alterAndDescribe(w, r, h.byName, func(s *table.Snapshot) (table.Change, error) {
 		switch {
-		case (request.Name == nil) == (request.Retention == nil):
+		case howMany(request.Name != nil, request.Retention != nil, request.Rescue != nil) != 1:
 			return table.Change{}, table.Invalidf("the body must be JSON such as %s", example)
 		case request.Retention != nil:
 			return planRetention(request.Retention, &s.Root)
+		case request.Rescue != nil:
+			return planRescue(request.Rescue, &s.Root)
 		}
 		return h.name(r, *request.Name)(s)
 	})
+}
+
+func howMany(given ...bool) int {
+	return len(slices.DeleteFunc(given, func(b bool) bool { return !b }))
+}
+
+// planRescue takes a column's name, or null for none. It returns the zero Change if the table has that already.
+func planRescue(text json.RawMessage, root *table.Root) (table.Change, error) {
+	change := table.Change{Kind: table.SetRescue}
+	var name *string
+	if json.Unmarshal(text, &name) != nil {
+		return change, table.Invalidf("rescue must be a column's name, or null")
+	}
+	if name != nil {
+		i := root.Schema.Index(*name)
+		if i < 0 {
+			return change, fmt.Errorf("%w: add it first, with the type json", rows.UnknownColumn(*name))
+		}
+		change.Column = root.Schema[i]
+	}
+	if change.Column.ID == root.Intake.Rescue {
+		return table.Change{}, nil
+	}
+	return change, nil
 }
 
 func (h *handler) dropTable(w http.ResponseWriter, r *http.Request) error {

@@ -88,7 +88,7 @@ func lineOf(record table.Record) versionLine {
 		line.Writes = writeEntries(record.Writes)
 	case table.Update:
 		line.Writes, line.Removed = writeEntries(record.Writes), new(record.Removed())
-	case table.AddColumn, table.RenameColumn, table.WidenColumn, table.DropColumn:
+	case table.AddColumn, table.RenameColumn, table.WidenColumn, table.DropColumn, table.SetRescue:
 		line.columnLine = columnLineOf(&record.Change)
 	case table.EditTable:
 		for _, step := range record.Change.Steps() {

@@ -69,9 +69,9 @@ paths:
         "503": *later
     patch:
       operationId: alterTable
-      summary: Rename a table, or set its retention rule (admin)
+      summary: Rename a table, or set its retention rule or its rescue column (admin)
       description: >-
-        Give one of the two. A retention of null turns it off. On a rename its rows, history and dedup index go with it. The right is needed on both names. 409 means that the name is taken.
+        Give one of the three. A retention or a rescue of null turns it off. On a rename its rows, history and dedup index go with it. The right is needed on both names. 409 means that the name is taken.
       parameters: &sameGeneration [{$ref: "#/components/parameters/Generation"}]
       requestBody:
         required: true
@@ -83,6 +83,7 @@ paths:
               properties:
                 name: {type: string}
                 retention: {$ref: "#/components/schemas/Retention"}
+                rescue: {type: string, nullable: true, description: "An optional json column, which takes each row's fields that are no column."}
       responses:
         "200": *described
         "400": *refused
@@ -232,6 +233,10 @@ paths:
           in: header
           description: With Turntable-Sequence, remembered for ever.
           schema: *name
+        - name: Turntable-Series
+          in: header
+          description: In place of Turntable-Producer. A token that is bound to a producer may name any series, which is then that producer's own.
+          schema: *name
         - name: Turntable-Sequence
           in: header
           description: Counts from 1 for each producer and table. Sequences may arrive in any order.
@@ -274,6 +279,24 @@ paths:
         "429": *later
         "503": *later
         "504": *unknown
+    options:
+      operationId: describeWrites
+      summary: The columns that a row may have (append)
+      responses:
+        "200":
+          description: The table's name and columns.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, columns]
+                properties: {name: {type: string}, columns: {type: array, items: {$ref: "#/components/schemas/Column"}}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "429": *later
+        "503": *later
     delete:
       operationId: deleteRows
       summary: Delete the rows that match, in one version (admin)
@@ -445,6 +468,24 @@ paths:
         "404": *refused
         "409": *refused
         "410": *refused
+        "429": *later
+        "503": *later
+
+  /v1/tables/{table}/producers/{producer}:
+    parameters: [{$ref: "#/components/parameters/Table"}, {name: producer, in: path, required: true, schema: *name}]
+    get:
+      operationId: lastSequence
+      summary: A producer's highest sequence number (read, or a token that is bound to that producer)
+      responses:
+        "200":
+          description: The highest that has landed, or 0. Lower ones may be missing.
+          content:
+            application/json:
+              schema: {type: object, required: [last_sequence], properties: {last_sequence: {type: integer, format: int64, minimum: 0}}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
         "429": *later
         "503": *later
 
@@ -631,6 +672,8 @@ components:
         version: *count
         rows: *count
         generation: {type: string, description: Only of a dropped table.}
+        rescue: {type: string, description: The column that takes the fields that are no column.}
+        earlier_names: {type: object, additionalProperties: {type: string}, description: "From each name that writes may still use, to the column's present one."}
         retention: {$ref: "#/components/schemas/Retention"}
     Retention:
       type: object
@@ -667,7 +710,7 @@ components:
         version: *count
         parent: *count
         kind: {type: string, enum: [append, add_column, checkpoint,
-          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, edit_table]}
+          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, set_rescue, edit_table]}
         time: {type: string, format: date-time}
         ticket: {type: string, pattern: '^\d+\.\d+$', description: COUNTER.INCARNATION of the turn that made the version.}
         node: {type: string, description: The node that held that turn.}
@@ -726,6 +769,7 @@ components:
           type: string
           pattern: "^[ -~]{1,128}$"
           description: The only producer under which the token may number its writes. Its idempotency keys are that producer's own.
+        expires_at: {type: string, format: date-time, description: From then on the token is as if revoked. Left out for never.}
         created: {type: string, format: date-time, readOnly: true}
         token: {type: string, readOnly: true, description: What a client sends as its bearer token.}
     Problem:

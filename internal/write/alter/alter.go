@@ -67,7 +67,9 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 			return snap, err
 		}
 		change.By, change.Generation = by, snap.Root.Generation
-		if change.Kind.Alters() {
+		// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
+		// producer the error for a batch in which an added column's values had been rescued.
+		if change.Kind.Alters() || change.Kind == table.AddColumn && !snap.Root.Intake.IsZero() {
 			change.OldName = snap.Root.Name
 		}
 		root, err := a.try(ctx, &snap.Root, change)
