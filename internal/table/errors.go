@@ -19,6 +19,8 @@ var (
 	// ErrSuperseded: another checkpoint landed first, so plan again from the new root; or a later
 	// generation of a stream did.
 	ErrSuperseded = errors.New("another checkpoint, or a later generation of the stream, landed first")
+	// ErrConflict: a row that an update replaces has been changed or deleted; run the statement again.
+	ErrConflict = errors.New("a row that this commit updates has been changed or deleted since it was read")
 	// ErrExpired: retention has trimmed that version from the history; ask for a later one.
 	ErrExpired = errors.New("the version has expired")
 	// ErrNoRoom: the catalog takes no more tables, columns or tokens; an operator must make room.
@@ -34,6 +36,17 @@ var (
 // ErrStale means that a write or a change was made for a table that has been altered since.
 // It will never land, but the same request may succeed if it is sent again.
 var ErrStale = fmt.Errorf("%w for this request: the table was dropped, renamed or altered meanwhile", ErrUnavailable)
+
+// AfterSubmitting sorts an error from a call that may have started a swap: one that does
+// not promise "this attempt will never land" leaves the outcome unknown.
+func AfterSubmitting(err error) error {
+	for _, sorted := range []error{ErrOutcomeUnknown, ErrInvalid, ErrNotFound, ErrExists, ErrNameReused, ErrConflict, ErrExpired, ErrNoRoom, ErrBusy, ErrUnavailable} {
+		if errors.Is(err, sorted) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+}
 
 type invalidError string
 

@@ -34,7 +34,7 @@ func FuzzAgainstArrowsReader(f *testing.F) {
 			first, m := len(o.rows), rows.NewCompactor(o.schema, &out, groupBytes, 0)
 			for range o.r.UpTo(4) {
 				file := o.write()
-				o.must(m.AddFile(o.version, file))
+				o.must(m.AddFile(at(o.version), file))
 			}
 			parts = append(parts, o.closeAndCheck(m, &out, o.rows[first:]))
 		}
@@ -127,6 +127,9 @@ func (o *oddTable) closeAndCheck(m *rows.Compactor, out *bytes.Buffer, want []da
 	o.checkRead(f, columns, nil, want)
 	for range 8 {
 		c, op := o.r.IntN(len(columns)), data.Pick(o.r, data.Operators...)
+		if columns[c].Type == "json" {
+			continue // It cannot be compared.
+		}
 		constant := data.Pick(o.r, want...)[c]
 		if constant == nil || o.r.OneIn(3) {
 			constant = o.r.Value(columns[c])

@@ -51,7 +51,7 @@ func (r *roller) restore(ctx context.Context, id table.ID, saved *table.Snapshot
 		return result, err
 	}
 	result.LostIndexes, _ = missing(manifest, objects)
-	result.Retention = r.settleRetention(t, lost)
+	result.Retention, result.Rescue = r.settleRetention(t, lost), t.Root.RescueColumn()
 	result.table, result.Table, result.Version, result.Rows = t, t.Root.Name, t.Head.Version, t.Head.Rows
 	result.Dropped = t.Root.Dropped != 0
 	if !result.Dropped && r.drops.newest[id] > reached {
@@ -77,7 +77,9 @@ func (r *roller) settleRetention(t *table.Snapshot, lost []table.Change) *Rule {
 		return nil
 	}
 	on := r.keepRetention && !slices.ContainsFunc(lost, func(c table.Change) bool {
-		return c.Kind == table.SetRetention || c.Kind == table.DropColumn && c.Was.ID == rule.Field
+		return slices.ContainsFunc(c.Steps(), func(c table.Change) bool {
+			return c.Kind == table.SetRetention || c.Kind == table.DropColumn && c.Was.ID == rule.Field
+		})
 	})
 	if !on {
 		t.Root.Retention = table.Retention{}

@@ -12,28 +12,62 @@ import (
 
 // versionLine is one line of a history.
 type versionLine struct {
-	Version uint64        `json:"version"`
-	Parent  uint64        `json:"parent"`
-	Kind    string        `json:"kind"`
-	Time    string        `json:"time"`
-	Ticket  string        `json:"ticket"`
-	Node    string        `json:"node"`
-	By      string        `json:"by,omitempty"`
-	Writes  []writeEntry  `json:"writes"`
-	Column  *table.Column `json:"column,omitempty"`
-	Was     *table.Column `json:"was,omitempty"`
-	Name    string        `json:"name,omitempty"`
-	OldName string        `json:"old_name,omitempty"`
-	Removed *int64        `json:"removed,omitempty"` // by a delete or an expiry
-	Key     string        `json:"key,omitempty"`     // of a delete
+	Version uint64       `json:"version"`
+	Parent  uint64       `json:"parent"`
+	Kind    string       `json:"kind"`
+	Time    string       `json:"time"`
+	Ticket  string       `json:"ticket"`
+	Node    string       `json:"node"`
+	By      string       `json:"by,omitempty"`
+	Writes  []writeEntry `json:"writes"`
+	columnLine
+	Steps   []stepLine `json:"steps,omitempty"` // of an edit
+	Name    string     `json:"name,omitempty"`
+	OldName string     `json:"old_name,omitempty"`
+	Removed *int64     `json:"removed,omitempty"` // by a delete, an expiry or an update
+	Key     string     `json:"key,omitempty"`     // of a delete
 
 	RemovedRejects int64 `json:"removed_rejects,omitempty"`
+}
+
+// columnLine is what a version did to one column.
+type columnLine struct {
+	Column *table.Column `json:"column,omitempty"`
+	Was    *table.Column `json:"was,omitempty"`
+}
+
+type stepLine struct {
+	Kind string `json:"kind"`
+	columnLine
+}
+
+func columnLineOf(c *table.Change) (line columnLine) {
+	if c.Column.Name != "" {
+		line.Column = &c.Column
+	}
+	if c.Was.Name != "" {
+		line.Was = &c.Was
+	}
+	return line
 }
 
 type writeEntry struct {
 	Key      string `json:"key"`
 	Rows     int64  `json:"rows"`
 	Rejected int64  `json:"rejected,omitempty"`
+}
+
+// writeEntries shows a write that came in parts as the one write that it was.
+func writeEntries(writes []table.Write) []writeEntry {
+	entries := make([]writeEntry, 0, len(writes))
+	for _, write := range writes {
+		if write.Name.Kind != table.ByPart || len(entries) == 0 {
+			entries = append(entries, writeEntry{Key: write.Name.String()})
+		}
+		last := &entries[len(entries)-1]
+		last.Rows, last.Rejected = last.Rows+write.Rows, last.Rejected+write.Rejects
+	}
+	return entries
 }
 
 func lineOf(record table.Record) versionLine {
@@ -51,19 +85,19 @@ func lineOf(record table.Record) versionLine {
 	}
 	switch record.Kind {
 	case table.Append:
-		for _, write := range record.Writes {
-			line.Writes = append(line.Writes, writeEntry{Key: write.Name.String(), Rows: write.Rows, Rejected: write.Rejects})
+		line.Writes = writeEntries(record.Writes)
+	case table.Update:
+		line.Writes, line.Removed = writeEntries(record.Writes), new(record.Removed())
+	case table.AddColumn, table.RenameColumn, table.WidenColumn, table.DropColumn, table.SetRescue:
+		line.columnLine = columnLineOf(&record.Change)
+	case table.EditTable:
+		for _, step := range record.Change.Steps() {
+			line.Steps = append(line.Steps, stepLine{step.Kind.String(), columnLineOf(&step)})
 		}
-	case table.AddColumn:
-		line.Column = &record.Change.Column
 	case table.Delete:
 		line.Removed, line.Key = new(record.Removed()), record.Writes[0].Name.String()
 	case table.Expire:
 		line.Removed = new(record.Removed())
-	case table.RenameColumn, table.WidenColumn:
-		line.Column, line.Was = &record.Change.Column, &record.Change.Was
-	case table.DropColumn:
-		line.Was = &record.Change.Was
 	case table.RenameTable, table.UndropTable:
 		line.Name, line.OldName = record.Change.Name, record.Change.OldName
 	case table.Checkpoint, table.DropTable, table.EraseTable, table.SetRetention:

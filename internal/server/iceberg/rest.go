@@ -53,6 +53,12 @@ func (s *Server) endpoints(base string) []endpoint {
 		return reads
 	}
 	return append(reads, []endpoint{
+		{http.MethodPost, "/namespaces", s.createNamespace},
+		{http.MethodDelete, namespacePath, s.dropNamespace},
+		{http.MethodPost, namespacePath + "/properties", s.updateNamespace},
+		{http.MethodPost, namespacePath + "/tables", s.createTable},
+		{http.MethodPost, "/tables/rename", s.renameTable},
+		{http.MethodDelete, TablePath, s.dropTable},
 		{http.MethodPost, TablePath, s.commitTable},
 		{http.MethodPost, "/transactions/commit", s.commitTransaction},
 	}...)
@@ -159,7 +165,7 @@ func (s *Server) tableExists(r *http.Request) (any, error) {
 }
 
 type loadResult struct {
-	Location string            `json:"metadata-location"`
+	Location string            `json:"metadata-location,omitempty"` // which a staged table lacks
 	Metadata tableMetadata     `json:"metadata"`
 	Config   map[string]string `json:"config"`
 	credentials
@@ -171,16 +177,24 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 		return nil, err
 	}
 	asked := time.Now()
-	p, err := s.load(r.Context(), name)
+	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {
 		return nil, err
 	}
-	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p), Config: map[string]string{}}
-	if err := s.vend(r, p.Table, name, &result); err != nil {
-		return nil, err
-	}
-	if fromDuckDB(r) {
+	result, err := s.describe(r, t, name)
+	if err == nil && fromDuckDB(r) {
 		err = result.Metadata.backdate(asked, time.Now())
 	}
+	return result, err
+}
+
+// describe shows at least the version t of the table that the caller knows by a canonical name.
+func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadResult, error) {
+	p, err := s.load(r.Context(), t)
+	if err != nil {
+		return loadResult{}, err
+	}
+	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p), Config: map[string]string{}}
+	err = s.vend(r, p.Table, name, &result)
 	return result, err
 }

@@ -125,14 +125,16 @@ func (Answer) effect()    {}
 
 // Entry is one thing to commit: a write, or a change with a write that has no rows.
 type Entry struct {
-	Table  table.ID
-	Write  table.Write
+	Table table.ID
+	Write table.Write
+	// Parts follow Write in its version (see table.Name.Part). They are durable, and the first has the oldest epoch.
+	Parts  []table.Write
 	Change table.Change // Kind is Append for a write
 	Epoch  table.Epoch  // the oldest of the objects that it brings in
 	// Generation is that of the root under which a write was parsed.
 	Generation uint64
-	// LastField, unless it is 0, is that root's too. The write has dropped fields that were no
-	// columns, so it is stale once a column is added. Like the generation, it only rises.
+	// LastField, unless it is 0, is that root's too. The write had fields without a column's
+	// name, so it is stale once a column is added. Like the generation, it only rises.
 	LastField table.FieldID
 	// Inquiry marks a write that never lands, and only asks whether its name has.
 	Inquiry bool
