@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A fault answers a request in place of the store, which is next.
@@ -197,5 +199,38 @@ func TestURLs(t *testing.T) {
 		if got != want {
 			t.Errorf("%s: got %q, want %q", given, got, want)
 		}
+	}
+}
+
+func TestAKeyThatXMLCannotCarryIsListedAndDeleted(t *testing.T) {
+	s, keys := objectstest.Client(t, objectstest.Start(t), objectstest.Keys), []string{"plain", "\uffff"}
+	for _, key := range keys {
+		put(t, s, key, nil)
+	}
+	listed := list(t, s, "", "")
+	if err := s.Delete(t.Context(), listed); err != nil || !slices.Equal(listed, keys) || len(list(t, s, "", "")) > 0 {
+		t.Errorf("listed %q, and after deleting those (%v) %q", listed, err, list(t, s, "", ""))
+	}
+}
+
+func TestAnObjectsAgeIsByTheStoresClock(t *testing.T) {
+	s, _ := behind(t, objectstest.Start(t), 1, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		w.Header().Set("Date", "Sat, 01 Jan 2000 01:00:00 GMT")
+		io.WriteString(w, "<ListBucketResult><Contents><Key>k</Key><LastModified>2000-01-01T00:00:00.000Z</LastModified></Contents></ListBucketResult>")
+	})
+	var age time.Duration
+	for o := range s.List(t.Context(), "", "") {
+		age = o.Age
+	}
+	if age != time.Hour {
+		t.Errorf("its age is %v", age)
+	}
+}
+
+func TestTheDocumentedPolicyForEnginesIsTheBundledStores(t *testing.T) {
+	page, err := os.ReadFile("../../docs/store.md")
+	want, _ := json.Marshal(store.Access{Read: table.AllEnginePrefixes(), Write: []string{table.StagingPrefix}}.Policy("BUCKET", ""))
+	if err != nil || !bytes.Contains(bytes.Join(bytes.Fields(page), nil), want) {
+		t.Errorf("the page lacks %s (%v)", want, err)
 	}
 }

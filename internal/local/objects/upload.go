@@ -84,16 +84,20 @@ func (s *Server) dropUpload(folder string) error {
 	return s.disk.Delete(keys...)
 }
 
-// dropAbandoned looks at the oldest uploads. A failure waits for the next call.
+// dropAbandoned looks at every upload, since an engine can keep many open. A failure waits for the next call.
 func (s *Server) dropAbandoned() {
 	recent := func(item disk.Listed) bool { return time.Since(modified(item.Info)) < abandonedAfter }
-	folders, _ := s.disk.List(uploadsPrefix, "/", "", maxKeys)
-	for _, folder := range folders {
-		if slices.ContainsFunc(s.contents(folder.Key), recent) {
-			continue
-		}
-		if err := s.dropUpload(folder.Key); err != nil {
-			slog.Warn("could not drop an abandoned upload", "error", err)
+	for after, more := "", true; more; {
+		var folders []disk.Listed
+		folders, more = s.disk.List(uploadsPrefix, "/", after, maxKeys)
+		for _, folder := range folders {
+			after = folder.Key
+			if slices.ContainsFunc(s.contents(folder.Key), recent) {
+				continue
+			}
+			if err := s.dropUpload(folder.Key); err != nil {
+				slog.Warn("could not drop an abandoned upload", "error", err)
+			}
 		}
 	}
 }

@@ -3,10 +3,13 @@ package objects
 import (
 	"context"
 	"net"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // deserted is a listener to which no one connects.
@@ -47,6 +50,35 @@ func TestAnAbandonedUploadGoesAlthoughNoOtherBegins(t *testing.T) {
 		}
 		if left, _ := s.disk.List(uploadsPrefix, "", "", 10); len(left) != 4 || left[0].Key != partKey(uploadFolder("slow"), 1) {
 			t.Errorf("the store has %v, and should have just the parts of the slow upload", left)
+		}
+	})
+}
+
+func TestManyOpenUploadsHideNoAbandonedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, err := Open(Config{Dir: t.TempDir(), Keys: Keys{"access", "secret"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		var puts errgroup.Group
+		begin := func(id string) {
+			puts.Go(func() error {
+				_, err := s.disk.Put(uploadFolder(id), strings.NewReader("k"), 1, nil)
+				return err
+			})
+		}
+		begin("sorts last")
+		time.Sleep(abandonedAfter + time.Minute)
+		for i := range maxKeys {
+			begin(strconv.Itoa(i))
+		}
+		if err := puts.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		s.dropAbandoned()
+		if _, kept := s.disk.Stat(uploadFolder("sorts last")); kept {
+			t.Error("the abandoned upload is still there")
 		}
 	})
 }
