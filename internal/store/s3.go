@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/binary"
@@ -90,6 +91,15 @@ func checkWhole(header http.Header, body []byte) error {
 		return ErrDamaged
 	}
 	return nil
+}
+
+// GetAtMost returns the start of an object whose size is not known, or not to be trusted.
+func (s *S3) GetAtMost(ctx context.Context, key string, most int64) ([]byte, error) {
+	body, err := s.do(ctx, request{method: http.MethodGet, key: s.prefix + key, header: http.Header{"Range": {fmt.Sprint("bytes=0-", most-1)}}})
+	if errors.Is(err, ErrDamaged) {
+		return nil, nil // The range was refused, so the object is empty.
+	}
+	return body, err
 }
 
 // List implements Store.

@@ -119,10 +119,13 @@ const icebergFolder = "iceberg"
 // PublicationSetting is the catalog's setting that points at what was last published of a table.
 func PublicationSetting(id ID) string { return fmt.Sprint("iceberg/", id) }
 
+// IcebergPrefix is where a table's publications are.
+func IcebergPrefix(id ID) string { return Prefix(id) + icebergFolder + "/" }
+
 // NewIcebergKey starts the name of an object that publishes a version to outside engines.
 // Its epoch is in decimal, because ClickHouse refuses a metadata file whose name starts otherwise.
 func NewIcebergKey(id ID, e Epoch, version uint64) string {
-	return fmt.Sprintf("%s%s/%d-%d-%s", Prefix(id), icebergFolder, e, version, strings.ToLower(rand.Text()[:16]))
+	return fmt.Sprintf("%s%d-%d-%s", IcebergPrefix(id), e, version, strings.ToLower(rand.Text()[:16]))
 }
 
 // DataFolder holds a table's data files.

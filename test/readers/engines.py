@@ -13,9 +13,9 @@ import local
 
 
 class PyIceberg:
-    def __init__(self, cluster, url):
+    def __init__(self, cluster, url, base="iceberg"):
         self.catalog = pyiceberg.catalog.load_catalog(
-            "turntable", type="rest", uri=f"{url}/iceberg", token=cluster.token, **local.s3_keys(cluster.store),
+            "turntable", type="rest", uri=f"{url}/{base}", token=cluster.token, **local.s3_keys(cluster.store),
             **{"s3.region": local.REGION})
 
     def read(self, table, where="true", version=None):
@@ -36,8 +36,8 @@ class PyIceberg:
 
 
 class DuckDB:
-    def __init__(self, cluster, url):
-        self.db = local.attach_duckdb(cluster, url)
+    def __init__(self, cluster, url, base="iceberg"):
+        self.db = local.attach_duckdb(cluster, url, base)
 
     def read(self, table, where="true", version=None):
         at = f"AT (VERSION => {version})" if version else ""
@@ -56,14 +56,16 @@ class DuckDB:
 class Spark:
     catalogs = (f"turntable{i}" for i in itertools.count())  # All instances share one session.
 
-    def __init__(self, cluster, url):
+    def __init__(self, cluster, url, base="iceberg", cached=False):
         os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
         jars = pathlib.Path(os.environ["ICEBERG_JARS"]).glob("*.jar")
         self.catalog = next(self.catalogs)
-        settings = {"type": "rest", "uri": f"{url}/iceberg", "rest.auth.type": "oauth2", "token": cluster.token,
-                    "cache-enabled": "false", **local.s3_keys(cluster.store)}
+        settings = {"type": "rest", "uri": f"{url}/{base}", "rest.auth.type": "oauth2", "token": cluster.token,
+                    "cache-enabled": str(cached).lower(), **local.s3_keys(cluster.store)}
         self.spark = pyspark.sql.SparkSession.builder.master("local[2]").config(map={
             "spark.driver.extraClassPath": os.pathsep.join(str(jar.resolve()) for jar in jars),
+            "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
+            "spark.sql.shuffle.partitions": "2",
             "spark.ui.enabled": "false",
             "spark.ui.showConsoleProgress": "false",
             "spark.sql.session.timeZone": "UTC",

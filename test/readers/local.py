@@ -127,9 +127,9 @@ def connect_duckdb(store, *extensions):
     return db
 
 
-def attach_duckdb(cluster, url):
+def attach_duckdb(cluster, url, base="iceberg"):
     """Returns a DuckDB in which the cluster's tables are turntable.default.NAME."""
     db = connect_duckdb(cluster.store, "avro", "iceberg")
-    db.execute(f"""ATTACH '' AS turntable (TYPE iceberg, ENDPOINT '{url}/iceberg', TOKEN '{cluster.token}',
+    db.execute(f"""ATTACH '' AS turntable (TYPE iceberg, ENDPOINT '{url}/{base}', TOKEN '{cluster.token}',
                                            ACCESS_DELEGATION_MODE 'none')""")
     return db

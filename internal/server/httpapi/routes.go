@@ -229,7 +229,7 @@ func bearer(r *http.Request) string {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""
 	}
-	return strings.TrimLeft(token, " ")
+	return iceberg.WithoutPin(strings.TrimLeft(token, " "))
 }
 
 // tokenName returns what the history calls the sender of a request. It fails if the token has been revoked.

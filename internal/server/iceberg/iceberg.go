@@ -27,6 +27,7 @@ import (
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // Catalog is what this package needs of Turntable's catalog. Reads are linearizable.
@@ -69,12 +70,13 @@ type Bucket struct {
 
 // Config is what a Server is made from.
 type Config struct {
-	Catalog   Catalog
-	Store     store.Store
-	Bucket    Bucket
-	Compactor Compactor
-	Archive   Archive
-	Removals  Removals
+	Catalog    Catalog
+	Store      store.Store
+	Bucket     Bucket
+	Compactor  Compactor
+	Archive    Archive
+	Removals   Removals
+	Statements Statements
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
 	PutRate func() float64
 	Log     *slog.Logger
@@ -99,12 +101,15 @@ type Server struct {
 	lines      sync.Map                           // table.ID → a semaphore: one publisher at a time
 	publishing *limit.Limit
 	puts       *rate.Limiter
+
+	commits, largeCommits *limit.Limit
 }
 
 // New returns a Server. It does no I/O.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, publishing: limit.New(maxPublishing, 0, nil), puts: rate.NewLimiter(rate.Inf, savedPuts)}
 	s.seen = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications}) // each counts as one
+	s.commits, s.largeCommits = admission.Places("commits", maxCommits), limit.New(1, 0, nil)
 	s.mux = s.routes()
 	return s
 }

@@ -68,25 +68,31 @@ func (s *Server) current(ctx context.Context, id table.ID, now table.Epoch) (*pu
 	if err != nil || !servable(now).admitsKey(stem) {
 		return nil, pointer, err
 	}
+	p, err := s.fetch(ctx, id, stem)
+	if p != nil {
+		s.seen.Add(id, p, 1)
+	}
+	return p, pointer, err
+}
+
+// fetch returns a publication, or nil if it is no longer in the store.
+func (s *Server) fetch(ctx context.Context, id table.ID, stem string) (*publication, error) {
 	if p, ok := s.seen.Get(id); ok && p.Stem == stem {
-		return p, pointer, nil
+		return p, nil
 	}
 	state, err := s.cfg.Store.Get(ctx, stem+metadataSuffix, 0, -1)
 	if errors.Is(err, store.ErrNotFound) {
-		return nil, pointer, nil // someone deleted it; all of it can be made again
+		return nil, nil // someone deleted it; all of it can be made again
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var stored struct {
 		Publication *publication `json:"turntable"` // as in storedMetadata
 	}
 	if err := json.Unmarshal(state, &stored); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", stem+metadataSuffix, err)
+		return nil, fmt.Errorf("%s: %w", stem+metadataSuffix, err)
 	}
-	if stored.Publication != nil {
-		s.seen.Add(id, stored.Publication, 1)
-	}
-	return stored.Publication, pointer, nil
+	return stored.Publication, nil
 }
 
 // publish publishes the head as the child of parent, unless another node first publishes

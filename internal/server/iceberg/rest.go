@@ -156,9 +156,9 @@ func (s *Server) tableExists(r *http.Request) (any, error) {
 }
 
 type loadResult struct {
-	Location string        `json:"metadata-location"`
-	Metadata tableMetadata `json:"metadata"`
-	Config   struct{}      `json:"config"`
+	Location string            `json:"metadata-location"`
+	Metadata tableMetadata     `json:"metadata"`
+	Config   map[string]string `json:"config"`
 }
 
 func (s *Server) loadTable(r *http.Request) (any, error) {
@@ -167,11 +167,10 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 		return nil, err
 	}
 	asked := time.Now()
-	p, err := s.load(r.Context(), name)
+	result, err := s.loadFor(r, name)
 	if err != nil {
 		return nil, err
 	}
-	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p)}
 	if strings.Contains(strings.ToLower(r.UserAgent()), "duckdb") {
 		err = result.Metadata.backdate(asked, time.Now())
 	}

@@ -1,13 +1,190 @@
 package iceberg
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/remove"
 )
+
+// Statements is what engines' commits of rows need.
+type Statements struct {
+	Store rebase.Store
+	// IDs, Edit, Recall and FormerTables are the methods of *scan.Scanner, *remove.Remover, *write.Service and *catalog.Client.
+	IDs          func(ctx context.Context, key string) (table.RowSet, error)
+	Edit         func(context.Context, remove.Edit) (table.Receipt, error)
+	Recall       func(write.Write) (version uint64, _ error)
+	FormerTables func(ctx context.Context, name string) (map[table.ID]table.Epoch, error)
+}
+
+// A node works on maxCommits at once, of which one may be large. The token that has fewest goes next.
+const maxCommits = 4
+
+// commitName tells one commit from all others, and stays the same when its request is sent again.
+type commitName struct {
+	snapshot int64  // the engine's id for its last snapshot
+	digest   uint64 // of where its manifest list is
+}
+
+// write names the commit among a table's writes. No producer is called "", so no other client can use the name up.
+func (n commitName) write(ctx context.Context, t *table.Snapshot) write.Write {
+	return write.Write{
+		Table: t.ID, Generation: t.Root.Generation, Digest: n.digest,
+		Name: table.ProducerKey("", fmt.Sprintf("iceberg/%s/%d", callerOf(ctx).Name, n.snapshot)),
+	}
+}
 
 // commitStatement commits an engine's change of rows to t, which has no tail, and returns the specification's
 // CommitTableResponse. The caller's token has the right to write to t.
-func (*Server) commitStatement(*http.Request, *table.Snapshot, statement) (any, error) {
-	return nil, unsupported("commits that change rows")
+func (s *Server) commitStatement(r *http.Request, t *table.Snapshot, st statement) (any, error) {
+	ctx, last := r.Context(), &st.Snapshots[len(st.Snapshots)-1]
+	name := commitName{last.ID, table.Digest([]byte(last.ManifestList))}
+	if err := st.check(); err != nil {
+		return nil, err
+	}
+	if err := s.releasePin(r, t, name); err != nil {
+		return nil, err
+	}
+	if err := s.land(ctx, t, st, name.write(ctx, t)); err != nil {
+		return nil, err
+	}
+	p, err := s.load(ctx, t.Root.Name)
+	if err == nil && p.Table != t.ID {
+		err = table.ErrStale
+	}
+	if err != nil {
+		// After any other answer the engine would take the commit for failed.
+		return nil, fmt.Errorf("%w: the commit has landed, but the table could not be loaded afterwards: %w", table.ErrOutcomeUnknown, err)
+	}
+	return s.resultOf(r, p), nil
+}
+
+// check refuses the snapshots whose meaning would be lost in a difference of rows.
+func (st *statement) check() error {
+	for i, v := range st.Snapshots {
+		switch operation := v.Summary["operation"]; {
+		case operation == "replace":
+			return unsupported("an engine's rewriting of files or manifests: it compacts tables itself")
+		case operation != "append" && operation != "overwrite" && operation != "delete":
+			return unsupported("the operation %.40q", operation)
+		case v.Summary["spark.sql.streaming.epochId"] != "" || v.Summary["flink.max-committed-checkpoint-id"] != "":
+			// After a restart they look for their last commit in the summaries, which are not kept, and would make it again.
+			return unsupported("the streaming sinks of Spark and Flink: send streams through Kafka's protocol or HTTP")
+		case i > 0 && (v.Parent == nil || *v.Parent != st.Snapshots[i-1].ID):
+			return table.Invalidf("each of a commit's snapshots must be the child of the one before")
+		}
+	}
+	return nil
+}
+
+// land commits st under the name of w, unless it has landed already.
+func (s *Server) land(ctx context.Context, t *table.Snapshot, st statement, w write.Write) error {
+	release, err := s.commits.Await(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	err = s.rebase(ctx, t, st, w)
+	if err == nil || errors.Is(err, table.ErrOutcomeUnknown) {
+		return err
+	}
+	// This may be a repeat whose files have gone, or whose view has lapsed, since the first try landed.
+	version, lost := s.cfg.Statements.Recall(w)
+	switch {
+	case version != 0:
+		return nil
+	case lost != nil:
+		return fmt.Errorf("%w: this try has failed, and the node cannot tell whether an earlier one landed: %w", table.ErrOutcomeUnknown, err)
+	case errors.Is(err, table.ErrConflict), errors.Is(err, rebase.ErrElsewhere), errors.Is(err, errLapsed):
+		return conflict("%v. Nothing has been changed: run the statement again", err)
+	case errors.Is(err, table.ErrNameReused):
+		return table.Invalidf("another commit has had this snapshot's id")
+	}
+	return err
+}
+
+func (s *Server) rebase(ctx context.Context, t *table.Snapshot, st statement, w write.Write) error {
+	caller := callerOf(ctx)
+	commit, err := s.parentOf(ctx, t, st)
+	if err != nil {
+		return err
+	}
+	change, err := rebase.Compare(ctx, commit)
+	if err != nil {
+		return err
+	}
+	right := auth.Write
+	if change.Removes() {
+		right = auth.Admin
+	}
+	authorize := func() (string, error) { return caller.Name, caller.Authorize(right, t.Root.Name) }
+	if _, err := authorize(); err != nil {
+		return err
+	}
+	if change.IsLarge() {
+		release, err := s.largeCommits.Await(ctx, 1)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	removed, added, err := change.Rows(ctx, &t.Root)
+	if err != nil {
+		return err
+	}
+	_, err = s.cfg.Statements.Edit(ctx, remove.Edit{
+		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest,
+		Remove: removed, Add: added, Authorize: authorize,
+	})
+	return err
+}
+
+// parentOf finds our own record of the snapshot that st is based on. The path of its manifest list names the view.
+func (s *Server) parentOf(ctx context.Context, t *table.Snapshot, st statement) (rebase.Commit, error) {
+	c := rebase.Commit{
+		Store: s.cfg.Statements.Store, IDs: s.cfg.Statements.IDs, Bucket: s.url(""),
+		Staging: table.StagingPrefixOf(t.ID, callerOf(ctx).Name), List: st.Snapshots[len(st.Snapshots)-1].ManifestList,
+	}
+	parent := cmp.Or(st.Snapshots[0].Parent, new(int64(-1)))
+	inStaging, ok := strings.CutPrefix(c.List, c.Bucket+c.Staging)
+	name, _, _ := strings.Cut(inStaging, "/")
+	switch {
+	case ok && *parent == -1 && !viewName.MatchString(name):
+		return c, nil // CREATE TABLE AS SELECT has no view, and needs none.
+	case !ok || !viewName.MatchString(name):
+		return c, table.Invalidf("%.300q is not under the location that this token was given for the table", c.List)
+	}
+	p, err := s.view(ctx, t, name)
+	if err != nil {
+		return c, err
+	}
+	// A restore may give lost rows' ids to new rows. It is noted as the former table 0.
+	former, err := s.cfg.Statements.FormerTables(ctx, t.Root.Name)
+	if err != nil {
+		return c, err
+	}
+	if !horizon(former[0]).admitsKey(p.Stem) {
+		return c, errLapsed
+	}
+	current := snapshot{ID: -1}
+	if n := len(p.Snapshots); n > 0 {
+		current = p.Snapshots[n-1]
+		c.Parent, c.Folder = current.Stem+listSuffix, c.Staging+name+"/"
+	}
+	switch *parent {
+	case current.ID:
+		return c, nil
+	case -1:
+		return c, unsupported("replacing a table: drop it and create it again, or overwrite its rows")
+	default:
+		return c, rebase.ErrElsewhere
+	}
 }

@@ -258,7 +258,8 @@ func (n *Node) connect() (err error) {
 	scanner.OnLostIndex = n.maintainer.LostIndex
 	exports := iceberg.New(iceberg.Config{
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
-		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()},
+		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
+		Bucket:     iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()},
 	})
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,

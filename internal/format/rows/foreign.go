@@ -1,0 +1,68 @@
+package rows
+
+import (
+	"errors"
+	"runtime"
+
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+// No Parquet footer comes near these.
+const maxForeignList, maxForeignFrames = 1 << 16, 500
+
+var errStrangeFooter = errors.New("its footer nests too deeply, or has a list that is too long")
+
+// FlatFooter checks the footer of someone else's Parquet file, whose columns must not be nested, and
+// encodes it anew. Libraries allocate for whatever a footer claims, and running out of memory or of stack
+// cannot be recovered from. The new encoding leaves no room for another parser to read it differently.
+func FlatFooter(data []byte) ([]byte, error) {
+	r := &foreignReader{thriftReader: newThriftReader()}
+	r.decoder = thrift.NewDecoder(r)
+	footer, err := r.readFooter(data)
+	if r.refused {
+		return nil, errStrangeFooter
+	} else if err != nil {
+		return nil, err
+	}
+	for i, element := range footer.Schema {
+		if children := int(element.NumChildren.V); i == 0 && children != len(footer.Schema)-1 || i > 0 && children != 0 {
+			return nil, errors.New("it has nested columns")
+		}
+	}
+	return thrift.Marshal(new(thrift.CompactProtocol), &format.FileMetaData{
+		Version: footer.Version, Schema: footer.Schema, NumRows: footer.NumRows, RowGroups: footer.RowGroups,
+	})
+}
+
+// foreignReader adds the bounds that only a hostile footer needs.
+type foreignReader struct {
+	*thriftReader
+	reads   int
+	refused bool
+}
+
+// allow also looks at the depth of the stack, since the library recurses into unknown fields without counting.
+func (r *foreignReader) allow(ok bool) error {
+	r.reads++
+	r.refused = r.refused || !ok || r.reads%256 == 0 && runtime.Callers(maxForeignFrames, make([]uintptr, 1)) > 0
+	if r.refused {
+		return errStrangeFooter
+	}
+	return nil
+}
+
+func (r *foreignReader) ReadField() (thrift.Field, error) {
+	if err := r.allow(true); err != nil {
+		return thrift.Field{}, err
+	}
+	return r.thriftReader.ReadField()
+}
+
+func (r *foreignReader) ReadList() (thrift.List, error) {
+	list, err := r.thriftReader.ReadList()
+	return list, errors.Join(err, r.allow(list.Size <= maxForeignList))
+}
+
+func (r *foreignReader) ReadSet() (thrift.Set, error) { return thrift.Set{}, r.allow(false) }
+func (r *foreignReader) ReadMap() (thrift.Map, error) { return thrift.Map{}, r.allow(false) }

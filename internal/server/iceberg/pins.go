@@ -1,0 +1,220 @@
+package iceberg
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"path"
+	"regexp"
+	"strings"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A *view* is the publication that a writing engine has loaded. The table's location is a folder, named
+// after the view, in the token's staging prefix. So the paths of a commit's files say what it has read.
+//
+// Java's client loads a table again before it commits, and gives up if files have been replaced since. It
+// does so with the token that came with its first load. That token therefore carries a *pin*, with which
+// loads get the same view again. No commit is right or wrong because of a pin: it only lets it be sent.
+//
+// A token cannot be changed once it is handed out, so a pin's moves are noted in the store, as the names
+// of empty objects. Trying to commit releases a pin, and so does the end of each period of pinEpochs.
+// The next load then pins the newest view.
+
+const (
+	// pinEpochs is as long as a reader is promised, and far below the shortest time to erasure.
+	pinEpochs = grace / 2
+	// viewEpochs is how long after its publication a view can be committed onto. Its base is up to a quarter of
+	// the grace older, and its files must still be there. A repeat of such a commit still finds its name remembered.
+	viewEpochs = min(grace-grace/4-1, table.NameEpochs-table.OpenEpochs)
+
+	pinMark = "~pin~"
+)
+
+var (
+	viewName  = regexp.MustCompile(`^\d{1,19}-\d{1,20}-[a-z0-9]{16}$`)
+	errLapsed = errors.New("the view of the table that this commit is based on has lapsed")
+)
+
+// writersProperties make engines write position deletes, and leave conflicts to us.
+var writersProperties = map[string]string{
+	"write.delete.mode": "merge-on-read", "write.update.mode": "merge-on-read", "write.merge.mode": "merge-on-read",
+	"write.delete.isolation-level": "snapshot", "write.update.isolation-level": "snapshot", "write.merge.isolation-level": "snapshot",
+	"write.delete.granularity":      "partition", // or Spark copies our position deletes into its own
+	"write.target-file-size-bytes":  "67108864",
+	"commit.manifest-merge.enabled": "false",
+	"commit.retry.num-retries":      "0", // A 409 means that the whole statement must be run again.
+}
+
+// WithoutPin returns the token that a pin was made from, which alone decides what a request may do.
+// The rest needs no signature, since it can only choose among views that the token may load anyway.
+func WithoutPin(token string) string {
+	parent, _, _ := strings.Cut(token, pinMark)
+	return parent
+}
+
+// pin is what a token carries after pinMark.
+type pin struct {
+	table  table.ID
+	issued table.Epoch
+	id     uint64
+	view   string
+}
+
+const pinFormat = "%d~%d~%x~%s"
+
+// pinOf returns the request's pin, if it has one for t.
+func pinOf(r *http.Request, t *table.Snapshot) (p pin, ok bool) {
+	_, text, _ := strings.Cut(r.Header.Get("Authorization"), pinMark)
+	_, err := fmt.Sscanf(text, pinFormat, &p.table, &p.issued, &p.id, &p.view)
+	return p, err == nil && p.table == t.ID && p.issued <= t.Epoch
+}
+
+// newPin returns a token for r's client with which it gets the view p again.
+func newPin(r *http.Request, p *publication, now table.Epoch) string {
+	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	return WithoutPin(strings.TrimSpace(token)) + pinMark + fmt.Sprintf(pinFormat, p.Table, now, table.Digest([]byte(rand.Text())), path.Base(p.Stem))
+}
+
+// pinState is where a pin has got to.
+type pinState struct {
+	prefix string // of the keys of its moves in this period
+	moves  int
+	view   string     // or "-" once it has been released
+	commit commitName // the last that was tried with it, or zero. With a view, it has landed.
+}
+
+const (
+	released   = "-"
+	moveFormat = "%08d~%x~%x~%s"
+)
+
+func (s *Server) stateOf(ctx context.Context, p pin, t *table.Snapshot) (pinState, error) {
+	start := t.Epoch - (t.Epoch-p.issued)%pinEpochs
+	owner := table.Digest(fmt.Append(nil, p.id, callerOf(ctx).Name))
+	state := pinState{prefix: fmt.Sprintf("%s%d-pin-%x~", table.IcebergPrefix(t.ID), start, owner), view: released}
+	if start == p.issued {
+		state.view = p.view
+	}
+	for o, err := range s.cfg.Store.List(ctx, state.prefix, "") {
+		if err == nil {
+			_, err = fmt.Sscanf(o.Key[len(state.prefix):], moveFormat, &state.moves, &state.commit.snapshot, &state.commit.digest, &state.view)
+		}
+		if err != nil {
+			return state, err
+		}
+	}
+	return state, nil
+}
+
+func (s *Server) move(ctx context.Context, to pinState) error {
+	return s.cfg.Store.Put(ctx, to.prefix+fmt.Sprintf(moveFormat, to.moves+1, to.commit.snapshot, to.commit.digest, to.view), nil)
+}
+
+// releasePin comes before the commit, so that the client sees its own rows even if this node dies in between.
+func (s *Server) releasePin(r *http.Request, t *table.Snapshot, commit commitName) error {
+	p, pinned := pinOf(r, t)
+	if !pinned {
+		return nil
+	}
+	state, err := s.stateOf(r.Context(), p, t)
+	if err != nil {
+		return err
+	}
+	state.view, state.commit = released, commit
+	return s.move(r.Context(), state)
+}
+
+// loadFor returns the newest publication, or a pin's view. Only a client that may write gets a pin.
+func (s *Server) loadFor(r *http.Request, name string) (result loadResult, _ error) {
+	ctx := r.Context()
+	if !forWriter(r) || callerOf(ctx).Authorize(auth.Write, name) != nil {
+		p, err := s.load(ctx, name)
+		if err != nil {
+			return result, err
+		}
+		return s.resultOf(r, p), nil
+	}
+	t, err := s.cfg.Catalog.Read(ctx, name, noTail)
+	if err != nil {
+		return result, err
+	}
+	pin, pinned := pinOf(r, &t)
+	var p *publication
+	var landed commitName
+	if pinned {
+		p, landed, err = s.loadPinned(ctx, &t, pin)
+	} else {
+		p, err = s.load(ctx, name)
+	}
+	if err != nil {
+		return result, err
+	}
+	result = s.resultOf(r, p)
+	if !pinned {
+		result.Config["token"] = newPin(r, p, t.Epoch)
+	}
+	if m := &result.Metadata; landed != (commitName{}) && len(m.Snapshots) > 0 {
+		// A client whose reply was lost looks for its snapshot's id. This one is on no branch.
+		alias := m.Snapshots[len(m.Snapshots)-1]
+		if alias.ID != landed.snapshot {
+			alias.ID = landed.snapshot
+			m.Snapshots = append(m.Snapshots, alias)
+		}
+	}
+	return result, nil
+}
+
+// loadPinned returns a pin's view, and its last commit if that has landed in or before the view.
+func (s *Server) loadPinned(ctx context.Context, t *table.Snapshot, pin pin) (*publication, commitName, error) {
+	state, err := s.stateOf(ctx, pin, t)
+	if err != nil {
+		return nil, commitName{}, err
+	}
+	p, err := s.view(ctx, t, state.view)
+	if !errors.Is(err, errLapsed) {
+		return p, state.commit, err
+	}
+	if state.commit != (commitName{}) {
+		version, err := s.cfg.Statements.Recall(state.commit.write(ctx, t))
+		if err != nil {
+			return nil, commitName{}, fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // A question has no outcome to be unknown.
+		}
+		if version == 0 {
+			state.commit = commitName{}
+		}
+	}
+	if p, err = s.load(ctx, t.Root.Name); err != nil {
+		return nil, commitName{}, err
+	}
+	state.view = path.Base(p.Stem)
+	return p, state.commit, s.move(ctx, state)
+}
+
+// view returns a publication of t by its name, or errLapsed.
+func (s *Server) view(ctx context.Context, t *table.Snapshot, name string) (*publication, error) {
+	stem := table.IcebergPrefix(t.ID) + name
+	if !viewName.MatchString(name) || !horizonAt(t.Epoch, viewEpochs).admitsKey(stem) {
+		return nil, errLapsed
+	}
+	p, err := s.fetch(ctx, t.ID, stem)
+	if p == nil && err == nil {
+		return nil, errLapsed
+	}
+	return p, err
+}
+
+// resultOf returns p as r's client is to see it.
+func (s *Server) resultOf(r *http.Request, p *publication) loadResult {
+	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p), Config: map[string]string{}}
+	if forWriter(r) {
+		result.Metadata.Location = s.url(table.StagingPrefixOf(p.Table, callerOf(r.Context()).Name) + path.Base(p.Stem))
+		maps.Copy(result.Metadata.Properties, writersProperties)
+	}
+	return result
+}

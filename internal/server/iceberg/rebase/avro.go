@@ -1,0 +1,135 @@
+package rebase
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+
+	"github.com/twmb/avro"
+	"github.com/twmb/avro/ocf"
+
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// maxAvroSize bounds a manifest or a list of them, and each of its blocks once decompressed.
+	maxAvroSize = 16 << 20
+	// An engine that drops one of our files copies the entries of all others in that manifest.
+	maxEntries, maxURLBytes = 200_000, 32 << 20
+)
+
+// The values of an entry's Status and Content that matter here.
+const (
+	deletedStatus                 = 2
+	dataContent, positionsContent = 0, 1
+)
+
+// entry is as much of a manifest's entry as is needed. iceberg-go's reader would keep all the
+// statistics too, and has no bounds.
+type entry struct {
+	Status int `avro:"status"`
+	File   struct {
+		Content int    `avro:"content"`
+		URL     string `avro:"file_path"`
+		Format  string `avro:"file_format"`
+		Rows    int64  `avro:"record_count"`
+		Size    int64  `avro:"file_size_in_bytes"`
+	} `avro:"data_file"`
+}
+
+type listEntry struct {
+	URL string `avro:"manifest_path"`
+}
+
+// readSnapshot returns the live entries of the engine's own manifests. keepsOurs is asked about each in its list.
+func (c *Change) readSnapshot(ctx context.Context, keepsOurs func(url string) bool) (live []entry, _ error) {
+	var manifests []string
+	err := readAvro(ctx, c, c.List, func(e listEntry) error {
+		if keepsOurs(e.URL) {
+			return nil
+		}
+		if len(manifests) == maxManifests {
+			return table.Invalidf("a commit may add %d manifests", maxManifests)
+		}
+		manifests = append(manifests, e.URL)
+		_, err := c.stagedKey(e.URL)
+		return err
+	})
+	entries, size := 0, 0
+	for i := 0; i < len(manifests) && err == nil; i++ {
+		err = readAvro(ctx, c, manifests[i], func(e entry) error {
+			entries, size = entries+1, size+len(e.File.URL)+len(e.File.Format)
+			if entries > maxEntries || size > maxURLBytes {
+				return table.Invalidf("the commit's manifests list too many files")
+			}
+			if e.Status != deletedStatus {
+				live = append(live, e)
+			}
+			return nil
+		})
+	}
+	return live, err
+}
+
+// readAvro calls each with the records of a staged file.
+func readAvro[T any](ctx context.Context, c *Change, url string, each func(T) error) (err error) {
+	key, err := c.stagedKey(url)
+	if err != nil {
+		return err
+	}
+	body, err := c.fetchStaged(ctx, key, maxAvroSize)
+	if err != nil {
+		return err
+	}
+	bad := func(why any) error {
+		return table.Invalidf("%s is no Avro file of Iceberg's: %.200v", url, fmt.Sprint(why))
+	}
+	defer func() {
+		if p := recover(); p != nil {
+			err = bad(p)
+		}
+	}()
+	r, err := ocf.NewReader(bytes.NewReader(body), ocf.WithMaxBlockBytes(maxAvroSize), ocf.WithMaxDecompressedBlockBytes(maxAvroSize),
+		ocf.WithReaderSchemaFunc(func(r *ocf.Reader) (*avro.Schema, error) {
+			root := r.Schema().Root()
+			project(root, reflect.TypeFor[T]())
+			return root.Schema()
+		}))
+	if err != nil {
+		return bad(err)
+	}
+	defer func() { _ = r.Close() }() // It has only read memory.
+	for ; ctx.Err() == nil; limit.Yield(ctx) {
+		var record T
+		if err := r.Decode(&record); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return bad(err)
+		}
+		if err := each(record); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// project takes the fields that the struct t lacks out of a record, so that the library skips them.
+func project(record *avro.SchemaNode, t reflect.Type) {
+	var kept []avro.SchemaField
+	for _, field := range record.Fields {
+		for wanted := range t.Fields() {
+			if wanted.Tag.Get("avro") != field.Name {
+				continue
+			}
+			if wanted.Type.Kind() == reflect.Struct {
+				project(&field.Type, wanted.Type)
+			}
+			kept = append(kept, field)
+		}
+	}
+	record.Fields = kept
+}

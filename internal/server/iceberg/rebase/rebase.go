@@ -1,0 +1,204 @@
+// Package rebase says what an engine's commit does to a table's rows, in terms that no append or
+// compaction changes: the ids of the rows that it removes, and the rows that it adds.
+//
+// Compare lists the files in which the engine's snapshot differs from its parent, and Change.Rows
+// reads them. The parent is always our own record of it. All else is foreign input: it is read only
+// from the engine's staging prefix, each file once, and a fault in it is a table.ErrInvalid.
+package rebase
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	spec "github.com/apache/iceberg-go"
+
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// A commit may have so many manifests, and so many other files, of its own.
+	maxManifests, maxFiles = 1000, 10_000
+	// maxFileSize is above that of our own largest data file, which an engine may write anew.
+	maxFileSize = 256 << 20
+)
+
+// ErrElsewhere means that an engine read another snapshot than the one that it commits onto, so
+// the difference between the two would not be the statement's doing alone.
+var ErrElsewhere = errors.New("the statement read an earlier snapshot than the one that its commit is based on")
+
+// Store is what rebasing needs of *store.S3.
+type Store interface {
+	GetAtMost(ctx context.Context, key string, most int64) ([]byte, error)
+}
+
+// Commit is an engine's snapshot and its parent.
+type Commit struct {
+	Store Store
+	// IDs returns the ids of the rows in one of our data files, which rise with their positions.
+	IDs func(ctx context.Context, key string) (table.RowSet, error)
+
+	Bucket  string // what a URL has before a key
+	Staging string // the prefix under which the engine's files must be
+	// Folder is the part of Staging for statements that have read Parent.
+	Folder string
+
+	Parent string // the key of our manifest list, or empty if the table has no snapshot
+	List   string // the URL of the engine's
+}
+
+// file is a data file or a file of position deletes.
+type file struct {
+	key        string
+	deletes    bool
+	rows, size int64
+	// Our position deletes concern only the data files with URLs from first to last.
+	first, last string
+}
+
+// Change is the difference between an engine's snapshot and its parent, as files.
+type Change struct {
+	Commit
+	added, addedDeletes []file
+	// parent has our files by their keys, and dropped those of them that the snapshot lacks.
+	// They are not filled in for a plain append.
+	parent, dropped map[string]file
+}
+
+// Compare reads the manifests of c.
+func Compare(ctx context.Context, c Commit) (*Change, error) {
+	change := &Change{Commit: c, parent: map[string]file{}, dropped: map[string]file{}}
+	ours, err := change.parentManifests(ctx)
+	if err != nil {
+		return nil, err
+	}
+	missing := slices.Clone(ours)
+	entries, err := change.readSnapshot(ctx, func(url string) bool {
+		n := len(missing)
+		missing = slices.DeleteFunc(missing, func(m spec.ManifestFile) bool { return m.FilePath() == url })
+		return len(missing) < n
+	})
+	if err != nil {
+		return nil, err
+	}
+	hasDeletes := slices.ContainsFunc(entries, func(e entry) bool { return e.File.Content != dataContent })
+	if len(missing) > 0 || hasDeletes {
+		for _, m := range ours {
+			if err := change.readParent(ctx, m, slices.Contains(missing, m)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return change, change.sort(entries)
+}
+
+// sort takes each live entry of the engine's manifests for a file that it adds, or for one of ours that it keeps.
+func (c *Change) sort(entries []entry) error {
+	seen := map[string]bool{}
+	for _, e := range entries {
+		url := e.File.URL
+		if seen[url] {
+			return table.Invalidf("the snapshot lists %.300q twice", url)
+		}
+		seen[url] = true
+		if key, ok := strings.CutPrefix(url, c.Bucket); ok && c.dropped[key].key != "" {
+			delete(c.dropped, key)
+			continue
+		}
+		key, err := c.stagedKey(url)
+		f := file{key: key, rows: e.File.Rows, size: e.File.Size, deletes: e.File.Content == positionsContent}
+		switch {
+		case err != nil:
+			return err
+		case e.File.Content != dataContent && !f.deletes:
+			return table.Invalidf("Turntable does not support equality deletes: have the engine write position deletes")
+		case !strings.EqualFold(e.File.Format, "parquet"):
+			return table.Invalidf("Turntable does not support files in the format %.20q: have the engine write Parquet", e.File.Format)
+		case f.size <= 0 || f.size > maxFileSize:
+			return table.Invalidf("%s has %d bytes, and a file may have %d MiB", url, f.size, maxFileSize>>20)
+		case len(c.added)+len(c.addedDeletes) == maxFiles:
+			return table.Invalidf("a commit may add %d files", maxFiles)
+		case f.deletes:
+			c.addedDeletes = append(c.addedDeletes, f)
+		default:
+			c.added = append(c.added, f)
+		}
+	}
+	elsewhere := func(f file) bool { return !strings.HasPrefix(f.key, c.Folder) }
+	if c.Removes() && slices.ContainsFunc(slices.Concat(c.added, c.addedDeletes), elsewhere) {
+		return ErrElsewhere
+	}
+	return nil
+}
+
+// Removes reports whether the commit does more than append.
+func (c *Change) Removes() bool { return len(c.dropped)+len(c.addedDeletes) > 0 }
+
+// stagedKey returns the key in a URL from an engine. Some stores, and proxies before them, resolve "..".
+func (c *Change) stagedKey(url string) (string, error) {
+	key, inBucket := strings.CutPrefix(url, c.Bucket)
+	const maxKeySize = 1024
+	odd := func(r rune) bool { return r < ' ' || r > '~' || r == '\\' || r == '%' }
+	if !inBucket || !strings.HasPrefix(key, c.Staging) || path.Clean(key) != key || len(key) > maxKeySize || strings.ContainsFunc(key, odd) {
+		return "", table.Invalidf("%.300q is not under %s, where this token stages its files for this table", url, c.Bucket+c.Staging)
+	}
+	return key, nil
+}
+
+// fetchStaged returns a file of the engine's that has no more than most bytes.
+func (c *Change) fetchStaged(ctx context.Context, key string, most int64) ([]byte, error) {
+	body, err := c.Store.GetAtMost(ctx, key, most+1)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return nil, table.Invalidf("%s does not exist", c.Bucket+key)
+	case int64(len(body)) > most:
+		return nil, table.Invalidf("%s has over %d bytes", c.Bucket+key, most)
+	}
+	return body, err
+}
+
+// fetchOurs is for what a view that has not lapsed still has.
+func (c *Change) fetchOurs(ctx context.Context, key string) ([]byte, error) {
+	return c.Store.GetAtMost(ctx, key, maxFileSize)
+}
+
+func (c *Change) parentManifests(ctx context.Context) ([]spec.ManifestFile, error) {
+	if c.Parent == "" {
+		return nil, nil
+	}
+	body, err := c.fetchOurs(ctx, c.Parent)
+	if err != nil {
+		return nil, err
+	}
+	return spec.ReadManifestList(bytes.NewReader(body))
+}
+
+// readParent notes the files in one of our manifests. If the snapshot lacks it, they count as dropped
+// until one of the engine's manifests is found to have them.
+func (c *Change) readParent(ctx context.Context, m spec.ManifestFile, missing bool) error {
+	body, err := c.fetchOurs(ctx, strings.TrimPrefix(m.FilePath(), c.Bucket))
+	if err != nil {
+		return err
+	}
+	entries, err := spec.ReadManifest(m, bytes.NewReader(body), true)
+	if err != nil {
+		return fmt.Errorf("%s: %w", m.FilePath(), err)
+	}
+	for _, e := range entries {
+		d := e.DataFile()
+		f := file{
+			key: strings.TrimPrefix(d.FilePath(), c.Bucket), deletes: d.ContentType() != spec.EntryContentData, rows: d.Count(), size: d.FileSizeBytes(),
+			first: string(d.LowerBoundValues()[pathField]), last: string(d.UpperBoundValues()[pathField]),
+		}
+		c.parent[f.key] = f
+		if missing {
+			c.dropped[f.key] = f
+		}
+	}
+	return nil
+}

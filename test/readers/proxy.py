@@ -1,0 +1,56 @@
+"""Stands between an engine and a node, so that a test can act at the moment of a commit."""
+
+import http.client
+import http.server
+import threading
+import urllib.parse
+
+
+class Proxy(http.server.ThreadingHTTPServer):
+    """Calls before, once, when the next commit has arrived and not yet been passed on."""
+
+    def __init__(self, target, before=None):
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.target, self.before, self.loses_reply = target, before, False
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.commits, self.statuses = [], []
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()
+
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    LOST = 504, b'{"error": {"message": "the reply was lost", "type": "CommitStateUnknownException", "code": 504}}'
+
+    def relay(self):
+        proxy, body = self.server, self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        is_commit = b"add-snapshot" in body
+        if is_commit:
+            proxy.commits.append((self.path, body))
+            before, proxy.before = proxy.before, None
+            if before:
+                before()
+        connection = http.client.HTTPConnection(urllib.parse.urlsplit(proxy.target).netloc)
+        try:
+            connection.request(self.command, self.path, body or None, {k: self.headers[k] for k in self.headers if k.lower() != "upgrade"})
+            response = connection.getresponse()
+            status, answer = response.status, response.read()
+        except (OSError, http.client.HTTPException):
+            status, answer = self.LOST
+        connection.close()
+        if is_commit:
+            proxy.statuses.append(status)
+            if proxy.loses_reply:
+                (status, answer), proxy.loses_reply = self.LOST, False
+        self.send_response(status)
+        self.send_header("Content-Type", "application/json")
+        self.send_header("Content-Length", str(len(answer)))
+        self.end_headers()
+        self.wfile.write(answer)
+
+    do_GET = do_HEAD = do_POST = do_DELETE = relay
+
+    def log_message(self, *_):
+        pass

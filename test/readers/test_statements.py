@@ -1,0 +1,345 @@
+"""DuckDB, Spark and PyIceberg change rows through /iceberg/rw, and must neither conflict, nor lose or double a row."""
+
+import concurrent.futures
+import contextlib
+import copy
+import itertools
+import json
+import random
+import re
+import threading
+import time
+
+import pyarrow.fs
+import pytest
+
+import local
+import values
+import writers
+from proxy import Proxy
+from test_readers import wait_until
+from writers import append, commits_in, rows_in
+
+pytestmark = [pytest.mark.xdist_group("statements"), pytest.mark.filterwarnings("ignore:Merge on read is not yet supported")]
+names = (f"s{i}" for i in itertools.count())
+TEN = [(n, 0, n) for n in range(10)]
+VIEW_EPOCHS = 31  # iceberg.viewEpochs
+
+
+def cluster_with(directory, epoch):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TURNTABLE_EPOCH_LENGTH", epoch)
+        with local.up(directory, 0) as cluster:
+            patch.undo()
+            yield cluster.read_only()
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    """Tables are checkpointed every few seconds, and a pin lasts for a minute."""
+    yield from cluster_with(tmp_path_factory.mktemp("statements"), "3s")
+
+
+@pytest.fixture(scope="module", params=writers.ALL)
+def writer(request, site):
+    return request.param(site, site.urls[0])
+
+
+def new_table(cluster, rows=TEN, columns=writers.COLUMNS):
+    name, node = next(names), cluster.node(1)
+    node.create(name, columns)
+    if rows:
+        append(node, name, rows)
+    return name, node
+
+
+def kinds(node, table):
+    return [json.loads(line)["kind"] for line in node.call("GET", f"/v1/tables/{table}/versions").splitlines()]
+
+
+def with_token(cluster, right):
+    limited = copy.copy(cluster)
+    limited.token = json.loads(cluster.node(0).call("POST", "/v1/tokens", json.dumps({"name": next(names), "right": right})))["token"]
+    return limited
+
+
+def test_a_hundred_statements_beside_depots_and_compaction(site):
+    """The engines run at once. Each has its own lane of rows, and so its own model, but every file has rows of all three."""
+    table, node = new_table(site, None)
+    lanes, depots, rate = len(writers.ALL), 20, 300
+    sent, stop, began = [0] * depots, threading.Event(), time.monotonic()
+
+    def depot(d):
+        connection = site.node(d)
+        for write in itertools.count(d, depots):
+            if stop.wait(began + write / rate - time.monotonic()):
+                return
+            append(connection, table, [(write * lanes + lane, lane, 0) for lane in range(lanes)])
+            sent[d] += 1
+
+    def statements(lane, engine, count):
+        connection, dice, model, end = site.node(lane + 1), random.Random(lane), {}, 0
+        fresh = itertools.count(lane - lanes, -lanes)  # Depots' rows count up from zero, and engines' down.
+        for i in range(count):
+            wait_until(lambda: min(sent) * depots * lanes > end, "depots wrote")
+            known, end = end, min(sent) * depots * lanes  # All rows below this have been acknowledged.
+            model |= {n: 0 for n in range(known + lane, end, lanes)}
+            present = sorted(model)
+            start = dice.choice([0, dice.randrange(len(present) - 5), len(present) - 5])  # also the very newest
+            some = present[start:start + dice.randint(1, 200)][:len(present) // 2]
+            where = f"lane = {lane} AND n >= {some[0]} AND n <= {some[-1]}"
+            new = [(next(fresh), lane, i) for _ in range(3)]
+            match i % 4:
+                case 0:
+                    engine.insert(table, new)
+                    model |= {n: v for n, _, v in new}
+                case 1:
+                    engine.delete(table, where)
+                    model = {n: v for n, v in model.items() if not some[0] <= n <= some[-1]}
+                case 2:
+                    engine.update(table, where, 7)
+                    model |= {n: model[n] + 7 for n in some}
+                case 3:
+                    merged = new + [(n, lane, 1000 * i) for n in dice.sample(present, 4)]
+                    engine.merge(table, merged)
+                    model |= {n: v for n, _, v in merged}
+            want = sorted((n, lane, v) for n, v in model.items())
+            assert rows_in(connection, table, f"lane.eq.{lane}", f"n.lt.{end}") == want, f"statement {i} of {engine}"
+            assert engine.select(table, f"lane = {lane} AND n < {end}") == want, f"what {engine} reads after statement {i}"
+        return model, end
+
+    connected = [engine(site, site.urls[lane]) for lane, engine in enumerate(writers.ALL)]
+    began = time.monotonic()
+    with concurrent.futures.ThreadPoolExecutor(depots + lanes) as pool:
+        writing = [pool.submit(depot, d) for d in range(depots)]
+        try:
+            running = [pool.submit(statements, lane, engine, count) for lane, (engine, count) in enumerate(zip(connected, (32, 32, 36)))]
+            results = [r.result() for r in running]
+        finally:
+            stop.set()
+        for w in writing:
+            w.result()
+    print(f"{sum(sent) / (time.monotonic() - began):.0f} writes a second, {kinds(node, table).count('checkpoint')} checkpoints")
+
+    written = [(d + i * depots) * lanes for d in range(depots) for i in range(sent[d])]
+    want = [(n, lane, v) for lane, (model, end) in enumerate(results) for n, v in (model | {n + lane: 0 for n in written if n >= end}).items()]
+    assert rows_in(node, table) == sorted(want)
+    commits = commits_in(node, table)
+    assert len(commits) == 100
+    assert max(max(added, removed) for _, added, removed in commits) <= 200, "rows that survived were committed again"
+    assert kinds(node, table).count("checkpoint") >= 2
+
+
+def test_every_type_comes_through(site, writer):
+    source, node = new_table(site, None, values.COLUMNS)
+    target, _ = new_table(site, None, values.COLUMNS)
+    node.append(source, values.ndjson([values.row(i) for i in range(300)]))
+    if isinstance(writer, writers.PyIceberg):
+        writer.load(target).append(writer.load(source).scan().to_arrow())
+    else:
+        writer.run(f"INSERT INTO {writer.name(target)} SELECT * FROM {writer.name(source)}")
+    writer.delete(target, "n = 7")  # which PyIceberg does by writing all other rows again
+
+    def read(table):
+        return sorted(node.call("GET", f"/v1/tables/{table}/rows?where=n.ne.7").splitlines())
+
+    assert read(target) == read(source)
+    assert commits_in(node, target) == [("append", 300, 0), ("delete", 0, 1)]
+
+
+def test_values_that_a_column_cannot_take_fail_the_commit(site):
+    table, node = new_table(site, None, [{"name": "x", "type": "double"}, {"name": "j", "type": "json"}])
+    engine = writers.DuckDB(site, site.urls[0])
+    for row, column in [("'NaN', '1'", "x"), ("1, '{'", "j")]:
+        with pytest.raises(Exception, match=f"row 2: column .*{column}"):
+            engine.run(f"INSERT INTO {engine.name(table)} VALUES (0, '0'), ({row})")
+    engine.run(f"""INSERT INTO {engine.name(table)} VALUES (2, '{{"a": [1]}}')""")
+    assert json.loads(node.call("GET", f"/v1/tables/{table}/rows")) == {"x": 2, "j": {"a": [1]}}
+
+
+def test_equal_rows_survive_a_rewrite_once_each(site):
+    table, node = new_table(site, [(1, 0, 1)] * 3 + [(2, 0, 2)] * 2 + [(3, 0, 3)])
+    engine = writers.PyIceberg(site, site.urls[0])
+    loaded = engine.load(table)
+    node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.3")  # A survivor that has gone since must not come back.
+    loaded.delete("n = 2")
+    assert rows_in(node, table) == [(1, 0, 1)] * 3
+    engine.load(table).overwrite(engine.arrow([(1, 0, 1)] * 5), "n = 1")
+    engine.load(table).overwrite(engine.arrow([(1, 0, 1)] * 4), "n = 1")
+    assert rows_in(node, table) == [(1, 0, 1)] * 4
+    assert commits_in(node, table) == [("delete", 0, 2), ("append", 2, 0), ("delete", 0, 1)]
+
+
+def test_a_transaction_is_one_version(site):
+    table, node = new_table(site)
+    engine = writers.DuckDB(site, site.urls[0])
+    engine.run("BEGIN")
+    engine.insert(table, [(10, 0, 10), (11, 0, 11), (12, 0, 12)])
+    engine.delete(table, "n IN (0, 10)")
+    engine.update(table, "n IN (1, 11)", 100)
+    engine.run("COMMIT")
+    assert rows_in(node, table) == [(1, 0, 101), *TEN[2:], (11, 0, 111), (12, 0, 12)]
+    assert commits_in(node, table) == [("update", 3, 2)]
+
+
+def test_deleting_every_row_spares_those_that_came_meanwhile(site, writer):
+    table, node = new_table(site)
+    writer.delete(table, "n = 3")
+    with Proxy(site.urls[0], before=lambda: append(node, table, [(10, 0, 10)])) as proxy:
+        type(writer)(site, proxy.url).delete(table, "n >= 0")
+    assert rows_in(node, table) == [(10, 0, 10)]
+
+
+def test_two_updates_of_one_row_conflict_and_two_deletes_do_not(site, writer):
+    table, node = new_table(site)
+    other = writers.DuckDB(site, site.urls[1])
+    with Proxy(site.urls[0], before=lambda: other.update(table, "n = 4", 100)) as proxy:
+        engine = type(writer)(site, proxy.url)
+        with pytest.raises(Exception, match="changed or deleted since it was read"):
+            engine.update(table, "n >= 3 AND n <= 5", 1000)
+        assert proxy.statuses == [409]
+        assert rows_in(node, table) == [*TEN[:4], (4, 0, 104), *TEN[5:]]
+        engine.update(table, "n >= 3 AND n <= 5", 1000)
+        assert rows_in(node, table)[3:6] == [(3, 0, 1003), (4, 0, 1104), (5, 0, 1005)]
+
+        proxy.before = lambda: other.delete(table, "n >= 8")
+        engine.delete(table, "n >= 7")
+        proxy.before = lambda: other.update(table, "n = 0", 1)
+        engine.update(table, "n = 1", 1)
+    assert rows_in(node, table) == [(0, 0, 1), (1, 0, 2), TEN[2], (3, 0, 1003), (4, 0, 1104), (5, 0, 1005), TEN[6]]
+
+
+def test_a_write_token_only_appends(site, writer):
+    table, node = new_table(site)
+    appender = type(writer)(with_token(site, "write"), site.urls[0])
+    appender.insert(table, [(10, 0, 10)])
+    for statement in (lambda: appender.delete(table, "n = 1"), lambda: appender.delete(table, "n >= 0"), lambda: appender.update(table, "n = 1", 1)):
+        with pytest.raises(Exception, match="needs the right to admin"):
+            statement()
+    with pytest.raises(Exception, match="needs the right to write"):
+        type(writer)(with_token(site, "read"), site.urls[0]).insert(table, [(11, 0, 11)])
+    assert rows_in(node, table) == [*TEN, (10, 0, 10)]
+
+
+def test_a_commit_for_older_columns_is_right_or_refused(site, writer):
+    table, node = new_table(site, None, [*writers.COLUMNS[:2], {"name": "v", "type": "long"}])
+
+    def alter():
+        node.call("PATCH", f"/v1/tables/{table}/columns/lane", json.dumps({"type": "long"}))
+        node.call("DELETE", f"/v1/tables/{table}/columns/v")
+        node.call("POST", f"/v1/tables/{table}/columns", json.dumps({"name": "v", "type": "long"}))
+
+    with Proxy(site.urls[0], before=alter) as proxy:
+        try:
+            type(writer)(site, proxy.url).insert(table, [(1, 2, 3)])
+            want = [(1, 2, None)]
+        except Exception:
+            assert proxy.statuses == [409]
+            want = []
+    assert rows_in(node, table) == want
+
+
+def test_maintenance_by_an_engine_deletes_nothing_of_ours(site):
+    table, node = new_table(site)
+    spark = writers.Spark(site, site.urls[0])
+    for n in range(3):
+        spark.update(table, f"n = {n}", 100)
+    wait_until(lambda: "checkpoint" in kinds(node, table), "the table had a data file")
+    want, before = spark.select(table), objects_of(site, node, table)
+    target = f"table => 'default.{table}'"
+    tomorrow = time.strftime("TIMESTAMP '%Y-%m-%d 00:00:00'", time.gmtime(time.time() + 2 * 86400))
+    for call, refusal in [
+        (f"remove_orphan_files({target})", "GC is disabled"),
+        (f"expire_snapshots({target}, older_than => {tomorrow}, retain_last => 1)", "GC is disabled"),
+        (f"rewrite_data_files({target}, options => map('rewrite-all', 'true'))", "compacts tables itself"),
+        (f"rewrite_position_delete_files({target}, options => map('rewrite-all', 'true'))", "compacts tables itself"),
+    ]:
+        with pytest.raises(Exception, match=refusal):
+            spark.run(f"CALL {spark.catalog}.system.{call}")
+    for statement in ("CREATE BRANCH b", "CREATE TAG t"):
+        with pytest.raises(Exception, match="branches or tags"):
+            spark.run(f"ALTER TABLE {spark.name(table)} {statement}")
+    # An engine may ignore gc.enabled. Then its keys are what stops it.
+    store = local.file_system(site.store)
+    for key in before:
+        with pytest.raises(OSError, match="ACCESS_DENIED"):
+            store.delete_file(key)
+    assert spark.select(table) == rows_in(node, table) == want
+
+    with contextlib.suppress(Exception):  # Spark gives up the purge, before or after the drop.
+        spark.run(f"DROP TABLE {spark.name(table)} PURGE")
+    if table not in node.call("GET", "/v1/tables").decode():
+        node.call("POST", f"/v1/tables/{table}/undrop")
+    assert objects_of(site, node, table) >= before
+    assert spark.select(table) == rows_in(node, table) == want
+
+
+def objects_of(cluster, node, table):
+    prefix = node.load(table)["metadata"]["location"].removeprefix("s3://")
+    folders = (pyarrow.fs.FileSelector(f"{prefix}/{folder}/", recursive=True) for folder in ("data", "iceberg"))
+    return {f.path for folder in folders for f in local.file_system(cluster.store).get_file_info(folder)}
+
+
+def test_a_lost_reply_lands_the_commit_once(site, writer):
+    table, node = new_table(site)
+    with Proxy(site.urls[0]) as proxy:
+        engine = type(writer)(site, proxy.url)
+        for statement in (lambda: engine.insert(table, [(10, 0, 10)]), lambda: engine.update(table, "n = 1", 100)):
+            proxy.loses_reply = True
+            if isinstance(engine, writers.Spark):
+                statement()  # It looks for its snapshot's id, and finds it.
+            else:
+                with contextlib.suppress(Exception):
+                    statement()
+            path, body = proxy.commits[-1]
+            site.node(2).call("POST", path, body)  # as a client that tries again would
+    assert rows_in(node, table) == [TEN[0], (1, 0, 101), *TEN[2:], (10, 0, 10)]
+    assert commits_in(node, table) == [("append", 1, 0), ("update", 1, 1)]
+
+
+def test_a_long_session_sees_its_own_commits(site):
+    """With its cache on, Spark keeps one loaded table, and so one pin."""
+    table, node = new_table(site)
+    spark = writers.Spark(site, site.urls[0], cached=True)
+    for i in range(1, 4):
+        append(node, table, [(100 + i, 0, 0)])
+        spark.update(table, "n = 1", 1)
+        assert spark.select(table) == rows_in(node, table)
+    assert rows_in(node, table)[1] == (1, 0, 4)
+
+
+@pytest.fixture(scope="module")
+def hasty(tmp_path_factory):
+    yield from cluster_with(tmp_path_factory.mktemp("hasty"), "1s")
+
+
+def test_engines_paused_past_their_pins(hasty):
+    tables = [new_table(hasty) for _ in writers.ALL]
+    idle, node = new_table(hasty)
+    session = writers.Spark(hasty, hasty.urls[0]).load(idle)
+    seen, version = session.currentSnapshot().sequenceNumber(), append(node, idle, [(10, 0, 10)])
+    session.refresh()
+    assert session.currentSnapshot().sequenceNumber() == seen
+
+    def paused(kind, table, node):
+        def epoch():
+            append(node, table, [(10, 1, 10)])
+            return int(re.search(r"/iceberg/(\d+)-", node.load(table)["metadata-location"])[1])
+
+        def pause():
+            began = epoch()
+            wait_until(lambda: epoch() >= began + VIEW_EPOCHS, "the view lapsed", 300)
+
+        with Proxy(hasty.urls[0], before=pause) as proxy:
+            engine = kind(hasty, proxy.url)
+            with pytest.raises(Exception, match="has lapsed"):
+                engine.delete(table, "n = 1")
+            assert rows_in(node, table, "lane.eq.0") == TEN
+            engine.delete(table, "n = 1")
+            assert rows_in(node, table, "lane.eq.0") == [TEN[0], *TEN[2:]]
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        for done in [pool.submit(paused, kind, *table) for kind, table in zip(writers.ALL, tables)]:
+            done.result()
+    session.refresh()
+    assert session.currentSnapshot().sequenceNumber() >= version
