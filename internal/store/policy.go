@@ -18,7 +18,8 @@ const arnPrefix = "arn:aws:s3:::"
 
 // Access is what some keys may do, as prefixes of objects' keys in which * stands for any text.
 // Whoever may write under a prefix may also read and delete there.
-type Access struct{ Read, Write []string }
+// Put has patterns of whole keys, under which objects may be put but not deleted.
+type Access struct{ Read, Write, Put []string }
 
 // Policy is the part of Amazon's policy language that says an Access. The bundled store enforces
 // the very document that Amazon would be sent.
@@ -60,6 +61,13 @@ func (a Access) Policy(bucket, root string) Policy {
 	}}
 	if len(a.Write) > 0 {
 		p.Statement = append(p.Statement, Statement{Allow, []string{ActionPut, ActionAbort, ActionDelete}, patterns(objects, a.Write), nil})
+	}
+	if len(a.Put) > 0 {
+		keys := patterns(objects, a.Put)
+		for i := range keys {
+			keys[i] = strings.TrimSuffix(keys[i], "*")
+		}
+		p.Statement = append(p.Statement, Statement{"Allow", []string{ActionPut, ActionAbort}, keys, nil})
 	}
 	return p
 }

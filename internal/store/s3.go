@@ -2,11 +2,11 @@ package store
 
 import (
 	"context"
-	"errors"
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"iter"

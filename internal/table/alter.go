@@ -1,10 +1,11 @@
 package table
 
 import (
+	"cmp"
 	"slices"
 )
 
-// An alteration renames, widens or drops a column, or renames, drops, brings back or erases
+// An alteration renames, widens or drops a column, sets the rescue column, or renames, drops, brings back or erases
 // a table. Unlike an added column, it can make a write wrong that was right before.
 //
 // So each alteration raises the root's generation. Every version but a checkpoint
@@ -16,9 +17,11 @@ var alterationNames = [...]string{
 }
 
 // Alters reports whether k is an alteration.
-func (k Kind) Alters() bool { return RenameColumn <= k && k <= EraseTable }
+func (k Kind) Alters() bool {
+	return RenameColumn <= k && k <= EraseTable || k == SetRescue || k == EditTable
+}
 
-// KeepsColumns reports whether a change of kind k is sure to leave the table's columns as they are.
+// KeepsColumns reports whether a change of kind k is sure to leave the table's columns and its Intake as they are.
 func (k Kind) KeepsColumns() bool {
 	return slices.Contains([]Kind{Checkpoint, SetRetention, RenameTable, DropTable, UndropTable, EraseTable}, k)
 }
@@ -81,6 +84,10 @@ func (r Root) alter(c Change) (Root, error) {
 			return r, Invalidf("the table was dropped too recently to be erased")
 		}
 		return r, nil
+	case SetRescue:
+		return r, r.Intake.check(r.Schema)
+	case EditTable:
+		return r.edit(c.Edit)
 	default:
 		return r.alterColumn(c)
 	}
@@ -111,40 +118,48 @@ func (r Root) alterColumn(c Change) (Root, error) {
 			return r, ErrExists
 		}
 		r.Schema[i].Name = c.Column.Name
-		return r, r.Schema[i].validate(i)
+		return r, cmp.Or(r.Schema[i].validate(i), r.Intake.check(r.Schema))
 	}
 	return r, nil
 }
 
-// Before returns the name, columns and generation that the table had before its newest
+// Before returns the name, columns, annotations and generation that the table had before its newest
 // records, which are oldest first. It leaves the rest of the root as it is.
 func (r Root) Before(records []Record) Root {
 	for i := range slices.Backward(records) {
-		kind, c := records[i].Kind, &records[i].Change
-		if kind.Alters() {
+		if records[i].Kind.Alters() {
 			r.Generation--
 		}
-		switch kind {
-		case AddColumn:
-			r.Schema, r.LastField = r.Schema[:len(r.Schema)-1], r.LastField-1
-		case RenameColumn, WidenColumn:
-			r.Schema = r.Schema.With(c.Was)
-		case DropColumn:
-			// Columns are only ever added at the end, so their ids are in order.
-			at, _ := slices.BinarySearchFunc(r.Schema, c.Was.ID, func(c Column, id FieldID) int { return int(c.ID - id) })
-			r.Schema = slices.Insert(slices.Clone(r.Schema), at, c.Was)
-		case RenameTable:
-			r.Name = c.OldName
-		case DropTable:
-			r.Dropped = 0
-		case UndropTable:
-			r.Name, r.Dropped = c.OldName, c.Epoch
-		case EraseTable:
-			r.Erased = false
-		default:
-		}
+		r.undo(&records[i].Change)
 	}
 	return r
+}
+
+func (r *Root) undo(c *Change) {
+	switch c.Kind {
+	case EditTable:
+		for i := range slices.Backward(c.Edit.Steps) {
+			r.undo(&c.Edit.Steps[i])
+		}
+		r.Annotations = c.Edit.Former
+	case AddColumn:
+		r.Schema, r.LastField = r.Schema[:len(r.Schema)-1], r.LastField-1
+	case RenameColumn, WidenColumn:
+		r.Schema = r.Schema.With(c.Was)
+	case DropColumn:
+		// Columns are only ever added at the end, so their ids are in order.
+		at, _ := slices.BinarySearchFunc(r.Schema, c.Was.ID, func(c Column, id FieldID) int { return int(c.ID - id) })
+		r.Schema = slices.Insert(slices.Clone(r.Schema), at, c.Was)
+	case RenameTable:
+		r.Name = c.OldName
+	case DropTable:
+		r.Dropped = 0
+	case UndropTable:
+		r.Name, r.Dropped = c.OldName, c.Epoch
+	case EraseTable:
+		r.Erased = false
+	default:
+	}
 }
 
 // With returns s with c in place of the column that has its id, if there is one.

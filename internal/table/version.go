@@ -70,8 +70,11 @@ const (
 	Delete
 	Expire
 	SetRetention
+	SetRescue // an alteration too
 	// Update removes rows and adds others. It lands only if all that it removes are still there.
 	Update
+	// EditTable is an alteration too: see edit.go.
+	EditTable
 )
 
 func (k Kind) String() string {
@@ -90,8 +93,12 @@ func (k Kind) String() string {
 		return "expire"
 	case SetRetention:
 		return "set_retention"
+	case SetRescue:
+		return "set_rescue"
 	case Update:
 		return "update"
+	case EditTable:
+		return "edit_table"
 	}
 	return "unknown"
 }
@@ -127,7 +134,7 @@ type Change struct {
 
 	// Generation is that of the root which an AddColumn or an alteration was made for.
 	Generation uint64
-	Column     Column // AddColumn, and as RenameColumn or WidenColumn leaves it
+	Column     Column // AddColumn, as RenameColumn or WidenColumn leaves it, and SetRescue unless that turns it off
 	Alteration
 
 	// Checkpoint: Manifest replaces Base, and covers the versions up to Through.
@@ -137,6 +144,7 @@ type Change struct {
 
 	Removal   *Removal  // Delete, Expire, Update
 	Retention Retention // SetRetention
+	Edit      *Edit     // EditTable
 }
 
 // Head sums up a table's newest version. It is not stored: the catalog always keeps that
@@ -175,6 +183,7 @@ func (r *Record) Head() Head {
 type Root struct {
 	Name   string // canonical
 	Schema Schema
+	Intake Intake
 	// LastField is the highest field id that the table has ever used.
 	LastField FieldID
 	// Generation counts the table's alterations.
@@ -189,8 +198,9 @@ type Root struct {
 	Through  uint64
 	// Unerased, unless it is 0, says that the archive still has values of rows that were removed
 	// in the epoch before it, or later. It spares maintenance a look at every manifest.
-	Unerased  Epoch
-	Retention Retention
+	Unerased    Epoch
+	Retention   Retention
+	Annotations Annotations
 }
 
 // NewRoot returns the root of a new table, whose columns it numbers from 1.
@@ -202,15 +212,29 @@ func NewRoot(name string, columns Schema) Root {
 	return r
 }
 
+// Size is at least how many bytes its columns, their earlier names and its annotations take when it is stored.
+func (r *Root) Size() int {
+	const bytesPerColumn = 80 // besides its name
+	n := r.Intake.renamedBytes() + r.Intake.droppedBytes() + r.Annotations.Size()
+	for i := range r.Schema {
+		n += bytesPerColumn + len(r.Schema[i].Name)
+	}
+	return n
+}
+
 // Apply returns the root after c, or the reason why c cannot follow r.
 func (r Root) Apply(c Change) (Root, error) {
 	if r.Erased || c.Kind != Append && c.Kind != Checkpoint && c.Generation != r.Generation {
 		return r, ErrStale
 	}
+	r.Intake = r.Intake.After(&c)
 	switch c.Kind {
-	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable:
+	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, SetRescue, EditTable:
 		return r.alter(c)
 	case AddColumn:
+		if c.Column.ID != 0 && c.Column.ID != r.LastField+1 {
+			return r, ErrStale // An engine has chosen the id, and its files must not fill another column.
+		}
 		name := folded(c.Column.Name)
 		if slices.ContainsFunc(r.Schema, func(old Column) bool { return folded(old.Name) == name }) {
 			return r, ErrExists

@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import contextlib
-import copy
 import itertools
 import json
 import random
@@ -31,7 +30,7 @@ def cluster_with(directory, epoch):
         patch.setenv("TURNTABLE_EPOCH_LENGTH", epoch)
         with local.up(directory, 0) as cluster:
             patch.undo()
-            yield cluster.read_only()
+            yield cluster
 
 
 @pytest.fixture(scope="module")
@@ -55,12 +54,6 @@ def new_table(cluster, rows=TEN, columns=writers.COLUMNS):
 
 def kinds(node, table):
     return [json.loads(line)["kind"] for line in node.call("GET", f"/v1/tables/{table}/versions").splitlines()]
-
-
-def with_token(cluster, right):
-    limited = copy.copy(cluster)
-    limited.token = json.loads(cluster.node(0).call("POST", "/v1/tokens", json.dumps({"name": next(names), "right": right})))["token"]
-    return limited
 
 
 def test_a_hundred_statements_beside_depots_and_compaction(site):
@@ -211,13 +204,13 @@ def test_two_updates_of_one_row_conflict_and_two_deletes_do_not(site, writer):
 
 def test_a_write_token_only_appends(site, writer):
     table, node = new_table(site)
-    appender = type(writer)(with_token(site, "write"), site.urls[0])
+    appender = type(writer)(site, site.urls[0], "write")
     appender.insert(table, [(10, 0, 10)])
     for statement in (lambda: appender.delete(table, "n = 1"), lambda: appender.delete(table, "n >= 0"), lambda: appender.update(table, "n = 1", 1)):
-        with pytest.raises(Exception, match="needs the right to admin"):
+        with pytest.raises(Exception, match="needs the right to admin|AccessDenied"):
             statement()
-    with pytest.raises(Exception, match="needs the right to write"):
-        type(writer)(with_token(site, "read"), site.urls[0]).insert(table, [(11, 0, 11)])
+    with pytest.raises(Exception, match="403|ACCESS_DENIED|AccessDenied"):
+        type(writer)(site, site.urls[0], "read").insert(table, [(11, 0, 11)])
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
@@ -260,7 +253,7 @@ def test_maintenance_by_an_engine_deletes_nothing_of_ours(site):
         with pytest.raises(Exception, match="branches or tags"):
             spark.run(f"ALTER TABLE {spark.name(table)} {statement}")
     # An engine may ignore gc.enabled. Then its keys are what stops it.
-    store = local.file_system(site.store)
+    store = local.file_system(site.with_engine_keys().store)
     for key in before:
         with pytest.raises(OSError, match="ACCESS_DENIED"):
             store.delete_file(key)

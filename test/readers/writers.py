@@ -1,4 +1,4 @@
-"""Engines that change a table with the columns n, lane and v, behind one interface."""
+"""Engines that change a table with the columns n, lane and v, behind one interface. Each has only a token."""
 
 import json
 
@@ -49,8 +49,8 @@ class SQL:
 
 
 class DuckDB(SQL):
-    def __init__(self, cluster, url):
-        self.db = engines.DuckDB(cluster, url, "iceberg/rw").db
+    def __init__(self, cluster, url, right="admin"):
+        self.db = engines.DuckDB(cluster.token_only(right), url, "iceberg/rw").db
 
     def name(self, table):
         return f"turntable.default.{table}"
@@ -60,8 +60,8 @@ class DuckDB(SQL):
 
 
 class Spark(SQL):
-    def __init__(self, cluster, url, cached=False):
-        engine = engines.Spark(cluster, url, "iceberg/rw", cached)
+    def __init__(self, cluster, url, right="admin", cached=False):
+        engine = engines.Spark(cluster.token_only(right), url, "iceberg/rw", cached)
         self.spark, self.catalog = engine.spark, engine.catalog
 
     def name(self, table):
@@ -76,8 +76,8 @@ class Spark(SQL):
 
 
 class PyIceberg:
-    def __init__(self, cluster, url):
-        self.catalog = engines.PyIceberg(cluster, url, "iceberg/rw").catalog
+    def __init__(self, cluster, url, right="admin"):
+        self.catalog = engines.PyIceberg(cluster.token_only(right), url, "iceberg/rw").catalog
 
     def load(self, table):
         return self.catalog.load_table(f"default.{table}")

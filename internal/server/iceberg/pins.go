@@ -5,10 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -68,11 +68,16 @@ type pin struct {
 
 const pinFormat = "%d~%d~%x~%s"
 
+// mayPin keeps pins from mere readers, who must always get the newest rows.
+func mayPin(r *http.Request, name string) bool {
+	return forWriter(r) && callerOf(r.Context()).Authorize(auth.Write, name) == nil
+}
+
 // pinOf returns the request's pin, if it has one for t.
 func pinOf(r *http.Request, t *table.Snapshot) (p pin, ok bool) {
 	_, text, _ := strings.Cut(r.Header.Get("Authorization"), pinMark)
 	_, err := fmt.Sscanf(text, pinFormat, &p.table, &p.issued, &p.id, &p.view)
-	return p, err == nil && p.table == t.ID && p.issued <= t.Epoch
+	return p, err == nil && p.table == t.ID && p.issued <= t.Epoch && mayPin(r, TableName(r))
 }
 
 // newPin returns a token for r's client with which it gets the view p again.
@@ -130,44 +135,15 @@ func (s *Server) releasePin(r *http.Request, t *table.Snapshot, commit commitNam
 	return s.move(r.Context(), state)
 }
 
-// loadFor returns the newest publication, or a pin's view. Only a client that may write gets a pin.
-func (s *Server) loadFor(r *http.Request, name string) (result loadResult, _ error) {
-	ctx := r.Context()
-	if !forWriter(r) || callerOf(ctx).Authorize(auth.Write, name) != nil {
-		p, err := s.load(ctx, name)
-		if err != nil {
-			return result, err
-		}
-		return s.resultOf(r, p), nil
+// addAlias lists the current snapshot a second time, under the id that an engine gave to its own, and on no
+// branch. A client whose reply was lost looks for that id. It does nothing for the id 0.
+func (m *tableMetadata) addAlias(id int64) {
+	if id == 0 || len(m.Snapshots) == 0 || slices.ContainsFunc(m.Snapshots, func(s snapshotMetadata) bool { return s.ID == id }) {
+		return
 	}
-	t, err := s.cfg.Catalog.Read(ctx, name, noTail)
-	if err != nil {
-		return result, err
-	}
-	pin, pinned := pinOf(r, &t)
-	var p *publication
-	var landed commitName
-	if pinned {
-		p, landed, err = s.loadPinned(ctx, &t, pin)
-	} else {
-		p, err = s.load(ctx, name)
-	}
-	if err != nil {
-		return result, err
-	}
-	result = s.resultOf(r, p)
-	if !pinned {
-		result.Config["token"] = newPin(r, p, t.Epoch)
-	}
-	if m := &result.Metadata; landed != (commitName{}) && len(m.Snapshots) > 0 {
-		// A client whose reply was lost looks for its snapshot's id. This one is on no branch.
-		alias := m.Snapshots[len(m.Snapshots)-1]
-		if alias.ID != landed.snapshot {
-			alias.ID = landed.snapshot
-			m.Snapshots = append(m.Snapshots, alias)
-		}
-	}
-	return result, nil
+	alias := m.Snapshots[len(m.Snapshots)-1]
+	alias.ID = id
+	m.Snapshots = append(m.Snapshots, alias)
 }
 
 // loadPinned returns a pin's view, and its last commit if that has landed in or before the view.
@@ -189,7 +165,7 @@ func (s *Server) loadPinned(ctx context.Context, t *table.Snapshot, pin pin) (*p
 			state.commit = commitName{}
 		}
 	}
-	if p, err = s.load(ctx, t.Root.Name); err != nil {
+	if p, err = s.load(ctx, *t); err != nil {
 		return nil, commitName{}, err
 	}
 	state.view = path.Base(p.Stem)
@@ -209,12 +185,7 @@ func (s *Server) view(ctx context.Context, t *table.Snapshot, name string) (*pub
 	return p, err
 }
 
-// resultOf returns p as r's client is to see it.
-func (s *Server) resultOf(r *http.Request, p *publication) loadResult {
-	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p), Config: map[string]string{}}
-	if forWriter(r) {
-		result.Metadata.Location = s.url(table.StagingPrefixOf(p.Table, callerOf(r.Context()).Name) + path.Base(p.Stem))
-		maps.Copy(result.Metadata.Properties, writersProperties)
-	}
-	return result
+// stagingFor returns the URL of the prefix under which r's client has a folder for each view of a table.
+func (s *Server) stagingFor(r *http.Request, id table.ID) string {
+	return s.url(table.StagingPrefixOf(id, callerOf(r.Context()).Name))
 }

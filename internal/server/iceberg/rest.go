@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
+	"path"
 	"strings"
 	"time"
 
@@ -53,6 +55,12 @@ func (s *Server) endpoints(base string) []endpoint {
 		return reads
 	}
 	return append(reads, []endpoint{
+		{http.MethodPost, "/namespaces", s.createNamespace},
+		{http.MethodDelete, namespacePath, s.dropNamespace},
+		{http.MethodPost, namespacePath + "/properties", s.updateNamespace},
+		{http.MethodPost, namespacePath + "/tables", s.createTable},
+		{http.MethodPost, "/tables/rename", s.renameTable},
+		{http.MethodDelete, TablePath, s.dropTable},
 		{http.MethodPost, TablePath, s.commitTable},
 		{http.MethodPost, "/transactions/commit", s.commitTransaction},
 	}...)
@@ -159,7 +167,7 @@ func (s *Server) tableExists(r *http.Request) (any, error) {
 }
 
 type loadResult struct {
-	Location string            `json:"metadata-location"`
+	Location string            `json:"metadata-location,omitempty"` // which a staged table lacks
 	Metadata tableMetadata     `json:"metadata"`
 	Config   map[string]string `json:"config"`
 	credentials
@@ -171,15 +179,42 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 		return nil, err
 	}
 	asked := time.Now()
-	result, err := s.loadFor(r, name)
+	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.vend(r, p.Table, name, &result); err != nil {
-		return nil, err
-	}
-	if fromDuckDB(r) {
+	result, err := s.describe(r, t, name)
+	if err == nil && fromDuckDB(r) {
 		err = result.Metadata.backdate(asked, time.Now())
 	}
+	return result, err
+}
+
+// describe shows at least the version t of the table that the caller knows by a canonical name,
+// unless it is a load with a pin.
+func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadResult, error) {
+	id, now := t.ID, t.Epoch
+	var p *publication
+	var landed commitName
+	var err error
+	pin, pinned := pinOf(r, &t)
+	if pinned && r.Method == http.MethodGet {
+		p, landed, err = s.loadPinned(r.Context(), &t, pin)
+	} else {
+		p, err = s.load(r.Context(), t)
+	}
+	if err != nil {
+		return loadResult{}, err
+	}
+	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p), Config: map[string]string{}}
+	if forWriter(r) {
+		result.Metadata.Location = s.stagingFor(r, id) + path.Base(p.Stem)
+		result.Metadata.addAlias(landed.snapshot)
+		maps.Copy(result.Metadata.Properties, writersProperties)
+	}
+	if !pinned && mayPin(r, name) {
+		result.Config["token"] = newPin(r, p, now)
+	}
+	err = s.vend(r, id, name, &result)
 	return result, err
 }

@@ -42,29 +42,47 @@ func (n commitName) write(ctx context.Context, t *table.Snapshot) write.Write {
 	}
 }
 
-// commitStatement commits an engine's change of rows to t, which has no tail, and returns the specification's
-// CommitTableResponse. The caller's token has the right to write to t.
-func (s *Server) commitStatement(r *http.Request, t *table.Snapshot, st statement) (any, error) {
-	ctx, last := r.Context(), &st.Snapshots[len(st.Snapshots)-1]
-	name := commitName{last.ID, table.Digest([]byte(last.ManifestList))}
+func (st *statement) name() commitName {
+	last := &st.Snapshots[len(st.Snapshots)-1]
+	return commitName{last.ID, table.Digest([]byte(last.ManifestList))}
+}
+
+// commitStatement commits an engine's change of rows to t, which has no tail, unless it has landed already.
+// The caller's token has the right to write to the table in r's path.
+func (s *Server) commitStatement(r *http.Request, t *table.Snapshot, st statement) error {
 	if err := st.check(); err != nil {
-		return nil, err
+		return err
 	}
-	if err := s.releasePin(r, t, name); err != nil {
-		return nil, err
+	if err := s.releasePin(r, t, st.name()); err != nil {
+		return err
 	}
-	if err := s.land(ctx, t, st, name.write(ctx, t)); err != nil {
-		return nil, err
-	}
-	p, err := s.load(ctx, t.Root.Name)
-	if err == nil && p.Table != t.ID {
-		err = table.ErrStale
-	}
+	release, err := s.commits.Await(r.Context(), 1)
 	if err != nil {
-		// After any other answer the engine would take the commit for failed.
-		return nil, fmt.Errorf("%w: the commit has landed, but the table could not be loaded afterwards: %w", table.ErrOutcomeUnknown, err)
+		return err
 	}
-	return s.resultOf(r, p), nil
+	defer release()
+	err = s.rebase(r, t, st)
+	switch {
+	case err == nil, errors.Is(err, table.ErrOutcomeUnknown):
+		return err
+	case errors.Is(err, table.ErrConflict), errors.Is(err, rebase.ErrElsewhere), errors.Is(err, errLapsed):
+		err = conflict("%v. Nothing has been changed: run the statement again", err)
+	case errors.Is(err, table.ErrNameReused):
+		return table.Invalidf("another commit has had this snapshot's id")
+	}
+	return s.unlessLanded(r.Context(), t, st, err)
+}
+
+// unlessLanded returns a refusal only if it is the whole truth. It may be of a repeat whose files have gone,
+// or whose view has lapsed, since the first try landed.
+func (s *Server) unlessLanded(ctx context.Context, t *table.Snapshot, st statement, refusal error) error {
+	switch version, err := s.cfg.Statements.Recall(st.name().write(ctx, t)); {
+	case err != nil:
+		return fmt.Errorf("%w: this try has failed, and the node cannot tell whether an earlier one landed: %w", table.ErrOutcomeUnknown, refusal)
+	case version == 0:
+		return refusal
+	}
+	return nil
 }
 
 // check refuses the snapshots whose meaning would be lost in a difference of rows.
@@ -85,34 +103,9 @@ func (st *statement) check() error {
 	return nil
 }
 
-// land commits st under the name of w, unless it has landed already.
-func (s *Server) land(ctx context.Context, t *table.Snapshot, st statement, w write.Write) error {
-	release, err := s.commits.Await(ctx, 1)
-	if err != nil {
-		return err
-	}
-	defer release()
-	err = s.rebase(ctx, t, st, w)
-	if err == nil || errors.Is(err, table.ErrOutcomeUnknown) {
-		return err
-	}
-	// This may be a repeat whose files have gone, or whose view has lapsed, since the first try landed.
-	version, lost := s.cfg.Statements.Recall(w)
-	switch {
-	case version != 0:
-		return nil
-	case lost != nil:
-		return fmt.Errorf("%w: this try has failed, and the node cannot tell whether an earlier one landed: %w", table.ErrOutcomeUnknown, err)
-	case errors.Is(err, table.ErrConflict), errors.Is(err, rebase.ErrElsewhere), errors.Is(err, errLapsed):
-		return conflict("%v. Nothing has been changed: run the statement again", err)
-	case errors.Is(err, table.ErrNameReused):
-		return table.Invalidf("another commit has had this snapshot's id")
-	}
-	return err
-}
-
-func (s *Server) rebase(ctx context.Context, t *table.Snapshot, st statement, w write.Write) error {
-	caller := callerOf(ctx)
+func (s *Server) rebase(r *http.Request, t *table.Snapshot, st statement) error {
+	ctx := r.Context()
+	caller, w := callerOf(ctx), st.name().write(ctx, t)
 	commit, err := s.parentOf(ctx, t, st)
 	if err != nil {
 		return err
@@ -125,7 +118,7 @@ func (s *Server) rebase(ctx context.Context, t *table.Snapshot, st statement, w 
 	if change.Removes() {
 		right = auth.Admin
 	}
-	authorize := func() (string, error) { return caller.Name, caller.Authorize(right, t.Root.Name) }
+	authorize := func() (string, error) { return caller.Name, caller.Authorize(right, TableName(r)) }
 	if _, err := authorize(); err != nil {
 		return err
 	}
@@ -150,16 +143,13 @@ func (s *Server) rebase(ctx context.Context, t *table.Snapshot, st statement, w 
 // parentOf finds our own record of the snapshot that st is based on. The path of its manifest list names the view.
 func (s *Server) parentOf(ctx context.Context, t *table.Snapshot, st statement) (rebase.Commit, error) {
 	c := rebase.Commit{
-		Store: s.cfg.Statements.Store, IDs: s.cfg.Statements.IDs, Bucket: s.url(""),
+		Store: s.cfg.Statements.Store, IDs: s.cfg.Statements.IDs, Bucket: s.url(""), Table: t.ID,
 		Staging: table.StagingPrefixOf(t.ID, callerOf(ctx).Name), List: st.Snapshots[len(st.Snapshots)-1].ManifestList,
 	}
 	parent := cmp.Or(st.Snapshots[0].Parent, new(int64(-1)))
 	inStaging, ok := strings.CutPrefix(c.List, c.Bucket+c.Staging)
 	name, _, _ := strings.Cut(inStaging, "/")
-	switch {
-	case ok && *parent == -1 && !viewName.MatchString(name):
-		return c, nil // CREATE TABLE AS SELECT has no view, and needs none.
-	case !ok || !viewName.MatchString(name):
+	if !ok || !viewName.MatchString(name) {
 		return c, table.Invalidf("%.300q is not under the location that this token was given for the table", c.List)
 	}
 	p, err := s.view(ctx, t, name)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -158,13 +159,13 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission
 	}
 	// A batch that failed for a bad record would make its producer lose or double good ones.
 	divert := rows.Divert(sender.TokenName(), time.Now())
-	w, err := c.Writes.Prepare(c.on(name), name, func(schema table.Schema) (rows.File, error) {
-		done, err := c.Account.Parse(c.ctx, charge.Client, len(body), int64(records.NumRecords)*int64(len(schema)), false)
+	w, err := c.Writes.Prepare(c.on(name), name, func(root table.Root) (rows.File, error) {
+		done, err := c.Account.Parse(c.ctx, charge.Client, len(body), int64(records.NumRecords)*int64(len(root.Schema)), false)
 		if err != nil {
 			return rows.File{}, err
 		}
 		defer done()
-		return rows.FromRecords(schema, eachValue(body), divert)
+		return rows.FromRecords(root.Schema, eachValue(body), divert, rows.WithIntake(root.Intake))
 	})
 	// Of the values alone, since a producer may compress a batch differently when it sends it again.
 	w.Digest = table.Digest(body)
@@ -194,10 +195,11 @@ func (c *conn) expand(records *kmsg.RecordBatch, charge *admission.Write) ([]byt
 	return body, admit(int64(len(body)))
 }
 
-// settle waits for a reply's batches, fills in their outcomes, and reports whether any has failed.
-func (c *conn) settle(r *reply) (failed bool) {
+// settle waits for a reply's batches, fills in their outcomes, and returns the code of one that has
+// failed, if any has. That this node does not lead goes before any other.
+func (c *conn) settle(r *reply) (failure *kerr.Error) {
 	if len(r.batches) == 0 {
-		return false
+		return nil
 	}
 	rest, messages := r.batches, 0
 	for _, topic := range r.response.(*kmsg.ProduceResponse).Topics {
@@ -212,11 +214,14 @@ func (c *conn) settle(r *reply) (failed bool) {
 			}
 			code := codeOf(err)
 			c.batches.WithLabelValues(code.Message).Inc()
-			p.BaseOffset, p.ErrorCode, failed = -1, code.Code, true
+			p.BaseOffset, p.ErrorCode = -1, code.Code
+			if failure != kerr.NotLeaderForPartition {
+				failure = code
+			}
 			if messages++; messages <= maxMessages {
 				p.ErrorMessage = new(err.Error())
 			}
 		}
 	}
-	return failed
+	return failure
 }

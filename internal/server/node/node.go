@@ -39,6 +39,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
+	"github.com/turntable-db/turntable/internal/write/alter"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/remove"
@@ -51,8 +52,10 @@ type Config struct {
 	Listen      string
 	PeerListen  string
 	KafkaListen string // empty for no Kafka door
-	Advertise   string // the host by which peers and clients reach it
-	DialFrom    net.IP
+	// KafkaAdvertise is the HOST:PORT to which producers are sent, if that is not Advertise and the door's port.
+	KafkaAdvertise string
+	Advertise      string // the host by which peers and clients reach it
+	DialFrom       net.IP
 
 	TLS        *tls.Config    // towards clients; nil for plain HTTP
 	Catalog    catalog.Config // where it is, and how to get in
@@ -127,7 +130,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	me := member.Member{Process: rand.Uint64(), URL: scheme + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
 	me.Name, me.NewestFormat = cmp.Or(c.Name, me.Address), table.NewestFormat()
 	if producers != nil {
-		me.Kafka = advertised(c.Advertise, producers)
+		me.Kafka = cmp.Or(c.KafkaAdvertise, advertised(c.Advertise, producers))
 	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
@@ -177,6 +180,7 @@ func (n *Node) start() {
 	n.background.Go(n.tendCatalog)
 	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
+	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
 	n.background.Go(func() {
@@ -257,7 +261,9 @@ func (n *Node) connect() (err error) {
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
+	notes := backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log}
 	exports := iceberg.New(iceberg.Config{
+		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.bucket.Vendor(c.EngineRole),
 		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
@@ -266,8 +272,7 @@ func (n *Node) connect() (err error) {
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Log: n.log,
-		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Notes: notes, Log: n.log,
 	})
 	return nil
 }

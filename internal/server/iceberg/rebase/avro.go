@@ -56,7 +56,7 @@ func (c *Change) readSnapshot(ctx context.Context, keepsOurs func(url string) bo
 			return table.Invalidf("a commit may add %d manifests", maxManifests)
 		}
 		manifests = append(manifests, e.URL)
-		_, err := c.stagedKey(e.URL)
+		_, err := c.stagedKey(e.URL, false)
 		return err
 	})
 	entries, size := 0, 0
@@ -77,7 +77,7 @@ func (c *Change) readSnapshot(ctx context.Context, keepsOurs func(url string) bo
 
 // readAvro calls each with the records of a staged file.
 func readAvro[T any](ctx context.Context, c *Change, url string, each func(T) error) (err error) {
-	key, err := c.stagedKey(url)
+	key, err := c.stagedKey(url, false)
 	if err != nil {
 		return err
 	}

@@ -44,6 +44,7 @@ type Commit struct {
 	IDs func(ctx context.Context, key string) (table.RowSet, error)
 
 	Bucket  string // what a URL has before a key
+	Table   table.ID
 	Staging string // the prefix under which the engine's files must be
 	// Folder is the part of Staging for statements that have read Parent.
 	Folder string
@@ -110,7 +111,7 @@ func (c *Change) sort(entries []entry) error {
 			delete(c.dropped, key)
 			continue
 		}
-		key, err := c.stagedKey(url)
+		key, err := c.stagedKey(url, e.File.Content == positionsContent)
 		f := file{key: key, rows: e.File.Rows, size: e.File.Size, deletes: e.File.Content == positionsContent}
 		switch {
 		case err != nil:
@@ -129,7 +130,7 @@ func (c *Change) sort(entries []entry) error {
 			c.added = append(c.added, f)
 		}
 	}
-	elsewhere := func(f file) bool { return !strings.HasPrefix(f.key, c.Folder) }
+	elsewhere := func(f file) bool { return strings.HasPrefix(f.key, c.Staging) && !strings.HasPrefix(f.key, c.Folder) }
 	if c.Removes() && slices.ContainsFunc(slices.Concat(c.added, c.addedDeletes), elsewhere) {
 		return ErrElsewhere
 	}
@@ -140,11 +141,12 @@ func (c *Change) sort(entries []entry) error {
 func (c *Change) Removes() bool { return len(c.dropped)+len(c.addedDeletes) > 0 }
 
 // stagedKey returns the key in a URL from an engine. Some stores, and proxies before them, resolve "..".
-func (c *Change) stagedKey(url string) (string, error) {
+func (c *Change) stagedKey(url string, deletes bool) (string, error) {
 	key, inBucket := strings.CutPrefix(url, c.Bucket)
+	stray := deletes && strings.HasSuffix(key, table.StrayDeletesSuffix) && slices.Contains(table.EnginePrefixes(c.Table), path.Dir(key)+"/")
 	const maxKeySize = 1024
 	odd := func(r rune) bool { return r < ' ' || r > '~' || r == '\\' || r == '%' }
-	if !inBucket || !strings.HasPrefix(key, c.Staging) || path.Clean(key) != key || len(key) > maxKeySize || strings.ContainsFunc(key, odd) {
+	if !inBucket || !stray && !strings.HasPrefix(key, c.Staging) || path.Clean(key) != key || len(key) > maxKeySize || strings.ContainsFunc(key, odd) {
 		return "", table.Invalidf("%.300q is not under %s, where this token stages its files for this table", url, c.Bucket+c.Staging)
 	}
 	return key, nil
