@@ -67,7 +67,7 @@ func (a Access) Policy(bucket, root string) Policy {
 		for i := range keys {
 			keys[i] = strings.TrimSuffix(keys[i], "*")
 		}
-		p.Statement = append(p.Statement, Statement{"Allow", []string{ActionPut, ActionAbort}, keys, nil})
+		p.Statement = append(p.Statement, Statement{Allow, []string{ActionPut, ActionAbort}, keys, nil})
 	}
 	return p
 }
