@@ -18,15 +18,18 @@ func (c *collector) sweepStaging(ctx context.Context, now table.Epoch) {
 		return
 	}
 	c.nextSweep = now + c.listingEpochs()
-	kept := time.Duration(c.Limits.GraceEpochs) * c.EpochLength
 	c.jobs.Go(func() {
 		defer c.sweeping.Store(false)
 		c.note("delete", 0, c.delete(ctx, func(yield func(string, error) bool) {
 			for o, err := range c.Store.List(ctx, table.StagingPrefix, "") {
-				if (err != nil || o.Age > kept) && !yield(o.Key, err) {
+				if (err != nil || o.Age > c.stagedFor()) && !yield(o.Key, err) {
 					return
 				}
 			}
 		}))
 	})
+}
+
+func (c *collector) stagedFor() time.Duration {
+	return time.Duration(c.Limits.GraceEpochs) * c.EpochLength
 }

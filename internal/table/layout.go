@@ -119,10 +119,13 @@ const icebergFolder = "iceberg"
 // PublicationSetting is the catalog's setting that points at what was last published of a table.
 func PublicationSetting(id ID) string { return fmt.Sprint("iceberg/", id) }
 
+// IcebergPrefix is where a table's publications are.
+func IcebergPrefix(id ID) string { return Prefix(id) + icebergFolder + "/" }
+
 // NewIcebergKey starts the name of an object that publishes a version to outside engines.
 // Its epoch is in decimal, because ClickHouse refuses a metadata file whose name starts otherwise.
 func NewIcebergKey(id ID, e Epoch, version uint64) string {
-	return fmt.Sprintf("%s%s/%d-%d-%s", Prefix(id), icebergFolder, e, version, strings.ToLower(rand.Text()[:16]))
+	return fmt.Sprintf("%s%d-%d-%s", IcebergPrefix(id), e, version, strings.ToLower(rand.Text()[:16]))
 }
 
 // DataFolder holds a table's data files.
@@ -139,7 +142,7 @@ func enginePrefixes(table string) []string {
 	return []string{table + DataFolder + "/", table + icebergFolder + "/"}
 }
 
-// StagingPrefix is the only place where outside engines may write. A commit copies their rows into
+// StagingPrefix is where outside engines may write. A commit copies their rows into
 // our own files, so no table refers to anything here, and garbage collection takes all of it by age.
 const StagingPrefix = "staging/"
 
@@ -149,6 +152,19 @@ const StagingPrefix = "staging/"
 func StagingPrefixOf(id ID, tokenName string) string {
 	digest := sha256.Sum256([]byte(tokenName))
 	return fmt.Sprintf("%s%d/%x/", StagingPrefix, id, digest[:12])
+}
+
+// StrayDeletesSuffix ends the name of a file of position deletes from DuckDB, and of none of our objects. DuckDB
+// puts those beside the data file that they concern, whatever it is told. So they are the one kind of file
+// that an engine may stage under a table's EnginePrefixes.
+const StrayDeletesSuffix = "-deletes.parquet"
+
+// StrayDeletes returns the patterns of those files under some EnginePrefixes, with a * for any text.
+func StrayDeletes(prefixes []string) (patterns []string) {
+	for _, prefix := range prefixes {
+		patterns = append(patterns, prefix+"*"+StrayDeletesSuffix)
+	}
+	return patterns
 }
 
 // EpochOf returns the epoch in the name of a pack, or of a key from NewObjectKey or NewIcebergKey.
@@ -164,5 +180,5 @@ func EpochOf(key string) (Epoch, bool) {
 		}
 	}
 	e, err := strconv.ParseUint(digits, base, 64)
-	return Epoch(e), err == nil
+	return Epoch(e), err == nil && !strings.HasSuffix(key, StrayDeletesSuffix)
 }

@@ -72,7 +72,8 @@ func Open(c Config) (*Server, error) {
 		if c.EngineKeys.Access == c.Keys.Access {
 			return nil, errors.New("the engines' access key must differ from the other")
 		}
-		policy := store.Access{Read: table.AllEnginePrefixes(), Write: []string{table.StagingPrefix}}.Policy(store.DefaultBucket, "")
+		tables := table.AllEnginePrefixes()
+		policy := store.Access{Read: tables, Write: []string{table.StagingPrefix}, Put: table.StrayDeletes(tables)}.Policy(store.DefaultBucket, "")
 		s.accounts[c.EngineKeys.Access] = newAccount(c.EngineKeys, &policy)
 	}
 	for _, a := range s.accounts {

@@ -43,6 +43,9 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 	if forWriter(r) && caller.Authorize(auth.Write, name) == nil {
 		access.Write = []string{table.StagingPrefixOf(id, caller.Name)}
 	}
+	if forWriter(r) && caller.Authorize(auth.Admin, name) == nil {
+		access.Put = table.StrayDeletes(access.Read)
+	}
 	keys, err := s.cfg.Vendor.Keys(r.Context(), access)
 	if errors.Is(err, store.ErrNoKeys) {
 		return nil, nil

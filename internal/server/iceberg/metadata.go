@@ -3,7 +3,6 @@ package iceberg
 import (
 	"encoding/binary"
 	"maps"
-	"net/http"
 	"strings"
 	"time"
 
@@ -63,8 +62,6 @@ type branch struct {
 func (s *Server) location(id table.ID) string {
 	return s.url(strings.TrimSuffix(table.Prefix(id), "/"))
 }
-
-func (s *Server) locationFor(_ *http.Request, id table.ID) string { return s.location(id) }
 
 // idBytes is how many bytes at the end of a table's UUID are its id.
 const idBytes = 6
