@@ -131,10 +131,18 @@ type Version struct {
 	Writes  []Landed  `json:"writes"`
 	Column  *Column   `json:"column,omitempty"` // as an added, renamed or widened one is now
 	Was     *Column   `json:"was,omitempty"`    // as a renamed, widened or dropped one was
+	Steps   []Step    `json:"steps,omitempty"`  // if Kind is edit_table
 	Name    string    `json:"name,omitempty"`   // of a table that was renamed or brought back
 	OldName string    `json:"old_name,omitempty"`
 	Removed int64     `json:"removed,omitempty"` // rows, if Kind is delete or expire
 	Key     string    `json:"key,omitempty"`     // if Kind is delete
+}
+
+// Step is what an engine's statement did to one column.
+type Step struct {
+	Kind   string  `json:"kind"`
+	Column *Column `json:"column,omitempty"`
+	Was    *Column `json:"was,omitempty"`
 }
 
 // Landed is one write in a version.

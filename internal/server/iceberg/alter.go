@@ -82,7 +82,7 @@ func evolve(edit *table.Edit, root *table.Root, wanted *schemaRequest, c *commit
 	edit.Steps, err = steps(root, columns)
 	if len(edit.Steps) > 0 && !c.requires(assertSchema) && !c.requires(assertCreate) {
 		// Otherwise a column that was added meanwhile would look like one that is to be dropped.
-		return table.Invalidf("a commit that changes the columns needs the requirement %s", assertSchema)
+		return unsupported("replacing a table, or changing its columns without the requirement %s", assertSchema)
 	}
 	return err
 }
