@@ -138,9 +138,9 @@ def connect_duckdb(store, *extensions):
     return db
 
 
-def attach_duckdb(cluster, url):
+def attach_duckdb(cluster, url, base="iceberg"):
     """Returns a DuckDB in which the cluster's tables are turntable.default.NAME."""
     db = connect_duckdb(cluster.store, "avro", "iceberg")
     own_keys = ", ACCESS_DELEGATION_MODE 'none'" if "access_key" in cluster.store else ""
-    db.execute(f"ATTACH '' AS turntable (TYPE iceberg, ENDPOINT '{url}/iceberg', TOKEN '{cluster.token}'{own_keys})")
+    db.execute(f"ATTACH '' AS turntable (TYPE iceberg, ENDPOINT '{url}/{base}', TOKEN '{cluster.token}'{own_keys})")
     return db

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
@@ -129,7 +130,7 @@ func (s *Server) checkUnchanged(r *http.Request, id table.ID, u *update) error {
 			return unsupported("format version %d: every table has version %d", u.FormatVersion, formatVersion)
 		}
 	case "set-location":
-		if u.Location != s.locationFor(r, id) {
+		if view, ok := strings.CutPrefix(u.Location, s.stagingFor(r, id)); !ok || !viewName.MatchString(view) {
 			return errLocation
 		}
 	case "remove-snapshot-ref":
@@ -163,7 +164,11 @@ func mayAdminister(r *http.Request) func(name string) error {
 
 // changed answers a request that has changed t. Its failure must not be taken for a refusal of the change.
 func (s *Server) changed(r *http.Request, t table.Snapshot) (any, error) {
-	result, err := s.describe(r, t, t.Root.Name)
+	var result loadResult
+	t, err := s.cfg.Catalog.ReadID(r.Context(), t.ID, noTail)
+	if err == nil {
+		result, err = s.describe(r, t, t.Root.Name)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: the change has landed, but the table cannot be shown: %w", table.ErrOutcomeUnknown, err)
 	}

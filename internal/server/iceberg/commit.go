@@ -133,17 +133,21 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 		return nil, err
 	}
 	plan := func(t *table.Snapshot) (table.Change, error) { return s.plan(r, t, c) }
-	switch change, err := plan(&t); {
+	change, err := plan(&t)
+	switch hasRows := len(rows.Snapshots) > 0; {
+	case err != nil && hasRows:
+		err = s.unlessLanded(r.Context(), &t, rows, err)
 	case err != nil:
-		return nil, err
-	case change.Kind != 0 && len(rows.Snapshots) > 0:
-		return nil, unsupported("altering a table and changing its rows in one commit: do one after the other")
-	case len(rows.Snapshots) > 0:
-		return s.commitStatement(r, &t, rows)
+	case change.Kind != 0 && hasRows:
+		err = unsupported("altering a table and changing its rows in one commit: do one after the other")
+	case hasRows:
+		err = s.commitStatement(r, &t, rows)
 	case change.Kind == 0:
 		return s.describe(r, t, name)
+	default:
+		t, err = s.alter(r, plan)
 	}
-	if t, err = s.alter(r, plan); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return s.changed(r, t)

@@ -109,7 +109,7 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 		return nil, unsupported("altering a table in the transaction that creates it")
 	}
 	if len(rows.Snapshots) > 0 && t.Root.Dropped != 0 {
-		if _, err := s.commitStatement(r, &t, rows); err != nil {
+		if err := s.commitStatement(r, &t, rows); err != nil {
 			return nil, err
 		}
 	}

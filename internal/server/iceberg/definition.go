@@ -90,7 +90,7 @@ var reservedProperties = []string{"write.", "commit.", "history.", "gc.", "schem
 // setProperties puts into kept those of the properties that are the user's own.
 func setProperties(kept, properties map[string]string) error {
 	for _, key := range slices.Sorted(maps.Keys(properties)) {
-		value, fixed := properties[key], cmp.Or(ownProperties[key], impliedProperties[key])
+		value, fixed := properties[key], cmp.Or(ownProperties[key], writersProperties[key], impliedProperties[key])
 		switch {
 		case fixed != "" && strings.EqualFold(value, fixed):
 		case fixed != "":
@@ -106,7 +106,7 @@ func setProperties(kept, properties map[string]string) error {
 
 func removeProperties(kept map[string]string, keys []string) error {
 	for _, key := range keys {
-		if fixed := ownProperties[key]; fixed != "" {
+		if fixed := cmp.Or(ownProperties[key], writersProperties[key]); fixed != "" {
 			return unsupported("removing the property %s: it is always %s", key, fixed)
 		}
 		delete(kept, key)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
+	"path"
 	"strings"
 	"time"
 
@@ -188,13 +190,31 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 	return result, err
 }
 
-// describe shows at least the version t of the table that the caller knows by a canonical name.
+// describe shows at least the version t of the table that the caller knows by a canonical name,
+// unless it is a load with a pin.
 func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadResult, error) {
-	p, err := s.load(r.Context(), t)
+	id, now := t.ID, t.Epoch
+	var p *publication
+	var landed commitName
+	var err error
+	pin, pinned := pinOf(r, &t)
+	if pinned && r.Method == http.MethodGet {
+		p, landed, err = s.loadPinned(r.Context(), &t, pin)
+	} else {
+		p, err = s.load(r.Context(), t)
+	}
 	if err != nil {
 		return loadResult{}, err
 	}
 	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p), Config: map[string]string{}}
-	err = s.vend(r, p.Table, name, &result)
+	if forWriter(r) {
+		result.Metadata.Location = s.stagingFor(r, id) + path.Base(p.Stem)
+		result.Metadata.addAlias(landed.snapshot)
+		maps.Copy(result.Metadata.Properties, writersProperties)
+	}
+	if !pinned && mayPin(r, name) {
+		result.Config["token"] = newPin(r, p, now)
+	}
+	err = s.vend(r, id, name, &result)
 	return result, err
 }

@@ -266,6 +266,7 @@ func (n *Node) connect() (err error) {
 		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.bucket.Vendor(c.EngineRole),
+		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
