@@ -18,8 +18,8 @@ const arnPrefix = "arn:aws:s3:::"
 
 // Access is what some keys may do, as prefixes of objects' keys in which * stands for any text.
 // Whoever may write under a prefix may also read and delete there.
-// Put has patterns of whole keys, under which objects may be put but not deleted.
-type Access struct{ Read, Write, Put []string }
+// Stray has patterns of whole keys that may be written and deleted outside those prefixes.
+type Access struct{ Read, Write, Stray []string }
 
 // Policy is the part of Amazon's policy language that says an Access. The bundled store enforces
 // the very document that Amazon would be sent.
@@ -59,15 +59,12 @@ func (a Access) Policy(bucket, root string) Policy {
 		{Allow, []string{ActionGet}, patterns(objects, readable), nil},
 		{Allow, []string{ActionList}, []string{arnPrefix + bucket}, &listable},
 	}}
-	if len(a.Write) > 0 {
-		p.Statement = append(p.Statement, Statement{Allow, []string{ActionPut, ActionAbort, ActionDelete}, patterns(objects, a.Write), nil})
+	writable := patterns(objects, a.Write)
+	for _, pattern := range a.Stray {
+		writable = append(writable, objects+root+pattern)
 	}
-	if len(a.Put) > 0 {
-		keys := patterns(objects, a.Put)
-		for i := range keys {
-			keys[i] = strings.TrimSuffix(keys[i], "*")
-		}
-		p.Statement = append(p.Statement, Statement{Allow, []string{ActionPut, ActionAbort}, keys, nil})
+	if len(writable) > 0 {
+		p.Statement = append(p.Statement, Statement{Allow, []string{ActionPut, ActionAbort, ActionDelete}, writable, nil})
 	}
 	return p
 }

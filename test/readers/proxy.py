@@ -26,13 +26,13 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def relay(self):
         proxy, body = self.server, self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        is_commit = b"add-snapshot" in body
+        is_commit, target = b"add-snapshot" in body, proxy.target
         if is_commit:
-            proxy.commits.append((self.path, body))
+            proxy.commits.append((self.path, body, {"Authorization": self.headers["Authorization"]}))
             before, proxy.before = proxy.before, None
             if before:
                 before()
-        connection = http.client.HTTPConnection(urllib.parse.urlsplit(proxy.target).netloc)
+        connection = http.client.HTTPConnection(urllib.parse.urlsplit(target).netloc)
         try:
             connection.request(self.command, self.path, body or None, {k: self.headers[k] for k in self.headers if k.lower() != "upgrade"})
             response = connection.getresponse()

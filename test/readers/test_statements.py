@@ -4,8 +4,11 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
+import os
 import random
 import re
+import signal
+import subprocess
 import threading
 import time
 
@@ -25,10 +28,10 @@ TEN = [(n, 0, n) for n in range(10)]
 VIEW_EPOCHS = 31  # iceberg.viewEpochs
 
 
-def cluster_with(directory, epoch):
+def cluster_with(directory, epoch, *flags):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("TURNTABLE_EPOCH_LENGTH", epoch)
-        with local.up(directory, 0) as cluster:
+        with local.up(directory, 0, *flags) as cluster:
             patch.undo()
             yield cluster
 
@@ -284,8 +287,7 @@ def test_a_lost_reply_lands_the_commit_once(site, writer):
             else:
                 with contextlib.suppress(Exception):
                     statement()
-            path, body = proxy.commits[-1]
-            site.node(2).call("POST", path, body)  # as a client that tries again would
+            site.node(2).call("POST", *proxy.commits[-1])  # as a client that tries again would
     assert rows_in(node, table) == [TEN[0], (1, 0, 101), *TEN[2:], (10, 0, 10)]
     assert commits_in(node, table) == [("append", 1, 0), ("update", 1, 1)]
 
@@ -299,6 +301,54 @@ def test_a_long_session_sees_its_own_commits(site):
         spark.update(table, "n = 1", 1)
         assert spark.select(table) == rows_in(node, table)
     assert rows_in(node, table)[1] == (1, 0, 4)
+
+
+@pytest.fixture
+def slow(tmp_path):
+    yield from cluster_with(tmp_path, "30s", "--store-latency", "20ms", "--catalog-latency", "20ms")
+
+
+def test_a_node_killed_in_the_middle_of_a_commit(slow, tmp_path):
+    """The node dies ever later in an UPDATE's commit. The engine's further requests go to another node."""
+    victim = next(p for p in json.loads((tmp_path / "cluster.json").read_text())["processes"] if p.get("url") == slow.urls[0])
+    pid, (table, node), outcomes = victim["pid"], new_table(slow), []
+    with Proxy(slow.urls[0]) as proxy, contextlib.ExitStack() as restarted:
+        connected, began = [kind(slow, proxy.url) for kind in writers.ALL], []
+        proxy.before = lambda: began.append(time.monotonic())
+        connected[1].update(table, "n < 5", 100)
+        commit_takes, updates = time.monotonic() - began[0], 1
+        for step, engine in zip(range(12), itertools.cycle(connected)):
+            killer = threading.Timer(commit_takes * step / 11, os.kill, (pid, signal.SIGKILL))
+
+            def before():
+                proxy.target = slow.urls[2]
+                killer.start()
+
+            def after(count):
+                return [(n, lane, v + 100 * count * (n < 5)) for n, lane, v in TEN]
+
+            proxy.target, proxy.before, acknowledged = slow.urls[0], before, False
+            with contextlib.suppress(Exception):
+                engine.update(table, "n < 5", 100)
+                acknowledged = True
+            killer.join()
+            found = rows_in(node, table)
+            assert found == after(updates + 1) or not acknowledged and found == after(updates)
+            outcomes.append((acknowledged, found == after(updates + 1)))
+            try:
+                node.call("POST", *proxy.commits[-1])
+                updates += 1
+            except RuntimeError as refusal:  # An engine may delete the files of a commit that it takes for failed.
+                assert "does not exist" in str(refusal)
+            assert rows_in(node, table) == after(updates)
+            assert commits_in(node, table) == [("update", 5, 5)] * updates
+
+            process = restarted.enter_context(subprocess.Popen(victim["argv"], env=dict(e.split("=", 1) for e in victim["env"])))
+            restarted.callback(process.kill)
+            pid = process.pid
+            slow.node(0).call("GET", "/readyz")
+    print("acknowledged and landed:", outcomes)
+    assert (False, False) in outcomes, "no commit was cut short"
 
 
 @pytest.fixture(scope="module")

@@ -73,7 +73,7 @@ func Open(c Config) (*Server, error) {
 			return nil, errors.New("the engines' access key must differ from the other")
 		}
 		tables := table.AllEnginePrefixes()
-		policy := store.Access{Read: tables, Write: []string{table.StagingPrefix}, Put: table.StrayDeletes(tables)}.Policy(store.DefaultBucket, "")
+		policy := store.Access{Read: tables, Write: []string{table.StagingPrefix}, Stray: table.StrayDeletes(tables)}.Policy(store.DefaultBucket, "")
 		s.accounts[c.EngineKeys.Access] = newAccount(c.EngineKeys, &policy)
 	}
 	for _, a := range s.accounts {

@@ -44,7 +44,7 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 		access.Write = []string{table.StagingPrefixOf(id, caller.Name)}
 	}
 	if forWriter(r) && caller.Authorize(auth.Admin, name) == nil {
-		access.Put = table.StrayDeletes(access.Read)
+		access.Stray = table.StrayDeletes(access.Read)
 	}
 	keys, err := s.cfg.Vendor.Keys(r.Context(), access)
 	if errors.Is(err, store.ErrNoKeys) {
@@ -53,12 +53,18 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 		return nil, err
 	}
 	namespace, short := table.SplitName(name)
-	return map[string]string{
+	settings := map[string]string{
 		"s3.access-key-id": keys.AccessKeyID, "s3.secret-access-key": keys.SecretAccessKey, "s3.session-token": keys.SessionToken,
 		"s3.session-token-expires-at-ms": strconv.FormatInt(keys.Expires.UnixMilli(), 10),
 		// Relative to the base URI, since a node does not know by what name it is reached.
 		"client.refresh-credentials-endpoint": "v1/namespaces/" + url.PathEscape(namespace) + "/tables/" + url.PathEscape(short) + credentialsPath,
-	}, nil
+	}
+	// DuckDB ignores the catalog's defaults. For the others these would override the user's own
+	// name for the store, and ClickHouse would double the path.
+	if fromDuckDB(r) {
+		maps.Copy(settings, s.cfg.Bucket.settings())
+	}
+	return settings, nil
 }
 
 // vend adds keys to a load's answer, if the engine has asked for them.
@@ -70,18 +76,18 @@ func (s *Server) vend(r *http.Request, id table.ID, name string, result *loadRes
 	if keys == nil {
 		return err
 	}
-	// DuckDB ignores the catalog's defaults. For the others these would override the user's own
-	// name for the store, and ClickHouse would double the path.
-	if fromDuckDB(r) {
-		maps.Copy(keys, s.cfg.Bucket.settings())
-	}
 	maps.Copy(result.Config, keys) // ClickHouse looks only here
-	// DuckDB picks its keys by these prefixes, among those of all the tables that it has loaded.
-	result.Entries = []credential{{s.url(table.Prefix(id)), keys}}
-	if forWriter(r) {
-		result.Entries = append(result.Entries, credential{s.url(table.StagingPrefixOf(id, callerOf(r.Context()).Name)), keys})
-	}
+	result.credentials = s.byPrefix(r, id, keys)
 	return nil
+}
+
+// byPrefix lists keys under the prefixes by which DuckDB picks them, among those of all the tables that it has loaded.
+func (s *Server) byPrefix(r *http.Request, id table.ID, keys map[string]string) credentials {
+	entries := []credential{{s.url(table.Prefix(id)), keys}}
+	if forWriter(r) {
+		entries = append(entries, credential{s.stagingFor(r, id), keys})
+	}
+	return credentials{entries}
 }
 
 // loadCredentials renews the keys of a query that is still running. Spark takes only a single entry here.
@@ -97,6 +103,9 @@ func (s *Server) loadCredentials(r *http.Request) (any, error) {
 	keys, err := s.keys(r, t.ID, name)
 	if keys == nil && err == nil {
 		err = refusal(http.StatusNotFound, "%v", store.ErrNoKeys)
+	}
+	if fromDuckDB(r) {
+		return s.byPrefix(r, t.ID, keys), err // It takes only the prefixes that it had.
 	}
 	return credentials{[]credential{{s.url(""), keys}}}, err
 }

@@ -1,0 +1,203 @@
+package iceberg
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
+)
+
+const writersPath = writersBase + "/v1/namespaces/default/tables/scans"
+
+// engine sends each request to a new node. Its commits get as far as reading their files.
+type engine struct {
+	*world
+	t        *testing.T
+	right    auth.Right
+	token    string
+	landed   uint64      // what the holder says of any commit
+	restored table.Epoch // when the catalog was
+}
+
+// GetAtMost fails every commit that has been let through.
+func (*engine) GetAtMost(context.Context, string, int64) ([]byte, error) {
+	return nil, table.Invalidf("let through")
+}
+
+func newEngine(t *testing.T) *engine {
+	e := &engine{world: newWorld(), t: t, right: auth.Admin, token: "secret"}
+	e.write()
+	return e
+}
+
+func (e *engine) send(method, path, body string) *httptest.ResponseRecorder {
+	node := e.node()
+	node.cfg.Statements = Statements{
+		Store: e, Recall: func(write.Write) (uint64, error) { return e.landed, nil },
+		FormerTables: func(context.Context, string) (map[table.ID]table.Epoch, error) {
+			return map[table.ID]table.Epoch{0: e.restored}, nil
+		},
+	}
+	ctx := WithCaller(e.t.Context(), Caller{Name: "ann", Authorize: func(needed auth.Right, _ string) error {
+		if needed > e.right {
+			return auth.ErrForbidden
+		}
+		return nil
+	}})
+	r, response := httptest.NewRequestWithContext(ctx, method, path, strings.NewReader(body)), httptest.NewRecorder()
+	r.Header.Set("Authorization", "Bearer "+e.token)
+	node.ServeHTTP(response, r)
+	return response
+}
+
+// load keeps the first token that it is given, as Java's client does.
+func (e *engine) load(path string) (result loadResult) {
+	e.t.Helper()
+	response := e.send(http.MethodGet, path, "")
+	if err := json.Unmarshal(response.Body.Bytes(), &result); err != nil || response.Code != http.StatusOK {
+		e.t.Fatalf("load: %d %s", response.Code, response.Body)
+	}
+	if token := result.Config["token"]; token != "" {
+		e.token = token
+	}
+	return result
+}
+
+const engineSnapshot = 4242
+
+func (e *engine) commit(onto loadResult, summary string) string {
+	response := e.send(http.MethodPost, writersPath, fmt.Sprintf(`{"updates": [
+		{"action": "add-snapshot", "snapshot": {"snapshot-id": %d, "parent-snapshot-id": %d, "manifest-list": %q, "summary": {%s}}},
+		{"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %[1]d}]}`,
+		engineSnapshot, *onto.Metadata.CurrentSnapshotID, onto.Metadata.Location+"/list.avro", summary))
+	return fmt.Sprint(response.Code, " ", response.Body)
+}
+
+const anAppend = `"operation": "append"`
+
+func TestOnlyWritersArePinned(t *testing.T) {
+	e := newEngine(t)
+	if e.load(tablePath); e.token != "secret" {
+		t.Errorf("the read-only base URI gave the token %s", e.token)
+	}
+	e.right = auth.Read
+	if e.load(writersPath); e.token != "secret" {
+		t.Errorf("a reader was given the token %s", e.token)
+	}
+	e.right = auth.Write
+	pinned, newest := e.load(writersPath).version(), e.write()
+	if WithoutPin(e.token) != "secret" || e.load(writersPath).version() != pinned || e.load(tablePath).version() != newest {
+		t.Errorf("the token %s must show version %d to writers, and %d to readers", e.token, pinned, newest)
+	}
+}
+
+func TestAPinMovesOnEveryPeriodAndKeepsItsFiles(t *testing.T) {
+	e := newEngine(t)
+	e.load(tablePath)
+	e.pass(t, grace/4-1) // so that the pinned view is as old as a load's can be
+	seen, moves := e.load(writersPath), 0
+	for range 5 * pinEpochs {
+		newest := e.write()
+		e.checkpoint(0)
+		e.pass(t, 1)
+		now := e.load(writersPath)
+		if now.Location != seen.Location {
+			if moves++; now.version() < newest {
+				t.Fatalf("the pin moved to version %d, and not to the newest", now.version())
+			}
+		}
+		seen = now
+		e.rows(t, seen.Metadata.Snapshots[len(seen.Metadata.Snapshots)-1])
+		if got := e.commit(seen, `"operation": "replace"`); !strings.HasPrefix(got, "400") {
+			t.Fatalf("an engine's compaction got %s", got)
+		}
+	}
+	if moves != 5 {
+		t.Errorf("the pin moved %d times in 5 periods", moves)
+	}
+}
+
+func TestACommitMovesOnlyItsOwnPin(t *testing.T) {
+	for _, lands := range []bool{false, true} {
+		e := newEngine(t)
+		other := *e
+		first, _ := e.load(writersPath), other.load(writersPath)
+		e.commit(first, anAppend)
+		version := e.write()
+		if lands {
+			e.landed = version
+		}
+		for range 2 {
+			after := e.load(writersPath)
+			shown := slices.ContainsFunc(after.Metadata.Snapshots, func(s snapshotMetadata) bool { return s.ID == engineSnapshot })
+			if after.version() != version || shown != lands || other.load(writersPath).version() != first.version() {
+				t.Errorf("after a commit (landed: %t), version %d is shown (with its id: %t)", lands, after.version(), shown)
+			}
+			e.write()
+		}
+	}
+}
+
+func TestAViewLapsesBeforeItsFilesGo(t *testing.T) {
+	e := newEngine(t)
+	e.load(tablePath)
+	e.pass(t, grace/4-1)
+	e.write()
+	view := e.load(writersPath) // whose base is as old as it can be
+	e.checkpoint(0)
+	for range viewEpochs {
+		e.rows(t, view.Metadata.Snapshots[len(view.Metadata.Snapshots)-1])
+		if got := e.commit(view, anAppend); !strings.Contains(got, "let through") {
+			t.Fatalf("in epoch %d: %s", e.snap.Epoch, got)
+		}
+		e.pass(t, 1)
+	}
+	if got := e.commit(view, anAppend); !strings.HasPrefix(got, "409") || !strings.Contains(got, "lapsed") {
+		t.Errorf("a commit onto a lapsed view got %s", got)
+	}
+	e.landed = 1
+	if got := e.commit(view, anAppend); !strings.HasPrefix(got, "200") {
+		t.Errorf("the repeat of one that had landed got %s", got)
+	}
+}
+
+func TestAViewLapsesWithARestore(t *testing.T) {
+	e := newEngine(t)
+	before := e.load(writersPath)
+	e.pass(t, table.OpenEpochs)
+	e.restored = e.snap.Epoch
+	clear(e.settings)
+	if got := e.commit(before, anAppend); !strings.Contains(got, "lapsed") {
+		t.Errorf("row ids from before a restore were trusted: %s", got)
+	}
+	if got := e.commit(e.load(writersPath), anAppend); !strings.Contains(got, "let through") {
+		t.Errorf("a commit after it got %s", got)
+	}
+}
+
+func TestCommitsThatCannotBeRebased(t *testing.T) {
+	e := newEngine(t)
+	view := e.load(writersPath)
+	other, replacing, outside := view, view, view
+	other.Metadata.CurrentSnapshotID, replacing.Metadata.CurrentSnapshotID = new(int64(99)), new(int64(-1))
+	outside.Metadata.Location = e.load(tablePath).Metadata.Location
+	for want, got := range map[string]string{
+		"earlier snapshot":   e.commit(other, anAppend),
+		"replacing a table":  e.commit(replacing, anAppend),
+		"not under the":      e.commit(outside, anAppend),
+		"streaming sinks":    e.commit(view, anAppend+`, "spark.sql.streaming.epochId": "0"`),
+		"support the operat": e.commit(view, ""),
+	} {
+		if !strings.Contains(got, want) {
+			t.Errorf("want %q in %s", want, got)
+		}
+	}
+}
