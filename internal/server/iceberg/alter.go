@@ -40,7 +40,7 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 		case "remove-properties":
 			err = removeProperties(edit.Annotations.Properties, u.Removals)
 		default:
-			err = s.checkUnchanged(r, t.ID, &u)
+			err = s.checkUnchanged(r, t.ID, c, &u)
 		}
 		if err != nil {
 			return table.Change{}, err
@@ -113,7 +113,7 @@ func (s *Server) listedSchema(r *http.Request, t *table.Snapshot, id int) (liste
 }
 
 // checkUnchanged refuses an update of anything that Turntable decides by itself, unless it leaves that as it is.
-func (s *Server) checkUnchanged(r *http.Request, id table.ID, u *update) error {
+func (s *Server) checkUnchanged(r *http.Request, id table.ID, c *commitRequest, u *update) error {
 	switch u.Action {
 	case "add-spec", "add-sort-order":
 		return checkLayout(u.Spec, u.SortOrder)
@@ -130,7 +130,8 @@ func (s *Server) checkUnchanged(r *http.Request, id table.ID, u *update) error {
 			return unsupported("format version %d: every table has version %d", u.FormatVersion, formatVersion)
 		}
 	case "set-location":
-		if view, ok := strings.CutPrefix(u.Location, s.stagingFor(r, id)); !ok || !viewName.MatchString(view) {
+		// The commit of a staged table repeats the location that it was given.
+		if !c.requires(assertCreate) || !strings.HasPrefix(u.Location, s.stagingFor(r, id)) {
 			return errLocation
 		}
 	case "remove-snapshot-ref":

@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -84,12 +85,19 @@ func (s *Server) createTable(r *http.Request) (any, error) {
 	case err != nil:
 		return nil, err
 	case request.Staged:
-		result, err := s.describe(r, t, name)
-		result.Location = ""
-		return result, err
+		return s.describeStaged(r, t, name)
 	}
 	s.cfg.Alterer.Notes.Created(r.Context(), name)
 	return s.changed(r, t)
+}
+
+func (s *Server) describeStaged(r *http.Request, t table.Snapshot, name string) (loadResult, error) {
+	result, err := s.describe(r, t, name)
+	if err == nil {
+		// DuckDB takes it for granted that a new table's schema has the id 0. The commit sends the schema back whole.
+		result.Location, result.Metadata.CurrentSchemaID, result.Metadata.Schemas[0].ID = "", 0, 0
+	}
+	return result, err
 }
 
 // commitCreation finishes a staged create. Each step can be repeated.
@@ -98,7 +106,11 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	if err != nil {
 		return nil, err
 	}
-	find := func() (table.Snapshot, error) { return s.staged(r, c, name) }
+	var uuid string
+	if i := slices.IndexFunc(c.Updates, func(u update) bool { return u.Action == "assign-uuid" }); i >= 0 {
+		uuid = c.Updates[i].UUID
+	}
+	find := func() (table.Snapshot, error) { return s.byUUID(r.Context(), uuid, name) }
 	t, err := find()
 	if err != nil {
 		return nil, err
@@ -108,14 +120,20 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	} else if change.Kind != 0 {
 		return nil, unsupported("altering a table in the transaction that creates it")
 	}
-	if len(rows.Snapshots) > 0 && t.Root.Dropped != 0 {
-		if err := s.commitStatement(r, &t, rows); err != nil {
-			return nil, err
-		}
+	taken := conflict("Requirement failed: table already exists: %s", name)
+	naming := s.cfg.Alterer.Name(r.Context(), name, mayAdminister(r))
+	switch _, err = naming(&t); { // asked first, so that no rows are copied in vain
+	case err != nil || len(rows.Snapshots) == 0:
+	case t.Root.Dropped != 0:
+		err = s.commitStatement(r, &t, rows)
+	default:
+		err = s.unlessLanded(r.Context(), &t, rows, taken)
 	}
-	t, err = s.cfg.Alterer.Alter(r.Context(), callerOf(r.Context()).Name, find, s.cfg.Alterer.Name(r.Context(), name, mayAdminister(r)))
+	if err == nil {
+		t, err = s.cfg.Alterer.Alter(r.Context(), callerOf(r.Context()).Name, find, naming)
+	}
 	if errors.Is(err, table.ErrExists) {
-		return nil, conflict("Requirement failed: table already exists: %s", name)
+		return nil, taken
 	} else if err != nil {
 		return nil, err
 	}
@@ -123,15 +141,12 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	return s.changed(r, t)
 }
 
-// staged finds, by the UUID in a commit, the table that was staged for a name, or has got it since.
-func (s *Server) staged(r *http.Request, c *commitRequest, name string) (t table.Snapshot, err error) {
-	err = table.ErrNotFound
-	if i := slices.IndexFunc(c.Updates, func(u update) bool { return u.Action == "assign-uuid" }); i >= 0 {
-		t, err = s.cfg.Catalog.ReadID(r.Context(), idIn(c.Updates[i].UUID), noTail)
-	}
+// byUUID returns the table with a UUID, provided that it has a canonical name or was staged for it.
+func (s *Server) byUUID(ctx context.Context, uuid, name string) (table.Snapshot, error) {
+	t, err := s.cfg.Catalog.ReadID(ctx, idIn(uuid), noTail)
 	waits, named := t.Root.Name == unfinished(name) && !t.Root.Erased, t.Root.Name == name && t.Root.Dropped == 0
 	if errors.Is(err, table.ErrNotFound) || err == nil && !waits && !named {
-		return t, table.Invalidf("no creation of %s has been staged under this UUID, or it was too long ago", name)
+		return t, table.Invalidf("no table %s has this UUID: it has been dropped or renamed, or was staged too long ago", name)
 	}
 	return t, err
 }

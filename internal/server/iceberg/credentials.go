@@ -53,11 +53,15 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 		return nil, err
 	}
 	namespace, short := table.SplitName(name)
+	// Relative to the base URI, since a node does not know by what name it is reached.
+	renewal := "v1/namespaces/" + url.PathEscape(namespace) + "/tables/" + url.PathEscape(short) + credentialsPath
+	if forWriter(r) {
+		renewal += "?uuid=" + s.uuidOf(id).String() // No name leads to a staged table.
+	}
 	return map[string]string{
 		"s3.access-key-id": keys.AccessKeyID, "s3.secret-access-key": keys.SecretAccessKey, "s3.session-token": keys.SessionToken,
-		"s3.session-token-expires-at-ms": strconv.FormatInt(keys.Expires.UnixMilli(), 10),
-		// Relative to the base URI, since a node does not know by what name it is reached.
-		"client.refresh-credentials-endpoint": "v1/namespaces/" + url.PathEscape(namespace) + "/tables/" + url.PathEscape(short) + credentialsPath,
+		"s3.session-token-expires-at-ms":      strconv.FormatInt(keys.Expires.UnixMilli(), 10),
+		"client.refresh-credentials-endpoint": renewal,
 	}, nil
 }
 
@@ -90,7 +94,12 @@ func (s *Server) loadCredentials(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
+	var t table.Snapshot
+	if uuid := r.URL.Query().Get("uuid"); uuid != "" && forWriter(r) {
+		t, err = s.byUUID(r.Context(), uuid, name)
+	} else {
+		t, err = s.cfg.Catalog.Read(r.Context(), name, noTail)
+	}
 	if err != nil {
 		return nil, err
 	}

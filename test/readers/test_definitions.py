@@ -1,0 +1,226 @@
+"""DuckDB, Spark and PyIceberg create, alter, rename and drop tables and namespaces through /iceberg/rw, with only a token."""
+
+import functools
+import itertools
+import json
+
+import pyarrow
+import pytest
+from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import LongType, StringType
+
+import local
+import writers
+from writers import append, rows_in
+
+pytestmark = pytest.mark.xdist_group("definitions")
+names = (f"d{i}" for i in itertools.count())
+TEN = [(n, 0, n) for n in range(10)]
+
+
+class SQL:
+    """Says in SQL what the tests ask for. Tables are given as namespace.table."""
+
+    def sql(self, statement, *tables):
+        return self.run(statement.format(*(self.name("").removesuffix("default.") + table for table in tables)))
+
+    def create_namespace(self, namespace):
+        self.sql("CREATE SCHEMA {}", namespace)
+
+    def drop_namespace(self, namespace):
+        self.sql("DROP SCHEMA {}", namespace)
+
+    def create(self, table):
+        self.sql("CREATE TABLE {} (n bigint NOT NULL, lane int, v bigint)", table)
+
+    def create_as(self, table, source, where):
+        self.sql(f"CREATE TABLE {{}} AS SELECT * FROM {{}} WHERE {where}", table, source)
+
+    def alter(self, table):
+        for change in self.changes:
+            self.sql(f"ALTER TABLE {{}} {change}", table)
+
+    def rename(self, table, bare):
+        self.sql(f"ALTER TABLE {{}} RENAME TO {self.renamed(table, bare)}", table)
+
+    def drop(self, table):
+        self.sql("DROP TABLE {}", table)
+
+    def refusals(self, table):
+        return [(words, functools.partial(self.sql, statement, table, f"{table}_x")) for statement, words in self.refused]
+
+
+class DuckDB(SQL, writers.DuckDB):
+    changes = ["RENAME COLUMN v TO w", "ALTER COLUMN lane TYPE bigint", "DROP COLUMN n", "ADD COLUMN a varchar", "ADD COLUMN b bigint"]
+    refused = [("CREATE TABLE {1} (n int[])", "nested types"), ("CREATE TABLE {1} (n time)", "the type of column"),
+               ("CREATE TABLE {1} (n int) PARTITIONED BY (n)", "partition specs"), ("ALTER TABLE {0} SET PARTITIONED BY (lane)", "partition specs"),
+               ("CREATE TABLE {1} (n int) WITH ('format-version' = 3)", "always 2")]
+
+    def renamed(self, table, bare):
+        return bare
+
+
+class Spark(SQL, writers.Spark):
+    changes = ["RENAME COLUMN v TO w", "ALTER COLUMN lane TYPE bigint", "DROP COLUMN n", "ADD COLUMNS (a string, b bigint)"]
+    refused = [("CREATE TABLE {1} (n array<int>)", "nested types"), ("CREATE TABLE {1} (n int) PARTITIONED BY (n)", "partition specs"),
+               ("CREATE TABLE {1} (n int) LOCATION 's3://other/t'", "location"), ("ALTER TABLE {0} WRITE ORDERED BY v", "sort orders"),
+               ("ALTER TABLE {0} CREATE BRANCH audit", "branches"), ("ALTER TABLE {0} ALTER COLUMN v FIRST", "moving columns"),
+               ("ALTER TABLE {0} SET TBLPROPERTIES ('format-version' = '3')", "format version 3"),
+               ("ALTER TABLE {0} SET TBLPROPERTIES ('write.delete.mode' = 'copy-on-write')", "always merge-on-read"),
+               ("REPLACE TABLE {0} AS SELECT 1 AS n", "replacing a table"), ("CREATE VIEW {1} AS SELECT 1", "does not support endpoint")]
+
+    def renamed(self, table, bare):
+        return f"{table.split('.')[0]}.{bare}"
+
+
+class PyIceberg(writers.PyIceberg):
+    def create_namespace(self, namespace):
+        self.catalog.create_namespace(namespace)
+
+    def drop_namespace(self, namespace):
+        self.catalog.drop_namespace(namespace)
+
+    def create(self, table):
+        self.catalog.create_table(table, writers.ARROW)
+
+    def create_as(self, table, source, where):
+        rows = self.catalog.load_table(source).scan(where).to_arrow()
+        with self.catalog.create_table_transaction(table, rows.schema) as transaction:
+            transaction.append(rows)
+
+    def alter(self, table):
+        with self.catalog.load_table(table).update_schema() as update:
+            update.rename_column("v", "w").update_column("lane", LongType()).delete_column("n").add_column("a", StringType()).add_column("b", LongType())
+
+    def rename(self, table, bare):
+        self.catalog.rename_table(table, f"{table.split('.')[0]}.{bare}")
+
+    def drop(self, table):
+        self.catalog.purge_table(table)
+
+    def refusals(self, table):
+        loaded = self.catalog.load_table(table)
+        return {"nested types": lambda: self.catalog.create_table(f"{table}_x", pyarrow.schema({"n": pyarrow.list_(pyarrow.int32())})),
+                "partition specs": lambda: loaded.update_spec().add_identity("lane").commit(),
+                "sort orders": lambda: loaded.update_sort_order().asc("v", IdentityTransform()).commit(),
+                "branches or tags": lambda: loaded.manage_snapshots().create_tag(loaded.current_snapshot().snapshot_id, "audit").commit(),
+                "is required": lambda: loaded.update_schema().make_column_optional("n").commit()}.items()
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with local.up(tmp_path_factory.mktemp("definitions"), 0) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module", params=[PyIceberg, DuckDB, Spark])
+def engine(request, site):
+    return request.param(site, site.urls[0])
+
+
+def get(node, path):
+    return [json.loads(line) for line in node.call("GET", path).splitlines()]
+
+
+def tables_in(node):
+    return {table["name"] for table in get(node, "/v1/tables")[0]["tables"]}
+
+
+def filled(node, columns=writers.COLUMNS):
+    name = next(names)
+    node.create(name, columns)
+    append(node, name, TEN)
+    return name
+
+
+def test_a_table_and_its_namespace_from_creation_to_drop(site, engine):
+    node, namespace = site.node(1), next(names)
+    engine.create_namespace(namespace)
+    engine.create(f"{namespace}.first")
+    assert [column | {"required": column.get("required", False)} for column in writers.COLUMNS] == get(node, f"/v1/tables/{namespace}.first")[0]["columns"]
+    append(node, f"{namespace}.first", TEN)
+    engine.rename(f"{namespace}.first", "second")
+    assert rows_in(node, f"{namespace}.second") == TEN
+    with pytest.raises(Exception, match="not empty"):
+        engine.drop_namespace(namespace)
+    engine.drop(f"{namespace}.second")
+    engine.drop_namespace(namespace)
+    assert [namespace] not in get(node, "/iceberg/v1/namespaces")[0]["namespaces"]
+    node.call("POST", f"/v1/tables/{namespace}.second/undrop")
+    assert rows_in(node, f"{namespace}.second") == TEN
+
+
+def test_columns_change_and_json_stays_json(site, engine):
+    node = site.node(1)
+    name = filled(node, [*writers.COLUMNS, {"name": "raw", "type": "json"}])
+    engine.alter(f"default.{name}")
+    node.append(name, '{"lane": 5000000000, "w": 10, "raw": {"k": 1}, "a": "x", "b": 1}')
+    assert get(node, f"/v1/tables/{name}/rows")[-2:] == [{"lane": 0, "w": 9, "raw": None, "a": None, "b": None},
+                                                        {"lane": 5000000000, "w": 10, "raw": {"k": 1}, "a": "x", "b": 1}]
+    changes = [v for v in get(node, f"/v1/tables/{name}/versions") if v["kind"] not in ("append", "checkpoint")]
+    assert len(changes) == len(getattr(engine, "changes", [None])) and all(v["by"] not in ("", "first") for v in changes)
+
+
+def test_a_change_back_to_an_earlier_schema(site, engine):
+    """Engines then name that schema instead of sending it."""
+    node = site.node(1)
+    name = filled(node)
+    for old, new in ("v", "w"), ("w", "v"):
+        if isinstance(engine, SQL):
+            engine.sql(f"ALTER TABLE {{}} RENAME COLUMN {old} TO {new}", f"default.{name}")
+        else:
+            engine.load(name).update_schema().rename_column(old, new).commit()
+    engine.insert(name, [(10, 0, 10)])
+    assert engine.select(name) == rows_in(node, name) == [*TEN, (10, 0, 10)]
+
+
+@pytest.mark.parametrize("where, rows", [("n >= 4", TEN[4:]), ("n < 0", [])])
+def test_create_table_as_select(site, where, rows, engine):
+    node, name = site.node(1), next(names)
+    source = filled(node)
+    engine = type(engine)(site, site.urls[2])
+    engine.create_as(f"default.{name}", f"default.{source}", where)
+    assert rows_in(node, name) == rows
+    append(node, name, [(10, 0, 10)])
+    engine.insert(name, [(11, 0, 11)])
+    assert engine.select(name) == [*rows, (10, 0, 10), (11, 0, 11)]
+
+
+def test_a_query_that_fails_leaves_no_table(site, engine):
+    node, name = site.node(1), next(names)
+    source = filled(node)
+    with pytest.raises(Exception, match="half-way"):
+        if isinstance(engine, SQL):
+            fail = "error" if isinstance(engine, DuckDB) else "raise_error"
+            engine.create_as(f"default.{name}", f"default.{source}", f"CASE WHEN n < 9 THEN true ELSE {fail}('half-way') END")
+        else:
+            with engine.catalog.create_table_transaction(f"default.{name}", writers.ARROW) as transaction:
+                transaction.append(engine.arrow(TEN))
+                raise RuntimeError("half-way")
+    assert name not in tables_in(node)
+    engine.create_as(f"default.{name}", f"default.{source}", "n >= 0")
+    assert rows_in(node, name) == TEN
+
+
+def test_what_is_not_supported_is_refused_in_words(site, engine):
+    node = site.node(1)
+    name = filled(node)
+    before = tables_in(node)
+    for words, attempt in engine.refusals(f"default.{name}"):
+        with pytest.raises(Exception, match=words):
+            attempt()
+    assert tables_in(node) == before
+    assert {v["kind"] for v in get(node, f"/v1/tables/{name}/versions")} <= {"append", "checkpoint"}
+
+
+def test_spark_keeps_comments_and_properties_and_sees_its_own_changes_from_its_cache(site):
+    spark, name = Spark(site, site.urls[0], cached=True), f"default.{next(names)}"
+    spark.sql("CREATE TABLE {} (n bigint COMMENT 'a count') COMMENT 'of parcels' TBLPROPERTIES ('team' = 'north')", name)
+    spark.sql("INSERT INTO {} VALUES (1)", name)
+    spark.sql("ALTER TABLE {} ADD COLUMN v int COMMENT 'a value'", name)
+    spark.sql("ALTER TABLE {} UNSET TBLPROPERTIES ('team')", name)
+    spark.sql("INSERT INTO {} VALUES (2, 3)", name)
+    assert sorted(map(tuple, spark.sql("SELECT * FROM {}", name))) == [(1, None), (2, 3)]
+    metadata = site.node(1).load(name.removeprefix("default."))["metadata"]
+    assert [field["doc"] for field in metadata["schemas"][-1]["fields"]] == ["a count", "a value"]
+    assert metadata["properties"]["comment"] == "of parcels" and "team" not in metadata["properties"]
