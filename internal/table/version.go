@@ -232,15 +232,15 @@ func (r Root) Apply(c Change) (Root, error) {
 	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, SetRescue, EditTable:
 		return r.alter(c)
 	case AddColumn:
-		if c.Column.ID != 0 && c.Column.ID != r.LastField+1 {
-			return r, ErrStale // An engine has chosen the id, and its files must not fill another column.
-		}
 		name := folded(c.Column.Name)
 		if slices.ContainsFunc(r.Schema, func(old Column) bool { return folded(old.Name) == name }) {
 			return r, ErrExists
 		}
 		if c.Column.Required {
 			return r, Invalidf("column %q must be optional: older rows have no value for it", c.Column.Name)
+		}
+		if c.Column.ID != 0 && c.Column.ID != r.LastField+1 {
+			return r, ErrStale // An engine has chosen the id, and its files must not fill another column.
 		}
 		r.LastField++
 		c.Column.ID = r.LastField

@@ -14,6 +14,7 @@ class Proxy(http.server.ThreadingHTTPServer):
         self.target, self.before, self.loses_reply = target, before, False
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.commits, self.statuses = [], []
+        self.rewrite = lambda path, answer: answer
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def __exit__(self, *_):
@@ -36,7 +37,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         try:
             connection.request(self.command, self.path, body or None, {k: self.headers[k] for k in self.headers if k.lower() != "upgrade"})
             response = connection.getresponse()
-            status, answer = response.status, response.read()
+            status, answer = response.status, proxy.rewrite(self.path, response.read())
         except (OSError, http.client.HTTPException):
             status, answer = self.LOST
         connection.close()

@@ -3,14 +3,17 @@
 import functools
 import itertools
 import json
+import re
 
 import pyarrow
 import pytest
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import LongType, StringType
 
+import engines
 import local
 import writers
+from proxy import Proxy
 from writers import append, rows_in
 
 pytestmark = pytest.mark.xdist_group("definitions")
@@ -162,7 +165,7 @@ def test_columns_change_and_json_stays_json(site, engine):
 
 
 def test_a_change_back_to_an_earlier_schema(site, engine):
-    """Engines then name that schema instead of sending it."""
+    """If that schema were listed, DuckDB would name it instead of sending it, and without any requirement."""
     node = site.node(1)
     name = filled(node)
     for old, new in ("v", "w"), ("w", "v"):
@@ -178,12 +181,49 @@ def test_a_change_back_to_an_earlier_schema(site, engine):
 def test_create_table_as_select(site, where, rows, engine):
     node, name = site.node(1), next(names)
     source = filled(node)
-    engine = type(engine)(site, site.urls[2])
     engine.create_as(f"default.{name}", f"default.{source}", where)
     assert rows_in(node, name) == rows
     append(node, name, [(10, 0, 10)])
     engine.insert(name, [(11, 0, 11)])
     assert engine.select(name) == [*rows, (10, 0, 10), (11, 0, 11)]
+
+
+def test_a_token_for_one_name_can_create_that_table_with_rows(site):
+    name = next(names)
+    catalog = engines.PyIceberg(site.token_only("admin", [name]), site.urls[2], "iceberg/rw").catalog
+    with catalog.create_table_transaction(f"default.{name}", writers.ARROW) as transaction:
+        transaction.append(PyIceberg.arrow(TEN))
+    assert rows_in(site.node(1), name) == TEN
+
+
+def test_spark_renews_its_keys_for_a_table_that_has_no_name_yet(site):
+    with Proxy(site.urls[0]) as proxy:
+        # Spark is handed useless keys, so it can write only with those that it asks for afterwards.
+        proxy.rewrite = lambda path, answer: answer if "/credentials" in path else re.sub(
+            rb'("s3.secret-access-key"|"s3.session-token-expires-at-ms"):"\w+"', rb'\1:"1"', answer)
+        Spark(site, proxy.url).sql("CREATE TABLE {} AS SELECT 1 AS n, 2 AS lane, 3 AS v", "default.slow")
+    assert rows_in(site.node(1), "slow") == [(1, 2, 3)]
+
+
+def test_a_table_that_takes_the_name_meanwhile_is_left_alone(site, engine):
+    node, name = site.node(1), next(names)
+    source = filled(node)
+    with Proxy(site.urls[0], lambda: (node.create(name, writers.COLUMNS), append(node, name, TEN[:1]))) as proxy:
+        with pytest.raises(Exception, match="already exists"):
+            type(engine)(site, proxy.url).create_as(f"default.{name}", f"default.{source}", "n >= 0")
+    assert rows_in(node, name) == TEN[:1]
+
+
+def test_a_creation_that_is_sent_again_lands_once(site):
+    node, name = site.node(1), next(names)
+    with Proxy(site.urls[0]) as proxy:
+        engine = PyIceberg(site, proxy.url)
+        engine.create_as(f"default.{name}", f"default.{filled(node)}", "n >= 0")
+    (path, body), sender = proxy.commits[0], local.Node(site.urls[2], engine.catalog.properties["token"])
+    sender.call("POST", path, body)
+    with pytest.raises(RuntimeError, match="409.*already exists"):  # Other rows must not seem to have landed.
+        sender.call("POST", path, re.sub(rb'"snapshot-id": ?\d+', b'"snapshot-id":7', body))
+    assert rows_in(node, name) == TEN
 
 
 def test_a_query_that_fails_leaves_no_table(site, engine):

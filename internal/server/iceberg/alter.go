@@ -1,8 +1,6 @@
 package iceberg
 
 import (
-	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,7 +12,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
-// lastAdded stands for the id of the schema, spec or order that a commit has just added.
+// lastAdded stands for the id of the schema that a commit has just added.
 const lastAdded = -1
 
 // plan returns the one change to t that a commit's updates amount to, apart from its snapshots.
@@ -26,7 +24,7 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 	edit := &table.Edit{Former: t.Root.Annotations, Annotations: table.Annotations{Properties: map[string]string{}, Comments: t.Root.Annotations.Comments}}
 	maps.Copy(edit.Annotations.Properties, edit.Former.Properties)
 	added := map[int]*schemaRequest{}
-	var chosen *int
+	var wanted *schemaRequest
 	for _, u := range c.Updates {
 		var err error
 		switch u.Action {
@@ -34,7 +32,10 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 		case "add-schema":
 			added[u.Schema.ID], added[lastAdded] = &u.Schema, &u.Schema
 		case "set-current-schema":
-			chosen = &u.SchemaID
+			wanted = added[u.SchemaID]
+			if wanted == nil && u.SchemaID != schemaID(t.Root.LastField, t.Root.Generation) {
+				err = conflict("Requirement failed: current schema changed: the table has no schema %d", u.SchemaID)
+			}
 		case "set-properties":
 			err = setProperties(edit.Annotations.Properties, u.Properties)
 		case "remove-properties":
@@ -46,15 +47,11 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 			return table.Change{}, err
 		}
 	}
-	if chosen == nil && len(added) > 0 {
+	if wanted == nil && len(added) > 0 {
 		return table.Change{}, unsupported("adding a schema without making it the current one")
 	}
-	if chosen != nil {
-		wanted, err := added[*chosen], error(nil)
-		if wanted == nil {
-			wanted, err = s.listedSchema(r, t, *chosen)
-		}
-		if err = cmp.Or(err, evolve(edit, &t.Root, wanted, c)); err != nil {
+	if wanted != nil {
+		if err := evolve(edit, &t.Root, wanted, c); err != nil {
 			return table.Change{}, err
 		}
 	}
@@ -69,9 +66,6 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 
 // evolve adds to edit what takes root to the wanted schema.
 func evolve(edit *table.Edit, root *table.Root, wanted *schemaRequest, c *commitRequest) error {
-	if wanted == nil {
-		return conflict("Requirement failed: current schema changed: the schema that the commit goes back to is no longer listed")
-	}
 	columns, comments, err := wanted.columns()
 	if err != nil {
 		return err
@@ -95,21 +89,13 @@ func commentsOf(root *table.Root) map[table.FieldID]string {
 	return comments
 }
 
-// listedSchema returns one of the schemas that a load shows, or nil. An engine names it instead of sending it,
-// if its change leads back to that.
-func (s *Server) listedSchema(r *http.Request, t *table.Snapshot, id int) (listed *schemaRequest, _ error) {
-	p, err := s.load(r.Context(), *t)
-	if err != nil {
-		return nil, err
+// keepOnlyCurrentSchema is for engines that write. If a change leads back to a listed schema, DuckDB names that
+// one, and does not say which it has seen. A column that was added meanwhile would then be dropped.
+func (m *tableMetadata) keepOnlyCurrentSchema() {
+	m.Schemas = m.Schemas[len(m.Schemas)-1:]
+	for i := range m.Snapshots {
+		m.Snapshots[i].SchemaID = m.CurrentSchemaID
 	}
-	for _, schema := range s.metadata(p).Schemas {
-		if schema.ID == id {
-			text, err := json.Marshal(schema)
-			err = errors.Join(err, json.Unmarshal(text, &listed))
-			return listed, err
-		}
-	}
-	return nil, nil
 }
 
 // checkUnchanged refuses an update of anything that Turntable decides by itself, unless it leaves that as it is.

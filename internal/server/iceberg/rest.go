@@ -210,6 +210,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	if forWriter(r) {
 		result.Metadata.Location = s.stagingFor(r, id) + path.Base(p.Stem)
 		result.Metadata.addAlias(landed.snapshot)
+		result.Metadata.keepOnlyCurrentSchema()
 		maps.Copy(result.Metadata.Properties, writersProperties)
 	}
 	if !pinned && mayPin(r, name) {

@@ -152,9 +152,6 @@ func (s *Server) parentOf(ctx context.Context, t *table.Snapshot, st statement) 
 	if !ok || !viewName.MatchString(name) {
 		return c, table.Invalidf("%.300q is not under the location that this token was given for the table", c.List)
 	}
-	if t.Root.Dropped != 0 && *parent == -1 {
-		return c, nil // A staged table's query may outlast the view, in which there was nothing.
-	}
 	p, err := s.view(ctx, t, name)
 	if err != nil {
 		return c, err

@@ -136,3 +136,13 @@ func TestEntriesOfATableThatCannotBeLoadedDoNotPileUp(t *testing.T) {
 	r.wait(writeDeadline - member.TickInterval)
 	r.check(len(r.groups[0].queue.tables[2*scans].ready) == 1, "the first is still kept")
 }
+
+func TestASwapHasFewEnoughEdits(t *testing.T) {
+	noted := table.Annotations{Properties: map[string]string{"k": strings.Repeat("v", 16_000)}}
+	r := newHolder(t)
+	entries := r.writes(50, changing(table.Change{Kind: table.EditTable, Edit: &table.Edit{Annotations: noted, Former: noted}}))
+	for _, e := range entries {
+		r.store(e.Table, scansRoot)
+	}
+	r.check(len(r.swapOf(entries...).Versions) < len(entries), "the catalog would refuse a swap of this size")
+}
