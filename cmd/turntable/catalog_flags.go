@@ -1,10 +1,14 @@
 package main
 
 import (
+	"fmt"
+	"strconv"
+
 	"github.com/spf13/pflag"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/trust"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // catalogFlags say how to reach the catalog: the bundled one, or an etcd of the user's own.
@@ -29,4 +33,15 @@ func (c *catalogFlags) config(cluster *trust.Trust) (config catalog.Config, err 
 		config.TLS, err = c.files.Dialing()
 	}
 	return config, err
+}
+
+func registerGroups(flags *pflag.FlagSet, groups *int) {
+	*groups = table.DefaultGroups
+	flags.Func("groups", fmt.Sprintf("how many turns the tables are divided among, the same on all nodes; only a restore can change it (default %d)", *groups),
+		func(text string) (err error) {
+			if *groups, err = strconv.Atoi(text); err != nil || *groups < 1 || *groups > table.MaxGroups {
+				return fmt.Errorf("it must be from 1 to %d", table.MaxGroups)
+			}
+			return nil
+		})
 }

@@ -97,6 +97,7 @@ func nodeCommand() *cobra.Command {
 		"three stores for the packs, one in each zone, the same on all nodes; a pack is durable once two have it (default: --store alone)")
 	flags.StringVar(&config.Token, "token", "", "the admin token (default: derived from the secret); set it as TURNTABLE_TOKEN")
 	flags.StringVar(&turns, "turns", string(commit.Shared), "how nodes take turns, the same on all: shared, or classic")
+	registerGroups(flags, &config.Groups)
 	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")
 	flags.Float64Var(&config.PutBudget, "put-budget", 0,
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")

@@ -89,6 +89,7 @@ func restoreCommand() *cobra.Command {
 	flags.register(cmd.Flags())
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace what the catalog holds now")
 	cmd.Flags().BoolVar(&options.KeepRetention, "keep-retention", false, "confirm the restored retention rules, which are otherwise turned off")
+	registerGroups(cmd.Flags(), &options.Groups)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

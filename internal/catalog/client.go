@@ -54,6 +54,9 @@ type Config struct {
 	OnCall  func()
 	// OnSent and OnReceived, if set, are told of the bytes on the connections.
 	OnSent, OnReceived func(bytes int)
+	// Groups is how many groups of tables the cluster must have. If it is zero any number will
+	// do, and a new catalog gets the default.
+	Groups int
 	// Held makes calls fail until Release: a node must not act on a catalog that it has not
 	// yet compared with the store.
 	Held bool

@@ -22,7 +22,7 @@ const (
 	// formatKey holds the oldest format of the build that wrote clusterKey, and never changes: the
 	// cluster's format is in the view. The first release's catalogs have none.
 	formatKey = Prefix + "format"
-	// groupsKey holds that build's table.Groups.
+	// groupsKey holds the number of groups of tables.
 	groupsKey       = Prefix + "groups"
 	epochKey        = Prefix + "epoch"
 	heartbeatPrefix = Prefix + "heartbeat/"

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 // Contents is all that a catalog holds while no node runs.
 type Contents struct {
 	Cluster string
+	Groups  int // the default if zero
 	Epoch   table.Epoch
 	View    member.View
 	// Tables must each have the record of their head in their tail.
@@ -36,7 +38,8 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 		return err
 	}
 	puts := putFormatsReached(all.View.Format)
-	var heads [table.Groups]table.GroupHead
+	groups := cmp.Or(all.Groups, table.DefaultGroups)
+	var heads [table.MaxGroups]table.GroupHead
 	written := map[string]bool{}
 	for _, t := range all.Tables {
 		for _, p := range putTable(t.ID, &t.Root) {
@@ -48,7 +51,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 		for i := range t.Tail {
 			puts = append(puts, putRecord(t.ID, &t.Tail[i]))
 		}
-		if head := &heads[t.ID.Group()]; head.Ticket.Less(t.Head.Ticket) {
+		if head := &heads[t.ID.Group(groups)]; head.Ticket.Less(t.Head.Ticket) {
 			*head = table.GroupHead{Ticket: t.Head.Ticket, Sequence: 1} // so that no table's tickets fall
 		}
 		all.LastTable = max(all.LastTable, t.ID)
@@ -64,7 +67,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 	}
 	puts = append(puts, put(viewKey, table.Marshal(all.View.Proto())), put(viewIDKey, number(all.View.ID)),
 		put(epochKey, number(uint64(all.Epoch))))
-	puts = append(puts, putIdentity(all.Cluster)...)
+	puts = append(puts, putIdentity(all.Cluster, groups)...)
 
 	for len(puts) > 0 {
 		n, size := 1, len(puts[0].GetRequestPut().Value)

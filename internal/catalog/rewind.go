@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,7 +82,7 @@ func (c *Client) State(ctx context.Context) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	if err := checkIdentity(valueOf(resp, 2), valueOf(resp, 3), valueOf(resp, 6)); err != nil {
+	if err := c.checkIdentity(valueOf(resp, 2), valueOf(resp, 3), valueOf(resp, 6)); err != nil {
 		return State{}, err
 	}
 	view, err := decodeView(valueOf(resp, 5))
@@ -109,22 +110,22 @@ func (c *Client) CheckFormat(ctx context.Context) error {
 }
 
 // putIdentity says whose catalog this is, and how it is laid out. The cluster's id comes last.
-func putIdentity(cluster string) []*pb.RequestOp {
+func putIdentity(cluster string, groups int) []*pb.RequestOp {
 	return []*pb.RequestOp{
-		put(formatKey, number(uint64(table.OldestFormat))), put(groupsKey, number(table.Groups)), put(clusterKey, []byte(cluster)),
+		put(formatKey, number(uint64(table.OldestFormat))), put(groupsKey, number(uint64(groups))), put(clusterKey, []byte(cluster)),
 	}
 }
 
 // checkIdentity takes the values that putIdentity stored.
-func checkIdentity(cluster, format, groups []byte) error {
+func (c *Client) checkIdentity(cluster, format, groups []byte) error {
 	switch {
 	case cluster == nil:
 	case table.Format(numberAtEnd(format)) <= table.FormatTagged:
 		return fmt.Errorf("the catalog %w", table.ErrOldFormat)
-	case numberAtEnd(groups) != table.Groups:
+	case c.config.Groups != 0 && numberAtEnd(groups) != uint64(c.config.Groups):
 		// Two nodes would take the turns of different groups for one table, and could fork its history.
-		return fmt.Errorf("the cluster divides its tables into %d groups and this build into %d, so %w",
-			numberAtEnd(groups), table.Groups, table.ErrUnsupportedFormat)
+		return fmt.Errorf("the cluster divides its tables into %d groups and this node into %d (--groups), so %w",
+			numberAtEnd(groups), c.config.Groups, table.ErrUnsupportedFormat)
 	}
 	return nil
 }
@@ -133,7 +134,7 @@ func checkIdentity(cluster, format, groups []byte) error {
 func (c *Client) Christen(ctx context.Context, cluster string, packStores []byte) error {
 	_, err := c.send(ctx, callTimeout, &pb.TxnRequest{
 		Compare: []*pb.Compare{is(clusterKey, nil)},
-		Success: append(append(putFormatsReached(table.OldestFormat), putOrRemove(packStoresKey, packStores)), putIdentity(cluster)...),
+		Success: append(append(putFormatsReached(table.OldestFormat), putOrRemove(packStoresKey, packStores)), putIdentity(cluster, cmp.Or(c.config.Groups, table.DefaultGroups))...),
 	})
 	return err
 }

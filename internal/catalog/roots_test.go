@@ -18,7 +18,7 @@ import (
 type changer struct {
 	*catalog.Client
 	t      *testing.T
-	heads  [table.Groups]table.GroupHead
+	heads  [table.DefaultGroups]table.GroupHead
 	tables []table.Snapshot
 }
 
@@ -39,7 +39,7 @@ func (c *changer) land(s *table.Snapshot, change table.Change) {
 	change.Generation = s.Root.Generation
 	root, err := s.Root.Apply(change)
 	must(c.t, err)
-	ticket, group := table.Ticket{Counter: 1, Incarnation: 1}, s.ID.Group()
+	ticket, group := table.Ticket{Counter: 1, Incarnation: 1}, s.ID.Group(table.DefaultGroups)
 	r := &table.Record{Kind: change.Kind, Change: change, Ticket: ticket, Writes: []table.Write{{}}}
 	r.Follow(s.Head)
 	refusal, head, err := c.Swap(c.t.Context(), &table.Swap{
@@ -103,7 +103,7 @@ func TestEveryReadPutsARootTogetherRightly(t *testing.T) {
 		read, err := c.Read(ctx, s.Root.Name, 0)
 		must(t, err)
 		add("Read", read)
-		loaded, err := c.Load(ctx, s.ID.Group(), []table.TailAfter{{Table: s.ID}}, true)
+		loaded, err := c.Load(ctx, s.ID.Group(table.DefaultGroups), []table.TailAfter{{Table: s.ID}}, true)
 		must(t, err)
 		add("Load", loaded.Tables...)
 	}

@@ -61,7 +61,7 @@ func TestEtcdRefusesExactlyWhatCheckRefuses(t *testing.T) {
 			must(t, errors.Join(err, c.AdvanceEpoch(ctx, epoch)))
 			epoch++
 		}
-		s := &table.Swap{Group: id.Group(), View: view - rarely(), Parent: head, Oldest: epoch - min(epoch, table.Epoch(random.IntN(4)))}
+		s := &table.Swap{Group: id.Group(table.DefaultGroups), View: view - rarely(), Parent: head, Oldest: epoch - min(epoch, table.Epoch(random.IntN(4)))}
 		if rarely() == 1 {
 			s.Parent = last
 		}

@@ -10,16 +10,16 @@ import (
 // land in another that has since taken the name.
 type ID uint64
 
-// Groups is how many turns a cluster has. A turn covers all the tables of one group, so claims
-// and catalog transactions do not grow with the number of tables. With more than one group,
-// a failed holder stalls only some of the writers (journal/r2-3-groups.md).
-const Groups = 4
+// A cluster has one turn for each group of tables, so claims and catalog transactions do not grow with
+// the number of tables. More groups spread the holders' work, and cost the catalog more swaps
+// (journal/r3-4-groups.md). The catalog stores their number, and refuses a node that has another.
+const DefaultGroups, MaxGroups = 4, 32
 
-// Group numbers a group of tables, from 0 to Groups-1.
+// Group numbers a group of tables, from 0.
 type Group uint8
 
-// Group returns the group that the table is in. It never changes.
-func (id ID) Group() Group { return Group(id % Groups) }
+// Group returns the one of so many groups that the table is in.
+func (id ID) Group(groups int) Group { return Group(id % ID(groups)) }
 
 // DefaultNamespace holds the tables whose names have no namespace.
 const DefaultNamespace = "default"

@@ -36,7 +36,7 @@ func TestRefusedRenamesHoldUpNoOtherTable(t *testing.T) {
 	// Tables get their ids in order, so the first and the last of these are in one group.
 	all.Expect(t, http.StatusCreated, "PUT", "/v1/tables/refused", columns)
 	all.Expect(t, http.StatusCreated, "PUT", "/v1/tables/"+names[0], columns)
-	for i := 2; i <= table.Groups; i++ {
+	for i := 2; i <= table.DefaultGroups; i++ {
 		all.Expect(t, http.StatusCreated, "PUT", fmt.Sprint("/v1/tables/other", i), columns)
 	}
 
@@ -67,7 +67,7 @@ func TestRefusedRenamesHoldUpNoOtherTable(t *testing.T) {
 	var slowest time.Duration
 	for began := time.Now(); time.Since(began) < history.StallLimit; time.Sleep(20 * time.Millisecond) {
 		sent := time.Now()
-		all.Expect(t, http.StatusOK, "POST", fmt.Sprintf("/v1/tables/other%d/rows", table.Groups), `{"n":1}`)
+		all.Expect(t, http.StatusOK, "POST", fmt.Sprintf("/v1/tables/other%d/rows", table.DefaultGroups), `{"n":1}`)
 		slowest = max(slowest, time.Since(sent))
 	}
 	t.Logf("the slowest write took %v, beside %d renames", slowest, released.Load())

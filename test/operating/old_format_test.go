@@ -138,12 +138,12 @@ func TestANodeWithAnotherNumberOfGroupsIsRefused(t *testing.T) {
 	etcd, key := etcdOf(t, c), []byte(catalog.Prefix+"groups")
 	changed, err := etcd.Put(t.Context(), &pb.PutRequest{Key: key, Value: binary.BigEndian.AppendUint64(nil, 2), PrevKv: true})
 	must(t, err)
-	if stored := changed.PrevKv.GetValue(); !bytes.Equal(stored, binary.BigEndian.AppendUint64(nil, table.Groups)) {
+	if stored := changed.PrevKv.GetValue(); !bytes.Equal(stored, binary.BigEndian.AppendUint64(nil, table.DefaultGroups)) {
 		t.Fatalf("the number of groups was stored as %v", stored)
 	}
 	node := c.Part("node-1")
 	out, err := turntable(t, node.Env, node.Argv[1:]...)
-	if err == nil || !strings.Contains(out, fmt.Sprint("into 2 groups and this build into ", table.Groups)) {
+	if err == nil || !strings.Contains(out, fmt.Sprint("into 2 groups and this node into ", table.DefaultGroups)) {
 		t.Errorf("the node ended with %v:\n%s", err, out)
 	}
 	after, err := etcd.Range(t.Context(), &pb.RangeRequest{Key: key})

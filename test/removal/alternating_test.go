@@ -29,7 +29,7 @@ func TestDeletingOneOfTwoAlternatingDepotsDisturbsNoOne(t *testing.T) {
 		}
 	}
 
-	for g := range table.Groups {
+	for g := range table.DefaultGroups {
 		first.Expect(t, http.StatusCreated, "PUT", fmt.Sprint("/v1/tables/other", g), columns)
 	}
 
@@ -41,7 +41,7 @@ func TestDeletingOneOfTwoAlternatingDepotsDisturbsNoOne(t *testing.T) {
 			defer func() { t.Logf("the slowest write through %s took %v", node, slowest) }()
 			for caller, i := s.Caller(node, 0), 0; ; i++ {
 				began := time.Now()
-				if a := caller.Call("POST", fmt.Sprintf("/v1/tables/other%d/rows", i%table.Groups), `{"depot":1}`); a.Status != http.StatusOK {
+				if a := caller.Call("POST", fmt.Sprintf("/v1/tables/other%d/rows", i%table.DefaultGroups), `{"depot":1}`); a.Status != http.StatusOK {
 					t.Errorf("a write to another table through %s got %v", node, a)
 					return
 				}

@@ -58,7 +58,7 @@ func (c *clients) alter(t *history, p *process) {
 		c.alteration(t, p, table.Change{Kind: table.DropColumn, Alteration: table.Alteration{Was: was}})
 	case c.catalog.named(name) != nil:
 	case dice < 5 && len(c.catalog.tables) < 8:
-		c.catalog.addTable(table.Group(c.rand.IntN(table.Groups)))
+		c.catalog.addTable(table.Group(c.rand.IntN(c.groupCount)))
 		c.catalog.tables[len(c.catalog.tables)-1].root.Name = name
 	default:
 		// Two tables often want the same name at once.

@@ -28,7 +28,7 @@ type catalog struct {
 	records  map[table.Incarnation]member.HeartbeatRecord
 	requests int64 // for heartbeat records
 	epoch    table.Epoch
-	groups   [table.Groups]group
+	groups   [table.MaxGroups]group
 	tables   []*history
 	names
 	// page is the most records that a load brings of one table, unless it asks for them all.
@@ -107,12 +107,12 @@ func (c *catalog) addTable(g table.Group) {
 	n := len(c.tables) + 1
 	name := "t" + strconv.Itoa(n)
 	c.tables = append(c.tables, &history{
-		id: table.ID(n*table.Groups) + table.ID(g), name: name, landings: map[table.Name]table.Landing{}, ends: map[table.Name][]table.Landing{},
+		id: table.ID(n*c.groupCount) + table.ID(g), name: name, landings: map[table.Name]table.Landing{}, ends: map[table.Name][]table.Landing{},
 		root: table.NewRoot(name, table.Schema{{Name: "parcel", Type: table.Type{Primitive: table.String}}}),
 	})
 }
 
-func (c *catalog) table(id table.ID) *history { return c.tables[id/table.Groups-1] }
+func (c *catalog) table(id table.ID) *history { return c.tables[int(id)/c.groupCount-1] }
 
 // call sends a request. Its sender gets either the reply or, in time, fail.
 func (c *catalog) call(p *process, timeout time.Duration, cutOff bool, fail func(), serve func(*request) (reply func())) *request {

@@ -71,8 +71,8 @@ type process struct {
 type incarnation struct {
 	process *process
 	Self    table.Incarnation
-	swaps   [table.Groups]*table.Swap // in each group, the one that has had no definite answer
-	acks    map[claim]incarnations    // as delivered by the network
+	swaps   [table.MaxGroups]*table.Swap // in each group, the one that has had no definite answer
+	acks    map[claim]incarnations       // as delivered by the network
 }
 
 type claim struct {
@@ -123,7 +123,7 @@ func (w *world) start(h *host, name string) {
 	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)}
 	p.account.gate = admission.NewGate(uploads.SlowestGap())
 	p.writes = machine.New(machine.Config{
-		Commit: commit.Config{Name: h.name, Mode: w.Mode, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
+		Commit: commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
 		Upload: uploads,
 		Random: w.rand.Uint64(),
 	})
@@ -253,7 +253,7 @@ func (p *process) step(event machine.Event) {
 	}
 	p.setTimer(event == commit.Wake{})
 	if p.status.Self != 0 && (!routine || len(effects) > 0) {
-		for g := range table.Group(table.Groups) {
+		for g := range table.Group(p.groupCount) {
 			p.watch.checkHolders(p.incarnation(p.status.Self), g)
 		}
 	}

@@ -81,6 +81,9 @@ func (a *words) direct(verb string) bool {
 		a.found(a.number(), a.accept("cold"))
 	case "turns":
 		a.Mode, a.turnLength = commit.Mode(a.word()), a.duration()
+	case "groups":
+		a.groupCount, a.catalog.tables = a.number(), nil
+		a.catalog.addTable(0)
 	case "tables":
 		a.addTables()
 	case "pack-stores":
@@ -165,7 +168,7 @@ func (a *words) addTables() {
 	for i := len(a.catalog.tables); i < n; i++ {
 		var g table.Group
 		if apart || !together && a.chance(0.5) {
-			g = table.Group(i % table.Groups)
+			g = table.Group(i % a.groupCount)
 		}
 		a.catalog.addTable(g)
 	}

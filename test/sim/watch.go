@@ -95,7 +95,7 @@ func (w *watch) onPut() {
 // onLoad checks what package catalog demands of a load.
 func (w *watch) onLoad(e commit.Load) {
 	for _, asked := range e.Tables {
-		if asked.Table.Group() != e.Group || asked.Version > w.catalog.table(asked.Table).head.Version || len(e.Tables) > 60 {
+		if asked.Table.Group(w.groupCount) != e.Group || asked.Version > w.catalog.table(asked.Table).head.Version || len(e.Tables) > 60 {
 			w.violate(Protocol, "the catalog cannot serve %+v", e)
 		}
 	}
@@ -111,7 +111,7 @@ func (w *watch) onSwapSent(s *table.Swap) {
 		if c := &v.Record.Change; c.Name != "" || c.Releases() != "" {
 			operations, naming = operations+4, naming+1
 		}
-		if v.Table.Group() != s.Group || operations > 128 || naming > 1 {
+		if v.Table.Group(w.groupCount) != s.Group || operations > 128 || naming > 1 {
 			w.violate(Protocol, "the catalog cannot take %s", describe(commit.Swap{Swap: s}))
 		}
 		for i := range v.Record.Writes {

@@ -78,6 +78,7 @@ type world struct {
 	fingerprint uint64
 	counts      Counts
 
+	groupCount int
 	turnLength time.Duration
 	maxTail    commit.TailSize
 	budget     float64
@@ -92,7 +93,7 @@ type world struct {
 }
 
 func newWorld(o Options) *world {
-	w := &world{Options: o, rand: rand.New(rand.NewPCG(o.Seed, 0))}
+	w := &world{Options: o, groupCount: table.DefaultGroups, rand: rand.New(rand.NewPCG(o.Seed, 0))}
 	w.turnLength = commit.DefaultTurnLength >> w.rand.IntN(7) // short ones renew often enough to meet faults
 	w.network = network{world: w, blocked: map[link]time.Duration{}, latency: w.between(100*time.Microsecond, 2*time.Millisecond)}
 	w.catalog = newCatalog(w)

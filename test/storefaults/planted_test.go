@@ -45,7 +45,7 @@ func (b *backstage) read(name string, after uint64) table.Snapshot {
 func (b *backstage) neighbour(of table.ID) string {
 	for name := "other"; ; name += "x" {
 		b.expect(http.StatusCreated, "node-1", "PUT", "/v1/tables/"+name, "", `{"columns":[{"name":"note","type":"string"}]}`)
-		if b.read(name, catalog.NoTail).ID.Group() == of.Group() {
+		if b.read(name, catalog.NoTail).ID.Group(table.DefaultGroups) == of.Group(table.DefaultGroups) {
 			return name
 		}
 	}
@@ -53,7 +53,7 @@ func (b *backstage) neighbour(of table.ID) string {
 
 // swap commits versions, while the nodes are stopped.
 func (b *backstage) swap(versions []table.Version) {
-	ctx, group := b.t.Context(), versions[0].Table.Group()
+	ctx, group := b.t.Context(), versions[0].Table.Group(table.DefaultGroups)
 	parent := must(b.catalog.Load(ctx, group, nil, false)).Head
 	s := &table.Swap{
 		Group: group, View: must(b.catalog.View(ctx)).ID, Parent: parent, Ticket: parent.Ticket,

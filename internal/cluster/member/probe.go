@@ -178,7 +178,7 @@ func (m *Machine) answer(address string, ping Probe) {
 			pong.Unheard = append(pong.Unheard, inc)
 		}
 		// A node that misses many members may well be the one that is cut off, so we don't rely on it.
-		if len(ping.Unheard) <= table.Groups {
+		if len(ping.Unheard) <= table.DefaultGroups {
 			p.accused = m.now
 		}
 	}

@@ -28,10 +28,10 @@ func Pick(v *member.View, job uint64, except ...table.Incarnation) (best member.
 // spared returns how many of the oldest members get no jobs. The write path gives them the turns
 // and the uploads, which every write waits for. A small cluster needs all of its members' CPU.
 func spared(members int) int {
-	if members/3 <= table.Groups {
+	if members/3 <= table.DefaultGroups {
 		return 0
 	}
-	return min(table.Groups+members/4, members/3)
+	return min(table.DefaultGroups+members/4, members/3)
 }
 
 // Owner returns the member that does a table's maintenance, and caches its newest rows. The hot

@@ -40,6 +40,8 @@ type Options struct {
 	// KeepRetention leaves retention rules on. Otherwise they are turned off, since a rule that was
 	// lifted in a lost version would take rows as soon as a node starts.
 	KeepRetention bool
+	// Groups need not be what it was, since nothing in the store depends on it.
+	Groups int
 	// PackStores, if set, makes the store lead to the cluster's packs. It is given the last known
 	// table.PackStoresSetting, and returns the one that the catalog is to have.
 	PackStores func(ctx context.Context, cluster, known string) ([]byte, error)
@@ -109,7 +111,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	first := table.Incarnation(epoch) * incarnationsPerEpoch
 	contents := catalog.Contents{
 		Cluster: b.Cluster, Epoch: epoch, View: member.View{ID: uint64(first), Issued: first, Format: report.Format},
-		Settings: settings,
+		Settings: settings, Groups: o.Groups,
 	}
 	// A new table with a used id would take over what the store still holds under it.
 	lastID := max(b.LastTable, state.LastTable)

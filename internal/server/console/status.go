@@ -29,6 +29,7 @@ const (
 // Config is what a Monitor needs of its node.
 type Config struct {
 	Self     member.Member
+	Groups   int
 	View     func() member.View // as this node knows it, so that it works without the catalog
 	Report   func() Report
 	Send     func(address string, message []byte) // to that peer's Receive; it may be lost
@@ -145,7 +146,7 @@ func (m *Monitor) gather(ctx context.Context) Status {
 	}
 	m.addMembers(&s, view, reports)
 	s.Dropped = m.tables.dropped
-	addTurns(s.Tables, view, reports, m.config.Hot())
+	addTurns(s.Tables, view, reports, m.config.Hot(), m.config.Groups)
 	for _, d := range slices.Backward(view.Departures) {
 		s.Departures = append(s.Departures, Departure{d.Name, d.Incarnation, d.Reason != member.Drained, d.Reason, d.By, d.View})
 	}

@@ -40,8 +40,9 @@ func newWorld() *world {
 	sofar := func() uint64 { return uint64(time.Since(began) / (10 * time.Millisecond)) }
 	for _, me := range view.Members {
 		w.monitors[me.Name] = New(Config{
-			Hot:  func() []table.ID { return nil },
-			Self: me, View: func() member.View { return view },
+			Groups: table.DefaultGroups,
+			Hot:    func() []table.ID { return nil },
+			Self:   me, View: func() member.View { return view },
 			Report: func() Report {
 				waits := []Bucket{{0.01, sofar()}, {0.1, 0}, {0.2, 0}}
 				if me.Name == "c" {

@@ -122,7 +122,7 @@ func (w *watched) count(ctx context.Context, c *Config) {
 }
 
 // addTurns puts together what each node knows of each turn.
-func addTurns(tables []Table, view member.View, reports map[string]*Report, hot []table.ID) {
+func addTurns(tables []Table, view member.View, reports map[string]*Report, hot []table.ID, groups int) {
 	turns := map[table.Group][]commit.Turn{}
 	for _, r := range reports {
 		for _, t := range r.Turns {
@@ -134,7 +134,7 @@ func addTurns(tables []Table, view member.View, reports map[string]*Report, hot 
 		t.Owner = placement.Owner(&view, t.id, hot...).Name
 		var held table.Ticket
 		var claims []table.Ticket
-		for _, part := range turns[t.id.Group()] {
+		for _, part := range turns[t.id.Group(groups)] {
 			// Reports are not of one instant, so a turn that was moving can be in two.
 			if held.Less(part.Held) {
 				held = part.Held

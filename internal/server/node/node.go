@@ -63,6 +63,7 @@ type Config struct {
 
 	Turns          commit.Mode
 	TurnLength     time.Duration
+	Groups         int
 	PutBudget      float64
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
@@ -209,7 +210,7 @@ func (n *Node) connect() (err error) {
 		return err
 	}
 	c.Catalog.LocalIP, c.Catalog.Latency, c.Catalog.OnCall, c.Catalog.Held = c.DialFrom, c.CatalogLatency, n.metrics.catalogCalls.Inc, true
-	c.Catalog.OnSent, c.Catalog.OnReceived = n.metrics.toCatalog, n.metrics.fromCatalog
+	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
@@ -234,7 +235,7 @@ func (n *Node) connect() (err error) {
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
 	n.writes = write.New(n.ctx, write.Config{
-		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, TurnLength: c.TurnLength},
+		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},
 		Upload:  uploads,
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },

@@ -12,7 +12,7 @@ import (
 
 func (n *Node) newMonitor() *console.Monitor {
 	monitor := console.New(console.Config{
-		Self: n.me, Report: n.report, Tables: n.catalog.AllTables, Manifest: n.archive.Manifest, Hot: n.peerCache.Hot,
+		Self: n.me, Groups: n.config.Groups, Report: n.report, Tables: n.catalog.AllTables, Manifest: n.archive.Manifest, Hot: n.peerCache.Hot,
 		View: func() member.View { return n.writes.Status().View },
 		Send: func(address string, message []byte) { n.mesh.Send(address, mesh.Status, wrapperspb.Bytes(message)) },
 	})

@@ -62,5 +62,5 @@ func (b *backlog) lapse(now time.Duration) {
 
 // Backlogged reports whether new writes to a table are refused, because its checkpoints are too far behind.
 func (m *Machine) Backlogged(id table.ID) bool {
-	return slices.Contains(m.groups[id.Group()].backlog.tables, id)
+	return slices.Contains(m.groups[id.Group(m.Groups)].backlog.tables, id)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // scans is a table of group 0.
-const scans table.ID = table.Groups
+const scans table.ID = table.DefaultGroups
 
 var scansRoot = table.NewRoot("scans", table.Schema{{Name: "parcel", Type: table.Type{Primitive: table.String}}})
 

@@ -44,7 +44,7 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 	var blocked []Result
 	for i := range entries {
 		e := &entries[i]
-		if e.Write.Attempt.Origin != from || e.Table.Group() != g.id {
+		if e.Write.Attempt.Origin != from || e.Table.Group(g.Groups) != g.id {
 			continue
 		}
 		t := g.copies.get(e.Table)

@@ -51,10 +51,10 @@ type Config struct {
 	Self table.Incarnation
 	Name string
 	Mode Mode
-	// TurnLength is DefaultTurnLength if zero.
+	// These have their defaults if zero.
+	Groups     int
 	TurnLength time.Duration
-	// MaxTail is DefaultMaxTail if zero.
-	MaxTail TailSize
+	MaxTail    TailSize
 }
 
 // membership is what this incarnation may do.
@@ -102,13 +102,14 @@ type Machine struct {
 	env
 	roles  roles
 	trial  trial
-	groups [table.Groups]group
+	groups []group
 }
 
 // New returns a machine that is active, and needs a ViewChanged first.
 func New(c Config) *Machine {
 	c.TurnLength, c.MaxTail = cmp.Or(c.TurnLength, DefaultTurnLength), cmp.Or(c.MaxTail, DefaultMaxTail)
-	m := &Machine{env: env{Config: c}}
+	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
+	m := &Machine{env: env{Config: c}, groups: make([]group, c.Groups)}
 	m.roles.env, m.trial.env = &m.env, &m.env
 	for i := range m.groups {
 		m.roles.lines[i] = turn.NewLine(c.Self)
@@ -125,7 +126,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	case Submit:
 		m.submit(e.Entries)
 	case Message:
-		if m.membership != fenced && e.From != m.Self && m.alive(e.From) {
+		if int(e.Group) < m.Groups && m.membership != fenced && e.From != m.Self && m.alive(e.From) {
 			m.groups[e.Group].receive(e.From, &e)
 		}
 	case Swapped:
@@ -140,10 +141,10 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		}
 		m.groups[e.Load.Group].advance()
 	case NamesLoaded:
-		m.groups[e.Table.Group()].copies.onNamesLoaded(e)
-		m.groups[e.Table.Group()].advance()
+		m.groups[e.Table.Group(m.Groups)].copies.onNamesLoaded(e)
+		m.groups[e.Table.Group(m.Groups)].advance()
 	case LookedUp:
-		m.groups[e.Lookup.Table.Group()].onLookedUp(e)
+		m.groups[e.Lookup.Table.Group(m.Groups)].onLookedUp(e)
 	case Wake:
 		m.each((*group).advance)
 	case Tick:
@@ -183,10 +184,10 @@ func (m *Machine) each(do func(*group)) {
 }
 
 func (m *Machine) submit(entries []Entry) {
-	var taken [table.Groups][]*attempt
+	var taken [table.MaxGroups][]*attempt
 	for i := range entries {
 		e := &entries[i]
-		switch id := e.Table.Group(); {
+		switch id := e.Table.Group(m.Groups); {
 		case m.membership != active:
 			m.answers = append(m.answers, Result{Attempt: e.Write.Attempt, Outcome: NotWritten})
 		case e.lengthensTail() && m.Backlogged(e.Table):
@@ -195,7 +196,7 @@ func (m *Machine) submit(entries []Entry) {
 			taken[id] = append(taken[id], m.groups[id].outbox.add(e))
 		}
 	}
-	for id, attempts := range taken {
+	for id, attempts := range taken[:m.Groups] {
 		if len(attempts) > 0 {
 			m.groups[id].onSubmitted(attempts)
 		}

@@ -104,7 +104,7 @@ func (m *Message) forwardProto() *pb.CommitMessage_Forward {
 
 // MessageFromProto is the inverse of Message.Proto.
 func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
-	if p.Group >= table.Groups {
+	if p.Group >= table.MaxGroups {
 		return m, table.ErrMalformed
 	}
 	m = Message{From: table.Incarnation(p.From), To: table.Incarnation(p.To), Group: table.Group(p.Group)}
@@ -123,7 +123,7 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 		for _, id := range kind.Backlog.Tables {
 			m.Tables = append(m.Tables, table.ID(id))
 		}
-		if !slices.IsSorted(m.Tables) || slices.ContainsFunc(m.Tables, func(id table.ID) bool { return id.Group() != m.Group }) {
+		if !slices.IsSorted(m.Tables) {
 			err = table.ErrMalformed
 		}
 	}

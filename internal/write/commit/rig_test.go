@@ -151,7 +151,7 @@ func (r *rig) land() *table.Swap {
 }
 
 // flying returns the swap in flight for scans.
-func flying(m *Machine) *table.Swap { return m.groups[scans.Group()].flight.Swap }
+func flying(m *Machine) *table.Swap { return m.groups[scans.Group(table.DefaultGroups)].flight.Swap }
 
 // store puts a table with these records into the catalog.
 func (r *rig) store(id table.ID, root table.Root, tail ...table.Record) {

@@ -14,14 +14,14 @@ import (
 // unfit. Nothing depends on their agreeing: claims are served in ticket order.
 type roles struct {
 	*env
-	lines [table.Groups]turn.Line
+	lines [table.MaxGroups]turn.Line
 	unfit []table.Incarnation
 	// balanced is when this node last took a turn only because its holder had too many.
 	balanced time.Duration
 }
 
 // holders has a node for each group, or 0.
-type holders [table.Groups]table.Incarnation
+type holders [table.MaxGroups]table.Incarnation
 
 func (h *holders) count(node table.Incarnation) (n int) {
 	for _, holder := range h {
@@ -45,7 +45,7 @@ func (r *roles) holder(g table.Group) table.Incarnation {
 
 // staying returns the holders that need no successor.
 func (r *roles) staying() (h holders) {
-	for g := range h {
+	for g := range r.Groups {
 		if holder := r.holder(table.Group(g)); r.Mode == Shared && r.fit(holder) {
 			h[g] = holder
 		}

@@ -155,7 +155,7 @@ func TestOneNodeTakesOneTurnFromAHolderThatRenewsTooMany(t *testing.T) {
 		r.log, r.holds = nil, is[TrialSwap]
 		for counter := range uint64(2) {
 			r.check(len(all[TrialSwap](r.log)) == 0, "it does not wait for a renewal")
-			for g := table.Group(1); g < table.Groups; g++ {
+			for g := table.Group(1); g < table.DefaultGroups; g++ {
 				r.claimBy(holder, g, counter+1)
 			}
 		}

@@ -293,7 +293,7 @@ func (m *Machine) Report() Report {
 	r := Report{Refusing: m.fitness.refusing(), Throttled: m.now.Monotonic < m.store.throttledUntil}
 	if s := m.current; s != nil {
 		r.Health = s.Health()
-		for g := range table.Group(table.Groups) {
+		for g := range table.Group(s.Groups) {
 			r.Turns = append(r.Turns, s.Turn(g))
 		}
 	}

@@ -43,7 +43,7 @@ func claim(from, to table.Incarnation) commit.Message {
 }
 
 func change() *Attempt {
-	return &Attempt{Entry: commit.Entry{Table: table.Groups, Change: table.Change{Kind: table.Checkpoint}, Epoch: 1}}
+	return &Attempt{Entry: commit.Entry{Table: table.DefaultGroups, Change: table.Change{Kind: table.Checkpoint}, Epoch: 1}}
 }
 
 func check(t *testing.T, holds bool, otherwise string) {
@@ -75,7 +75,7 @@ func TestASessionHearsOfEpochs(t *testing.T) {
 	l.step(commit.EpochSeen{Epoch: 2})
 	l.step(change())
 	loaded := commit.Loaded{Load: logged[Call](l)[0].Effect.(commit.Load)}
-	loaded.Tables = []table.Snapshot{{ID: table.Groups, Root: table.NewRoot("scans", table.Schema{{Name: "parcel"}}), Epoch: 1}}
+	loaded.Tables = []table.Snapshot{{ID: table.DefaultGroups, Root: table.NewRoot("scans", table.Schema{{Name: "parcel"}}), Epoch: 1}}
 	l.step(Returned{1, loaded})
 	check(t, logged[Call](l)[1].Effect.(commit.Swap).Versions[0].Record.Epoch == 2, "it does not")
 }
