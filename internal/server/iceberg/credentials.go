@@ -53,18 +53,16 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 		return nil, err
 	}
 	namespace, short := table.SplitName(name)
-	settings := map[string]string{
+	// Relative to the base URI, since a node does not know by what name it is reached.
+	renewal := "v1/namespaces/" + url.PathEscape(namespace) + "/tables/" + url.PathEscape(short) + credentialsPath
+	if forWriter(r) {
+		renewal += "?uuid=" + s.uuidOf(id).String() // No name leads to a staged table.
+	}
+	return map[string]string{
 		"s3.access-key-id": keys.AccessKeyID, "s3.secret-access-key": keys.SecretAccessKey, "s3.session-token": keys.SessionToken,
-		"s3.session-token-expires-at-ms": strconv.FormatInt(keys.Expires.UnixMilli(), 10),
-		// Relative to the base URI, since a node does not know by what name it is reached.
-		"client.refresh-credentials-endpoint": "v1/namespaces/" + url.PathEscape(namespace) + "/tables/" + url.PathEscape(short) + credentialsPath,
-	}
-	// DuckDB ignores the catalog's defaults. For the others these would override the user's own
-	// name for the store, and ClickHouse would double the path.
-	if fromDuckDB(r) {
-		maps.Copy(settings, s.cfg.Bucket.settings())
-	}
-	return settings, nil
+		"s3.session-token-expires-at-ms":      strconv.FormatInt(keys.Expires.UnixMilli(), 10),
+		"client.refresh-credentials-endpoint": renewal,
+	}, nil
 }
 
 // vend adds keys to a load's answer, if the engine has asked for them.
@@ -76,18 +74,18 @@ func (s *Server) vend(r *http.Request, id table.ID, name string, result *loadRes
 	if keys == nil {
 		return err
 	}
-	maps.Copy(result.Config, keys) // ClickHouse looks only here
-	result.credentials = s.byPrefix(r, id, keys)
-	return nil
-}
-
-// byPrefix lists keys under the prefixes by which DuckDB picks them, among those of all the tables that it has loaded.
-func (s *Server) byPrefix(r *http.Request, id table.ID, keys map[string]string) credentials {
-	entries := []credential{{s.url(table.Prefix(id)), keys}}
-	if forWriter(r) {
-		entries = append(entries, credential{s.stagingFor(r, id), keys})
+	// DuckDB ignores the catalog's defaults. For the others these would override the user's own
+	// name for the store, and ClickHouse would double the path.
+	if fromDuckDB(r) {
+		maps.Copy(keys, s.cfg.Bucket.settings())
 	}
-	return credentials{entries}
+	maps.Copy(result.Config, keys) // ClickHouse looks only here
+	// DuckDB picks its keys by these prefixes, among those of all the tables that it has loaded.
+	result.Entries = []credential{{s.url(table.Prefix(id)), keys}}
+	if forWriter(r) {
+		result.Entries = append(result.Entries, credential{s.url(table.StagingPrefixOf(id, callerOf(r.Context()).Name)), keys})
+	}
+	return nil
 }
 
 // loadCredentials renews the keys of a query that is still running. Spark takes only a single entry here.
@@ -96,16 +94,18 @@ func (s *Server) loadCredentials(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
+	var t table.Snapshot
+	if uuid := r.URL.Query().Get("uuid"); uuid != "" && forWriter(r) {
+		t, err = s.byUUID(r.Context(), uuid, name)
+	} else {
+		t, err = s.cfg.Catalog.Read(r.Context(), name, noTail)
+	}
 	if err != nil {
 		return nil, err
 	}
 	keys, err := s.keys(r, t.ID, name)
 	if keys == nil && err == nil {
 		err = refusal(http.StatusNotFound, "%v", store.ErrNoKeys)
-	}
-	if fromDuckDB(r) {
-		return s.byPrefix(r, t.ID, keys), err // It takes only the prefixes that it had.
 	}
 	return credentials{[]credential{{s.url(""), keys}}}, err
 }
