@@ -20,6 +20,8 @@ They last 30 minutes and are handed out for 15, which is more than the 10 for wh
 
 The first plan was one staging prefix for each table. Then a token that may only append could list it, and replace the position deletes of an admin's `DELETE` before their commit. So each token has a folder.
 
+DuckDB puts its position deletes beside the data files, so an `admin` token's keys may also put `…-deletes.parquet` there. Those files are not kept apart by token, but only a token that may delete rows anyway can write them.
+
 Staged files go by age, unlike all else. Marks would have meant remembering names that engines choose, without a bound. The age is the listing's `Date` less `LastModified`, so a node with a wrong clock deletes nothing early.
 A name with a character that XML cannot carry would have been listed wrongly and kept for ever, and on Amazon might have spoilt its whole page. Listings are now URL-encoded, and such a key is deleted by a request of its own.
 

@@ -18,9 +18,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/local/objects"
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 	"github.com/turntable-db/turntable/internal/store"
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A fault answers a request in place of the store, which is next.
@@ -229,7 +229,7 @@ func TestAnObjectsAgeIsByTheStoresClock(t *testing.T) {
 
 func TestTheDocumentedPolicyForEnginesIsTheBundledStores(t *testing.T) {
 	page, err := os.ReadFile("../../docs/store.md")
-	want, _ := json.Marshal(store.Access{Read: table.AllEnginePrefixes(), Write: []string{table.StagingPrefix}}.Policy("BUCKET", ""))
+	want, _ := json.Marshal(objects.EngineAccess.Policy("BUCKET", ""))
 	if err != nil || !bytes.Contains(bytes.Join(bytes.Fields(page), nil), want) {
 		t.Errorf("the page lacks %s (%v)", want, err)
 	}

@@ -84,6 +84,20 @@ def test_sql_stays_fresh_and_hides_its_token(cluster, sql, tmp_path, right):
     assert not [f for f in tmp_path.rglob("*") if f.is_file() and token.encode() in f.read_bytes()]
 
 
+def test_sql_writes_as_far_as_its_token_may(cluster, sql):
+    def run(right, query):
+        with sql(cluster.token_only(right).token, "--csv", query) as shell:
+            printed, said = shell.communicate()
+        print(said)
+        return printed.split(), shell.returncode
+
+    script = "CREATE TABLE made AS FROM t5; INSERT INTO made VALUES (6), (7); UPDATE made SET n = 8 WHERE n = 7; DELETE FROM made WHERE n = 6"
+    assert run("admin", f"{script}; FROM made ORDER BY n") == (["n", "5", "8"], 0)
+    assert run("write", "INSERT INTO made VALUES (9)") == ([], 0)
+    assert run("write", "DELETE FROM made WHERE n = 5") == run("read", "INSERT INTO made VALUES (1)") == ([], 1)
+    assert run("read", "FROM made ORDER BY n") == (["n", "5", "8", "9"], 0)
+
+
 def test_sql_says_what_is_wrong(cluster, sql):
     def failure(token, query, **env):
         with sql(token, query, **env) as shell:

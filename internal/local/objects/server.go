@@ -28,11 +28,16 @@ const HealthPath = "/healthz"
 // Keys is an access key and its secret.
 type Keys struct{ Access, Secret string }
 
+// EngineAccess is all that any outside engine may do, to any table.
+var EngineAccess = store.Access{
+	Read: table.AllEnginePrefixes(), Write: []string{table.StagingPrefix}, Put: table.StrayDeletes(table.AllEnginePrefixes()),
+}
+
 // Config describes a store.
 type Config struct {
 	Dir  string
 	Keys Keys
-	// EngineKeys, if set, may read what outside engines read of all tables, and write where they stage files.
+	// EngineKeys, if set, have EngineAccess.
 	EngineKeys Keys
 	// Latency imitates cloud storage: each request takes this much longer at the median,
 	// log-normal, and five times this at p99.
@@ -72,8 +77,7 @@ func Open(c Config) (*Server, error) {
 		if c.EngineKeys.Access == c.Keys.Access {
 			return nil, errors.New("the engines' access key must differ from the other")
 		}
-		tables := table.AllEnginePrefixes()
-		policy := store.Access{Read: tables, Write: []string{table.StagingPrefix}, Put: table.StrayDeletes(tables)}.Policy(store.DefaultBucket, "")
+		policy := EngineAccess.Policy(store.DefaultBucket, "")
 		s.accounts[c.EngineKeys.Access] = newAccount(c.EngineKeys, &policy)
 	}
 	for _, a := range s.accounts {

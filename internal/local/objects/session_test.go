@@ -40,7 +40,7 @@ func vend(t *testing.T, url string, access store.Access) (objects.Keys, string) 
 }
 
 func TestEnginesKeysReachNothingElse(t *testing.T) {
-	const data, denied = "tables/1/data/f", "403 .*AccessDenied"
+	const data, denied = "tables/1/data/f.deletes.parquet", "403 .*AccessDenied"
 	staging := table.StagingPrefixOf(1, "ann")
 	staged := "/turntable/" + staging + "f"
 	ours := []string{"packs/1/p", "tables/1/manifests/m", "tables/1/deletes/d", "tables/1/index/i", "created-tables/1/data/x", "tables/1/data"}
@@ -53,7 +53,7 @@ func TestEnginesKeysReachNothingElse(t *testing.T) {
 			}
 			keys, token, hidden := objectstest.EngineKeys, "", ours
 			if kind == "vended" {
-				keys, token = vend(t, url, store.Access{Read: table.EnginePrefixes(1), Write: []string{staging}})
+				keys, token = vend(t, url, store.Access{Read: table.EnginePrefixes(1), Write: []string{staging}, Put: table.StrayDeletes(table.EnginePrefixes(1))})
 				hidden = append(hidden, others...)
 			}
 			try := func(script ...exchange) { t.Helper(); play(t, url, as(keys, token, script...)...) }
@@ -96,6 +96,9 @@ func TestEnginesKeysReachNothingElse(t *testing.T) {
 				exchange{request: "POST " + upload, body: "<C><Part><PartNumber>1</PartNumber><ETag>*</ETag></Part></C>", want: "200"},
 				exchange{request: "GET " + staged, want: "200 a$"},
 				exchange{request: "DELETE " + staged, want: "204"},
+				exchange{request: "PUT /turntable/tables/1/data/f" + table.StrayDeletesSuffix, want: "200"},
+				exchange{request: "PUT /turntable/tables/1/data/f" + table.StrayDeletesSuffix + ".manifest", want: denied},
+				exchange{request: "PUT /turntable/tables/1/manifests/f" + table.StrayDeletesSuffix, want: denied},
 			)
 		})
 	}

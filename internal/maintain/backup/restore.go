@@ -176,7 +176,7 @@ func listTables(ctx context.Context, s store.Store) (map[table.ID]map[string]boo
 		}
 		digits, _, _ := strings.Cut(strings.TrimPrefix(o.Key, table.TablesPrefix), "/")
 		n, err := strconv.ParseUint(digits, 10, 64)
-		if err != nil {
+		if err != nil || strings.HasSuffix(o.Key, table.StrayDeletesSuffix) {
 			continue // not ours
 		}
 		id := table.ID(n)

@@ -9,6 +9,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -112,5 +113,13 @@ func TestTheRestoresOwnVersionHidesNoLostDrop(t *testing.T) {
 	w.drops.newest = map[table.ID]uint64{scans: 4}
 	if got, err := w.restore(t.Context(), scans, nil, w.objects); err != nil || got.Version != 4 || got.DroppedIn != 4 {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAnEnginesFileIsNoSignOfATable(t *testing.T) {
+	var s store.Memory
+	_ = s.Put(t.Context(), table.EnginePrefixes(1 << 30)[0]+"x"+table.StrayDeletesSuffix, nil)
+	if found, err := listTables(t.Context(), &s); err != nil || len(found) > 0 {
+		t.Errorf("a restore finds %v, %v", found, err)
 	}
 }

@@ -40,10 +40,13 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 	node := newWorld().node()
 	node.cfg.Vendor = spellingVendor{}
 	for _, base := range Bases {
-		for _, right := range []auth.Right{auth.Read, auth.Write} {
+		for _, right := range []auth.Right{auth.Read, auth.Write, auth.Admin} {
 			want := store.Access{Read: table.EnginePrefixes(scans)}
-			if base == writersBase && right == auth.Write {
+			if base == writersBase && right >= auth.Write {
 				want.Write = []string{table.StagingPrefixOf(scans, "ann")}
+			}
+			if base == writersBase && right == auth.Admin {
+				want.Put = table.StrayDeletes(want.Read)
 			}
 			// The load, and then the renewal to which it points.
 			path := "v1/namespaces/default/tables/scans"
@@ -64,6 +67,16 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 	}
 	if unasked := request(t.Context(), node, http.MethodGet, tablePath).Body.String(); strings.Contains(unasked, "s3.") {
 		t.Errorf("a load that asked for no keys got %s", unasked)
+	}
+}
+
+func TestNoEngineMayOverwriteOurParquetFiles(t *testing.T) {
+	policy := store.Access{Put: table.StrayDeletes(table.EnginePrefixes(scans))}.Policy("b", "")
+	stem := table.NewIcebergKey(scans, 1, 1)
+	for _, key := range []string{stem + deletesSuffix, stem + dataSuffix, table.NewObjectKey(scans, table.DataFolder, 1, "parquet")} {
+		if policy.Allows(store.ActionPut, "b", key) {
+			t.Error(key)
+		}
 	}
 }
 
