@@ -199,6 +199,9 @@
 | Reading all tables' schemas took etcd quadratic time, because it counts a whole range for each page. | by reading, after the benchmark with 10,000 tables | Each page asks for a range of 64 ids. See [the figures](r3-2-stalls.md#ten-thousand-tables). |
 | Two nodes that each thought they were last in a line corrected each other's list of backlogged tables, to everyone, and the messages multiplied without end. | the simulator, seed 3244 with deletes, which ran out of memory | Such a message causes no other. `TestWordOfABacklogIsNotAnswered` |
 | Two of the hottest tables could draw one owner, which fell behind with both until they were refused. | 30× on separate machines | Owners announce their hot tables, which then get different owners. `TestTwoHotTablesDoNotKeepOneOwner` |
+| The bundled store's read-only keys also opened packs, the dedup index and the keys of deletes. | reading the code, for vended keys | The keys for engines read only data files and Iceberg metadata. `TestEnginesKeysReachNothingElse` |
+| A thousand open uploads kept the bundled store from dropping a later, abandoned one. | reading the code, once engines could upload | It looks at all of them. `TestManyOpenUploadsHideNoAbandonedOne` |
+| An object with a character in its key that XML cannot carry was listed wrongly, and so could not be collected. | the same | Listings are URL-encoded. `TestAKeyThatXMLCannotCarryIsListedAndDeleted` |
 | After an outage each late repeat cost its holder a GET, and the backlog took 90 s to clear. | a loss of power at 10× on separate machines | Buckets of the dedup index are cached. `TestManyRepeatsShareTheirRequests` |
 | A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |
 | In classic turns, a stream's write that waited for its predecessor was not judged again when its table was loaded, so a stream spread over many nodes took two ticks a write. | the simulator, seed 6019 with deletes and alterations | `TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded` |

@@ -215,3 +215,25 @@ func TestOnSeaweedFSAndStockEtcd(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSeaweedFSVendsNoKeysAndTellsTheAgeOfStagedFiles(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "foreign")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "foreign-secret")
+	bucket, err := store.Open(t.Context(), store.Config{URL: newSite(t).startSeaweed()})
+	const key = "staging/a b+%41"
+	if err != nil || bucket.Put(t.Context(), key, []byte("x")) != nil {
+		t.Fatal("nothing was staged: ", err)
+	}
+	if _, err := bucket.Vendor("").Keys(t.Context(), store.Access{Read: []string{"tables/"}}); !errors.Is(err, store.ErrNoKeys) {
+		t.Errorf("asking for keys gives %v", err)
+	}
+	cluster.Eventually(t, time.Minute, func() error {
+		for o, err := range bucket.List(t.Context(), "staging/", "") {
+			if err != nil || o.Key != key || o.Age <= 0 || o.Age > 5*time.Minute {
+				return errors.Join(err, fmt.Errorf("it is listed as %+v", o))
+			}
+			return nil
+		}
+		return errors.New("it is not listed")
+	})
+}
