@@ -210,7 +210,8 @@ def test_a_write_token_only_appends(site, writer):
     appender = type(writer)(site, site.urls[0], "write")
     appender.insert(table, [(10, 0, 10)])
     for statement in (lambda: appender.delete(table, "n = 1"), lambda: appender.delete(table, "n >= 0"), lambda: appender.update(table, "n = 1", 1)):
-        with pytest.raises(Exception, match="needs the right to admin|AccessDenied"):
+        # DuckDB is stopped earlier, by the store, and may then report that new keys did not help.
+        with pytest.raises(Exception, match="AccessDenied|refresh secret" if isinstance(appender, writers.DuckDB) else "needs the right to admin"):
             statement()
     with pytest.raises(Exception, match="403|ACCESS_DENIED|AccessDenied"):
         type(writer)(site, site.urls[0], "read").insert(table, [(11, 0, 11)])
