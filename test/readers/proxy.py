@@ -13,7 +13,7 @@ class Proxy(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.target, self.before, self.loses_reply = target, before, False
         self.url = f"http://127.0.0.1:{self.server_port}"
-        self.commits, self.statuses = [], []
+        self.commits, self.statuses, self.holding = [], [], threading.Lock()
         self.rewrite = lambda path, answer: answer
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -30,9 +30,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         is_commit, target = b"add-snapshot" in body, proxy.target
         if is_commit:
             proxy.commits.append((self.path, body, {"Authorization": self.headers["Authorization"]}))
-            before, proxy.before = proxy.before, None
-            if before:
-                before()
+            with proxy.holding:  # DuckDB sends its commit again after 30 s, and that must wait too.
+                before, proxy.before = proxy.before, None
+                if before:
+                    before()
         connection = http.client.HTTPConnection(urllib.parse.urlsplit(target).netloc)
         try:
             connection.request(self.command, self.path, body or None, {k: self.headers[k] for k in self.headers if k.lower() != "upgrade"})
