@@ -193,6 +193,7 @@ func TestWhatAnEngineAsksForIsHonouredOrRefused(t *testing.T) {
 		{rw, `{"namespace":["a/b"]}`, "lower-case"},
 		{rw, `{"namespace":["a"],"properties":{"location":"s3://other"}}`, "location"},
 		{rw, `{"namespace":["a"],"properties":{"a":"` + strings.Repeat("x", 17<<10) + `"}}`, "16384 bytes"},
+		{rwTables + "/scans", `{"updates":[` + strings.Repeat("{},", 300_000) + `{}]}`, "30000 values"},
 		{"/iceberg/rw/v1/transactions/commit", `{"table-changes":[{},{}]}`, "more than one table"},
 	} {
 		s.has(s.any.Expect(t, 400, "POST", c.path, c.body).Body, c.words)

@@ -4,6 +4,7 @@ import functools
 import itertools
 import json
 import re
+import subprocess
 
 import pyarrow
 import pytest
@@ -112,8 +113,13 @@ class PyIceberg(writers.PyIceberg):
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
-    with local.up(tmp_path_factory.mktemp("definitions"), 0) as cluster:
-        yield cluster
+    directory = tmp_path_factory.mktemp("definitions")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TURNTABLE_EPOCH_LENGTH", "3s")  # so that most tables are checkpointed before they are verified
+        with local.up(directory, 0) as cluster:
+            patch.undo()
+            yield cluster
+            subprocess.run([local.BINARY, "verify", "--dir", directory], check=True)
 
 
 @pytest.fixture(scope="module", params=[PyIceberg, DuckDB, Spark])

@@ -1,7 +1,9 @@
 package iceberg
 
 import (
+	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"slices"
 
@@ -76,9 +78,22 @@ func (c *commitRequest) requires(kind string) bool {
 	return slices.ContainsFunc(c.Requirements, func(q requirement) bool { return q.Type == kind })
 }
 
-// decode reads a request's body, which the door has received and bounded.
+// maxCommas allows for several schemas of the widest table. An element of a list may take a hundred times
+// more memory than its text, so a bound on bytes is not enough.
+const maxCommas = 30_000
+
+// decode reads the body of a request that changes something. The door has received it, and bounded its bytes.
 func decode(r *http.Request, v any) error {
-	if err := json.NewDecoder(r.Body).Decode(v); err != nil {
+	if err := callerOf(r.Context()).Authorize(auth.Write, ""); err != nil {
+		return err
+	}
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		return err
+	} else if bytes.Count(body, []byte{','}) > maxCommas {
+		return table.Invalidf("the body has more than %d values: do less in one request", maxCommas)
+	}
+	if err := json.Unmarshal(body, v); err != nil {
 		return table.Invalidf("the body is not as Iceberg's REST specification describes it: %v", err)
 	}
 	return nil
