@@ -225,7 +225,7 @@ def test_a_creation_that_is_sent_again_lands_once(site):
     with Proxy(site.urls[0]) as proxy:
         engine = PyIceberg(site, proxy.url)
         engine.create_as(f"default.{name}", f"default.{filled(node)}", "n >= 0")
-    (path, body), sender = proxy.commits[0], local.Node(site.urls[2], engine.catalog.properties["token"])
+    (path, body, _), sender = proxy.commits[0], local.Node(site.urls[2], engine.catalog.properties["token"])
     sender.call("POST", path, body)
     with pytest.raises(RuntimeError, match="409.*already exists"):  # Other rows must not seem to have landed.
         sender.call("POST", path, re.sub(rb'"snapshot-id": ?\d+', b'"snapshot-id":7', body))

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import os
+import pathlib
 import random
 import re
 import signal
@@ -203,6 +204,51 @@ def test_two_updates_of_one_row_conflict_and_two_deletes_do_not(site, writer):
         proxy.before = lambda: other.update(table, "n = 0", 1)
         engine.update(table, "n = 1", 1)
     assert rows_in(node, table) == [(0, 0, 1), (1, 0, 2), TEN[2], (3, 0, 1003), (4, 0, 1104), (5, 0, 1005), TEN[6]]
+
+
+def test_spark_overwrites_and_truncates(site):
+    table, node = new_table(site)
+    spark = writers.Spark(site, site.urls[0])
+    spark.run(f"INSERT OVERWRITE {spark.name(table)} VALUES (1, 0, 1), (20, 0, 20)")
+    assert rows_in(node, table) == [(1, 0, 1), (20, 0, 20)]
+    spark.run(f"TRUNCATE TABLE {spark.name(table)}")
+    assert commits_in(node, table) == [("update", 1, 9), ("delete", 0, 2)]
+
+
+def test_a_pin_works_on_any_node_and_dies_with_its_token(site):
+    table, node = new_table(site)
+    path = f"/iceberg/rw/v1/namespaces/default/tables/{table}"
+    made = node.call("POST", "/v1/tokens", json.dumps({"name": table, "right": "write", "tables": [table]}))
+    first = json.loads(local.Node(site.urls[0], json.loads(made)["token"]).call("GET", path))
+    append(node, table, [(10, 0, 10)])
+    pinned = local.Node(site.urls[1], first["config"]["token"])
+    assert json.loads(pinned.call("GET", path))["metadata"] == first["metadata"]
+    for method, other in [("GET", f"/v1/tables/{new_table(site)[0]}/rows"), ("DELETE", f"/v1/tables/{table}")]:
+        with pytest.raises(RuntimeError, match="403"):
+            pinned.call(method, other)
+    node.call("DELETE", f"/v1/tokens/{table}")
+    with pytest.raises(RuntimeError, match="401"):
+        pinned.call("GET", path)
+
+
+def test_the_examples_in_the_documentation(site):
+    page = (pathlib.Path(__file__).parents[2] / "docs" / "iceberg.md").read_text()
+    section = page.split("## Changing rows")[1].split("\n## ")[0].replace("http://127.0.0.1:7400", site.urls[0]).replace("'TOKEN'", repr(site.token))
+    (_, duckdb), (_, spark), (_, python) = re.findall(r"^```(sql|python)\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)
+    node = site.node(1)
+    node.create("parcels", [{"name": "parcel", "type": "string"}, {"name": "grams", "type": "long"}])
+
+    def parcels():
+        return sorted((r["parcel"], r["grams"]) for r in map(json.loads, node.call("GET", "/v1/tables/parcels/rows").splitlines()))
+
+    local.connect_duckdb({}, "avro", "iceberg").execute(duckdb)
+    assert parcels() == [("P1", 1250)]
+    engine = writers.Spark(site, site.urls[0])
+    for statement in spark.strip().removesuffix(";").split(";"):
+        engine.run(statement.replace("turntable.", f"{engine.catalog}."))
+    assert parcels() == [("P1", 1300), ("P3", 90)]
+    exec(python.replace('"TOKEN"', repr(site.token)), {})
+    assert parcels() == [("P1", 1350), ("P4", 700)]
 
 
 def test_a_write_token_only_appends(site, writer):

@@ -147,12 +147,11 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(rows.Snapshots) == 0 {
-		// Otherwise the client's next load would show the table as it was before this commit.
-		if err := s.releasePin(r, &t, commitName{}); err != nil {
-			return nil, err
-		}
+	again, err := s.unpin(r, &t, rows)
+	if err != nil {
+		return nil, err
 	}
+	defer again()
 	plan := func(t *table.Snapshot) (table.Change, error) { return s.plan(r, t, c) }
 	change, err := plan(&t)
 	switch hasRows := len(rows.Snapshots) > 0; {

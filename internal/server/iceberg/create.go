@@ -115,6 +115,11 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	if err != nil {
 		return nil, err
 	}
+	again, err := s.unpin(r, &t, rows)
+	if err != nil {
+		return nil, err
+	}
+	defer again()
 	if change, err := s.plan(r, &t, c); err != nil {
 		return nil, err
 	} else if change.Kind != 0 {

@@ -113,7 +113,7 @@ type Server struct {
 	publishing *limit.Limit
 	puts       *rate.Limiter
 
-	commits, largeCommits *limit.Limit
+	commits, largeCommits, pins *limit.Limit
 }
 
 // New returns a Server. It does no I/O.
@@ -121,6 +121,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, publishing: limit.New(maxPublishing, 0, nil), puts: rate.NewLimiter(rate.Inf, savedPuts)}
 	s.seen = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications}) // each counts as one
 	s.commits, s.largeCommits = admission.Places("commits", maxCommits), limit.New(1, 0, nil)
+	s.pins = admission.Places("pinned loads", maxPinsAtOnce)
 	s.mux = s.routes()
 	return s
 }

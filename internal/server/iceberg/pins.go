@@ -33,6 +33,9 @@ const (
 	// the grace older, and its files must still be there. A repeat of such a commit still finds its name remembered.
 	viewEpochs = min(grace-grace/4-1, table.NameEpochs-table.OpenEpochs)
 
+	// maxPinsAtOnce bounds the requests to the store that pins cause, and the metadata files in memory.
+	maxPinsAtOnce = 16
+
 	pinMark = "~pin~"
 )
 
@@ -88,51 +91,68 @@ func newPin(r *http.Request, p *publication, now table.Epoch) string {
 
 // pinState is where a pin has got to.
 type pinState struct {
-	prefix string // of the keys of its moves in this period
-	moves  int
-	view   string     // or "-" once it has been released
+	prefix string     // of the keys of its moves in this period
+	number int        // of its last move. They count down, so that a listing starts with the newest.
+	view   string     // or released
 	commit commitName // the last that was tried with it, or zero. With a view, it has landed.
 }
 
 const (
 	released   = "-"
-	moveFormat = "%08d~%x~%x~%s"
+	moveFormat = "%09d~%x~%x~%s"
+	firstMove  = 999_999_998
 )
 
 func (s *Server) stateOf(ctx context.Context, p pin, t *table.Snapshot) (pinState, error) {
 	start := t.Epoch - (t.Epoch-p.issued)%pinEpochs
 	owner := table.Digest(fmt.Append(nil, p.id, callerOf(ctx).Name))
-	state := pinState{prefix: fmt.Sprintf("%s%d-pin-%x~", table.IcebergPrefix(t.ID), start, owner), view: released}
+	state := pinState{prefix: fmt.Sprintf("%s%d-pin-%x~", table.IcebergPrefix(t.ID), start, owner), number: firstMove, view: released}
 	if start == p.issued {
 		state.view = p.view
 	}
+	if err := s.awaitPut(ctx); err != nil { // A listing costs as much.
+		return state, err
+	}
 	for o, err := range s.cfg.Store.List(ctx, state.prefix, "") {
 		if err == nil {
-			_, err = fmt.Sscanf(o.Key[len(state.prefix):], moveFormat, &state.moves, &state.commit.snapshot, &state.commit.digest, &state.view)
+			_, err = fmt.Sscanf(o.Key[len(state.prefix):], moveFormat, &state.number, &state.commit.snapshot, &state.commit.digest, &state.view)
 		}
-		if err != nil {
-			return state, err
-		}
+		return state, err
 	}
 	return state, nil
 }
 
 func (s *Server) move(ctx context.Context, to pinState) error {
-	return s.cfg.Store.Put(ctx, to.prefix+fmt.Sprintf(moveFormat, to.moves+1, to.commit.snapshot, to.commit.digest, to.view), nil)
+	number := to.number - 1
+	if to.view == released {
+		number-- // It wins over a load that moves the pin at the same time, perhaps to a view without the commit.
+	}
+	s.puts.Reserve()
+	return s.cfg.Store.Put(ctx, to.prefix+fmt.Sprintf(moveFormat, number, to.commit.snapshot, to.commit.digest, to.view), nil)
 }
 
-// releasePin comes before the commit, so that the client sees its own rows even if this node dies in between.
-func (s *Server) releasePin(r *http.Request, t *table.Snapshot, commit commitName) error {
+// unpin releases the request's pin, if it has one, so that its client sees the commit even if this node dies in
+// the middle of it. The result does so again afterwards, since another thread's load may have pinned a view meanwhile.
+func (s *Server) unpin(r *http.Request, t *table.Snapshot, st statement) (again func(), _ error) {
 	p, pinned := pinOf(r, t)
 	if !pinned {
-		return nil
+		return func() {}, nil
 	}
-	state, err := s.stateOf(r.Context(), p, t)
-	if err != nil {
-		return err
+	release := func() error {
+		leave, err := s.pins.Await(r.Context(), 1)
+		if err != nil {
+			return err
+		}
+		defer leave()
+		state, err := s.stateOf(r.Context(), p, t)
+		if err != nil {
+			return err
+		}
+		state.view, state.commit = released, st.name()
+		return s.move(r.Context(), state)
 	}
-	state.view, state.commit = released, commit
-	return s.move(r.Context(), state)
+	// A failure of the second must not hide the commit's outcome.
+	return func() { _ = release() }, release()
 }
 
 // addAlias lists the current snapshot a second time, under the id that an engine gave to its own, and on no
@@ -148,6 +168,11 @@ func (m *tableMetadata) addAlias(id int64) {
 
 // loadPinned returns a pin's view, and its last commit if that has landed in or before the view.
 func (s *Server) loadPinned(ctx context.Context, t *table.Snapshot, pin pin) (*publication, commitName, error) {
+	leave, err := s.pins.Await(ctx, 1)
+	if err != nil {
+		return nil, commitName{}, err
+	}
+	defer leave()
 	state, err := s.stateOf(ctx, pin, t)
 	if err != nil {
 		return nil, commitName{}, err

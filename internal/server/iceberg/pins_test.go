@@ -116,9 +116,6 @@ func TestAPinMovesOnEveryPeriodAndKeepsItsFiles(t *testing.T) {
 		}
 		seen = now
 		e.rows(t, seen.Metadata.Snapshots[len(seen.Metadata.Snapshots)-1])
-		if got := e.commit(seen, `"operation": "replace"`); !strings.HasPrefix(got, "400") {
-			t.Fatalf("an engine's compaction got %s", got)
-		}
 	}
 	if moves != 5 {
 		t.Errorf("the pin moved %d times in 5 periods", moves)
@@ -194,6 +191,7 @@ func TestCommitsThatCannotBeRebased(t *testing.T) {
 		"replacing a table":  e.commit(replacing, anAppend),
 		"not under the":      e.commit(outside, anAppend),
 		"streaming sinks":    e.commit(view, anAppend+`, "spark.sql.streaming.epochId": "0"`),
+		"compacts tables":    e.commit(view, `"operation": "replace"`),
 		"support the operat": e.commit(view, ""),
 	} {
 		if !strings.Contains(got, want) {

@@ -42,18 +42,25 @@ func (s *Server) load(ctx context.Context, asked table.Snapshot) (*publication, 
 		return nil, err
 	}
 	defer release()
-	// Under a budget, whatever loads spend is taken from the writers' packs. So loads wait for their
-	// part of it, and another node may have published meanwhile.
 	if s.cfg.PutRate != nil {
-		s.puts.SetLimit(rate.Limit(s.cfg.PutRate()))
-		if err := s.puts.Wait(ctx); err != nil {
+		if err := s.awaitPut(ctx); err != nil {
 			return nil, err
 		}
+		// Another node may have published meanwhile.
 		if parent, pointer, err = s.current(ctx, asked.ID, asked.Epoch); err != nil || parent.serves(asked.Head.Version, asked.Epoch) {
 			return parent, err
 		}
 	}
 	return s.publish(ctx, asked.ID, asked.Head.Version, parent, pointer)
+}
+
+// awaitPut makes loads wait for their part of a budget, since whatever they spend is taken from the writers' packs.
+func (s *Server) awaitPut(ctx context.Context) error {
+	if s.cfg.PutRate == nil {
+		return nil
+	}
+	s.puts.SetLimit(rate.Limit(s.cfg.PutRate()))
+	return s.puts.Wait(ctx)
 }
 
 // current returns the table's pointer in the catalog, and the publication that it names,

@@ -42,7 +42,11 @@ func (n commitName) write(ctx context.Context, t *table.Snapshot) write.Write {
 	}
 }
 
+// name is zero for a commit that changes no rows.
 func (st *statement) name() commitName {
+	if len(st.Snapshots) == 0 {
+		return commitName{}
+	}
 	last := &st.Snapshots[len(st.Snapshots)-1]
 	return commitName{last.ID, table.Digest([]byte(last.ManifestList))}
 }
@@ -51,9 +55,6 @@ func (st *statement) name() commitName {
 // The caller's token has the right to write to the table in r's path.
 func (s *Server) commitStatement(r *http.Request, t *table.Snapshot, st statement) error {
 	if err := st.check(); err != nil {
-		return err
-	}
-	if err := s.releasePin(r, t, st.name()); err != nil {
 		return err
 	}
 	release, err := s.commits.Await(r.Context(), 1)
