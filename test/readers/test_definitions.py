@@ -223,12 +223,11 @@ def test_a_table_that_takes_the_name_meanwhile_is_left_alone(site, engine):
 def test_a_creation_that_is_sent_again_lands_once(site):
     node, name = site.node(1), next(names)
     with Proxy(site.urls[0]) as proxy:
-        engine = PyIceberg(site, proxy.url)
-        engine.create_as(f"default.{name}", f"default.{filled(node)}", "n >= 0")
-    (path, body), sender = proxy.commits[0], local.Node(site.urls[2], engine.catalog.properties["token"])
-    sender.call("POST", path, body)
+        PyIceberg(site, proxy.url).create_as(f"default.{name}", f"default.{filled(node)}", "n >= 0")
+    path, body, headers = proxy.commits[0]
+    node.call("POST", path, body, headers)
     with pytest.raises(RuntimeError, match="409.*already exists"):  # Other rows must not seem to have landed.
-        sender.call("POST", path, re.sub(rb'"snapshot-id": ?\d+', b'"snapshot-id":7', body))
+        node.call("POST", path, re.sub(rb'"snapshot-id": ?\d+', b'"snapshot-id":7', body), headers)
     assert rows_in(node, name) == TEN
 
 

@@ -408,9 +408,9 @@ func TestTheSchemaIsThatOfThrough(t *testing.T) {
 	snap := table.Snapshot{
 		ID: 9, Root: table.NewRoot("scans", table.Schema{{Name: "a", Type: long}, {Name: "b", Type: long}, {Name: "c", Type: long}}),
 		Tail: []table.Record{
-			{Version: 1, Kind: table.AddColumn},
+			{Version: 1, Kind: table.AddColumn, Change: table.Change{Kind: table.AddColumn}},
 			{Version: 2, Kind: table.Append, Time: 5, Ticket: table.Ticket{Counter: 3, Incarnation: 4}, FirstRow: 8, TableRows: 7},
-			{Version: 3, Kind: table.AddColumn},
+			{Version: 3, Kind: table.AddColumn, Change: table.Change{Kind: table.AddColumn}},
 		},
 	}
 	var m Manifest
