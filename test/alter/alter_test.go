@@ -21,7 +21,7 @@ func TestEveryNodeJudgesAWriteByTheNewState(t *testing.T) {
 	s.expect(200, "PATCH", "a/columns/n", `{"type":"long"}`)
 	s.everywhere(200, "a", `{"id":"x","n":5000000000}`)
 	s.expect(200, "PATCH", "a/columns/n", `{"name":"m"}`)
-	s.everywhere(400, "a", `{"id":"x","n":2}`)
+	s.everywhere(400, "a", `{"id":"x","n":2,"m":2}`)
 	s.expect(204, "DELETE", "a/columns/note", "")
 	s.everywhere(400, "a", `{"id":"x","note":"late"}`)
 	for range s.nodes {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/local/up"
@@ -61,5 +62,30 @@ func TestBadRecordsAreKeptOnceAndFailNoBatch(t *testing.T) {
 	log, err := os.ReadFile(filepath.Join(dir, "logs", "node-1.log"))
 	if s.must(err); bytes.Count(log, []byte("kept as rejects")) != 1 || bytes.Contains(log, []byte("secret")) {
 		t.Errorf("the log should tell of rejects once, and have no value:\n%s", log)
+	}
+}
+
+// A producer that never retries must lose no batch because a rescued field has become a column.
+func TestRescuedFieldsAndEarlierNamesFailNoBatch(t *testing.T) {
+	t.Parallel()
+	s := site{t, cluster.Start(t, up.Config{Nodes: 2})}
+	s.call("PUT", "/v1/tables/t", `{"columns": [{"name": "old", "type": "long"}, {"name": "extra", "type": "json"}]}`)
+	s.call("PATCH", "/v1/tables/t", `{"rescue": "extra"}`)
+	s.call("PATCH", "/v1/tables/t/columns/old", `{"name": "n"}`)
+	token := s.newToken("depot", "append")
+	produce := func() {
+		for node := range 2 {
+			c := s.connectAs(node, token)
+			b := batch(c.newID(), 0, 0)
+			b.Values = [][]byte{[]byte(`{"old":1,"volts":3.30}`)}
+			c.send(b).expect(ok)
+		}
+	}
+	produce()
+	s.call("POST", "/v1/tables/t/columns", `{"name": "volts", "type": "double"}`)
+	produce()
+	want := strings.Repeat(`{"n":1,"extra":{"volts":3.30},"volts":null}`+"\n", 2) + strings.Repeat(`{"n":1,"extra":null,"volts":3.3}`+"\n", 2)
+	if got := s.call("GET", "/v1/tables/t/rows", ""); string(got) != want {
+		t.Errorf("the rows are\n%s", got)
 	}
 }

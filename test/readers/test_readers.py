@@ -119,6 +119,20 @@ def test_statistics_hide_no_row(cluster, engine):
         assert values.rows_of(engine.read(table.name, where)) == [r for r in table.rows if r[name] == value], where
 
 
+def test_json_and_rescued_fields_are_strings(cluster, engine):
+    table = Table(cluster, [{"name": "n", "type": "long"}, {"name": "doc", "type": "json"}, {"name": "extra", "type": "json"}])
+    table.node.call("PATCH", f"/v1/tables/{table.name}", b'{"rescue": "extra"}')
+    docs = ['{"a":[1.10,{"b":null}],"ü":123456789012345678901234567890}', '"text"', "7", "[" * 256 + "]" * 256]
+    lines = [f'{{"n": {n}, "doc": {doc}}}' for n, doc in enumerate(docs)] + ['{"n": 4, "doc": null, "volts": 3.30}']
+    table.node.append(table.name, "\n".join(lines).encode())
+    rows = [{"n": n, "doc": doc, "extra": None} for n, doc in enumerate(docs)] + [{"n": 4, "doc": None, "extra": '{"volts":3.30}'}]
+    assert values.rows_of(engine.read(table.name)) == rows
+    table.wait_until_checkpointed()
+    assert values.rows_of(engine.read(table.name)) == rows
+    assert values.rows_of(engine.read(table.name, "doc = '7'")) == rows[2:3]
+    assert values.rows_of(engine.read(table.name, "extra IS NOT NULL")) == rows[4:]
+
+
 def test_time_travel(cluster, engine):
     table = Table(cluster)
     table.append(5)

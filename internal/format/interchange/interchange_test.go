@@ -190,8 +190,10 @@ func parseAnything(t *testing.T, body []byte) {
 	_, arrowErr := FromArrow(allTypes, body, limit)
 	_, laxCSVErr := FromCSV(allTypes[:6], body, rows.IgnoreUnknown)
 	_, laxArrowErr := FromArrow(allTypes[:6], body, limit, rows.IgnoreUnknown)
+	_, rescuedCSVErr := FromCSV(schemaOf("json int"), body, rescuing)
+	_, rescuedArrowErr := FromArrow(schemaOf("json int"), body, limit, rescuing)
 	runtime.ReadMemStats(&after)
-	for _, err := range []error{csvErr, arrowErr, laxCSVErr, laxArrowErr} {
+	for _, err := range []error{csvErr, arrowErr, laxCSVErr, laxArrowErr, rescuedCSVErr, rescuedArrowErr} {
 		if err != nil && !errors.Is(err, table.ErrInvalid) && !errors.Is(err, ErrTooLarge) {
 			t.Fatalf("%q: %v", body, err)
 		}

@@ -290,7 +290,12 @@ paths:
               schema:
                 type: object
                 required: [name, columns]
-                properties: {name: {type: string}, columns: {type: array, items: {$ref: "#/components/schemas/Column"}}}
+                properties:
+                  name: {type: string}
+                  columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+                  rescue: &rescue {type: string, description: The column that takes the fields that are no column.}
+                  earlier_names: &earlierNames
+                    {type: object, additionalProperties: {type: string}, description: "From each name that writes may still use, to the column's present one."}
         "400": *refused
         "401": *refused
         "403": *refused
@@ -672,8 +677,8 @@ components:
         version: *count
         rows: *count
         generation: {type: string, description: Only of a dropped table.}
-        rescue: {type: string, description: The column that takes the fields that are no column.}
-        earlier_names: {type: object, additionalProperties: {type: string}, description: "From each name that writes may still use, to the column's present one."}
+        rescue: *rescue
+        earlier_names: *earlierNames
         retention: {$ref: "#/components/schemas/Retention"}
     Retention:
       type: object

@@ -48,6 +48,6 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	sendJSON(w, http.StatusOK, jsonType, map[string]any{"name": snap.Root.Name, "columns": snap.Root.Schema})
+	sendJSON(w, http.StatusOK, jsonType, shapeOf(&snap.Root))
 	return nil
 }

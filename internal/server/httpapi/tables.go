@@ -23,27 +23,37 @@ const (
 	maxJSONBody = 1 << 20
 )
 
-type description struct {
-	Name      string       `json:"name"`
-	Columns   table.Schema `json:"columns"`
-	Version   uint64       `json:"version"`
-	Rows      int64        `json:"rows"`
-	Retention *retention   `json:"retention,omitempty"`
-	Rescue    string       `json:"rescue,omitempty"`
+// shape is the part of a description that says what a row may have.
+type shape struct {
+	Name    string       `json:"name"`
+	Columns table.Schema `json:"columns"`
+	Rescue  string       `json:"rescue,omitempty"`
 	// EarlierNames leads from each name that writes may still use to the column's present one.
 	EarlierNames map[string]string `json:"earlier_names,omitempty"`
+}
+
+func shapeOf(root *table.Root) shape {
+	s := shape{Name: root.Name, Columns: root.Schema, Rescue: root.RescueColumn(), EarlierNames: map[string]string{}}
+	for _, earlier := range root.Intake.Renamed {
+		if i := root.Schema.Field(earlier.Field); i >= 0 {
+			s.EarlierNames[earlier.Name] = root.Schema[i].Name
+		}
+	}
+	return s
+}
+
+type description struct {
+	shape
+	Version   uint64     `json:"version"`
+	Rows      int64      `json:"rows"`
+	Retention *retention `json:"retention,omitempty"`
 	// Generation is only for the list of dropped tables, which their names do not tell apart.
 	Generation string `json:"generation,omitempty"`
 }
 
 func describe(snap table.Snapshot) description {
-	d := description{Name: snap.Root.Name, Columns: snap.Root.Schema, Version: snap.Head.Version, Rows: snap.Head.Rows}
-	d.Retention, d.Rescue, d.EarlierNames = retentionOf(&snap.Root), snap.Root.RescueColumn(), map[string]string{}
-	for _, earlier := range snap.Root.Intake.Renamed {
-		if i := snap.Root.Schema.Field(earlier.Field); i >= 0 {
-			d.EarlierNames[earlier.Name] = snap.Root.Schema[i].Name
-		}
-	}
+	d := description{shape: shapeOf(&snap.Root), Version: snap.Head.Version, Rows: snap.Head.Rows}
+	d.Retention = retentionOf(&snap.Root)
 	if snap.Root.Dropped != 0 {
 		d.Generation = scan.GenerationOf(&snap).String()
 	}
@@ -95,7 +105,7 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	}
 	h.Notes.Created(r.Context(), name)
 	w.Header().Set("Location", r.URL.Path)
-	sendJSON(w, http.StatusCreated, jsonType, description{Name: name, Columns: request.Columns})
+	sendJSON(w, http.StatusCreated, jsonType, description{shape: shape{Name: name, Columns: request.Columns}})
 	return nil
 }
 
