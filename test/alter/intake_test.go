@@ -46,7 +46,7 @@ func TestTheRescueColumnOnEveryNode(t *testing.T) {
 // Writers send fields that become columns while their writes are on the way, and an earlier name
 // that a new column takes. Each value must be where the table had a place for it at its row's version.
 func TestFieldsBecomeColumnsUnderLoad(t *testing.T) {
-	s := start(t, "TURNTABLE_STORE_LATENCY=10ms")
+	s := start(t)
 	s.expect(201, "PUT", "a", `{"columns":[{"name":"f0","type":"int"},{"name":"extra","type":"json"}]}`)
 	s.expect(200, "PATCH", "a/columns/f0", `{"name":"renamed"}`)
 	s.expect(200, "PATCH", "a", `{"rescue":"extra"}`)

@@ -50,9 +50,9 @@ func FromArrow(schema table.Schema, body []byte, limit int64, options ...rows.Op
 		return file, notArrow(err)
 	}
 	defer reader.Release()
-	var names [][]byte
-	for _, field := range reader.Schema().Fields() {
-		names = append(names, []byte(field.Name))
+	names := make([]string, reader.Schema().NumFields())
+	for i := range names {
+		names[i] = reader.Schema().Field(i).Name
 	}
 	in := arrowInput{schema: schema, left: limit, builder: rows.NewBuilder(schema, options...)}
 	in.targets, err = targetsOf(in.builder, schema, names)
@@ -147,7 +147,8 @@ func (in *arrowInput) adderFor(to target, values arrow.Array) adder {
 	case rows.Discarded:
 		return func(int) error { return nil }
 	case rows.Rescued:
-		return func(i int) error { return in.rescue(to.name, values, i) }
+		name := []byte(to.name)
+		return func(i int) error { return in.rescue(name, values, i) }
 	}
 	copyValue := in.copierFor(column, values)
 	switch {

@@ -101,9 +101,9 @@ func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.Fil
 	if err != nil {
 		return rows.File{}, err
 	}
-	names := make([][]byte, len(header))
+	names := make([]string, len(header))
 	for i := range header {
-		names[i] = header[i].Value
+		names[i] = string(header[i].Value)
 	}
 	b := rows.NewBuilder(schema, options...)
 	targets, badHeader := targetsOf(b, schema, names)
@@ -135,15 +135,15 @@ func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.Fil
 
 // target is where the values of one of a body's columns go.
 type target struct {
-	name   []byte
+	name   string
 	column int // as from rows.Builder.Find
 }
 
 // targetsOf finds each named column in the schema.
-func targetsOf(b *rows.Builder, schema table.Schema, names [][]byte) ([]target, error) {
+func targetsOf(b *rows.Builder, schema table.Schema, names []string) ([]target, error) {
 	targets := make([]target, len(names))
 	for i, name := range names {
-		column, err := b.Find(name)
+		column, err := b.Find([]byte(name), i)
 		if err != nil {
 			return nil, err
 		}
@@ -162,14 +162,14 @@ func addRecord(b *rows.Builder, schema table.Schema, targets []target, record []
 	for i, field := range record {
 		var err error
 		switch column := targets[i].column; {
-		case field.Null || column == rows.Discarded:
-		case column == rows.Rescued:
-			err = b.RescueString(targets[i].name, field.Value)
-		default:
+		case field.Null:
+		case column >= 0:
 			// Some tools quote every field, so "" is null too where it can't be a value.
 			if kind := schema[column].Type.Primitive; len(field.Value) > 0 || kind == table.String || kind == table.Binary {
 				err = AddText(b, column, kind, field.Value)
 			}
+		case column == rows.Rescued:
+			err = b.RescueString([]byte(targets[i].name), field.Value)
 		}
 		if err != nil {
 			return err

@@ -28,10 +28,10 @@ type Vector struct {
 	offsets []uint32
 }
 
-func hasBytes(t table.Type) bool {
-	p := t.Primitive
-	return p == table.String || p == table.Binary || p == table.UUID || p == table.Decimal || p == table.JSON
-}
+func hasBytes(t table.Type) bool { return typesWithBytes[t.Primitive] }
+
+// typesWithBytes is a table because it is asked about nearly every value.
+var typesWithBytes = [256]bool{table.String: true, table.Binary: true, table.UUID: true, table.Decimal: true, table.JSON: true}
 
 func isSixteenBytes(t table.Type) bool {
 	return t.Primitive == table.UUID || t.Primitive == table.Decimal

@@ -51,6 +51,9 @@ type workspace struct {
 	batch   Batch // the rows of the block being built: a large write's are never all in memory
 	encoder blockEncoder
 	output  []byte
+	// These are zero while it is in the pool.
+	options Option
+	names
 }
 
 // workspaces holds only those that have not grown beyond smallWorkspace.
@@ -63,9 +66,7 @@ const smallWorkspace = 512 << 10
 // A Builder is spent after an error that Reject has not dealt with, and after File.
 type Builder struct {
 	*workspace
-	names
 	rows, data int64
-	options    Option
 	rejects    *Builder // nil until there is one
 	// A full block is encoded by another goroutine while the next is being filled. That has the
 	// encoder, the output and full to itself, until encoding is done.
@@ -124,17 +125,16 @@ func (b *Builder) EndRow() error {
 			return err
 		}
 	}
-	batch, data := &b.batch, 0
+	batch, row, data := &b.batch, b.batch.Rows, 0
 	for i := range batch.Columns {
-		v, c := &batch.Columns[i], &batch.Schema[i]
-		if v.Len() == batch.Rows {
+		v := &batch.Columns[i]
+		if v.Len() == row {
 			v.addNull()
+		} else if v.Len() > row+1 {
+			return table.Invalidf("column %q is given twice", batch.Schema[i].Name)
 		}
-		if v.Len() > batch.Rows+1 {
-			return table.Invalidf("column %q is given twice", c.Name)
-		}
-		if c.Required && v.IsNull(batch.Rows) {
-			return table.Invalidf("column %q is required, but has no value", c.Name)
+		if v.IsNull(row) && batch.Schema[i].Required {
+			return table.Invalidf("column %q is required, but has no value", batch.Schema[i].Name)
 		}
 		data += len(v.data)
 	}
@@ -207,6 +207,7 @@ func (b *Builder) File() (File, error) {
 		f.DataSize = b.data
 	}
 	if small {
+		b.options, b.names = Option{}, names{}
 		workspaces.Put(b.workspace)
 	}
 	b.workspace = nil

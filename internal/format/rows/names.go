@@ -17,10 +17,9 @@ const (
 // maxRescued bounds what one write rescues. CSV and Arrow name a field once, but it is rescued under its name in every row.
 const maxRescued = 64 << 20
 
-// names is the part of a Builder that applies a table.Intake. A write whose fields are its
-// table's columns, in order, never gets here.
+// names is the part of a Builder that applies a table.Intake.
 type names struct {
-	positions   map[string]int // made when the first name is looked up
+	positions   map[string]int // made when a name first comes out of order
 	otherNames  bool           // positions has the earlier names too, since one was not found
 	rescued     []byte         // the object of the row that is being built, without its closing brace
 	rescuedSize int            // of all rows
@@ -28,7 +27,11 @@ type names struct {
 }
 
 // Find returns the position of the column that a field's name means, Discarded, Rescued, or an error.
-func (b *Builder) Find(name []byte) (int, error) {
+// Most writers send columns in order, so guess is tried first.
+func (b *Builder) Find(name []byte, guess int) (int, error) {
+	if guess < len(b.batch.Schema) && b.batch.Schema[guess].Name == string(name) {
+		return guess, nil
+	}
 	if b.positions == nil {
 		b.positions = make(map[string]int, len(b.batch.Schema))
 		for i, c := range b.batch.Schema {

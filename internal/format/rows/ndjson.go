@@ -102,8 +102,7 @@ func (p *parser) fields() error {
 
 const noColumn = -1
 
-// key reads a name and its colon. Most writers send columns in order, so guess is tried first.
-// If the field is no column, it reads the value too, and returns noColumn.
+// key reads a name and its colon. If the field is no column, it reads the value too, and returns noColumn.
 func (p *parser) key(guess int) (column int, err error) {
 	name, ok := p.text()
 	if !ok {
@@ -112,10 +111,7 @@ func (p *parser) key(guess int) (column int, err error) {
 	if !p.take(':') {
 		return 0, p.expected("a colon after " + excerpt(name))
 	}
-	if guess < len(p.schema) && p.schema[guess].Name == string(name) {
-		return guess, nil
-	}
-	column, err = p.out.Find(name)
+	column, err = p.out.Find(name, guess)
 	if err != nil || column >= 0 {
 		return column, err
 	}
@@ -185,11 +181,14 @@ func (p *parser) takeNumber(v *Vector) bool {
 
 func (p *parser) value(column int) error {
 	c, v := &p.schema[column], &p.out.batch.Columns[column]
-	if t := c.Type.Primitive; (t == table.Int || t == table.Long || t == table.Double) && p.takeNumber(v) {
-		return nil
-	}
-	if c.Type.Primitive == table.JSON {
+	switch c.Type.Primitive {
+	case table.Int, table.Long, table.Double:
+		if p.takeNumber(v) {
+			return nil
+		}
+	case table.JSON:
 		return p.out.Text(column, p.rawValue())
+	default:
 	}
 	if text, ok := p.text(); ok {
 		if !isQuoted(c.Type) || !v.acceptText(text) {
@@ -340,8 +339,10 @@ func isNumber(s []byte) bool {
 }
 
 // isQuoted reports whether JSON spells a type's values as strings.
-func isQuoted(t table.Type) bool {
-	return t.Primitive != table.Boolean && t.Primitive != table.Int && t.Primitive != table.Long && !isFloat(t) && t.Primitive != table.JSON
+func isQuoted(t table.Type) bool { return quotedTypes[t.Primitive] }
+
+var quotedTypes = [256]bool{
+	table.Decimal: true, table.Date: true, table.Timestamp: true, table.Timestamptz: true, table.String: true, table.UUID: true, table.Binary: true,
 }
 
 // AppendNDJSON appends a line for each row, with every column in order, nulls included.

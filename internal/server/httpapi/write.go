@@ -185,7 +185,10 @@ func (h *handler) parse(ctx context.Context, c limit.Client, f form, root *table
 		return rows.File{}, err
 	}
 	defer done()
-	return f.parse(root.Schema, body, append(f.options, rows.WithIntake(root.Intake))...)
+	if !root.Intake.IsZero() { // This spares most writes an allocation.
+		f.options = append(f.options, rows.WithIntake(root.Intake))
+	}
+	return f.parse(root.Schema, body, f.options...)
 }
 
 const maxNameSize, seriesHeader = 128, "Turntable-Series"
