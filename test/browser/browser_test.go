@@ -137,10 +137,13 @@ func TestWatchingANodeDie(t *testing.T) {
 
 	c.Kill(victim)
 	b.see("#departures", "evicted\\s*"+victim+".* because its peer port is closed")
-	b.see("#health", "^4 of 4 members")
+	b.see("#health.warn", "^4 of 5 members")
+	b.see("#members .missing", victim)
 	b.see("#writes-plot", victim+" evicted")
 	b.see("#writes", clusterRate)
-	if slices.ContainsFunc([]string{"#members", "#tables"}, func(s string) bool { return strings.Contains(b.see(s, "(?s).*"), victim) }) {
+	if slices.ContainsFunc([]string{"#members a", "#tables td"}, func(s string) bool {
+		return evaluate[bool](b, fmt.Sprintf(`[...document.querySelectorAll(%q)].some(e => e.textContent.includes(%q))`, s, victim))
+	}) {
 		t.Errorf("%s is still shown as a member or a holder", victim)
 	}
 	b.photograph("3-killed")
@@ -176,4 +179,42 @@ func TestWatchingANodeDie(t *testing.T) {
 	}
 	b.do(chromedp.Click("#sign-out"), chromedp.Reload())
 	b.see("#sign-in", "Paste a token")
+}
+
+func TestWatchingBadRowsAndHalfTheNodesGo(t *testing.T) {
+	c := cluster.Start(t, up.Config{Nodes: 5})
+	admin := c.Caller("node-2", time.Minute)
+	admin.Expect(t, 201, "PUT", "/v1/tables/scans", `{"columns": [{"name": "grams", "type": "int"}]}`)
+	admin.Expect(t, 200, "POST", "/v1/tables/scans/rows", `{"grams": 1}`)
+	b := openTab(t)
+	b.do(chromedp.Navigate(c.Part("node-1").URL))
+	b.signIn(c.Info().Token)
+	b.see("#tables tr", `\s0\s+[1-9]\d* B$`) // no data file yet
+	b.see("#refused", `^\(hidden\)$`)
+
+	const markup = `<img src=x onerror=alert(1)>`
+	admin.Expect(t, 400, "POST", "/v1/tables/scans/rows", `{"`+markup+`": 1}`)
+	for _, node := range []string{"node-3", "node-4"} {
+		c.Caller(node, time.Minute).Expect(t, 200, "POST", "/v1/tables/scans/rows?bad_rows=divert", `{"grams": "`+markup+`"}`)
+	}
+	b.see("#refusals", `(?s)scans\s+first\s+2 rows diverted.*column "grams".*\{"grams": "<img .*1 write refused.*has no column "<img `)
+	if evaluate[bool](b, `document.querySelector("#refusals img") !== null`) {
+		t.Error("a client's text became markup")
+	}
+	b.do(chromedp.EmulateViewport(390, 800))
+	if evaluate[bool](b, "document.documentElement.scrollWidth > innerWidth") {
+		t.Error("the page is wider than a phone")
+	}
+	b.do(chromedp.EmulateViewport(1280, 800))
+
+	c.Terminate("node-5")
+	b.see("#health.good", "^4 of 4 members")
+	c.Kill("node-4")
+	b.see("#health.warn", "^3 of 4 members")
+	c.Kill("node-3")
+	b.see("#members", `(?s)node-4\s+evicted, and not back.*node-3\s+evicted, and not back`)
+	b.see("#health.bad", "^2 of 4 members")
+	b.photograph("7-half-gone")
+	c.Kill("node-1")
+	b.see("#refused", `^\(hidden\)$`)
 }

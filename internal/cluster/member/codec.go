@@ -21,7 +21,7 @@ func (v *View) Proto() *pb.View {
 	}
 	for _, d := range v.Departures {
 		p.Departures = append(p.Departures, &pb.View_Departure{
-			Incarnation: uint64(d.Incarnation), Name: d.Name, Reason: string(d.Reason), By: d.By, View: d.View,
+			Incarnation: uint64(d.Incarnation), Name: d.Name, Reason: string(d.Reason), By: d.By, View: d.View, Issued: uint64(d.Issued),
 		})
 	}
 	return p
@@ -44,7 +44,7 @@ func ViewFromProto(p *pb.View) (View, error) {
 	}
 	for _, d := range p.GetDepartures() {
 		v.Departures = append(v.Departures, Departure{
-			Incarnation: table.Incarnation(d.Incarnation), Name: d.Name, Reason: Reason(d.Reason), By: d.By, View: d.View,
+			Incarnation: table.Incarnation(d.Incarnation), Name: d.Name, Reason: Reason(d.Reason), By: d.By, View: d.View, Issued: table.Incarnation(d.Issued),
 		})
 	}
 	return v, nil

@@ -48,7 +48,8 @@ type Departure struct {
 	Name        string
 	Reason      Reason
 	By          string
-	View        uint64 // the first without it
+	View        uint64            // the first without it
+	Issued      table.Incarnation // the highest before that view
 }
 
 const maxDepartures = 16
@@ -99,7 +100,7 @@ func (v View) without(verdicts map[table.Incarnation]Reason, by string) View {
 	next := View{ID: v.ID + 1, Issued: v.Issued, Departures: slices.Clone(v.Departures), Format: v.Format, unknown: v.unknown}
 	for _, m := range v.Members {
 		if reason, gone := verdicts[m.Incarnation]; gone {
-			next.Departures = append(next.Departures, Departure{m.Incarnation, m.Name, reason, by, next.ID})
+			next.Departures = append(next.Departures, Departure{m.Incarnation, m.Name, reason, by, next.ID, v.Issued})
 		} else {
 			next.Members = append(next.Members, m)
 		}

@@ -375,6 +375,7 @@ type View_Departure struct {
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	By            string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
 	View          uint64                 `protobuf:"varint,5,opt,name=view,proto3" json:"view,omitempty"`
+	Issued        uint64                 `protobuf:"varint,50,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,11 +445,18 @@ func (x *View_Departure) GetView() uint64 {
 	return 0
 }
 
+func (x *View_Departure) GetIssued() uint64 {
+	if x != nil {
+		return x.Issued
+	}
+	return 0
+}
+
 var File_member_proto protoreflect.FileDescriptor
 
 const file_member_proto_rawDesc = "" +
 	"\n" +
-	"\fmember.proto\x12\tturntable\"\xf4\x03\n" +
+	"\fmember.proto\x12\tturntable\"\x8d\x04\n" +
 	"\x04View\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06issued\x18\x02 \x01(\x04R\x06issued\x120\n" +
@@ -464,13 +472,14 @@ const file_member_proto_rawDesc = "" +
 	"\x03url\x18\x04 \x01(\tR\x03url\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12#\n" +
 	"\rnewest_format\x18\x06 \x01(\rR\fnewestFormat\x12\x14\n" +
-	"\x05kafka\x18\a \x01(\tR\x05kafka\x1a}\n" +
+	"\x05kafka\x18\a \x01(\tR\x05kafka\x1a\x95\x01\n" +
 	"\tDeparture\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x12\n" +
-	"\x04view\x18\x05 \x01(\x04R\x04view\"7\n" +
+	"\x04view\x18\x05 \x01(\x04R\x04view\x12\x16\n" +
+	"\x06issued\x182 \x01(\x04R\x06issued\"7\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05reach\x18\x02 \x01(\x04R\x05reach\"\xb4\x02\n" +

@@ -16,6 +16,8 @@ type File struct {
 	Rows  int64
 	// Rejects counts the bad rows that Divert has kept. They follow the rows, with the columns of table.RejectSchema.
 	Rejects int64
+	// Bad says why they were bad. It is for operators, and is not stored.
+	Bad []BadRows
 	// DataSize is the total length of its strings, or zero below minDataSize.
 	DataSize int64
 	// Dropped says that IgnoreUnknown left something out. The file is then right only if the schema
@@ -67,6 +69,7 @@ type Builder struct {
 	dropped    bool
 	diversion  Option
 	rejects    *Builder // nil until there is one
+	bad        []BadRows
 	// A full block is encoded by another goroutine while the next is being filled. That has the
 	// encoder, the output and full to itself, until encoding is done.
 	full     Batch
@@ -202,7 +205,7 @@ func (b *Builder) File() (File, error) {
 		b.output, b.data, small = append(b.output, rejects.Bytes[1:]...), b.data+rejects.DataSize, small && len(rejects.Bytes) <= smallWorkspace
 	}
 	// A copy has no spare capacity, which caches and queues would hold without counting it.
-	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, Dropped: b.dropped}
+	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, Bad: b.bad, Dropped: b.dropped}
 	if b.data >= minDataSize {
 		f.DataSize = b.data
 	}

@@ -36,11 +36,12 @@ func (e overLimit) Unwrap() error { return e.error }
 func (b *Builder) Diverts() bool { return b.diversion.divert }
 
 // Reject gives up the row that is being built, because of cause. If b diverts, it keeps the row's
-// bytes as a reject, and can go on. Otherwise it returns cause. A nil record is kept as a null.
+// bytes as a reject, and can go on. Otherwise it returns cause as a *BadRow. A nil record is kept as a null.
 func (b *Builder) Reject(record []byte, cause error) error {
 	if !b.Diverts() || errors.As(cause, new(overLimit)) {
-		return cause
+		return badRow(record, cause)
 	}
+	b.countBad(record, cause)
 	for i := range b.batch.Columns {
 		b.batch.Columns[i].truncate(b.batch.Rows)
 	}

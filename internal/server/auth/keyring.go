@@ -100,6 +100,15 @@ func (k *Keyring) Identify(secret string) (Identity, error) {
 	return g.identity(), err
 }
 
+// NameOf returns the name that the copy has for a token, valid or not, or nothing. It never waits.
+func (k *Keyring) NameOf(secret string) string {
+	if _, err := k.admin.Identify(secret); err == nil {
+		return FirstTokenName
+	}
+	g, _, _ := k.lookUp(hash(secret))
+	return g.identity().Name
+}
+
 func (k *Keyring) find(secret string) (grant, error) {
 	if !wellFormed(secret) {
 		return grant{}, ErrUnauthenticated

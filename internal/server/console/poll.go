@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
@@ -21,11 +22,12 @@ const (
 
 // Report is what one node says about itself. Its counts are since its process started.
 type Report struct {
-	Uptime  time.Duration
-	Problem string // why it refuses writes, if it does
-	Writes  uint64
-	Waits   []Bucket // of answered writes, by rising limit
-	Turns   []commit.Turn
+	Uptime   time.Duration
+	Problem  string // why it refuses writes, if it does
+	Writes   uint64
+	Waits    []Bucket // of answered writes, by rising limit
+	Turns    []commit.Turn
+	Refusals []refusals.Entry
 }
 
 // Bucket counts the waits of up to Limit seconds that are in no bucket before it.
@@ -123,6 +125,6 @@ func (p *poller) poll(ctx context.Context, self string, members []member.Member)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.awaited = nil
+	p.awaited, p.reports = nil, nil
 	return reports
 }

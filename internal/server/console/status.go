@@ -14,6 +14,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -24,6 +25,7 @@ const (
 	gatherWait = time.Second
 	// Rates are between one status and the last, unless that is older than this.
 	maxInterval = 10 * time.Second
+	maxRefusals = 200
 )
 
 // Config is what a Monitor needs of its node.
@@ -33,6 +35,7 @@ type Config struct {
 	Report   func() Report
 	Send     func(address string, message []byte) // to that peer's Receive; it may be lost
 	Tables   func(context.Context) ([]table.Snapshot, error)
+	Tail     func(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Manifest func(context.Context, table.Root) (*archive.Manifest, error)
 	Hot      func() []table.ID // those that placement.Owner keeps apart
 }
@@ -47,9 +50,12 @@ type Status struct {
 	// Load is that of the members which answered both times. It is null in a first status.
 	Load       *Load       `json:"load"`
 	Members    []Member    `json:"members"`
-	Departures []Departure `json:"departures"`        // newest first
-	Tables     []Table     `json:"tables"`            // by name
-	Dropped    []string    `json:"dropped,omitempty"` // the names of tables that can still be brought back
+	Departures []Departure `json:"departures"` // newest first
+	// Missing names the members that were evicted, and have been neither restarted nor replaced.
+	Missing  []string         `json:"missing"`
+	Refusals []refusals.Entry `json:"refusals"`          // the most frequent first
+	Tables   []Table          `json:"tables"`            // by name
+	Dropped  []string         `json:"dropped,omitempty"` // the names of tables that can still be brought back
 }
 
 // Load is how many writes land, and how long they took inside their nodes.
@@ -125,12 +131,22 @@ func (m *Monitor) current(ctx context.Context) ([]byte, error) {
 	m.gathered = time.Now()
 	var err error
 	m.answer, err = json.Marshal(m.gather(ctx))
+	time.AfterFunc(freshFor, m.dropStale)
 	return m.answer, err
+}
+
+// dropStale keeps the examples in an answer from lingering once no one is looking.
+func (m *Monitor) dropStale() {
+	m.gathering.Lock()
+	defer m.gathering.Unlock()
+	if time.Since(m.gathered) >= freshFor {
+		m.answer = nil
+	}
 }
 
 func (m *Monitor) gather(ctx context.Context) Status {
 	self, view := m.config.Self, m.config.View()
-	s := Status{Node: self.Name, Time: time.Now().UTC(), View: view.ID, Problems: []string{}, Members: []Member{}, Departures: []Departure{}}
+	s := Status{Node: self.Name, Time: time.Now().UTC(), View: view.ID, Problems: []string{}, Members: []Member{}, Departures: []Departure{}, Missing: []string{}}
 	var tablesErr error
 	var reading sync.WaitGroup
 	reading.Go(func() { s.Tables, tablesErr = m.tables.read(ctx, &m.config) })
@@ -143,6 +159,10 @@ func (m *Monitor) gather(ctx context.Context) Status {
 	if tablesErr != nil {
 		s.Problems = append(s.Problems, "the tables cannot be read: "+tablesErr.Error())
 	}
+	s.Refusals = takeRefusals(reports)
+	for _, d := range view.Missing() {
+		s.Missing = append(s.Missing, d.Name)
+	}
 	m.addMembers(&s, view, reports)
 	s.Dropped = m.tables.dropped
 	addTurns(s.Tables, view, reports, m.config.Hot())
@@ -150,6 +170,16 @@ func (m *Monitor) gather(ctx context.Context) Status {
 		s.Departures = append(s.Departures, Departure{d.Name, d.Incarnation, d.Reason != member.Drained, d.Reason, d.By, d.View})
 	}
 	return s
+}
+
+// takeRefusals leaves none in the reports, which are kept until the next status however late that is.
+func takeRefusals(reports map[string]*Report) []refusals.Entry {
+	var all []refusals.Entry
+	for _, r := range reports {
+		all, r.Refusals = append(all, r.Refusals...), nil
+	}
+	all = refusals.Merge(all)
+	return append([]refusals.Entry{}, all[:min(len(all), maxRefusals)]...)
 }
 
 func (m *Monitor) addMembers(s *Status, view member.View, reports map[string]*Report) {

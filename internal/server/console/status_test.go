@@ -61,6 +61,13 @@ func newWorld() *world {
 				}
 				return all, w.catalogErr
 			},
+			Tail: func(_ context.Context, _ table.ID, after uint64) (s table.Snapshot, _ error) {
+				s.Head.Version = 7 + sofar()
+				for range s.Head.Version - max(after, 5) {
+					s.Tail = append(s.Tail, table.Record{Writes: []table.Write{{File: table.File{Length: 10}}}})
+				}
+				return s, nil
+			},
 			Manifest: func(context.Context, table.Root) (*archive.Manifest, error) {
 				w.gets.Add(1)
 				return &archive.Manifest{Files: []table.DataFile{{Size: 3}, {Size: 4}}}, nil
@@ -88,7 +95,8 @@ func TestLoadIsSummedOverTheMembersThatAnswer(t *testing.T) {
 		}
 		// The p99 is that of all the waits together, not a mean of the nodes'.
 		s := w.status(t, 2*time.Second)
-		if s.Load.Writes != 300 || math.Round(s.Load.P99) != 197 || s.Load.P50 != 7.5 || s.Tables[0].VersionRate != 100 {
+		if s.Load.Writes != 300 || math.Round(s.Load.P99) != 197 || s.Load.P50 != 7.5 || s.Tables[0].VersionRate != 100 ||
+			s.Tables[0].TailBytes != 10*int64(s.Tables[0].Tail) {
 			t.Errorf("got %+v and %+v", s.Load, s.Tables)
 		}
 		w.silent, w.catalogErr = "c", errors.New("no catalog")

@@ -13,8 +13,8 @@ import (
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
-// manifestsAtOnce bounds what one status reads from the store. With more tables changing than
-// that, their counts of files lag.
+// manifestsAtOnce bounds the manifests and the tails that one status reads. With more tables
+// changing than that, their counts of files and their sizes lag.
 const manifestsAtOnce = 32
 
 // Table is one table and its turn.
@@ -30,7 +30,8 @@ type Table struct {
 	KeepSeconds float64 `json:"keep_seconds,omitempty"`
 	// Tail counts the versions whose rows are still in packs.
 	Tail      uint64     `json:"tail"`
-	DataFiles *DataFiles `json:"merged"` // null until counted
+	TailBytes int64      `json:"tail_bytes"` // the size of those rows there
+	DataFiles *DataFiles `json:"merged"`     // null until counted
 
 	Owner   string   `json:"owner,omitempty"` // the node that does its maintenance
 	Holder  string   `json:"holder,omitempty"`
@@ -53,11 +54,15 @@ type tableWatch struct {
 }
 
 type watched struct {
+	id        table.ID
 	head      table.Head
 	root      table.Root
 	dataFiles *DataFiles
 	counted   string // the manifest that dataFiles sums up
 	tried     time.Time
+	// tail has the size of each version up to measured, from the first that no checkpoint has taken.
+	tail     []int64
+	measured uint64
 }
 
 func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
@@ -81,7 +86,7 @@ func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 		t.KeepSeconds = s.Root.Retention.Keep.Seconds()
 		w := tw.known[s.ID]
 		if w == nil {
-			w = new(watched)
+			w = &watched{id: s.ID}
 		} else if interval <= maxInterval && t.Version > w.head.Version {
 			t.VersionRate = float64(t.Version-w.head.Version) / interval.Seconds()
 			t.RowRate = float64(s.Head.NextRow-w.head.NextRow) / interval.Seconds()
@@ -89,7 +94,8 @@ func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 		w.head, w.root = s.Head, s.Root
 		if s.Root.Manifest == "" {
 			w.dataFiles, w.counted = new(DataFiles), ""
-		} else if s.Root.Manifest != w.counted {
+		}
+		if s.Root.Manifest != w.counted || w.measured < s.Head.Version {
 			stale = append(stale, w)
 		}
 		tables[i], known[s.ID] = t, w
@@ -99,11 +105,15 @@ func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 	slices.SortStableFunc(stale, func(a, b *watched) int { return a.tried.Compare(b.tried) })
 	var counting sync.WaitGroup
 	for _, w := range stale[:min(len(stale), manifestsAtOnce)] {
-		counting.Go(func() { w.count(ctx, c) })
+		counting.Go(func() { w.count(ctx, c); w.measure(ctx, c) })
 	}
 	counting.Wait()
 	for i := range tables {
-		tables[i].DataFiles = known[tables[i].id].dataFiles
+		w := known[tables[i].id]
+		tables[i].DataFiles = w.dataFiles
+		for _, size := range w.tail {
+			tables[i].TailBytes += size
+		}
 	}
 	return tables, nil
 }
@@ -111,6 +121,9 @@ func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 // count keeps the old figures if the store fails.
 func (w *watched) count(ctx context.Context, c *Config) {
 	w.tried = time.Now()
+	if w.root.Manifest == w.counted {
+		return
+	}
 	manifest, err := c.Manifest(ctx, w.root)
 	if err != nil {
 		return
@@ -119,6 +132,24 @@ func (w *watched) count(ctx context.Context, c *Config) {
 	for i := range manifest.Files {
 		w.dataFiles.Bytes += manifest.Files[i].Size
 	}
+}
+
+// measure reads only the versions that it has not seen, and keeps the old figure if the catalog fails.
+func (w *watched) measure(ctx context.Context, c *Config) {
+	s, err := c.Tail(ctx, w.id, w.measured)
+	if err != nil {
+		return
+	}
+	for i := range s.Tail {
+		var size int64
+		for _, write := range s.Tail[i].Writes {
+			size += write.File.Length
+		}
+		w.tail = append(w.tail, size)
+	}
+	w.measured = s.Head.Version
+	// It goes by the root whose data files were counted, so that no row is in both figures.
+	w.tail = w.tail[len(w.tail)-min(len(w.tail), int(w.measured-w.root.Through)):]
 }
 
 // addTurns puts together what each node knows of each turn.

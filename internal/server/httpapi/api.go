@@ -22,6 +22,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
@@ -114,6 +115,7 @@ type Config struct {
 
 	MaxBody    int64                 // of a write; DefaultMaxBody if zero
 	Watchlist  *door.Watchlist       // optional
+	Refusals   *refusals.Log         // optional
 	Registerer prometheus.Registerer // optional
 	Log        *slog.Logger          // optional
 }

@@ -126,6 +126,9 @@ func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) {
 		r.Method == http.MethodPut && kind.status < http.StatusInternalServerError:
 		p.Outcome = notWritten
 	}
+	if p.Outcome == notWritten && r.Method == http.MethodPost && r.Pattern == rowsPath {
+		h.Refusals.Refused(clientOf(r), kind.code, err)
+	}
 	switch kind.status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", retryAfter)

@@ -29,12 +29,13 @@ type route struct {
 const (
 	open      auth.Right = 0 // needs no token
 	anyMethod            = ""
+	rowsPath             = "/v1/tables/{table}/rows"
 )
 
 // routes lists what this package answers itself. A test holds openapi.yaml to it.
 func (h *handler) routes() []route {
 	return []route{
-		{http.MethodPost, "/v1/tables/{table}/rows", auth.Append, h.write},
+		{http.MethodPost, rowsPath, auth.Append, h.write},
 		{http.MethodOptions, "/v1/tables/{table}/rows", auth.Append, h.describeWrites},
 		{http.MethodGet, "/v1/tables/{table}/producers/{producer}", auth.Any, h.lastSequence},
 		{http.MethodGet, "/v1/tables/{table}/rows", auth.Read, h.read},

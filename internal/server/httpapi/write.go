@@ -102,6 +102,9 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		if err == nil {
 			h.Account.Release(charge, true)
 		}
+		if err == nil && !receipt.Duplicate {
+			h.Refusals.Diverted(charge.Client, prepared.Bad)
+		}
 		if err == nil && receipt.Duplicate && form.diverts {
 			return h.sendRepeat(w, r, form, prepared, receipt.Version) // Other rows may have been bad then.
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/kafka/order"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -45,6 +46,13 @@ var codes = []struct {
 	{auth.ErrForbidden, kerr.TopicAuthorizationFailed},
 	{auth.ErrUnauthenticated, kerr.TopicAuthorizationFailed},
 	{errForeignID, kerr.InvalidProducerIDMapping},
+}
+
+// noteRefusal leaves out the answers that only keep a stream in order, and those of a batch that may land.
+func (c *conn) noteRefusal(topic string, err error) {
+	if !errors.Is(err, order.ErrSendAgain) && !errors.Is(err, table.ErrOutcomeUnknown) {
+		c.Refusals.Refused(limit.Client{Token: c.token, Table: table.CanonicalName(topic)}, codeOf(err).Message, err)
+	}
 }
 
 // codeOf is the only place where an error becomes a code.

@@ -20,6 +20,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
@@ -61,6 +62,7 @@ type Config struct {
 	Secret []byte
 
 	MaxBody    int64                 // of a batch, compressed or not
+	Refusals   *refusals.Log         // optional
 	Registerer prometheus.Registerer // optional
 	Log        *slog.Logger          // optional
 }

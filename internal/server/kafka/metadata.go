@@ -114,6 +114,7 @@ func (c *conn) checkTopic(ctx context.Context, name string) int16 {
 	case errors.Is(err, table.ErrInvalid):
 		return kerr.InvalidTopicException.Code
 	case errors.Is(err, table.ErrNotFound), errors.Is(err, auth.ErrForbidden):
+		c.noteRefusal(name, err) // Its producer will not get as far as sending a batch.
 		return codeOf(err).Code
 	}
 	return kerr.LeaderNotAvailable.Code

@@ -135,6 +135,9 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	go func() {
 		receipt, err := c.Writes.Append(w)
 		c.Account.Release(charge, err == nil)
+		if err == nil && !receipt.Duplicate {
+			c.Refusals.Diverted(limit.Client{Token: c.token, Table: name}, w.Bad)
+		}
 		b.locked(func() { b.End(receipt, err) })
 		close(b.done)
 	}()
@@ -214,6 +217,7 @@ func (c *conn) settle(r *reply) (failure *kerr.Error) {
 			}
 			code := codeOf(err)
 			c.batches.WithLabelValues(code.Message).Inc()
+			c.noteRefusal(topic.Topic, err)
 			p.BaseOffset, p.ErrorCode = -1, code.Code
 			if failure != kerr.NotLeaderForPartition {
 				failure = code

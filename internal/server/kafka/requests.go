@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 )
 
 // right is what a token needs.
@@ -168,6 +169,7 @@ func (c *conn) signIn(message []byte) error {
 	}
 	token := string(parts[2])
 	if err := c.knownToken(token); err != nil {
+		c.Refusals.Refused(limit.Client{Token: token}, kerr.SaslAuthenticationFailed.Message, err)
 		return err
 	}
 	c.trust(token)

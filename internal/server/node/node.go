@@ -33,6 +33,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/socket"
@@ -91,6 +92,7 @@ type Node struct {
 	keyring    *auth.Keyring
 	door       *door.Door
 	watchlist  *door.Watchlist
+	refusals   *refusals.Log
 	bucket     *store.S3
 	packs      *packs.Stores
 	mesh       *mesh.Mesh
@@ -218,7 +220,7 @@ func (n *Node) connect() (err error) {
 		return err
 	}
 	n.keyring = auth.NewKeyring(auth.AdminToken(cmp.Or(c.Token, c.Trust.AdminToken())), c.Trust.TokenKey(), n.catalog)
-	n.watchlist = &door.Watchlist{Auth: n.keyring}
+	n.watchlist, n.refusals = &door.Watchlist{Auth: n.keyring}, refusals.New(c.EraseWithin, n.keyring.NameOf)
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
 		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log, OnMessage: n.metrics.peerMessages.Inc, OnSent: n.metrics.toPeers,
@@ -267,7 +269,7 @@ func (n *Node) connect() (err error) {
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Log: n.log,
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Log: n.log,
 		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
 	})
 	return nil

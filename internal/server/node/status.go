@@ -12,7 +12,7 @@ import (
 
 func (n *Node) newMonitor() *console.Monitor {
 	monitor := console.New(console.Config{
-		Self: n.me, Report: n.report, Tables: n.catalog.AllTables, Manifest: n.archive.Manifest, Hot: n.peerCache.Hot,
+		Self: n.me, Report: n.report, Tables: n.catalog.AllTables, Tail: n.catalog.ReadID, Manifest: n.archive.Manifest, Hot: n.peerCache.Hot,
 		View: func() member.View { return n.writes.Status().View },
 		Send: func(address string, message []byte) { n.mesh.Send(address, mesh.Status, wrapperspb.Bytes(message)) },
 	})
@@ -23,7 +23,7 @@ func (n *Node) newMonitor() *console.Monitor {
 // report is this node's part of the status page. It reads the metrics, so that being
 // watched adds nothing to a write.
 func (n *Node) report() console.Report {
-	r := console.Report{Uptime: time.Since(n.started), Turns: n.writes.Report().Turns}
+	r := console.Report{Uptime: time.Since(n.started), Turns: n.writes.Report().Turns, Refusals: n.refusals.Entries()}
 	if err := n.writes.Ready(); err != nil {
 		r.Problem = err.Error()
 	}

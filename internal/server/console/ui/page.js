@@ -1,7 +1,7 @@
 // Asks /v1/status once a second and shows it. Text from the cluster only ever becomes text nodes.
 import { longestSpan, plot } from "./plot.js";
 
-const shownTables = 25, shownDepartures = 5, shownWaiters = 3;
+const shownTables = 25, shownDepartures = 5, shownWaiters = 3, shownRefusals = 10;
 
 const $ = (id) => document.getElementById(id);
 let status; // the latest
@@ -39,7 +39,7 @@ function remember(next) {
   if (next.load) points.push({ time, writes: next.load.writes_per_second, p50: next.load.p50_ms, p99: next.load.p99_ms });
   if (status) {
     for (const d of next.departures.filter((d) => d.view > status.view)) {
-      marks.push({ time, text: `${d.name} ${d.evicted ? "evicted" : "left"}`, tone: d.evicted ? "bad" : "warn" });
+      marks.push({ time, text: `${d.name} ${d.evicted ? "evicted" : "left"}`, tone: d.evicted ? "bad" : "plain" });
     }
     for (const m of next.members.filter((m) => !status.members.some((old) => old.incarnation === m.incarnation))) {
       marks.push({ time, text: `${m.name} joined`, tone: "good" });
@@ -73,9 +73,11 @@ function memberTile(m) {
   return element("li", tone, link(m), incarnation, element("div", "quiet", text));
 }
 
+const missingTile = (name) => element("li", "bad missing", element("b", "", name), element("div", "quiet", "evicted, and not back"));
+
 function departure(d) {
   return element("li", "",
-    element("span", `pill ${d.evicted ? "bad" : "warn"}`, d.evicted ? "evicted" : "left"),
+    element("span", `pill ${d.evicted ? "bad" : "plain"}`, d.evicted ? "evicted" : "left"),
     element("b", "", d.name), quiet(` #${d.incarnation} `),
     d.evicted ? `because ${d.reason} ` : "after finishing its writes ",
     quiet(d.evicted ? `· by ${d.by}, in view ${d.view}` : `· in view ${d.view}`));
@@ -88,10 +90,11 @@ function showHealth(tone, text) {
 function showMembers() {
   const members = status.members.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
   const ready = members.filter((m) => m.answered && !m.problem).length;
-  const tone = ready === 0 ? "bad" : ready < members.length ? "warn" : "good";
-  showHealth(tone, `${ready} of ${count(members.length, "member")} taking writes`);
+  const missing = status.missing ?? [], expected = members.length + missing.length;
+  const tone = 2 * ready <= expected ? "bad" : ready < expected ? "warn" : "good";
+  showHealth(tone, `${ready} of ${count(expected, "member")} taking writes`);
   $("view").textContent = `view ${status.view}`;
-  $("members").replaceChildren(...members.map(memberTile));
+  $("members").replaceChildren(...members.map(memberTile), ...missing.map(missingTile));
   $("departures").replaceChildren(...status.departures.slice(0, shownDepartures).map(departure));
 }
 
@@ -109,7 +112,7 @@ function kept(seconds) {
 
 function tableRow(t) {
   const figures = [t.rows_per_second, t.versions_per_second, t.version, t.rows, t.tail].map(number);
-  figures.push(...(t.merged ? [number(t.merged.files), size(t.merged.bytes)] : ["…", "…"]));
+  figures.push(...(t.merged ? [number(t.merged.files), size(t.merged.bytes + (t.tail_bytes ?? 0))] : ["…", "…"]));
   return element("tr", "",
     element("td", "text", t.name, ...(t.keep_seconds ? [quiet(`keeps ${kept(t.keep_seconds)}`)] : [])),
     element("td", "text", ...(t.holder ? [t.holder, quiet(`ticket ${t.ticket}`)] : ["–"])),
@@ -117,10 +120,11 @@ function tableRow(t) {
     ...figures.map((f) => element("td", "", f)));
 }
 
+const matchesFilter = (key) => (item) => item[key].includes($("filter").value.trim().toLowerCase());
+
 function showTables() {
   // By rows rather than by their rate, so that the lines stay still enough to read.
-  const found = status.tables.filter((t) => t.name.includes($("filter").value.trim().toLowerCase()))
-    .sort((a, b) => b.rows - a.rows);
+  const found = status.tables.filter(matchesFilter("name")).sort((a, b) => b.rows - a.rows);
   const shown = found.slice(0, shownTables), all = status.tables.length;
   $("table-count").textContent = all === 0 ? "none to show" : shown.length === all ? number(all)
     : `${shown.length} of ${number(all)}, largest first`;
@@ -128,6 +132,25 @@ function showTables() {
   $("dropped").hidden = dropped.length === 0;
   $("dropped").textContent = `Dropped, and not yet erased: ${dropped.slice(0, shownTables).join(", ")}${more > 0 ? ` and ${more} more` : ""}.`;
   $("tables").replaceChildren(...shown.map(tableRow));
+}
+
+function refusalRow(r) {
+  const named = (name, none) => name === "*" ? quiet("others") : name || quiet(none);
+  const seconds = Math.max(0, Math.round((Date.parse(status.time) - Date.parse(r.last)) / 1000));
+  const examples = [r.error !== r.reason && r.error, r.record].filter(Boolean);
+  return element("tr", "",
+    element("td", "", named(r.table, "none")),
+    element("td", "", named(r.token, "not valid")),
+    element("td", "", element("span", `pill ${r.diverted ? "warn" : "bad"}`, r.diverted ? `${count(r.count, "row")} diverted` : `${count(r.count, "write")} refused`)),
+    element("td", "", seconds < 120 ? `${seconds} s ago` : `${Math.round(seconds / 60)} min ago`),
+    element("td", "", r.reason, ...examples.map((text) => element("code", "", text))));
+}
+
+function showRefusals() {
+  const all = status?.refusals ?? [], shown = all.filter(matchesFilter("table")).slice(0, shownRefusals);
+  $("refused").hidden = all.length === 0;
+  $("refusal-count").textContent = shown.length === all.length ? "lately" : `${shown.length} of ${number(all.length)}, most frequent first`;
+  $("refusals").replaceChildren(...shown.map(refusalRow));
 }
 
 function showProblem(...parts) {
@@ -144,6 +167,7 @@ function showSignedIn(signedIn) {
 function signOut(...why) {
   sessionStorage.removeItem("token");
   [status, points, marks] = [undefined, [], []];
+  showRefusals();
   $("health").hidden = true;
   $("source").textContent = "";
   showSignedIn(false);
@@ -173,10 +197,12 @@ async function refresh() {
     showMembers();
     showTables();
   } else {
+    if (status) status.refusals = []; // Their examples are clients' data, which may be due for erasure.
     const others = status?.members.filter((m) => m.name !== status.node).slice(0, 8).map(link) ?? [];
     showHealth("bad", "no answer");
     showProblem(`${status?.node ?? "This node"} is not answering.`, others.length ? " Every node serves this page:" : "", ...others);
   }
+  showRefusals();
   showPlots();
 }
 
@@ -187,7 +213,10 @@ $("sign-in").addEventListener("submit", (event) => {
   refresh();
 });
 $("sign-out").addEventListener("click", () => signOut());
-$("filter").addEventListener("input", () => status && showTables());
+$("filter").addEventListener("input", () => {
+  if (status) showTables();
+  showRefusals();
+});
 
 if (!sessionStorage.getItem("token")) signOut();
 for (;;) {
