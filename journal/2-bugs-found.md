@@ -112,6 +112,10 @@
 
 | bug | layer that found it | fix |
 | --- | --- | --- |
+| `load`, and the Python client's large frames, failed with a token that is bound to a producer. | a trial as a new user | `Turntable-Series`, and `OPTIONS` for the columns. `TestCommands/a_depot's_token`, `test_a_depots_token` |
+| A node's default peer port was the first Kafka port of `up`. | a trial as a new user | It takes the ports of `up`'s next node. `TestANodeWithDefaultPortsJoinsUp` |
+| The status page was green with half the nodes dead, and gave a table no size until its first checkpoint. | a trial as a new user | `TestWhoIsMissing`, `TestWatchingBadRowsAndHalfTheNodesGo` |
+| The Python client raised `TypeError` for NumPy's numbers, `pd.NA` and a `timedelta`, and sent `NaT` as a text. | a trial as a new user | `test_values_of_numpy_and_pandas_in_dicts`, `test_a_timedelta_is_a_duration` |
 | A stream's writes that waited for an earlier one counted as a queue, so admission refused the write that they waited for, and the stream crawled. | the simulator, once it ran admission: `18-budget-holds-while-messages-are-lost` | They do not count. |
 | The scratch object that tells new pack stores apart could be read as a pack of a later revision, so a second starting node refused the catalog. | real processes: `TestPackStoresEmptiedOneAfterAnother` | It is named for position zero. Every test in `store/packs` that starts stores checks that. |
 | Wrong bytes in one pack store's copy failed reads and `verify`, since every retry asked the same store. | an independent check | The reader's checksum goes with the request, and a copy that fails it is passed over. `TestAPackThatIsDamagedInOneStoreIsReadFromAnother` |

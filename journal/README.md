@@ -131,6 +131,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Sets of row ids, and what a ping waits for](r3-1-row-sets-and-pings.md): a quadratic check, probes that pass other messages, and one copy of the deleted ids for all readers.
 - [A full catalog](r3-1-full-catalog.md): what is refused and when, clearing etcd's alarm, and roots without their columns.
 - [The model](r3-2-model.md): streams, trial swaps and the new holder, and how two searches were made to fit.
+- [A depot's life](r3-5-depots.md): loading with a bound token, the last sequence, one address for all Kafka doors, and what the status page remembers.
 - [Rejects](r3-1-rejects.md): a second table inside the first, which shares its versions and all its code.
 - [What a Kafka producer could still double](r3-1-kafka-repeats.md): the same faults against Kafka itself, streams kept for ever, and an epoch that wraps.
 - [One state machine for the write path](r3-2-one-machine.md): answers that wait for the next swap, one state of the store, and one meaning of unfit.

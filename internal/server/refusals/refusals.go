@@ -26,9 +26,10 @@ const (
 	maxOwn, maxPerToken, maxShared = 32, 8, 48
 	// maxText bounds each text of an entry.
 	maxText = 240
-	// longestKept leaves an operator time to come and look.
-	longestKept = 15 * time.Minute
-	// Others stands for the tokens or the tables that found no room.
+	// longestKept leaves an operator time to come and look, unless the room is needed.
+	longestKept, givesWayAfter = 15 * time.Minute, time.Minute
+	sweepEvery                 = time.Second
+	// Others stands for the tokens or the tables that are not counted apart.
 	Others = "*"
 )
 
@@ -54,11 +55,12 @@ type Log struct {
 	keep   time.Duration
 	nameOf func(token string) string
 
-	mu      sync.Mutex
-	entries map[Key]*Entry
+	mu       sync.Mutex
+	entries  map[Key]*Entry
+	sweeping bool // a sweep is due
 }
 
-// New returns a log that keeps no example for more than half of eraseWithin. A row can only be
+// New returns a log that keeps no example for much more than half of eraseWithin. A row can only be
 // deleted after it has come, so its example is gone well before the deadline. nameOf must not block.
 func New(eraseWithin time.Duration, nameOf func(token string) string) *Log {
 	return &Log{keep: min(longestKept, eraseWithin/2), nameOf: nameOf, entries: map[Key]*Entry{}}
@@ -72,14 +74,19 @@ func (l *Log) Refused(c limit.Client, code string, err error) {
 	if l == nil {
 		return
 	}
-	e := Entry{Key: Key{Reason: code}, Count: 1, Error: err.Error()}
-	if errors.Is(err, table.ErrInvalid) {
-		e.Reason = rows.Reason(e.Error[len(position.FindString(e.Error)):])
+	e := Entry{Count: 1, Error: err.Error()}
+	switch {
+	case errors.Is(err, table.ErrUnavailable): // That is the node's doing, and one restart would fill the log with it.
+		e.Key = Key{Token: Others, Table: Others, Reason: code}
+	case errors.Is(err, table.ErrInvalid):
+		e.Key = l.keyOf(c, rows.Reason(e.Error[len(position.FindString(e.Error)):]))
+	default:
+		e.Key = l.keyOf(c, code)
 	}
 	if bad, ok := errors.AsType[*rows.BadRow](err); ok {
 		e.Record = bad.Record
 	}
-	l.add(c, code, e)
+	l.add(e, code)
 }
 
 // Diverted counts the rejects of a write that has landed.
@@ -88,34 +95,49 @@ func (l *Log) Diverted(c limit.Client, bad []rows.BadRows) {
 		return
 	}
 	for _, b := range bad {
-		l.add(c, rows.OtherReasons, Entry{Key: Key{Reason: b.Reason, Diverted: true}, Count: b.Count, Error: b.First.Error(), Record: b.First.Record})
+		e := Entry{Key: l.keyOf(c, b.Reason), Count: b.Count, Error: b.First.Error(), Record: b.First.Record}
+		e.Diverted = true
+		l.add(e, rows.OtherReasons)
 	}
 }
 
-func (l *Log) add(c limit.Client, coarseReason string, e Entry) {
-	// Strangers all count as one token, whatever tables they name.
-	e.Token = l.nameOf(c.Token)
+// keyOf counts all strangers as one token, and leaves out what is no table's name.
+func (l *Log) keyOf(c limit.Client, reason string) Key {
+	k := Key{Token: l.nameOf(c.Token), Reason: clip(reason)}
 	if table.CheckName(c.Table) == nil {
-		e.Table = strings.Clone(c.Table)
+		k.Table = strings.Clone(c.Table)
 	}
-	e.Reason, e.Error, e.Record = clip(e.Reason), clip(e.Error), clip(e.Record)
+	return k
+}
 
+func (l *Log) add(e Entry, coarseReason string) {
+	e.Error, e.Record = clip(e.Error), clip(e.Record)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e.Key, e.Last = l.place(e.Key, coarseReason), time.Now()
+	e.Last = time.Now()
+	if l.entries[e.Key] == nil {
+		l.makeRoom(e.Last)
+		e.Key = l.place(e.Key, coarseReason)
+	}
 	if old := l.entries[e.Key]; old != nil {
 		e.Count += old.Count
-	} else {
-		time.AfterFunc(l.keep, l.forgetter(e.Key))
 	}
 	l.entries[e.Key] = &e
+	if !l.sweeping {
+		l.sweeping = true
+		time.AfterFunc(sweepEvery, l.sweep)
+	}
+}
+
+// makeRoom keeps the trouble that is over from hiding the trouble that has just begun.
+func (l *Log) makeRoom(now time.Time) {
+	if len(l.entries) >= maxOwn {
+		maps.DeleteFunc(l.entries, func(_ Key, e *Entry) bool { return now.Sub(e.Last) > givesWayAfter })
+	}
 }
 
 // place returns the finest key for which there is room.
 func (l *Log) place(k Key, coarseReason string) Key {
-	if l.entries[k] != nil {
-		return k
-	}
 	held := 0
 	for other := range l.entries {
 		if other.Token == k.Token {
@@ -132,15 +154,14 @@ func (l *Log) place(k Key, coarseReason string) Key {
 	return Key{Others, Others, coarseReason, k.Diverted}
 }
 
-func (l *Log) forgetter(k Key) func() {
-	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if left := l.keep - time.Since(l.entries[k].Last); left > 0 {
-			time.AfterFunc(left, l.forgetter(k))
-		} else {
-			delete(l.entries, k)
-		}
+// sweep runs only while there are entries.
+func (l *Log) sweep() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.entries, func(_ Key, e *Entry) bool { return time.Since(e.Last) >= l.keep })
+	l.sweeping = len(l.entries) > 0
+	if l.sweeping {
+		time.AfterFunc(sweepEvery, l.sweep)
 	}
 }
 

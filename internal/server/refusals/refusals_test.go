@@ -86,9 +86,29 @@ func TestNoExampleOutlivesTheDeadlineForErasure(t *testing.T) {
 				t.Fatalf("after %d it has %s", i+1, held)
 			}
 		}
-		time.Sleep(2 * time.Second)
+		time.Sleep(3 * time.Second)
 		if len(l.Entries()) != 0 {
 			t.Errorf("it still has %v", l.Entries())
+		}
+	})
+}
+
+func TestTroubleThatIsOverGivesWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLog(time.Hour)
+		for i := range 100 {
+			l.Refused(limit.Client{Token: fmt.Sprint(i), Table: "scans"}, "unavailable", table.ErrUnavailable)
+		}
+		if len(l.Entries()) != 1 {
+			t.Errorf("a node's own trouble takes %d entries", len(l.Entries()))
+		}
+		for i := range 100 {
+			l.Refused(limit.Client{Token: fmt.Sprint(i), Table: "scans"}, "overloaded", table.ErrBusy)
+		}
+		time.Sleep(2 * givesWayAfter)
+		l.Refused(depot, "overloaded", table.ErrBusy)
+		if all := l.Entries(); len(all) != 1 || all[0].Token != depot.Token {
+			t.Errorf("it has %v", all)
 		}
 	})
 }

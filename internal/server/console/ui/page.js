@@ -135,7 +135,7 @@ function showTables() {
 }
 
 function refusalRow(r) {
-  const named = (name, none) => name === "*" ? quiet("others") : name || quiet(none);
+  const named = (name, none) => name === "*" ? quiet("various") : name || quiet(none);
   const seconds = Math.max(0, Math.round((Date.parse(status.time) - Date.parse(r.last)) / 1000));
   const examples = [r.error !== r.reason && r.error, r.record].filter(Boolean);
   return element("tr", "",
