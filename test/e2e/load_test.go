@@ -2,10 +2,15 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -204,4 +209,55 @@ func testLoadWithADepotsToken(t *testing.T, s site) {
 	sh.prints("describe depots", "depots: 6 rows")
 	sh.prints("read depots --where n=3 --format csv", "n,note\n3,7\n3,7\n")
 	sh.prints("history depots --json", `"key":"north:load-`)
+}
+
+func testLoadOfNestedEvents(t *testing.T, s site) {
+	webhooks := []string{
+		`{"action":"opened","number":7,"pull_request":{"id":12345678901234567890123,"labels":[],"_links":{"self":{"href":"a?b=<c>&d"}},"body":"é\n\"x\""},"ref":1}`,
+		`{"ref":"refs/heads/main","commits":[{"added":["a"],"reactions":{"+1":1}}],"deleted":false,"+1":2,"_links":{}}`,
+		`{"action":"created","Action":"shout","_deleted":true,"":[null],"_turntable_x":1.10,"` + strings.Repeat("k", 300) + `":0}`,
+	}
+	features := []string{
+		`{"type":"Feature","properties":{"mag":1.20,"felt":null,"time":1767225600000},"geometry":{"type":"Point","coordinates":[-116.7861667,33.49,-0.0]},"id":"ci41"}`,
+		`{"type":"Feature","properties":{"mag":2},"geometry":{"type":"Point","coordinates":[1,2,3e0]},"id":42}`,
+	}
+	var indented bytes.Buffer
+	for _, hook := range webhooks {
+		if err := json.Indent(&indented, []byte(hook+"\n"), "", "  "); err != nil {
+			t.Fatal(err)
+		}
+	}
+	decode := func(text string) (row map[string]any) {
+		decoder := json.NewDecoder(strings.NewReader(text))
+		decoder.UseNumber()
+		if err := decoder.Decode(&row); err != nil {
+			t.Fatal(err)
+		}
+		rescued, _ := row["_rescued"].(map[string]any)
+		maps.Copy(row, rescued)
+		maps.DeleteFunc(row, func(name string, v any) bool { return v == nil || name == "_rescued" })
+		return row
+	}
+	sh := s.shell()
+	// This is what a load leaves that is killed as soon as it has created its table.
+	sh.prints("create killed action:string _rescued:json", "killed")
+	for name, c := range map[string]struct {
+		content string
+		rows    []string
+	}{
+		"hooks.ndjson":  {strings.Join(webhooks, "\n"), webhooks},
+		"killed.ndjson": {strings.Join(webhooks, "\n"), webhooks},
+		"indented.json": {indented.String(), webhooks},
+		"quakes.geojson": {
+			`{"type":"FeatureCollection","metadata":{"count":2},"features":[` + strings.Join(features, ",\n") + `],"bbox":[-179.9,1]}`, features,
+		},
+	} {
+		sh.write(name, c.content)
+		sh.prints("load "+name, fmt.Sprintf("loaded %d rows", len(c.rows)))
+		sh.prints("load "+name, "loaded nothing")
+		got := strings.Split(strings.TrimSpace(s.send(1, "GET /v1/tables/"+strings.TrimSuffix(name, filepath.Ext(name))+"/rows", "").body), "\n")
+		if !slices.EqualFunc(got, c.rows, func(a, b string) bool { return reflect.DeepEqual(decode(a), decode(b)) }) {
+			t.Errorf("%s came back as %s", name, got)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/turntable-db/turntable/client"
@@ -19,17 +20,28 @@ import (
 
 // What a value may turn out to be, the most telling type first.
 var (
-	jsonBooleans = []table.Primitive{table.Boolean}
-	jsonNumbers  = []table.Primitive{table.Long, table.Double, table.Decimal}
-	jsonStrings  = []table.Primitive{table.Date, table.Timestamptz, table.Timestamp, table.UUID, table.String}
-	anyText      = slices.Concat(jsonBooleans, jsonNumbers, jsonStrings)
+	booleans = []table.Primitive{table.Boolean}
+	numbers  = []table.Primitive{table.Long, table.Double, table.Decimal}
+	texts    = []table.Primitive{table.Date, table.Timestamptz, table.Timestamp, table.UUID, table.String}
+	anyText  = slices.Concat(booleans, numbers, texts)
+
+	// The type json holds any value of a JSON row, and so is what is left when they are nested or mixed.
+	jsonNested   = []table.Primitive{table.JSON}
+	jsonBooleans = slices.Concat(booleans, jsonNested)
+	jsonNumbers  = slices.Concat(numbers, jsonNested)
+	jsonStrings  = slices.Concat(texts, jsonNested)
 )
 
 // inference narrows down each column's type, value by value. All columns come out optional.
 type inference struct {
 	columns []*guess
 	byName  map[string]*guess
+	folded  map[string]bool // the columns' names in lower case
+	rescues bool            // some key of a JSON row can be no column
 }
+
+// rescueColumn takes the keys that can be no column. Renaming those in a feed is not up to its reader.
+var rescueColumn = client.Column{Name: "_rescued", Type: "json"}
 
 type guess struct {
 	name     string
@@ -50,14 +62,15 @@ type candidate struct {
 
 func (g *inference) column(name string) *guess {
 	if g.byName == nil {
-		g.byName = map[string]*guess{}
+		g.byName, g.folded = map[string]*guess{}, map[string]bool{}
 	}
 	if g.byName[name] == nil {
 		c := &guess{name: name}
 		for _, kind := range anyText {
 			c.candidates = append(c.candidates, candidate{kind: kind})
 		}
-		g.byName[name], g.columns = c, append(g.columns, c)
+		c.candidates = append(c.candidates, candidate{kind: table.JSON})
+		g.byName[name], g.folded[strings.ToLower(name)], g.columns = c, true, append(g.columns, c)
 	}
 	return g.byName[name]
 }
@@ -72,6 +85,10 @@ func (g *inference) result() (columns []client.Column) {
 			kind = c.best().String()
 		}
 		columns = append(columns, client.Column{Name: c.name, Type: cmp.Or(kind, "string")})
+	}
+	if g.rescues {
+		columns = slices.DeleteFunc(columns, func(c client.Column) bool { return strings.EqualFold(c.Name, rescueColumn.Name) })
+		columns = append(columns[:min(len(columns), table.MaxColumns-1)], rescueColumn)
 	}
 	return columns
 }
@@ -88,7 +105,7 @@ func (g *inference) settle() error {
 			return fmt.Errorf("%w. Rename it in the input", err)
 		}
 		fitsDouble := slices.ContainsFunc(c.candidates, func(t candidate) bool { return t.kind == table.Double })
-		if (c.declared == "float" || c.declared == "double") && !fitsDouble {
+		if (c.declared == "float" || c.declared == "double") && !fitsDouble || c.declared != "" && c.best().Primitive == table.JSON {
 			return fmt.Errorf("no one type holds both a Parquet file's %s and the other values of column %q. Create the table first", c.declared, c.name)
 		}
 		c.settled = true
@@ -233,8 +250,8 @@ func (g *inference) addNDJSON(body []byte) error {
 		}
 		g.addNames(line, row)
 		for name, value := range row {
-			if !g.byName[name].narrowJSON(value) {
-				return g.byName[name].misfit(number, value)
+			if c := g.byName[name]; c != nil && !c.narrowJSON(value) {
+				return c.misfit(number, value)
 			}
 		}
 	}
@@ -252,7 +269,12 @@ func (g *inference) addNames(line []byte, row map[string]json.RawMessage) {
 	position := func(name string) int { return bytes.Index(line, []byte(`"`+name+`"`)) }
 	slices.SortFunc(names, func(a, b string) int { return cmp.Or(position(a)-position(b), cmp.Compare(a, b)) })
 	for _, name := range names {
-		g.column(name)
+		alone := table.Schema{{Name: name, Type: table.Type{Primitive: table.JSON}}}
+		if len(g.columns) < table.MaxColumns && !g.folded[strings.ToLower(name)] && alone.Validate() == nil {
+			g.column(name)
+		} else {
+			g.rescues = true
+		}
 	}
 }
 
@@ -262,6 +284,8 @@ func (c *guess) narrowJSON(value json.RawMessage) bool {
 		return true
 	case 't', 'f':
 		return c.narrow(value, jsonBooleans)
+	case '{', '[':
+		return c.narrow(value, jsonNested)
 	case '"':
 		var s string
 		return json.Unmarshal(value, &s) == nil && c.narrow([]byte(s), jsonStrings)
@@ -298,7 +322,9 @@ func (c *guess) narrow(text []byte, allowed []table.Primitive) bool {
 // holds reports whether text would come back from a column of t's type as the same value.
 func (c *guess) holds(t *candidate, text []byte) bool {
 	switch {
-	case slices.Contains(jsonNumbers, t.kind) && !isQuantity(text),
+	case t.kind == table.JSON:
+		return true
+	case slices.Contains(numbers, t.kind) && !isQuantity(text),
 		t.kind == table.Long && !isWhole(text), // A long would take 1.0, but later files may have 1.5.
 		t.kind == table.Double && !keepsDigits(text):
 		return false

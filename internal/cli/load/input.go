@@ -3,6 +3,7 @@ package load
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ type input struct {
 	location   string      // its absolute path; empty for a stream
 	partitions []partition // that are to become columns
 	format     client.Format
-	unit       string          // what a position is counted in: "line" or "row"
+	unit       string          // what a position is counted in, such as "line"
 	declared   []client.Column // if the input names its own types
 	zoned      []string        // the declared columns whose times have another zone than UTC
 	guess      *inference      // if a new table's columns were inferred from only the input's first batch
@@ -122,8 +123,9 @@ func (in *input) checkHeader(t client.Table) error {
 	return nil
 }
 
-// typeIn returns the type of a column, or nothing if t lacks it.
+// typeIn returns the type of the column that a name means to a write, or nothing if there is none.
 func typeIn(t client.Table, name string) string {
+	name = cmp.Or(t.EarlierNames[name], name)
 	if at := slices.IndexFunc(t.Columns, func(c client.Column) bool { return c.Name == name }); at >= 0 {
 		return t.Columns[at].Type
 	}
@@ -190,7 +192,7 @@ func startsWith(r *bufio.Reader, prefix string) bool {
 	return string(start) == prefix
 }
 
-// openText takes NDJSON, which starts with a brace, or else CSV. Either may be gzipped.
+// openText takes JSON, which starts with a brace, or else CSV. Either may be gzipped.
 func openText(r *bufio.Reader, d Dialect) (*input, error) {
 	if startsWith(r, "\x1f\x8b") {
 		unzipped, err := gzip.NewReader(r)
@@ -206,16 +208,23 @@ func openText(r *bufio.Reader, d Dialect) (*input, error) {
 		format: client.NDJSON, unit: "line",
 		fraction: func() float64 { return -1 }, close: func() error { return nil },
 	}
-	start, _ := r.Peek(64)
-	if bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) {
+	switch start, _ := r.Peek(64); {
+	case featureCollection.Match(start):
+		in.unit = "feature"
+		in.readRecords(newDocuments(r).appendFeature)
+	case indentedObject.Match(start):
+		in.unit = "object"
+		in.readRecords(newDocuments(r).appendValue)
+	case bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")):
 		in.readRecords(func(dst []byte) ([]byte, error) { return appendLines(dst, r, false) })
-		return in, nil
+	default:
+		if err := checkNotForeign(start); err != nil {
+			return nil, err
+		}
+		in.format = client.CSV
+		return in, in.readCSV(r, d)
 	}
-	if err := checkNotForeign(start); err != nil {
-		return nil, err
-	}
-	in.format = client.CSV
-	return in, in.readCSV(r, d)
+	return in, nil
 }
 
 // appendLines appends one line, or if quoted is set as many as it takes to close all quotes.

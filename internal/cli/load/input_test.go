@@ -52,21 +52,31 @@ func gzipped(text string) string {
 
 func TestInference(t *testing.T) {
 	padding := strings.Repeat(`{"n":1,"s":"`+strings.Repeat("x", 1000)+"\"}\n", 3000)
+	var manyKeys string
+	for i := range table.MaxColumns {
+		manyKeys += fmt.Sprintf(`"k%d":1,`, i)
+	}
 	for data, want := range map[string]string{
 		"b,n,f,d,none\nTRUE,1,1,2026-01-31,\nfalse,,2.5,,\n":                  "b:boolean n:long f:double d:date none:string",
 		"zip,phone,code\n007,+44,1234567890123456789012\n":                    "zip:string phone:string code:string",
 		"z,t,u\n2026-01-31T08:00:00Z,2026-01-31 08:00:00," + uuid.NewString(): "z:timestamptz t:timestamp u:uuid",
 		gzipped("\ufeffa,b\n"): "a:string b:string",
 		`{"z":"1","a":null}` + "\n\n" + `{"a":1,"y":"2026-01-31","b":true,"z":"true"}`: "z:string a:long y:date b:boolean",
-		padding + `{"n":1.5}`:                    "n:double s:string",
-		padding + `{"n":"x"}`:                    `line 3001: no one type holds both "x" and the earlier values of column "n"`,
-		`{"n":[1]}`:                              "line 1: no one type",
-		"whole,at\n1.0,2026-01-01 10:00:00+00\n": "whole:double at:timestamptz",
-		"a,b\n12345678901234567.89,0.1234567890123456789\n-1.500,1e3\n":              "a:decimal(38,3) b:decimal(38,19)",
-		`{"a":12345678901234567.89}`:                                                 "a:decimal(38,2)",
+		padding + `{"n":1.5}`: "n:double s:string",
+		padding + `{"n":"x"}`: "n:json s:string",
+		`{"n":[1]}`:           "n:json",
+		`{"a":null,"b":true}` + "\n" + `{"a":{},"b":1}`:        "a:json b:json",
+		`{"id":1,"ID":2,"":3,"_pos":4,"_Rescued":5,"a.b c":6}`: "id:long a.b c:long _rescued:json",
+		`{"_file":1}`:                                                   "_rescued:json",
+		"{" + manyKeys + `"last":1}`:                                    "k998:long _rescued:json",
+		"{\r\n \"a\": [\n1]\n}{\"b\": 2}":                               "a:json b:long",
+		"{\n\"a\": 1}\n{\n\"a\":":                                       "object 2: unexpected EOF",
+		"whole,at\n1.0,2026-01-01 10:00:00+00\n":                        "whole:double at:timestamptz",
+		"a,b\n12345678901234567.89,0.1234567890123456789\n-1.500,1e3\n": "a:decimal(38,3) b:decimal(38,19)",
+		`{"a":12345678901234567.89}`:                                    "a:decimal(38,2)",
 		"a,b,c\n0.30000000000000004,1.000000000000000056e-01,0.000000000000000000\n": "a:double b:double c:double",
 		"a,b,c\n1e-400,1.2345678901234567890123e50,\"\"\"e\"\"\"\n":                  "a:string b:string c:string",
-		`{"a":1e-400}`:            "no one type",
+		`{"a":1e-400}`:            "a:json",
 		"n,_Pos\n1,2\n":           `"_Pos" is reserved`,
 		"n\n1\nNA\n":              `column "n" would be a long, but for the value NA`,
 		"land,none\nNA,NA\nDE,\n": "land:string none:string",
@@ -302,4 +312,29 @@ func FuzzDialect(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestEachFeatureIsARowAndACollectionThatIsCutShortIsAnError(t *testing.T) {
+	const one = `{"type":"FeatureCollection","metadata":{"features":[0]},"features":[{"id": 1.50},` + "\n" + `{"id":"<é>"}],"bbox":[1,2]}`
+	read := func(text string) (string, error) {
+		in, err := openStream("in", strings.NewReader(text), Dialect{})
+		if err != nil {
+			return "", err
+		}
+		b, err := in.next()
+		return string(b.body), err
+	}
+	const rows = `{"id":1.50}` + "\n" + `{"id":"<é>"}` + "\n"
+	if got, err := read(one + `{"features":[]}` + "\n" + one + "\n"); got != rows+rows || err != nil {
+		t.Errorf("got %s, %v", got, err)
+	}
+	bad := []string{one + `{"type":"Feature"}`, one + "7", one + "]", one + `{"features":null}`, one + "{"}
+	for end := len(`{"type":"FeatureCollection"`); end < len(one); end++ {
+		bad = append(bad, one[:end])
+	}
+	for _, text := range bad {
+		if _, err := read(text); err == nil || errors.Is(err, io.EOF) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
 }

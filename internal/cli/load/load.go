@@ -1,4 +1,4 @@
-// Package load sends CSV, NDJSON and Parquet files to a table, so that every row lands
+// Package load sends CSV, JSON and Parquet files to a table, so that every row lands
 // once however often the loading is killed and started again.
 //
 // It keeps no state. An input is cut into batches at places that depend only on its
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/turntable-db/turntable/client"
@@ -56,6 +57,9 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 	t, err := l.Client.Columns(ctx, l.Table)
 	if client.Code(err) == "table_not_found" {
 		t, err = l.create(ctx, paths, open)
+	}
+	if err == nil && t.Rescue == "" && slices.Contains(t.Columns, rescueColumn) {
+		err = l.startRescuing(ctx)
 	}
 	if err != nil {
 		return err
@@ -118,7 +122,7 @@ func (l *Loader) infer(ctx context.Context, paths []string, open func(string) (*
 			return nil, fmt.Errorf("%s: %w", in.name, err)
 		}
 	}
-	if len(guess.columns) == 0 {
+	if len(guess.result()) == 0 {
 		return nil, errors.New("there are no rows from which to infer the new table's columns")
 	}
 	return guess.result(), cmp.Or(guess.checkMarkers(), guess.settle())
@@ -136,6 +140,20 @@ func (l *Loader) create(ctx context.Context, paths []string, open func(string) (
 		err = fmt.Errorf("there is no table %s, and this token cannot create it: %w", l.Table, err)
 	}
 	return created, err
+}
+
+// startRescuing finishes a new table. It is apart from create, since a load may be killed between the two.
+// A table that has had any version is left as its owner wants it.
+func (l *Loader) startRescuing(ctx context.Context) error {
+	t, err := l.Client.Table(ctx, l.Table)
+	if err == nil && t.Version == 0 {
+		_, err = l.Client.SetRescue(ctx, t, rescueColumn.Name)
+	}
+	switch client.Code(err) {
+	case "forbidden", "table_altered": // This token did not create it, or another load has come first.
+		return nil
+	}
+	return err
 }
 
 // send writes one batch at a time, so the rows land in the input's order, and all that
