@@ -206,8 +206,10 @@ func testLoadWithADepotsToken(t *testing.T, s site) {
 		sh.prints("last-sequence --json depots "+depot+as, `{"last_sequence":0}`)
 		sh.fails("describe depots"+as, "may only append")
 	}
+	sh.prints("rename-column depots note remark", "remark")
+	sh.fails("load --table depots raw.parquet", `"note" is binary`)
 	sh.prints("describe depots", "depots: 6 rows")
-	sh.prints("read depots --where n=3 --format csv", "n,note\n3,7\n3,7\n")
+	sh.prints("read depots --where n=3 --format csv", "n,remark\n3,7\n3,7\n")
 	sh.prints("history depots --json", `"key":"north:load-`)
 }
 
@@ -240,14 +242,14 @@ func testLoadOfNestedEvents(t *testing.T, s site) {
 	}
 	sh := s.shell()
 	// This is what a load leaves that is killed as soon as it has created its table.
-	sh.prints("create killed action:string _rescued:json", "killed")
+	sh.prints("create halfway action:string _rescued:json", "halfway")
 	for name, c := range map[string]struct {
 		content string
 		rows    []string
 	}{
-		"hooks.ndjson":  {strings.Join(webhooks, "\n"), webhooks},
-		"killed.ndjson": {strings.Join(webhooks, "\n"), webhooks},
-		"indented.json": {indented.String(), webhooks},
+		"hooks.ndjson":   {strings.Join(webhooks, "\n"), webhooks},
+		"halfway.ndjson": {strings.Join(webhooks, "\n"), webhooks},
+		"indented.json":  {indented.String(), webhooks},
 		"quakes.geojson": {
 			`{"type":"FeatureCollection","metadata":{"count":2},"features":[` + strings.Join(features, ",\n") + `],"bbox":[-179.9,1]}`, features,
 		},
