@@ -17,6 +17,11 @@ showed nowhere. These choices were made by reasoning, and none was measured agai
 `load` also needs the columns: without them, Parquet's bytes would land in a string column, and a zoned time in a `timestamp`. `GET` of a table shows its
 number of rows, so it stays with `read`. `OPTIONS` on the rows gives a writer only what its errors could tell it anyway.
 
+## Nested events
+
+GitHub's 329 example webhooks (`@octokit/webhooks-examples`) and a week of the USGS feed (1,707 features, from `vega-datasets`) load, and read back equal,
+but for 17 times at the top level, which became `timestamptz` and so are spelt otherwise. A key that can be no column is rescued and not renamed, since depots will go on sending it.
+
 ## The last sequence
 
 The dedup index already has each producer's numbers as sorted spans, and a chain's last run covers the chain. So the answer takes one block of each chain, and the tail.

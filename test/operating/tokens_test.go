@@ -230,5 +230,11 @@ func TestExpiryEndsATokenAndWhatItHasOpen(t *testing.T) {
 		newCaller(d.URLs, token).expect(t, http.StatusUnauthorized, http.MethodGet, path, "")
 	}
 	newCaller(d.URLs, token).expect(t, http.StatusUnauthorized, http.MethodPost, "/v1/tables/scans/rows", `{"id": 1}`)
-	makeToken(t, c, "brief")
+	stored := openCatalog(t, c)
+	cluster.Eventually(t, patience, func() error {
+		for record, err := range stored.Tokens(t.Context()) {
+			return errors.Join(fmt.Errorf("the catalog still has %s", record), err)
+		}
+		return nil
+	})
 }

@@ -48,13 +48,12 @@ import (
 
 // Config is everything that a node is told. It learns of its peers from the catalog.
 type Config struct {
-	Name        string // defaults to its peer address
-	Listen      string
-	PeerListen  string
-	KafkaListen string // empty for no Kafka door
-	// KafkaAdvertise is the HOST:PORT to which producers are sent, if that is not Advertise and the door's port.
-	KafkaAdvertise string
+	Name           string // defaults to its peer address
+	Listen         string
+	PeerListen     string
+	KafkaListen    string // empty for no Kafka door
 	Advertise      string // the host by which peers and clients reach it
+	KafkaAdvertise string // the HOST:PORT to which producers are sent, if not Advertise and the door's port
 	DialFrom       net.IP
 
 	TLS        *tls.Config    // towards clients; nil for plain HTTP
