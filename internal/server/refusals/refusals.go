@@ -1,0 +1,201 @@
+// Package refusals counts what a node's doors have lately refused or diverted, for the status page.
+// A clean write never comes here.
+//
+// Clients choose the tables and the reasons, so there is room for only a few entries, and what finds
+// none is counted more coarsely. An entry holds a client's data, and is forgotten soon after its last use.
+package refusals
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// maxOwn entries name their token, and maxPerToken of those the same one. Up to maxShared
+	// name only a table and a reason. Beyond that there is one for each error code.
+	maxOwn, maxPerToken, maxShared = 32, 8, 48
+	// maxText bounds each text of an entry.
+	maxText = 240
+	// longestKept leaves an operator time to come and look, unless the room is needed.
+	longestKept, givesWayAfter = 15 * time.Minute, time.Minute
+	sweepEvery                 = time.Second
+	// Others stands for the tokens or the tables that are not counted apart.
+	Others = "*"
+)
+
+// Key is what is counted apart.
+type Key struct {
+	Token    string `json:"token"` // its name; empty if it is not valid
+	Table    string `json:"table"`
+	Reason   string `json:"reason"`
+	Diverted bool   `json:"diverted"`
+}
+
+// Entry counts refused attempts at a write, or diverted rows. It has the newest as an example.
+type Entry struct {
+	Key
+	Count  int64     `json:"count"`
+	Last   time.Time `json:"last"`
+	Error  string    `json:"error"`
+	Record string    `json:"record,omitempty"` // the start of the bad row, if there is one
+}
+
+// Log is safe for concurrent use. A nil one counts nothing.
+type Log struct {
+	keep   time.Duration
+	nameOf func(token string) string
+
+	mu       sync.Mutex
+	entries  map[Key]*Entry
+	sweeping bool // a sweep is due
+}
+
+// New returns a log that keeps no example for much more than half of eraseWithin. A row can only be
+// deleted after it has come, so its example is gone well before the deadline. nameOf must not block.
+func New(eraseWithin time.Duration, nameOf func(token string) string) *Log {
+	return &Log{keep: min(longestKept, eraseWithin/2), nameOf: nameOf, entries: map[Key]*Entry{}}
+}
+
+// position is how an error about a row begins.
+var position = regexp.MustCompile(`^(line|row|item|record) \d+: `)
+
+// Refused counts an attempt that was answered with a door's error code.
+func (l *Log) Refused(c limit.Client, code string, err error) {
+	if l == nil {
+		return
+	}
+	e := Entry{Count: 1, Error: err.Error()}
+	switch {
+	case errors.Is(err, table.ErrUnavailable): // That is the node's doing, and one restart would fill the log with it.
+		e.Key = Key{Token: Others, Table: Others, Reason: code}
+	case errors.Is(err, table.ErrInvalid):
+		e.Key = l.keyOf(c, rows.Reason(e.Error[len(position.FindString(e.Error)):]))
+	default:
+		e.Key = l.keyOf(c, code)
+	}
+	if bad, ok := errors.AsType[*rows.BadRow](err); ok {
+		e.Record = bad.Record
+	}
+	l.add(e, code)
+}
+
+// Diverted counts the rejects of a write that has landed.
+func (l *Log) Diverted(c limit.Client, bad []rows.BadRows) {
+	if l == nil {
+		return
+	}
+	for _, b := range bad {
+		e := Entry{Key: l.keyOf(c, b.Reason), Count: b.Count, Error: b.First.Error(), Record: b.First.Record}
+		e.Diverted = true
+		l.add(e, rows.OtherReasons)
+	}
+}
+
+// keyOf counts all strangers as one token, and leaves out what is no table's name.
+func (l *Log) keyOf(c limit.Client, reason string) Key {
+	k := Key{Token: l.nameOf(c.Token), Reason: clip(reason)}
+	if table.CheckName(c.Table) == nil {
+		k.Table = strings.Clone(c.Table)
+	}
+	return k
+}
+
+func (l *Log) add(e Entry, coarseReason string) {
+	e.Error, e.Record = clip(e.Error), clip(e.Record)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e.Last = time.Now()
+	if l.entries[e.Key] == nil {
+		l.makeRoom(e.Last)
+		e.Key = l.place(e.Key, coarseReason)
+	}
+	if old := l.entries[e.Key]; old != nil {
+		e.Count += old.Count
+	}
+	l.entries[e.Key] = &e
+	if !l.sweeping {
+		l.sweeping = true
+		time.AfterFunc(sweepEvery, l.sweep)
+	}
+}
+
+// makeRoom keeps the trouble that is over from hiding the trouble that has just begun.
+func (l *Log) makeRoom(now time.Time) {
+	if len(l.entries) >= maxOwn {
+		maps.DeleteFunc(l.entries, func(_ Key, e *Entry) bool { return now.Sub(e.Last) > givesWayAfter })
+	}
+}
+
+// place returns the finest key for which there is room.
+func (l *Log) place(k Key, coarseReason string) Key {
+	held := 0
+	for other := range l.entries {
+		if other.Token == k.Token {
+			held++
+		}
+	}
+	shared := Key{Others, k.Table, k.Reason, k.Diverted}
+	switch {
+	case held < maxPerToken && len(l.entries) < maxOwn:
+		return k
+	case held < maxPerToken && len(l.entries) < maxShared, l.entries[shared] != nil:
+		return shared
+	}
+	return Key{Others, Others, coarseReason, k.Diverted}
+}
+
+// sweep runs only while there are entries.
+func (l *Log) sweep() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.entries, func(_ Key, e *Entry) bool { return time.Since(e.Last) >= l.keep })
+	l.sweeping = len(l.entries) > 0
+	if l.sweeping {
+		time.AfterFunc(sweepEvery, l.sweep)
+	}
+}
+
+// clip copies, so that an entry never holds on to a request's memory.
+func clip(s string) string {
+	if len(s) > maxText {
+		s = s[:maxText] + "…"
+	}
+	return strings.Clone(strings.ToValidUTF8(s, "\uFFFD"))
+}
+
+// Entries returns them in no order.
+func (l *Log) Entries() (all []Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range l.entries {
+		all = append(all, *e)
+	}
+	return all
+}
+
+// Merge adds up several nodes' entries, and returns them with the highest count first.
+func Merge(entries []Entry) []Entry {
+	sums := map[Key]Entry{}
+	for _, e := range entries {
+		sum := sums[e.Key]
+		count := sum.Count + e.Count
+		if !e.Last.Before(sum.Last) {
+			sum = e
+		}
+		sum.Count = count
+		sums[e.Key] = sum
+	}
+	return slices.SortedFunc(maps.Values(sums), func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Token, b.Token), cmp.Compare(a.Reason, b.Reason))
+	})
+}
