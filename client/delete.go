@@ -59,7 +59,7 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 	return receipt, err
 }
 
-// Retention makes rows leave a table once their time in Column is older than Keep, such as "2160h".
+// Retention makes rows leave a table once their time in Column is older than Keep, such as "90d" or "36h".
 type Retention struct {
 	Column string `json:"column"`
 	Keep   string `json:"keep"`

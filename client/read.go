@@ -135,6 +135,8 @@ type Version struct {
 	OldName string    `json:"old_name,omitempty"`
 	Removed int64     `json:"removed,omitempty"` // rows, if Kind is delete or expire
 	Key     string    `json:"key,omitempty"`     // if Kind is delete
+	// OlderThan is the time before which an expiry removed rows.
+	OlderThan time.Time `json:"older_than,omitzero"`
 }
 
 // Landed is one write in a version.

@@ -21,7 +21,7 @@ func deleteCommand() *cobra.Command {
 		Args:        arguments(1, 1),
 		Annotations: namesATable,
 	}
-	cmd.Flags().StringArrayVarP(&where, "where", "w", nil, "COLUMN=VALUE or COLUMN='any text', or with != <> < <= > >=; may repeat, and all must hold")
+	cmd.Flags().StringArrayVarP(&where, "where", "w", nil, whereUsage)
 	consent := asksFirst(cmd)
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
 		return s.Delete(ctx, args[0], where, consent())
@@ -34,15 +34,16 @@ func retainCommand() *cobra.Command {
 		off  bool
 	)
 	cmd := &cobra.Command{
-		Use:         "retain TABLE",
-		Short:       "Keep a table's rows only for so long",
-		Long:        "Make rows leave a table once their time in a column is older than --keep. A row with a null there stays.",
-		Example:     "  turntable retain scans --column at --keep 2160h\n  turntable retain scans --off",
+		Use:   "retain TABLE",
+		Short: "Keep a table's rows only for so long",
+		Long: "Make rows leave a table once their time in a column is older than --keep. A row with a null there stays.\n\n" +
+			"It counts the rows that would go at once, and asks first. Earlier versions show them until they are erased.",
+		Example:     "  turntable retain scans --column at --keep 90d\n  turntable retain scans --off",
 		Args:        arguments(1, 1),
 		Annotations: namesATable,
 	}
 	cmd.Flags().StringVar(&rule.Column, "column", "", "a timestamptz, timestamp or date column")
-	cmd.Flags().StringVar(&rule.Keep, "keep", "", "how long, in h, m or s")
+	cmd.Flags().StringVar(&rule.Keep, "keep", "", "how long, in d (days), h, m (minutes) or s")
 	cmd.Flags().BoolVar(&off, "off", false, "keep rows for ever again")
 	consent := asksFirst(cmd)
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 )
 
 func main() {
@@ -51,7 +52,33 @@ func rootCommand() *cobra.Command {
 	group("Look after it:", tokenCommand(), certsCommand(), verifyCommand(), backupCommand(), restoreCommand(),
 		packStoresCommand(), finishUpgradeCommand(), benchCommand())
 	root.AddCommand(versionCommand())
+	allowDays(root)
 	return root
+}
+
+// allowDays lets every duration that a command or those below it take be in days.
+func allowDays(cmd *cobra.Command) {
+	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+		if f.Value.Type() == "duration" {
+			f.Value = inDays{f.Value}
+			if f.DefValue == "0s" {
+				f.DefValue = "0" // Help leaves a default of zero out, but knows "0s" only of pflag's own type.
+			}
+		}
+	})
+	for _, below := range cmd.Commands() {
+		allowDays(below)
+	}
+}
+
+type inDays struct{ pflag.Value }
+
+func (v inDays) Set(text string) error {
+	d, err := duration.Parse(text)
+	if err != nil {
+		return err
+	}
+	return v.Value.Set(d.String())
 }
 
 // flagsFromEnvironment fills each flag that the command line left alone from its variable.

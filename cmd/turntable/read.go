@@ -8,6 +8,8 @@ import (
 	"github.com/turntable-db/turntable/internal/cli"
 )
 
+const whereUsage = "COLUMN=VALUE or COLUMN='any text', or with != <> < <= > >=, IN (a, b), IS NULL or IS NOT NULL; may repeat, and all must hold"
+
 func readCommand() *cobra.Command {
 	var (
 		options cli.ReadOptions
@@ -26,7 +28,7 @@ func readCommand() *cobra.Command {
 		Annotations: namesATable,
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVarP(&options.Query.Where, "where", "w", nil, "COLUMN=VALUE or COLUMN='any text', or with != <> < <= > >=; may repeat, and all must hold")
+	flags.StringArrayVarP(&options.Query.Where, "where", "w", nil, whereUsage)
 	flags.StringSliceVarP(&options.Query.Columns, "columns", "c", nil, "only these columns")
 	flags.Int64VarP(&options.Query.Limit, "limit", "n", 0, "at most so many rows; 0 for all")
 	flags.Uint64Var(&version, "version", 0, "read as of this version (default: the newest)")

@@ -5,8 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/sys/duration"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Delete removes the rows that match all the filters. It counts them before it asks, and the
@@ -64,11 +68,34 @@ func (s *Session) countRows(ctx context.Context, name string, d client.Delete) (
 func (s *Session) SetRetention(ctx context.Context, name string, rule *client.Retention, consent Consent) error {
 	return s.Alter(ctx, name, func(t client.Table) (client.Table, error) {
 		if rule != nil {
-			if err := s.ask(consent, "Remove the rows of %s whose %s is older than %s, now and from now on?", name, rule.Column, rule.Keep); err != nil {
+			if err := s.askAboutRule(ctx, t, rule, consent); err != nil {
 				return t, err
 			}
 			rule.Generation = t.Generation
 		}
 		return s.Client.SetRetention(ctx, name, rule)
 	})
+}
+
+// askAboutRule spells the time out, since 6m is easily taken for months, and counts the rows that would go at once.
+func (s *Session) askAboutRule(ctx context.Context, t client.Table, rule *client.Retention, consent Consent) error {
+	if consent.Yes {
+		return nil
+	}
+	keep, err := duration.Parse(rule.Keep)
+	if err != nil || keep <= 0 {
+		return fmt.Errorf("--keep must be a time above zero such as 90d, in d (days), h, m (minutes) or s, not %q", rule.Keep)
+	}
+	i := slices.IndexFunc(t.Columns, func(c client.Column) bool { return c.Name == rule.Column })
+	if i < 0 || !slices.Contains([]string{"timestamptz", "timestamp", "date"}, t.Columns[i].Type) {
+		return fmt.Errorf("%s has no timestamptz, timestamp or date column called %q", t.Name, rule.Column)
+	}
+	columnType, _ := table.ParseType(t.Columns[i].Type)
+	tooOld := rule.Column + ".lt." + table.Retention{Keep: keep}.OlderThan(columnType.Primitive, time.Now())
+	matches, err := s.countRows(ctx, t.Name, client.Delete{Where: []string{tooOld}, Generation: t.Generation})
+	if err != nil {
+		return err
+	}
+	return s.ask(consent, "Keep the rows of %s for %s, going by %s? That removes %s of its %s now, and more as they grow old.",
+		t.Name, duration.InWords(keep), rule.Column, thousands(matches), count(t.Rows, "row"))
 }

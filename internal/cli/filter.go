@@ -1,26 +1,35 @@
 package cli
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/turntable-db/turntable/client"
 )
 
 // A filter decides which rows a delete removes, so it is read as SQL would read it, or refused.
 // All the signs in a row are taken for the operator, so that none can slip into the value.
-const comparison = `(?:\.(eq|ne|lt|le|gt|ge)\.|\s*([=!<>~^]+))(.*)$`
+const (
+	comparison = `(?:\.(eq|ne|lt|le|gt|ge|in|is|is_not)\.|(\s*[=!<>~^]+|\s+(?i:is\s+not|is|not\s+in|in)\b))(.*)$`
+	inQuotes   = `'((?:[^']|'')*)'`
+)
 
 var (
 	afterName = regexp.MustCompile(`(?s)^` + comparison)
 	anyName   = regexp.MustCompile(`(?s)^(.+?)` + comparison)
-	quoted    = regexp.MustCompile(`^'((?:[^']|'')*)'$`)
+	quoted    = regexp.MustCompile(`^` + inQuotes + `$`)
 	bare      = regexp.MustCompile(`^[\pL\pN_+./-][\pL\pM\pN_+./:@=<>-]*$`)
+	listItem  = regexp.MustCompile(`^\s*(` + inQuotes + `|[^',]*?)\s*(,|$)`)
 
-	operators = map[string]string{"=": "eq", "==": "eq", "!=": "ne", "<>": "ne", "<": "lt", "<=": "le", ">": "gt", ">=": "ge"}
-	signs     = map[string]string{"eq": "=", "ne": "!=", "lt": "<", "le": "<=", "gt": ">", "ge": ">="}
+	operators = map[string]string{
+		"=": "eq", "==": "eq", "!=": "ne", "<>": "ne", "<": "lt", "<=": "le", ">": "gt", ">=": "ge", "IN": "in", "IS": "is", "IS NOT": "is_not",
+	}
+	signs = map[string]string{"eq": "=", "ne": "!=", "lt": "<", "le": "<=", "gt": ">", "ge": ">=", "in": "IN", "is": "IS", "is_not": "IS NOT"}
 )
 
 // apiFilters applies apiFilter to each.
@@ -38,17 +47,28 @@ func apiFilters(columns []client.Column, filters []string) (where []string, err 
 // for the node to judge.
 func apiFilter(columns []client.Column, filter string) (string, error) {
 	c := splitFilter(columns, filter)
-	if c.operator != "" && strings.IndexAny(c.value, `'"`) == 0 {
+	if c.operator != "" && c.operator != "in" && strings.IndexAny(c.value, `'"`) == 0 {
 		return "", fmt.Errorf("in this form the quotes would be part of the value. Write %s%s'text'", c.column, signs[c.operator])
 	}
 	if c.sign == "" {
 		return filter, nil
 	}
-	operator := operators[c.sign]
-	if operator == "" {
-		return "", fmt.Errorf("%s is not one of the operators = != <> < <= > >=", c.sign)
+	sign := strings.ToUpper(strings.Join(strings.Fields(c.sign), " "))
+	operator, value := operators[sign], strings.TrimSpace(c.value)
+	var err error
+	switch operator {
+	case "":
+		err = fmt.Errorf("%s is not one of the operators = != <> < <= > >= IN, IS NULL and IS NOT NULL", sign)
+	case "is", "is_not":
+		value = strings.ToLower(value)
+		if value != "null" {
+			err = fmt.Errorf("%s must be followed by NULL alone. Give each condition its own --where", sign)
+		}
+	case "in":
+		value, err = list(columns, value)
+	default:
+		value, err = literal(columns, value)
 	}
-	value, err := literal(columns, strings.TrimSpace(c.value))
 	if err != nil {
 		return "", err
 	}
@@ -69,11 +89,36 @@ func literal(columns []client.Column, text string) (string, error) {
 	case !bare.MatchString(text):
 		return "", fmt.Errorf("the value must be one word, or be in single quotes, as in %s. Give each condition its own --where", `"name='O''Neil & Co'"`)
 	case strings.EqualFold(text, "null"):
-		return "", fmt.Errorf("no comparison holds for null. For the text, write %s", quote(text))
+		return "", fmt.Errorf("no comparison holds for null: use IS NULL. For the text, write %s", quote(text))
 	case slices.ContainsFunc(columns, func(c client.Column) bool { return strings.EqualFold(c.Name, text) }):
 		return "", fmt.Errorf("two columns can't be compared. For the text, write %s", quote(text))
 	}
 	return text, nil
+}
+
+// list turns ('a', b) into ["a","b"]. A node takes a string for a value of any type.
+func list(columns []client.Column, text string) (string, error) {
+	errForm := errors.New("IN needs values between parentheses, as in IN (leeds, 'O''Neil & Co')")
+	rest, opened := strings.CutPrefix(text, "(")
+	rest, closed := strings.CutSuffix(rest, ")")
+	// JSON would change bytes that are not UTF-8 into another value.
+	if !opened || !closed || !utf8.ValidString(rest) {
+		return "", errForm
+	}
+	var values []string
+	for more := true; more; {
+		m := listItem.FindStringSubmatch(rest)
+		if m == nil {
+			return "", errForm
+		}
+		value, err := literal(columns, m[1])
+		if err != nil {
+			return "", err
+		}
+		values, rest, more = append(values, value), rest[len(m[0]):], m[3] == ","
+	}
+	spelt, err := json.Marshal(values)
+	return string(spelt), err
 }
 
 func quote(value string) string { return "'" + strings.ReplaceAll(value, "'", "''") + "'" }
@@ -101,9 +146,24 @@ func splitFilter(columns []client.Column, filter string) (parts filterParts) {
 func inSQL(columns []client.Column, where []string) string {
 	shown := slices.Clone(where)
 	for i, filter := range where {
-		if c := splitFilter(columns, filter); c.operator != "" {
-			shown[i] = c.column + " " + signs[c.operator] + " " + quote(c.value)
+		c := splitFilter(columns, filter)
+		value := quote(c.value)
+		switch c.operator {
+		case "":
+			continue
+		case "is", "is_not":
+			value = strings.ToUpper(c.value)
+		case "in":
+			var values []string
+			if json.Unmarshal([]byte(c.value), &values) != nil {
+				continue // The user wrote it in the API's form, and will know it again.
+			}
+			for i := range values {
+				values[i] = quote(values[i])
+			}
+			value = "(" + strings.Join(values, ", ") + ")"
 		}
+		shown[i] = c.column + " " + signs[c.operator] + " " + value
 	}
 	return strings.Join(shown, " and ")
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 )
 
 // parseColumn reads NAME:TYPE or NAME:TYPE:required.
@@ -56,7 +57,8 @@ func (s *Session) showTable(t client.Table, err error) error {
 	return s.show(t, func() error {
 		fmt.Fprintf(s.Out, "%s: %s at version %d\n\n", t.Name, count(t.Rows, "row"), t.Version)
 		if rule := t.Retention; rule != nil {
-			fmt.Fprintf(s.Out, "Rows leave once %s is older than %s.\n\n", rule.Column, rule.Keep)
+			keep, _ := duration.Parse(rule.Keep) // A node has spelt it.
+			fmt.Fprintf(s.Out, "Rows leave once %s is older than %s.\n\n", rule.Column, duration.InWords(keep))
 		}
 		return printGrid(s.Out, t.Columns, func(c client.Column) []string {
 			return []string{c.Name, c.Type, yesOrNo(c.Required)}
@@ -150,6 +152,9 @@ func versionCells(v client.Version) []string {
 		kind += " " + v.Was.Name
 	} else if v.Name != "" {
 		kind += " " + v.Name
+	}
+	if !v.OlderThan.IsZero() {
+		kind += " before " + v.OlderThan.Format(time.RFC3339Nano)
 	}
 	if v.By != "" {
 		kind += " by " + v.By

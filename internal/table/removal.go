@@ -39,6 +39,8 @@ type Removal struct {
 	// Expire: under Rule, these rows are too old from the time Due on, in Unix microseconds.
 	Rule Retention
 	Due  int64
+	// Recoverable says that they were in the table when the rule was set. See Retention.NextRow.
+	Recoverable bool
 }
 
 // Retention makes rows leave a table once their time in a column is older than Keep. The zero
@@ -46,6 +48,19 @@ type Removal struct {
 type Retention struct {
 	Field FieldID
 	Keep  time.Duration
+	// NextRow is, for each content, the table's next id when the rule was set. The rule may be a
+	// mistake, so the rows below it stay in earlier versions until they are erased, as deleted rows do.
+	NextRow [len(Contents)]RowID
+}
+
+// OlderThan returns the value that a column's times must be below to be too old at the time now. A date
+// is too old only once all of that day is. Dates, and timestamps without a zone, are taken to be in UTC.
+func (r Retention) OlderThan(p Primitive, now time.Time) string {
+	layout := "2006-01-02T15:04:05.000000Z"
+	if p == Date {
+		layout = time.DateOnly
+	}
+	return now.Add(-r.Keep).UTC().Format(layout)
 }
 
 // IsZero reports whether there is no rule.
@@ -81,17 +96,21 @@ func (r Retention) proto() *pb.Retention {
 	if r.IsZero() {
 		return nil
 	}
-	return &pb.Retention{Field: int32(r.Field), Keep: int64(r.Keep)}
+	return &pb.Retention{Field: int32(r.Field), Keep: int64(r.Keep), NextRow: int64(r.NextRow[OfRows]), NextReject: int64(r.NextRow[OfRejects])}
 }
 
 func retentionFromProto(p *pb.Retention) Retention {
-	return Retention{Field: FieldID(p.GetField()), Keep: time.Duration(p.GetKeep())}
+	return Retention{
+		Field: FieldID(p.GetField()), Keep: time.Duration(p.GetKeep()),
+		NextRow: [...]RowID{OfRows: RowID(p.GetNextRow()), OfRejects: RowID(p.GetNextReject())},
+	}
 }
 
 func (r *Removal) proto() *pb.Removal {
 	return &pb.Removal{
 		Rows: r.Rows.Bytes(), Except: r.Except.Bytes(), Large: r.Large, Count: r.Count, Seen: r.Seen,
 		Marker: r.Marker, Predicate: r.Predicate, Rule: r.Rule.proto(), Due: r.Due, OfRejects: r.Content == OfRejects,
+		Recoverable: r.Recoverable,
 	}
 }
 
@@ -102,6 +121,7 @@ func removalFromProto(p *pb.Removal) (r *Removal, err error) {
 	r = &Removal{
 		Large: p.GetLarge(), Count: p.GetCount(), Seen: p.GetSeen(),
 		Marker: p.GetMarker(), Predicate: p.GetPredicate(), Rule: retentionFromProto(p.GetRule()), Due: p.GetDue(),
+		Recoverable: p.GetRecoverable(),
 	}
 	if p.GetOfRejects() {
 		r.Content = OfRejects

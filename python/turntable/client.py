@@ -192,7 +192,7 @@ class Client:
         return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"])
 
     def set_retention(self, table, column, keep=None):
-        """Makes rows leave once their time in column is older than keep, such as "2160h". A column of None turns that off."""
+        """Makes rows leave once their time in column is older than keep, such as "90d". A column of None turns that off."""
         return self._alter("PATCH", table, "", {"retention": column and {"column": column, "keep": keep}}).json()
 
     def _json(self, method, path, value=None):

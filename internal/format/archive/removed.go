@@ -15,8 +15,9 @@ import (
 // Removed names the rows that have left a table but are still in its files. Each such row is in
 // exactly one of its lists, and they have no other. So the files' rows less these are the table's.
 //
-// A delete's rows go into Deleted, where earlier versions can still show them. An expiry's go into
-// Expired. When the oldest of either is due, a round of erasure moves them all into Erasing.
+// A delete's rows go into Deleted, where earlier versions can still show them, and so do those of a
+// recoverable expiry. Any other expiry's go into Expired. When the oldest of either is due,
+// a round of erasure moves them all into Erasing.
 // Every compaction leaves out the rows in Expired and Erasing, and no version shows them.
 type Removed struct {
 	Deleted          []RowList // oldest first; only the last may be without an object

@@ -315,6 +315,8 @@ type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Field         int32                  `protobuf:"varint,1,opt,name=field,proto3" json:"field,omitempty"`
 	Keep          int64                  `protobuf:"varint,2,opt,name=keep,proto3" json:"keep,omitempty"` // nanoseconds
+	NextRow       int64                  `protobuf:"varint,45,opt,name=next_row,json=nextRow,proto3" json:"next_row,omitempty"`
+	NextReject    int64                  `protobuf:"varint,46,opt,name=next_reject,json=nextReject,proto3" json:"next_reject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,20 @@ func (x *Retention) GetKeep() int64 {
 	return 0
 }
 
+func (x *Retention) GetNextRow() int64 {
+	if x != nil {
+		return x.NextRow
+	}
+	return 0
+}
+
+func (x *Retention) GetNextReject() int64 {
+	if x != nil {
+		return x.NextReject
+	}
+	return 0
+}
+
 // Sets of row ids are 64-bit roaring bitmaps, in the portable format.
 type Removal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -376,6 +392,7 @@ type Removal struct {
 	Rule          *Retention             `protobuf:"bytes,8,opt,name=rule,proto3" json:"rule,omitempty"`
 	Due           int64                  `protobuf:"varint,9,opt,name=due,proto3" json:"due,omitempty"`
 	OfRejects     bool                   `protobuf:"varint,20,opt,name=of_rejects,json=ofRejects,proto3" json:"of_rejects,omitempty"`
+	Recoverable   bool                   `protobuf:"varint,45,opt,name=recoverable,proto3" json:"recoverable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +493,13 @@ func (x *Removal) GetDue() int64 {
 func (x *Removal) GetOfRejects() bool {
 	if x != nil {
 		return x.OfRejects
+	}
+	return false
+}
+
+func (x *Removal) GetRecoverable() bool {
+	if x != nil {
+		return x.Recoverable
 	}
 	return false
 }
@@ -1195,10 +1219,13 @@ const file_table_proto_rawDesc = "" +
 	"\adropped\x18\a \x01(\x04R\adropped\x12\x16\n" +
 	"\x06erased\x18\b \x01(\bR\x06erased\x122\n" +
 	"\tretention\x18\f \x01(\v2\x14.turntable.RetentionR\tretention\x12\x1a\n" +
-	"\bunerased\x18\r \x01(\x04R\bunerased\"5\n" +
+	"\bunerased\x18\r \x01(\x04R\bunerased\"q\n" +
 	"\tRetention\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\x05R\x05field\x12\x12\n" +
-	"\x04keep\x18\x02 \x01(\x03R\x04keep\"\x86\x02\n" +
+	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x19\n" +
+	"\bnext_row\x18- \x01(\x03R\anextRow\x12\x1f\n" +
+	"\vnext_reject\x18. \x01(\x03R\n" +
+	"nextReject\"\xa8\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x16\n" +
 	"\x06except\x18\x02 \x01(\fR\x06except\x12\x14\n" +
@@ -1210,7 +1237,8 @@ const file_table_proto_rawDesc = "" +
 	"\x04rule\x18\b \x01(\v2\x14.turntable.RetentionR\x04rule\x12\x10\n" +
 	"\x03due\x18\t \x01(\x03R\x03due\x12\x1d\n" +
 	"\n" +
-	"of_rejects\x18\x14 \x01(\bR\tofRejects\"\xc9\x02\n" +
+	"of_rejects\x18\x14 \x01(\bR\tofRejects\x12 \n" +
+	"\vrecoverable\x18- \x01(\bR\vrecoverable\"\xc9\x02\n" +
 	"\x05Write\x12\x1b\n" +
 	"\tname_kind\x18\x01 \x01(\rR\bnameKind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +

@@ -1,6 +1,9 @@
 package rows
 
 import (
+	"encoding/json"
+	"slices"
+	"sort"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -13,73 +16,157 @@ const (
 	less operator = 1 << iota
 	equal
 	greater
+	absent // the row has a null
+
+	present = less | equal | greater
 )
 
 var operators = map[string]operator{
 	"eq": equal, "ne": less | greater, "lt": less, "le": less | equal, "gt": greater, "ge": greater | equal,
+	"in": equal, "is": absent, "is_not": present,
 }
 
 // outcome names the result of Vector.compare.
 func outcome(comparison int) operator { return less << (comparison + 1) }
 
-// condition compares a column with a constant. As in SQL, a null satisfies none.
+// maxListed is the most values that "in" takes.
+const maxListed = 1000
+
+// condition tests one column. As in SQL, a null satisfies no comparison.
 type condition struct {
 	column int
 	op     operator
-	value  *Vector
-	// keyed means that only rows with this key can match.
-	keyed bool
-	key   uint64
+	// values are the constants, in order. The comparison must hold for any one of them. Only
+	// "in" can have several, and a test for null has none.
+	values []*Vector
+	// If there are keys, only rows with one of them can match.
+	keys []uint64
 }
 
 // parseCondition reads COLUMN.OP.VALUE. Names and values may hold dots too, so the column
 // is the longest of the schema's names that an operator follows.
 func parseCondition(s table.Schema, text string) (condition, error) {
-	c, literal := condition{column: -1}, ""
+	c, word, literal := condition{column: -1}, "", ""
 	for i, column := range s {
 		rest, named := strings.CutPrefix(text, column.Name+".")
 		op, value, complete := strings.Cut(rest, ".")
 		if named && complete && operators[op] != 0 && (c.column < 0 || len(value) < len(literal)) {
-			c.column, c.op, literal = i, operators[op], value
+			c.column, c.op, word, literal = i, operators[op], op, value
 		}
 	}
 	if c.column < 0 {
 		if name, _, ok := strings.Cut(text, "."); ok && s.Index(name) < 0 {
 			return c, UnknownColumn(name)
 		}
-		return c, table.Invalidf("where=%s is not COLUMN.OP.VALUE with one of eq, ne, lt, le, gt and ge",
+		return c, table.Invalidf("where=%s is not COLUMN.OP.VALUE with one of eq, ne, lt, le, gt, ge, in, is and is_not",
 			excerpt([]byte(text)))
 	}
+	if c.op == absent || c.op == present {
+		if literal != "null" {
+			return c, table.Invalidf("%s must be followed by null, not %s", word, excerpt([]byte(literal)))
+		}
+		return c, nil
+	}
+	column, literals := s[c.column], [][]byte{[]byte(literal)}
+	if word == "in" {
+		var err error
+		if literals, err = parseList(column, literals[0]); err != nil {
+			return c, err
+		}
+	}
+	return c, c.setValues(column, literals)
+}
+
+// parseList returns the text of each value in a JSON array. A string can spell a value of any type.
+func parseList(column table.Column, list []byte) (literals [][]byte, _ error) {
+	var items []json.RawMessage
+	if json.Unmarshal(list, &items) != nil || items == nil || len(items) > maxListed {
+		return nil, table.Invalidf(`in needs a JSON array of up to %d values, such as ["a","b"], not %s`, maxListed, excerpt(list))
+	}
+	for _, item := range items {
+		p := parser{rest: item}
+		text, isString := p.text()
+		switch {
+		case isString:
+		case string(item) == "null":
+			return nil, table.Invalidf("the list of in can't hold a null: use %s.is.null", column.Name)
+		case isQuoted(column.Type) && column.Type.Primitive != table.Decimal:
+			return nil, badValue(column, "the JSON "+excerpt(item))
+		default:
+			text = item
+		}
+		literals = append(literals, text)
+	}
+	return literals, nil
+}
+
+func (c *condition) setValues(column table.Column, literals [][]byte) error {
 	// A constant may be larger than any value of the column.
-	t := s[c.column].Type
+	t := column.Type
 	if t.Primitive == table.Int {
 		t.Primitive = table.Long
 	} else if t.Primitive == table.Decimal {
 		t.Precision = maxPrecision
 	}
-	if c.value = newVector(t); !c.value.acceptText([]byte(literal)) {
-		return c, badValue(s[c.column], excerpt([]byte(literal)))
+	for _, literal := range literals {
+		value := newVector(t)
+		if !value.acceptText(literal) {
+			return badValue(column, excerpt(literal))
+		}
+		c.values = append(c.values, value)
+		if c.op == equal && isKey(t) && column.Name != table.VersionColumn {
+			c.keys = append(c.keys, value.key(column.ID, 0))
+		}
 	}
-	if c.keyed = c.op == equal && isKey(t) && s[c.column].Name != table.VersionColumn; c.keyed {
-		c.key = c.value.key(s[c.column].ID, 0)
-	}
-	return c, nil
+	slices.SortFunc(c.values, func(a, b *Vector) int { return a.compare(0, b) })
+	return nil
 }
 
+// holdsForNull also tells whether c holds for rows that lack its column.
+func (c *condition) holdsForNull() bool { return c.op == absent }
+
 func (c *condition) holds(v *Vector, i int) bool {
-	return !v.nulls[i] && c.op&outcome(v.compare(i, c.value)) != 0
+	switch {
+	case v.nulls[i]:
+		return c.holdsForNull()
+	case len(c.values) == 0:
+		return c.op == present
+	}
+	return c.op&outcome(v.compare(i, c.nearest(v, i))) != 0
+}
+
+// nearest returns the least of c's values that is not below v's row i, or else the greatest.
+func (c *condition) nearest(v *Vector, i int) *Vector {
+	return c.values[sort.Search(len(c.values)-1, func(n int) bool { return v.compare(i, c.values[n]) <= 0 })]
 }
 
 // mayHold is false only if none of the rows that stats describes satisfies c.
 func (c *condition) mayHold(t table.Type, stats table.ColumnStats, rows int64) bool {
+	switch {
+	case c.holdsForNull():
+		return stats.Nulls > 0
+	case len(c.values) == 0:
+		return c.op == present && stats.Nulls < rows
+	}
 	lower, upper := boundOf(t, stats.Lower), boundOf(t, stats.Upper)
 	if lower == nil || upper == nil {
 		return stats.Nulls < rows
 	}
-	for o := lower.compare(0, c.value); o <= upper.compare(0, c.value); o++ {
+	value := c.nearest(lower, 0)
+	for o := lower.compare(0, value); o <= upper.compare(0, value); o++ {
 		if c.op&outcome(o) != 0 {
 			return true
 		}
 	}
 	return false
+}
+
+// anyKey reports whether a Bloom filter may hold one of c's keys, given a stripe for each.
+func (c *condition) anyKey(stripes [][]byte, mayHold func(key uint64, stripe []byte) bool) bool {
+	for i, key := range c.keys {
+		if mayHold(key, stripes[i]) {
+			return true
+		}
+	}
+	return len(c.keys) == 0
 }

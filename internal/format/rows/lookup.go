@@ -27,8 +27,8 @@ const (
 	// keys matches more often by chance.
 	maxFilterBytes = 32 << 20
 	unitBits       = 3
-	// maxLookupKeys bounds what one read fetches of each lookup index.
-	maxLookupKeys = 4
+	// maxLookupConditions is how many of a read's conditions a lookup index is asked about.
+	maxLookupConditions = 4
 )
 
 // filterShape is part of the stored format. A file's filter is at least as large as its groups' together.
@@ -190,23 +190,30 @@ func HasFilter(f *table.DataFile) bool {
 	return index != nil && f.Filter.Offset <= index.StripeSize-checksumSize-shareSize(f, index.Stripes)
 }
 
-// lookupKeys returns keys that every matching row has.
-func (s *Selection) lookupKeys() (keys []uint64) {
-	for _, c := range s.conditions {
-		if c.keyed && len(keys) < maxLookupKeys {
-			keys = append(keys, c.key)
+// lookupConditions returns conditions with keys.
+func (s *Selection) lookupConditions() (keyed []*condition) {
+	for i := range s.conditions {
+		if c := &s.conditions[i]; len(c.keys) > 0 && len(keyed) < maxLookupConditions {
+			keyed = append(keyed, c)
 		}
 	}
-	return keys
+	return keyed
 }
 
-// IsLookup reports whether a lookup index can rule files out.
-func (s *Selection) IsLookup() bool { return len(s.lookupKeys()) > 0 }
+// LookupKeys returns how many stripes of each lookup index are needed. It is 0 if an index cannot rule files out.
+func (s *Selection) LookupKeys() (n int) {
+	for _, c := range s.lookupConditions() {
+		n += len(c.keys)
+	}
+	return n
+}
 
 // LookupStripes returns the parts of a lookup index that MayBeIn must be given.
 func (s *Selection) LookupStripes(index *table.LookupIndex) (stripes []table.Extent) {
-	for _, key := range s.lookupKeys() {
-		stripes = append(stripes, lookupStripe(index, place(key, index.Stripes)))
+	for _, c := range s.lookupConditions() {
+		for _, key := range c.keys {
+			stripes = append(stripes, lookupStripe(index, place(key, index.Stripes)))
+		}
 	}
 	return stripes
 }
@@ -215,12 +222,17 @@ func (s *Selection) LookupStripes(index *table.LookupIndex) (stripes []table.Ext
 func (s *Selection) MayBeIn(f *table.DataFile, stripes [][]byte) bool {
 	units, unitSize := filterShape(f)
 	n, block := f.Filter.Index.Stripes, make(bloom.SplitBlockFilter, 1)
-	for i, key := range s.lookupKeys() {
+	mayHold := func(key uint64, stripe []byte) bool {
 		share := place(key, n) * units / n * unitSize
 		at := place(key, units*unitSize/bloom.BlockSize)*bloom.BlockSize - share
-		if copy(block.Bytes(), stripes[i][int(f.Filter.Offset)+at:]); !block.Check(key) {
+		copy(block.Bytes(), stripe[int(f.Filter.Offset)+at:])
+		return block.Check(key)
+	}
+	for _, c := range s.lookupConditions() {
+		if !c.anyKey(stripes, mayHold) {
 			return false
 		}
+		stripes = stripes[len(c.keys):]
 	}
 	return true
 }

@@ -18,8 +18,12 @@ type Selection struct {
 	needed     []bool // for each column of source, whether it is asked for or tested
 }
 
-// maxConditions bounds what one read fetches of each file's index.
-const maxConditions = 64
+const (
+	maxConditions = 64
+	// maxKeys bounds what one read fetches of each index. A longer list would gain little from it:
+	// with this many keys, a quarter of all filters match one by chance.
+	maxKeys = 256
+)
 
 // NewSelection takes conditions as COLUMN.OP.VALUE, which must all hold. No columns means
 // all of s. Both may name table.VersionColumn. Errors are table.ErrInvalid.
@@ -28,12 +32,16 @@ func NewSelection(s table.Schema, where, columns []string) (*Selection, error) {
 		return nil, table.Invalidf("a read may have %d conditions, not %d", maxConditions, len(where))
 	}
 	sel := &Selection{source: WithVersion(s)}
+	keys := 0
 	for _, text := range where {
 		c, err := parseCondition(sel.source, text)
 		if err != nil {
 			return nil, err
 		}
-		sel.conditions = append(sel.conditions, c)
+		if keys+len(c.keys) > maxKeys {
+			c.keys = nil
+		}
+		sel.conditions, keys = append(sel.conditions, c), keys+len(c.keys)
 	}
 	for _, name := range columns {
 		c := sel.source.Index(name)
@@ -69,7 +77,10 @@ func (s *Selection) NeedsFile(f *table.DataFile) bool {
 	return !slices.ContainsFunc(s.conditions, func(c condition) bool {
 		column := s.source[c.column]
 		i := slices.IndexFunc(f.Columns, func(s table.ColumnStats) bool { return s.Field == column.ID })
-		return column.ID != VersionFieldID && (i < 0 || !c.mayHold(column.Type, f.Columns[i], f.Rows))
+		if i < 0 {
+			return column.ID != VersionFieldID && !c.holdsForNull()
+		}
+		return !c.mayHold(column.Type, f.Columns[i], f.Rows)
 	})
 }
 
@@ -80,10 +91,10 @@ func (s *Selection) MatchesFile(f *table.DataFile) bool {
 		i := slices.IndexFunc(f.Columns, func(s table.ColumnStats) bool { return s.Field == column.ID })
 		// The bounds of the other types may be rounded, or ordered otherwise than their values.
 		p := column.Type.Primitive
-		if i < 0 || f.Columns[i].Nulls > 0 || p != table.Timestamptz && p != table.Timestamp && p != table.Date {
+		if i < 0 || len(c.values) != 1 || f.Columns[i].Nulls > 0 || p != table.Timestamptz && p != table.Timestamp && p != table.Date {
 			return true
 		}
-		c.op ^= less | equal | greater
+		c.op ^= present
 		return c.mayHold(column.Type, f.Columns[i], f.Rows)
 	})
 }
@@ -91,8 +102,8 @@ func (s *Selection) MatchesFile(f *table.DataFile) bool {
 // Stripes returns the parts of a data file's index that NeedsGroup must be given.
 func (s *Selection) Stripes(f *table.DataFile) (stripes []table.Extent) {
 	for _, c := range s.conditions {
-		if c.keyed {
-			stripes = append(stripes, stripeOf(f, place(c.key, f.Stripes)))
+		for _, key := range c.keys {
+			stripes = append(stripes, stripeOf(f, place(key, f.Stripes)))
 		}
 	}
 	return stripes
@@ -101,14 +112,12 @@ func (s *Selection) Stripes(f *table.DataFile) (stripes []table.Extent) {
 // NeedsGroup is false only if no row of g can match.
 func (s *Selection) NeedsGroup(g *Group, stripes [][]byte) bool {
 	for _, c := range s.conditions {
-		if c.keyed {
-			if !g.mayHold(c.key, stripes[0]) {
-				return false
-			}
-			stripes = stripes[1:]
+		if !c.anyKey(stripes, g.mayHold) {
+			return false
 		}
+		stripes = stripes[len(c.keys):]
 		t, i := s.source[c.column].Type, g.chunkOf(&s.source[c.column])
-		if i < 0 || !c.mayHold(t, statsOf(g.footer.schema[i].Type, &g.chunkMeta(i).Statistics), int64(g.Rows)) {
+		if i < 0 && !c.holdsForNull() || i >= 0 && !c.mayHold(t, statsOf(g.footer.schema[i].Type, &g.chunkMeta(i).Statistics), int64(g.Rows)) {
 			return false
 		}
 	}
@@ -276,6 +285,9 @@ func (r *Reader) pickWanted(g *Group, chunks [][]byte, conditions []condition) e
 	r.out.reset(r.output)
 	for _, c := range conditions {
 		if r.chunkOf[c.column] < 0 {
+			if c.holdsForNull() {
+				continue
+			}
 			return nil
 		}
 		r.tested.reset(r.source[c.column].Type)
@@ -307,9 +319,9 @@ func (r *Reader) pickWanted(g *Group, chunks [][]byte, conditions []condition) e
 // versionConditions returns what it takes to leave out g's rows of other versions.
 func (r *Reader) versionConditions(g *Group) (conditions []condition) {
 	add := func(op operator, version uint64) {
-		c := condition{column: len(r.source) - 1, op: op, value: newVector(table.Type{Primitive: table.Long})}
-		c.value.addInt(int64(version))
-		conditions = append(conditions, c)
+		value := newVector(table.Type{Primitive: table.Long})
+		value.addInt(int64(version))
+		conditions = append(conditions, condition{column: len(r.source) - 1, op: op, values: []*Vector{value}})
 	}
 	if g.First <= r.after {
 		add(greater, r.after)
@@ -368,8 +380,10 @@ func (r *Reader) pickMatching(first table.RowID, pass func() error) error {
 	size, removed := r.out.size(), r.Removed.Within(first, first+table.RowID(r.in.Rows))
 	for row := range r.in.Rows {
 		if slices.ContainsFunc(r.conditions, func(c condition) bool {
-			v := r.input(c.column)
-			return v == nil || !c.holds(v, row)
+			if v := r.input(c.column); v != nil {
+				return !c.holds(v, row)
+			}
+			return !c.holdsForNull()
 		}) || removed.Has(first+table.RowID(row)) {
 			continue
 		}

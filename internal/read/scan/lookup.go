@@ -19,7 +19,10 @@ const (
 	minFilesForIndex = 8
 	// maxIndexesAtOnce is enough for a month of a busy table in one wave. A stripe has some 25 KB.
 	maxIndexesAtOnce = 96
+	maxStripesAtOnce = 4 * maxIndexesAtOnce
 )
+
+func indexesAtOnce(keys int) int { return min(max(maxStripesAtOnce/keys, 1), maxIndexesAtOnce) }
 
 // wanted is a file that a read must open.
 type wanted struct {
@@ -30,14 +33,14 @@ type wanted struct {
 // wantedFiles returns the files that neither their bounds nor a lookup index rule out.
 func (s *Scanner) wantedFiles(ctx context.Context, p *plan) ([]wanted, error) {
 	var files []wanted
-	byIndex, indexed, isLookup := map[string][]int{}, 0, p.selection.IsLookup()
+	byIndex, indexed, keys := map[string][]int{}, 0, p.selection.LookupKeys()
 	for i := range p.files {
 		f := &p.files[i]
 		if !p.overlaps(f.First, f.Last) || !p.selection.NeedsFile(f) ||
 			p.allRemoved(func() table.RowSet { return table.RowRange(f.FirstRow, f.EndRow()) }) {
 			continue
 		}
-		if isLookup && rows.HasFilter(f) {
+		if keys > 0 && rows.HasFilter(f) {
 			byIndex[f.Filter.Object()], indexed = append(byIndex[f.Filter.Object()], len(files)), indexed+1
 		}
 		files = append(files, wanted{DataFile: f})
@@ -47,7 +50,7 @@ func (s *Scanner) wantedFiles(ctx context.Context, p *plan) ([]wanted, error) {
 	}
 	s.openEarly(ctx, p, files)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxIndexesAtOnce)
+	group.SetLimit(indexesAtOnce(keys))
 	for object, positions := range byIndex {
 		group.Go(func() error {
 			extents := p.selection.LookupStripes(files[positions[0]].Filter.Index)

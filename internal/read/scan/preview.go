@@ -27,10 +27,10 @@ func (s *Scanner) preview(ctx context.Context, where []string) (context.Context,
 	p := new(previewed)
 	return archive.WithPreview(ctx, func(schema table.Schema, indexes []*table.LookupIndex) {
 		selection, err := rows.NewSelection(schema, where, nil)
-		if err != nil || !selection.IsLookup() {
+		if err != nil || selection.LookupKeys() == 0 {
 			return
 		}
-		for _, index := range indexes[:min(len(indexes), maxIndexesAtOnce)] {
+		for _, index := range indexes[:min(len(indexes), indexesAtOnce(selection.LookupKeys()))] {
 			extents := selection.LookupStripes(index)
 			wait := sync.OnceValues(func() ([][]byte, error) { return s.fetcher.fetch(ctx, index.Object, extents, false) })
 			p.byObject.Store(index.Object, previewedStripes{extents, wait})

@@ -35,7 +35,11 @@ func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Rec
 		if ids.Len() != d.Count {
 			return nil, fmt.Errorf("%w: version %d removed %d rows, but names %d", table.ErrMalformed, r.Version, d.Count, ids.Len())
 		}
-		removals = append(removals, archive.Removal{Kind: r.Kind, Version: r.Version, Epoch: r.Epoch, Rows: ids})
+		kind := r.Kind
+		if d.Recoverable {
+			kind = table.Delete
+		}
+		removals = append(removals, archive.Removal{Kind: kind, Version: r.Version, Epoch: r.Epoch, Rows: ids})
 	}
 	return removals, nil
 }

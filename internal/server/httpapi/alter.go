@@ -160,7 +160,7 @@ func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
 		case (request.Name == nil) == (request.Retention == nil):
 			return table.Change{}, table.Invalidf("the body must be JSON such as %s", example)
 		case request.Retention != nil:
-			return planRetention(request.Retention, &s.Root)
+			return planRetention(request.Retention, s)
 		case table.CanonicalName(*request.Name) == s.Root.Name:
 			return table.Change{}, nil
 		}

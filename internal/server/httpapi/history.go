@@ -27,7 +27,9 @@ type versionLine struct {
 	Removed *int64        `json:"removed,omitempty"` // by a delete or an expiry
 	Key     string        `json:"key,omitempty"`     // of a delete
 
-	RemovedRejects int64 `json:"removed_rejects,omitempty"`
+	// OlderThan is the time before which an expiry removed rows.
+	OlderThan      string `json:"older_than,omitempty"`
+	RemovedRejects int64  `json:"removed_rejects,omitempty"`
 }
 
 type writeEntry struct {
@@ -59,7 +61,8 @@ func lineOf(record table.Record) versionLine {
 	case table.Delete:
 		line.Removed, line.Key = new(record.Removed()), record.Writes[0].Name.String()
 	case table.Expire:
-		line.Removed = new(record.Removed())
+		removal := record.Change.Removal
+		line.Removed, line.OlderThan = new(record.Removed()), removal.Rule.OlderThan(table.Timestamptz, time.UnixMicro(removal.Due))
 	case table.RenameColumn, table.WidenColumn:
 		line.Column, line.Was = &record.Change.Column, &record.Change.Was
 	case table.DropColumn:

@@ -640,7 +640,7 @@ components:
       additionalProperties: false
       properties:
         column: {type: string, description: "A timestamptz, timestamp or date column."}
-        keep: {type: string, example: 2160h}
+        keep: {type: string, example: 90d, description: "In d, h, m or s. An answer gives days as hours."}
     Receipt:
       type: object
       required: [table, version, rows, duplicate]
@@ -688,6 +688,7 @@ components:
         by: {type: string, description: "The name of the token that asked for it, unless it is an append."}
         removed: *count
         key: {type: string, description: Of a delete.}
+        older_than: {type: string, description: The time before which an expiry removed rows.}
     Cluster:
       type: object
       required: [view, format, nodes]

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"strings"
-	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -16,7 +16,7 @@ type retention struct {
 	Keep   string `json:"keep"`
 }
 
-const retentionExample = `{"retention": {"column": "scanned_at", "keep": "2160h"}}`
+const retentionExample = `{"retention": {"column": "scanned_at", "keep": "90d"}}`
 
 func retentionOf(root *table.Root) *retention {
 	i := root.Schema.Field(root.Retention.Field)
@@ -34,8 +34,8 @@ func retentionOf(root *table.Root) *retention {
 }
 
 // planRetention takes a rule, or null for none. It returns the zero Change if the table has that already.
-func planRetention(text json.RawMessage, root *table.Root) (table.Change, error) {
-	change := table.Change{Kind: table.SetRetention}
+func planRetention(text json.RawMessage, snap *table.Snapshot) (table.Change, error) {
+	root, change := &snap.Root, table.Change{Kind: table.SetRetention}
 	var rule *retention
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
@@ -47,13 +47,16 @@ func planRetention(text json.RawMessage, root *table.Root) (table.Change, error)
 		if i < 0 {
 			return change, rows.UnknownColumn(rule.Column)
 		}
-		keep, err := time.ParseDuration(rule.Keep)
+		keep, err := duration.Parse(rule.Keep)
 		if err != nil || keep <= 0 {
-			return change, table.Invalidf("keep must be a time above zero such as 2160h, in h, m or s, not %q", rule.Keep)
+			return change, table.Invalidf("keep must be a time above zero such as 90d, in d (days), h, m (minutes) or s, not %q", rule.Keep)
 		}
 		change.Retention = table.Retention{Field: root.Schema[i].ID, Keep: keep}
+		for _, c := range table.Contents {
+			change.Retention.NextRow[c] = snap.Head.Of(c).NextRow
+		}
 	}
-	if change.Retention == root.Retention {
+	if change.Retention.Field == root.Retention.Field && change.Retention.Keep == root.Retention.Keep {
 		return table.Change{}, nil
 	}
 	return change, nil

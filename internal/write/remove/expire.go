@@ -31,26 +31,24 @@ func (r *Remover) expire(ctx context.Context, tableName string, content table.Co
 			if removal.Rule.IsZero() || i < 0 {
 				return nil, errNoRule
 			}
-			return []string{olderThan(root.Schema[i], now.Add(-root.Retention.Keep))}, nil
+			return []string{root.Schema[i].Name + ".lt." + root.Retention.OlderThan(root.Schema[i].Type.Primitive, now)}, nil
 		})
 		if errors.Is(err, errNoRule) || err == nil && found.Rows.IsEmpty() {
 			return expired, nil
 		}
-		if err == nil {
-			_, err = r.commit(ctx, tableName, found, table.Name{}, table.Change{Kind: table.Expire, Removal: &removal})
+		if err != nil {
+			return expired, err
 		}
-		if expired = expired || err == nil; err != nil || !found.Partial {
+		// Rows from before the rule and rows from after it go in versions of their own, the older first.
+		older := found.Rows.Within(0, removal.Rule.NextRow[content])
+		removal.Recoverable = !older.IsEmpty()
+		if removal.Recoverable && older.Len() < found.Rows.Len() {
+			found.Rows, found.Partial = older, true
+		}
+		_, err = r.commit(ctx, tableName, found, table.Name{}, table.Change{Kind: table.Expire, Removal: &removal})
+		expired = expired || err == nil
+		if err != nil || !found.Partial {
 			return expired, err
 		}
 	}
-}
-
-// olderThan returns the condition for the times before a cutoff. A date is older only once all of
-// that day is. Dates, and timestamps without a zone, are taken to be in UTC.
-func olderThan(c table.Column, cutoff time.Time) string {
-	layout := "2006-01-02T15:04:05.000000Z"
-	if c.Type.Primitive == table.Date {
-		layout = time.DateOnly
-	}
-	return c.Name + ".lt." + cutoff.UTC().Format(layout)
 }
