@@ -68,6 +68,9 @@ func parseCondition(s table.Schema, text string) (condition, error) {
 		return c, nil
 	}
 	column, literals := s[c.column], [][]byte{[]byte(literal)}
+	if column.Type.Primitive == table.JSON {
+		return c, table.Invalidf("column %q is json, whose equal values may be spelt differently: only is.null and is_not.null filter it", column.Name)
+	}
 	if word == "in" {
 		var err error
 		if literals, err = parseList(column, literals[0]); err != nil {
