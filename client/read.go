@@ -28,6 +28,13 @@ type Query struct {
 	Generation string
 }
 
+// In returns the filter that holds if a column has any of up to 1,000 values. The filters for
+// nulls are "COLUMN.is.null" and "COLUMN.is_not.null".
+func In[T any](column string, values ...T) (string, error) {
+	list, err := json.Marshal(append([]T{}, values...))
+	return column + ".in." + string(list), err
+}
+
 func (q Query) values() url.Values {
 	v := url.Values{"where": q.Where}
 	if q.Version != nil {

@@ -106,6 +106,7 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	_ = flags.MarkDeprecated("floor-rate", "use --plain-rate") // it exists
 	flags.StringSliceVar(&c.Probes, "probes", nil, fmt.Sprintf("time reads beside the load, any of %v", bench.AllProbes))
 	flags.Float64Var(&c.ProbeRate, "probe-rate", 5, "probes of each kind a second; with faults, 50 by default")
+	flags.DurationVar(&c.Retention, "retention", 0, "keep the four hot tables' rows for so long, and delete a parcel from the hottest once a second")
 	flags.IntVar(&c.Followers.Count, "followers", 0, "clients that follow a table each, spread over the nodes; what they get is checked and timed")
 	flags.IntVar(&c.Followers.Tables, "followed-tables", 0, "spread the followers over only so many tables, the hottest first (default: all)")
 	flags.StringVar(&c.Followers.Columns, "followed-columns", "", "the columns that followers ask for, such as parcel,depot (default: all)")
@@ -187,6 +188,9 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	}
 	if slices.ContainsFunc(c.Probes, func(p string) bool { return !slices.Contains(bench.AllProbes, p) }) {
 		return fmt.Errorf("--probes must be among %v", bench.AllProbes)
+	}
+	if c.Retention != 0 && (c.Retention < 0 || len(c.Probes) > 0 || c.Followers.Count > 0 || c.Shape.Shards > 1) {
+		return errors.New("--retention must be above 0, and can't be checked beside probes, faults, followers or other shards")
 	}
 	if c.Door != bench.HTTP && c.Door != bench.Kafka || c.KafkaProducers < 0 {
 		return errors.New("--door must be http or kafka, and --kafka-producers not below 0")

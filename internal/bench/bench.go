@@ -66,6 +66,8 @@ type Config struct {
 	Probes    []string
 	ProbeRate float64
 	Followers Followers
+	// Retention, if set, is how long the hot tables keep their rows, while a parcel is deleted from the first each second.
+	Retention time.Duration
 
 	// Faults, if set, runs once the warm-up is over. The load goes on until it returns.
 	Faults Faults
@@ -109,6 +111,7 @@ type run struct {
 	timings   []timing
 	recent    Waits   // since the last line of progress
 	hotWrites []int32 // the first table's acknowledged writes
+	removals  removals
 }
 
 // Run runs the load and checks it. Broken promises are in the report; an error means that
@@ -127,6 +130,9 @@ func Run(ctx context.Context, c Config) (*Report, *history.Record, error) {
 	}
 	report, err := r.drive(ctx)
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := r.endRetention(ctx); err != nil {
 		return nil, nil, err
 	}
 	if c.Faults != nil {
@@ -186,7 +192,10 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 			return nil, err
 		}
 	}
-	return r, r.createTables(ctx)
+	if err := r.createTables(ctx); err != nil {
+		return nil, err
+	}
+	return r, r.setRetention(ctx, fmt.Sprintf(`{"column": "scanned_at", "keep": %q}`, c.Retention))
 }
 
 func (r *run) createTables(ctx context.Context) error {
@@ -297,6 +306,9 @@ func (r *run) startProbes(ctx, loading context.Context) {
 	}
 	if slices.Contains(r.Probes, Parcel) {
 		start(Parcel, r.ProbeRate, r.probeParcel)
+	}
+	if r.Retention > 0 {
+		start(classDelete, 1, r.deleteParcel)
 	}
 	if slices.Contains(r.Probes, Iceberg) {
 		start(Iceberg, r.ProbeRate, r.probeIceberg)

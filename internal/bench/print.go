@@ -13,7 +13,7 @@ import (
 var classTitles = [][2]string{
 	{classHottest, "hottest table"}, {classAll, "all tables"}, {classCold, "cold half"}, {classLarge, "large batches"},
 	{classSlow, "slow depots"}, {classBack, "cut-off depots, to write again"}, {classBystander, "the others, for the next 5 s"},
-	{classFirst, "first 5 minutes"}, {classLast, "last 5 minutes"}, {classPlain, "a plain commit (PUT, then swap)"},
+	{classFirst, "first 5 minutes"}, {classLast, "last 5 minutes"}, {classDelete, "deleting a parcel"}, {classPlain, "a plain commit (PUT, then swap)"},
 	{ReadBack, "read back on another node"}, {Parcel, "look up one parcel"}, {Iceberg, "load through Iceberg"},
 	{classFollow, "acknowledgment to follower"}, {classLateness, "generator's own lateness"},
 }

@@ -34,8 +34,14 @@ const (
 // readRows reads the rows that query selects into read's Version and Rows, and compares
 // each with what was sent.
 func (r *run) readRows(ctx context.Context, read *history.Read, query string) error {
+	read.Rows = history.Tally{}
+	return r.eachRow(ctx, read, query, read.Rows.Add)
+}
+
+// eachRow is readRows, but gives the rows of this run to each, and only counts the others.
+func (r *run) eachRow(ctx context.Context, read *history.Read, query string, each func(write, row int32)) error {
 	name := r.record.Tables[read.Table]
-	read.Sent, read.Rows = r.now(), history.Tally{}
+	read.Sent = r.now()
 	err := r.cluster.get(ctx, int(read.Node), "/v1/tables/"+name+"/rows?"+query, func(response *http.Response) error {
 		version, err := strconv.ParseUint(response.Header.Get("Turntable-Version"), 10, 64)
 		if err != nil || read.Pinned && version != read.Version {
@@ -59,7 +65,7 @@ func (r *run) readRows(ctx context.Context, read *history.Read, query string) er
 			if err != nil || write == load.Foreign {
 				read.Rows.Count++
 			} else {
-				read.Rows.Add(write, row)
+				each(write, row)
 			}
 		}
 	})
@@ -95,7 +101,14 @@ func (r *run) checkTables(ctx context.Context) (rows int64, err error) {
 				return fmt.Errorf("read the history of %s: %w", name, err)
 			}
 			reads, sizes := splitIntoWindows(t, r.bases[t], chain)
-			if r.ShareReadBack {
+			if t < r.retainedTables() {
+				rows, err := r.checkRemovals(ctx, t, chain)
+				if err != nil {
+					return fmt.Errorf("read the rows of %s: %w", name, err)
+				}
+				total.Add(rows)
+				reads = nil
+			} else if r.ShareReadBack {
 				reads, sizes = shareOf(r.Shape, t, reads), shareOf(r.Shape, t, sizes)
 			}
 			results := make(chan error, len(reads))

@@ -11,7 +11,7 @@ const (
 	// MaxInlineRows is the most bytes of row ids that a record holds. Every read fetches the
 	// tail's records, so more than that go into a pack, as the File of the version's first write.
 	MaxInlineRows = 8 << 10
-	// MaxRemovalBytes bounds the row ids of one version. They must fit in a message to the holder.
+	// MaxRemovalBytes is the most bytes of row ids that are sent to the holder. See Removal.Coarse.
 	MaxRemovalBytes = 2 << 20
 )
 
@@ -26,7 +26,10 @@ type Removal struct {
 	// always has Rows.
 	Rows, Except RowSet
 	Large        bool
-	Count        int64
+	// Coarse marks an entry with too many ids for a message. Its Rows are a range that covers them, so
+	// the holder cannot leave any out, and lands it only if no other removal has touched that range.
+	Coarse bool
+	Count  int64
 	// Seen is a version at which all of Rows were still in the table.
 	Seen uint64
 
@@ -110,7 +113,7 @@ func (r *Removal) proto() *pb.Removal {
 	return &pb.Removal{
 		Rows: r.Rows.Bytes(), Except: r.Except.Bytes(), Large: r.Large, Count: r.Count, Seen: r.Seen,
 		Marker: r.Marker, Predicate: r.Predicate, Rule: r.Rule.proto(), Due: r.Due, OfRejects: r.Content == OfRejects,
-		Recoverable: r.Recoverable,
+		Recoverable: r.Recoverable, Coarse: r.Coarse,
 	}
 }
 
@@ -121,7 +124,7 @@ func removalFromProto(p *pb.Removal) (r *Removal, err error) {
 	r = &Removal{
 		Large: p.GetLarge(), Count: p.GetCount(), Seen: p.GetSeen(),
 		Marker: p.GetMarker(), Predicate: p.GetPredicate(), Rule: retentionFromProto(p.GetRule()), Due: p.GetDue(),
-		Recoverable: p.GetRecoverable(),
+		Recoverable: p.GetRecoverable(), Coarse: p.GetCoarse(),
 	}
 	if p.GetOfRejects() {
 		r.Content = OfRejects
@@ -129,7 +132,7 @@ func removalFromProto(p *pb.Removal) (r *Removal, err error) {
 	if r.Rows, err = ParseRowSet(p.GetRows()); err != nil {
 		return nil, err
 	}
-	if r.Count < 0 || !r.Large && r.Count != r.Rows.Len() {
+	if r.Count < 0 || !r.Large && (r.Coarse || r.Count != r.Rows.Len()) {
 		return nil, fmt.Errorf("%w: a removal of %d rows names %d", ErrMalformed, r.Count, r.Rows.Len())
 	}
 	r.Except, err = ParseRowSet(p.GetExcept())

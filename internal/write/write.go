@@ -257,6 +257,9 @@ func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
 		if removal.Large {
 			a.Rows, a.Write.File = ids, fileOf(ids)
 		}
+		if len(ids) > table.MaxRemovalBytes {
+			removal.Coarse, removal.Rows = true, table.RowRange(removal.Rows.Bounds())
+		}
 	}
 	return s.submit(a)
 }

@@ -173,7 +173,10 @@ def test_delete_and_retention(db):
     assert (again.version, again.rows, again.duplicate) == (first.version, 2, True)
     assert db.delete("removals", "n.eq.4").rows == 1
     assert db.read("removals")["n"].to_pylist() == [0, 3]
+    assert db.read("removals", where=["n.in.[3, 4]", "n.is_not.null"])["n"].to_pylist() == [3]
+    assert db.delete("removals", "n.is.null").rows == 0
     with pytest.raises(turntable.Refused):
         db.delete("removals", [])
+    assert db.set_retention("removals", "at", "30d")["retention"] == {"column": "at", "keep": "720h"}
     assert db.set_retention("removals", "at", "2160h")["retention"] == {"column": "at", "keep": "2160h"}
     assert "retention" not in db.set_retention("removals", None)

@@ -145,7 +145,7 @@ class Client:
     def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None):
         """Returns a pyarrow.Table, with the version read under b"turntable.version" in its schema's metadata.
 
-        where is filters such as "depot.eq.harrowgate", all of which must hold.
+        where is filters such as "depot.eq.harrowgate", "note.is.null" or "parcel.in." + json.dumps(parcels), all of which must hold.
         """
         query = {"where": where, "columns": columns and ",".join(columns), "version": version, "after": after, "limit": limit}
         encoded = urlencode({k: v for k, v in query.items() if v is not None}, doseq=True)

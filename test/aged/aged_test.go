@@ -49,6 +49,7 @@ func TestATableOf5000FinalFiles(t *testing.T) {
 			t.Fatalf("there are %d files", len(m.Files))
 		}
 		lookupsAreFew(t, w)
+		listsAndNullsOpenFewFiles(t, w)
 		anHourOpensOnlyItsFiles(t, w, m.Files[3000:3006], began.Add(3000*fileTime))
 		checkpointsCostNoMore(t, w, owner)
 		if problems := w.problems(t); problems != "" {
@@ -70,6 +71,22 @@ func lookupsAreFew(t *testing.T, w *world) {
 	}
 	if t.Logf("a lookup opens %.1f files", float64(opened)/lookups); opened > 10*lookups {
 		t.Errorf("%d lookups opened %d files", lookups, opened)
+	}
+}
+
+func listsAndNullsOpenFewFiles(t *testing.T, w *world) {
+	const listed = 40
+	var parcels []string
+	for i := range listed {
+		parcels = append(parcels, parcel((w.files-1)*i/(listed-1), i))
+	}
+	cold := w.node()
+	rows := strings.Count(cold.query(t, `parcel.in.["`+strings.Join(parcels, `","`)+`"]`), "\n")
+	if opened := len(cold.take().opened); rows != listed || opened > 10*listed {
+		t.Errorf("a list of %d parcels gave %d rows, and opened %d files", listed, rows, opened)
+	}
+	if got := cold.query(t, "scanned_at.is.null"); got != "" || len(cold.take().opened) > 0 {
+		t.Errorf("files without a null were opened, and gave %.100q", got)
 	}
 }
 

@@ -3,6 +3,7 @@ package memory
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -49,4 +50,35 @@ func TestReadersShareTheIDsOfDeletedRows(t *testing.T) {
 			t.Errorf("the node took %d MiB", peak)
 		}
 	})
+}
+
+// Every other row of 60 million goes in one version, while other deletes ask for the same rows.
+func TestAnyNumberOfScatteredRowsGoInOneDelete(t *testing.T) {
+	const writes, rowsInWrite = 40, 1_500_000
+	t.Parallel()
+	n := start(t, time.Second)
+	n.must("PUT /v1/tables/half", []byte(`{"columns":[{"name":"depot","type":"int"}]}`))
+	body := gzipped([]byte("depot\n" + strings.Repeat("0\n1\n", rowsInWrite/2)))
+	for range writes {
+		n.must("POST /v1/tables/half/rows", body, "Content-Type", csvType, "Content-Encoding", "gzip")
+	}
+	counts := make([]int, 4)
+	var deleting sync.WaitGroup
+	for i := range counts {
+		deleting.Go(func() {
+			var receipt struct{ Rows int }
+			if status, answer := n.send("DELETE /v1/tables/half/rows?where=depot.eq.0", nil); status != 200 || json.Unmarshal(answer, &receipt) != nil {
+				t.Errorf("a delete got %d %s", status, answer)
+			}
+			counts[i] = receipt.Rows
+		})
+	}
+	deleting.Wait()
+	if slices.Sort(counts); !slices.Equal(counts, []int{0, 0, 0, writes * rowsInWrite / 2}) {
+		t.Errorf("the deletes counted %v", counts)
+	}
+	n.awaitCheckpoint("half")
+	if got := n.must("GET /v1/tables/half/rows?limit=2", nil, "Accept", csvType); string(got) != "depot\n1\n1\n" {
+		t.Errorf("a read got %q", got)
+	}
 }

@@ -174,7 +174,7 @@ func (r *run) retain() {
 		r.call("PATCH", r.path(""), map[string]any{"retention": rule}, new(any))
 		r.model = append(r.model, change{version: r.nextChange().Version, history: historyLine{Kind: "set_retention"}, apply: func(*state) {}})
 	}
-	set(map[string]string{"column": c.Name, "keep": keep.String()})
+	set(map[string]string{"column": c.Name, "keep": data.Pick(random, keep.String(), fmt.Sprint(keep.Hours()/24, "d"))})
 	if slices.ContainsFunc(s.rows, old) {
 		r.await("the expiry", func() bool {
 			var described struct{ Rows int }
@@ -182,7 +182,10 @@ func (r *run) retain() {
 			return described.Rows < len(s.rows)
 		})
 		r.removeRows(r.nextChange().Version, "expire", old)
-		r.awaitErasure(r.model[len(r.model)-1:])
+		// These rows were there before the rule, so earlier versions show them until they are erased.
+		if r.erases {
+			r.awaitErasure(r.model[len(r.model)-1:])
+		}
 		r.reached.add("expiries", 1)
 	}
 	set(nil)

@@ -23,7 +23,7 @@ func (r *run) export() {
 	s := r.model.now()
 	var filters []filter
 	for range conditions {
-		c := drawCondition(r.random, data.Pick(r.random, s.columns...), s.rows)
+		c := drawComparison(r.random, data.Pick(r.random, s.columns...), s.rows)
 		f := filter{Column: c.column.Name, Type: c.column.Type, Op: c.op, Text: c.column.Text(c.constant), Rows: []int{}}
 		if n, ok := c.constant.(int64); ok {
 			f.Number = &n

@@ -12,7 +12,7 @@ import (
 
 type historyLine struct {
 	Version, Parent uint64
-	Kind            string
+	Kind, By        string
 	Writes          []historyWrite
 	Column          data.Column
 	Removed         int
@@ -66,6 +66,9 @@ func (r *run) checkHistory() {
 		want := historyLine{Kind: "checkpoint"}
 		if len(changes) > 0 && changes[0].version == uint64(i+1) {
 			want, changes = changes[0].history, changes[1:]
+		}
+		if !slices.Contains([]string{"append", "checkpoint", "expire"}, want.Kind) {
+			want.By = "first"
 		}
 		if want.Version, want.Parent = uint64(i+1), uint64(i); !reflect.DeepEqual(got, want) {
 			r.Fatalf("the history has %+v, want %+v", got, want)

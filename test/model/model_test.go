@@ -1,6 +1,7 @@
 package model
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/turntable-db/turntable/test/model/data"
@@ -86,12 +87,33 @@ type condition struct {
 	column   column
 	op       string
 	constant data.Value
+	list     []data.Value // of "in"
 }
 
-func (c condition) holds(r row) bool { return data.Holds(r.value(c.column), c.op, c.constant) }
+func (c condition) holds(r row) bool {
+	switch v := r.value(c.column); c.op {
+	case "is", "is_not":
+		return (v == nil) == (c.op == "is")
+	case "in":
+		return slices.ContainsFunc(c.list, func(listed data.Value) bool { return data.Holds(v, "eq", listed) })
+	default:
+		return data.Holds(v, c.op, c.constant)
+	}
+}
 
 func (c condition) String() string {
-	return c.column.Name + "." + c.op + "." + c.column.Text(c.constant)
+	operand := "null"
+	if c.op == "in" {
+		texts := []string{}
+		for _, v := range c.list {
+			texts = append(texts, c.column.Text(v))
+		}
+		list, _ := json.Marshal(texts)
+		operand = string(list)
+	} else if c.constant != nil {
+		operand = c.column.Text(c.constant)
+	}
+	return c.column.Name + "." + c.op + "." + operand
 }
 
 // answer returns what a read of s must.

@@ -58,9 +58,26 @@ func (r *run) drawQuery(timeTravel bool) (q query) {
 	return q
 }
 
-// drawCondition mostly takes a row's own value, and often the least or greatest, where bounds go wrong.
 func drawCondition(random data.Random, c column, rows []row) condition {
-	drawn := condition{c, data.Pick(random, append([]string{"eq"}, data.Operators...)...), random.Value(c.Column)}
+	switch {
+	case c.Type == "json" || random.OneIn(6):
+		return condition{column: c, op: data.Pick(random, "is", "is_not")}
+	case !random.OneIn(5):
+		return drawComparison(random, c, rows)
+	}
+	drawn, size := condition{column: c, op: "in"}, 0
+	for range data.Pick(random, 0, 1, 2, 5, 40, 300) {
+		v := drawComparison(random, c, rows).constant
+		if size += len(c.Text(v)) + 3; size < 2000 { // it has to fit in a URL
+			drawn.list = append(drawn.list, v)
+		}
+	}
+	return drawn
+}
+
+// drawComparison mostly takes a row's own value, and often the least or greatest, where bounds go wrong.
+func drawComparison(random data.Random, c column, rows []row) condition {
+	drawn := condition{column: c, op: data.Pick(random, append([]string{"eq"}, data.Operators...)...), constant: random.Value(c.Column)}
 	if len(rows) == 0 || random.OneIn(5) {
 		return drawn
 	}

@@ -74,15 +74,29 @@ func NewChecker(r *Record, key func(write int32) string, findings *Findings) *Ch
 // fetched after the last attempt ended, and readBack reads that together cover that chain.
 // Different tables may be checked at the same time.
 func (c *Checker) Check(table int, base uint64, chain []Version, readBack []Read) {
-	t := tableCheck{Checker: c, name: c.record.Tables[table], base: base, writes: map[string]*landing{}}
+	t := c.newTableCheck(table, base)
 	for _, i := range c.attempts[table] {
-		attempt := c.record.Attempts[i]
-		key := c.key(attempt.Write)
-		if t.writes[key] == nil {
-			t.writes[key] = &landing{write: attempt.Write}
-		}
-		t.writes[key].attempts = append(t.writes[key].attempts, attempt)
+		t.add(c.record.Attempts[i])
 	}
+	if i := slices.IndexFunc(chain, Version.releasesName); i >= 0 {
+		t.report(Unasked, "version %d is a %s, which no one sent", chain[i].Version, chain[i].Kind)
+	}
+	t.check(chain, slices.Concat(c.reads[table], readBack))
+}
+
+func (c *Checker) newTableCheck(table int, base uint64) *tableCheck {
+	return &tableCheck{Checker: c, name: c.record.Tables[table], base: base, writes: map[string]*landing{}}
+}
+
+func (t *tableCheck) add(attempt Attempt) {
+	key := t.key(attempt.Write)
+	if t.writes[key] == nil {
+		t.writes[key] = &landing{write: attempt.Write}
+	}
+	t.writes[key].attempts = append(t.writes[key].attempts, attempt)
+}
+
+func (t *tableCheck) check(chain []Version, reads []Read) {
 	if !t.checkChain(chain) {
 		return // versions cannot be told apart, so nothing else can be judged
 	}
@@ -93,7 +107,7 @@ func (c *Checker) Check(table int, base uint64, chain []Version, readBack []Read
 			steps = append(steps, s)
 		}
 	}
-	for _, read := range slices.Concat(c.reads[table], readBack) {
+	for _, read := range reads {
 		t.checkRows(read)
 		if !read.Pinned {
 			steps = append(steps, step{begin: read.Sent, end: read.Answered, version: read.Version, read: true, node: read.Node})

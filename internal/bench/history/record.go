@@ -122,6 +122,7 @@ const (
 	Damaged      Broken = "1: rows differ from those sent"
 	Unasked      Broken = "1: rows left the table although no one asked"
 	Miscounted   Broken = "1: a delete did not remove just the rows that it had to"
+	WrongTable   Broken = "1: a request reached a table that did not have the name then"
 	BrokenChain  Broken = "2: the history is not one gapless chain"
 	Reordered    Broken = "2: a write is ordered before something that had ended when it began"
 	Overtaken    Broken = "2: a producer's write landed before the one that it sent before it"

@@ -124,8 +124,11 @@ func (p *Plan) appendRow(b []byte, write, row int32) []byte {
 	return append(b, '}')
 }
 
-// oldestScan is how many microseconds before its write a row's time may be.
-const oldestScan = 10e6
+// OldestScan is how long before its write a row's time may be. oldestScan is that in microseconds.
+const (
+	OldestScan = oldestScan * time.Microsecond
+	oldestScan = 10e6
+)
 
 const secondLayout = "2006-01-02T15:04:05."
 
@@ -199,3 +202,6 @@ func (p *Plan) locate(parcel []byte) (write, row int32) {
 	}
 	return write, row
 }
+
+// Start returns the time from which the rows' times count.
+func (p *Plan) Start() time.Time { return time.UnixMicro(p.start) }

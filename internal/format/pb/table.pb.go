@@ -393,6 +393,7 @@ type Removal struct {
 	Due           int64                  `protobuf:"varint,9,opt,name=due,proto3" json:"due,omitempty"`
 	OfRejects     bool                   `protobuf:"varint,20,opt,name=of_rejects,json=ofRejects,proto3" json:"of_rejects,omitempty"`
 	Recoverable   bool                   `protobuf:"varint,45,opt,name=recoverable,proto3" json:"recoverable,omitempty"`
+	Coarse        bool                   `protobuf:"varint,46,opt,name=coarse,proto3" json:"coarse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +501,13 @@ func (x *Removal) GetOfRejects() bool {
 func (x *Removal) GetRecoverable() bool {
 	if x != nil {
 		return x.Recoverable
+	}
+	return false
+}
+
+func (x *Removal) GetCoarse() bool {
+	if x != nil {
+		return x.Coarse
 	}
 	return false
 }
@@ -1241,7 +1249,7 @@ const file_table_proto_rawDesc = "" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x19\n" +
 	"\bnext_row\x18- \x01(\x03R\anextRow\x12\x1f\n" +
 	"\vnext_reject\x18. \x01(\x03R\n" +
-	"nextReject\"\xa8\x02\n" +
+	"nextReject\"\xc0\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x16\n" +
 	"\x06except\x18\x02 \x01(\fR\x06except\x12\x14\n" +
@@ -1254,7 +1262,8 @@ const file_table_proto_rawDesc = "" +
 	"\x03due\x18\t \x01(\x03R\x03due\x12\x1d\n" +
 	"\n" +
 	"of_rejects\x18\x14 \x01(\bR\tofRejects\x12 \n" +
-	"\vrecoverable\x18- \x01(\bR\vrecoverable\"\xc9\x02\n" +
+	"\vrecoverable\x18- \x01(\bR\vrecoverable\x12\x16\n" +
+	"\x06coarse\x18. \x01(\bR\x06coarse\"\xc9\x02\n" +
 	"\x05Write\x12\x1b\n" +
 	"\tname_kind\x18\x01 \x01(\rR\bnameKind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +

@@ -162,6 +162,21 @@ func (m *model) drawQuery(t *rapid.T) (q scan.Query, want string) {
 		q.Where = append(q.Where, m.schema()[c].Name+"."+op+"."+strings.Trim(m.valuesOf(c)[v], `"`))
 		matches = slices.DeleteFunc(matches, func(r modelRow) bool { return r.cell(c) == null || !operators[op](r.cell(c), v) })
 	}
+	if c := rapid.SampledFrom(columns).Draw(t, "column"); rapid.Bool().Draw(t, "listed or null") {
+		listed := rapid.SliceOfN(rapid.IntRange(0, len(m.valuesOf(c))-1), 0, 4).Draw(t, "list")
+		var texts []string
+		for _, v := range listed {
+			texts = append(texts, m.valuesOf(c)[v])
+		}
+		test := rapid.SampledFrom([]string{"is.null", "is_not.null", "in.[" + strings.Join(texts, ", ") + "]"}).Draw(t, "test")
+		q.Where = append(q.Where, m.schema()[c].Name+"."+test)
+		matches = slices.DeleteFunc(matches, func(r modelRow) bool {
+			if strings.HasPrefix(test, "in") {
+				return !slices.Contains(listed, r.cell(c))
+			}
+			return (r.cell(c) == null) != (test == "is.null")
+		})
+	}
 	if rapid.Bool().Draw(t, "projected") {
 		columns = rapid.Permutation(columns).Draw(t, "order")[:rapid.IntRange(1, len(columns)).Draw(t, "columns")]
 		for _, c := range columns {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -132,18 +133,28 @@ type Found struct {
 	Version    uint64
 	Epoch      table.Epoch
 	Rows       table.RowSet
-	// Partial means that more rows match than one version can name.
+	// Partial means that the search stopped at table.MaxRemovalBytes of ids, and more rows may match.
 	Partial bool
 }
 
-// checkSizeEvery is after how many matches a search looks at the size of its result. Each look
-// walks the whole result, and so many matches add only half a megabyte to it.
+// checkSizeEvery is after how many matches, at least, a search packs its result and looks at its size. So
+// many add only half a megabyte to it. Each look walks the whole result, so they thin out as that grows.
 const checkSizeEvery = 256 << 10
 
 // Find returns the ids of the newest version's rows that match the conditions which where gives
 // for that version's root. It does not read a file whose bounds show that all its rows match.
 // generation is as in a Query.
 func (s *Scanner) Find(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
+	return s.search(ctx, name, generation, content, where, table.MaxRemovalBytes)
+}
+
+// FindAll is Find, but never stops short. Its result can take a bit for each row of the table.
+func (s *Scanner) FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
+	return s.search(ctx, name, generation, content, where, math.MaxInt)
+}
+
+func (s *Scanner) search(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error), maxBytes int,
+) (Found, error) {
 	return again(func() (Found, error) {
 		r, err := s.start(ctx, name, Query{Content: content, Limit: -1, Generation: generation})
 		if err != nil {
@@ -156,11 +167,11 @@ func (s *Scanner) Find(ctx context.Context, name, generation string, content tab
 		if err != nil {
 			return Found{}, err
 		}
-		return r.find(ctx)
+		return r.find(ctx, maxBytes)
 	})
 }
 
-func (r *Result) find(ctx context.Context) (Found, error) {
+func (r *Result) find(ctx context.Context, maxBytes int) (Found, error) {
 	found := Found{Table: r.source.ID, Content: r.source.content, Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
 	whole, err := r.scanner.idsIn(ctx, r.source.manifest.Files, r.selection.MatchesFile)
 	if err != nil {
@@ -169,22 +180,24 @@ func (r *Result) find(ctx context.Context) (Found, error) {
 	var ids table.RowSetBuilder
 	ids.AddSet(whole.Without(r.removed.Within(whole.Bounds())))
 	r.removed, r.Schema = append(slices.Clip(r.removed), whole), r.selection.Schema()
-	unchecked := 0
+	matches, checkAt := 0, checkSizeEvery
 	r.found = func(id table.RowID) {
 		ids.Add(id)
-		unchecked++
+		matches++
 	}
 	for _, err := range r.Batches(ctx) {
 		if err != nil {
 			return found, err
 		}
-		if unchecked >= checkSizeEvery {
-			if unchecked, found.Partial = 0, ids.Size() > 2*table.MaxRemovalBytes; found.Partial {
+		if matches >= checkAt {
+			size := ids.Size()
+			checkAt, found.Partial = matches+max(checkSizeEvery, size/16), size/2 > maxBytes
+			if found.Partial {
 				break
 			}
 		}
 	}
-	for found.Rows = ids.Finish(); len(found.Rows.Bytes()) > table.MaxRemovalBytes; found.Partial = true {
+	for found.Rows = ids.Finish(); found.Rows.Size() > maxBytes; found.Partial = true {
 		found.Rows = found.Rows.Within(0, found.Rows.At(found.Rows.Len()/2))
 	}
 	return found, nil

@@ -180,12 +180,19 @@ func TestBadQueries(t *testing.T) {
 	w := newWorld(scans, scan.Config{})
 	w.fill(t, 1, 1)
 	for want, q := range map[string]scan.Query{
-		"is at version 1":     {Version: new(uint64(2))},
-		`no column "weight"`:  {Columns: []string{"weight"}},
-		`no column "depot"`:   {Where: []string{"depot.eq.1"}},
-		"asked for twice":     {Columns: []string{"n", "n"}},
-		"COLUMN.OP.VALUE":     {Where: []string{"n.like.1"}},
-		`column "n" (long) n`: {Where: []string{"n.eq.one"}},
+		"is at version 1":               {Version: new(uint64(2))},
+		`no column "weight"`:            {Columns: []string{"weight"}},
+		`no column "depot"`:             {Where: []string{"depot.eq.1"}},
+		"asked for twice":               {Columns: []string{"n", "n"}},
+		"COLUMN.OP.VALUE":               {Where: []string{"n.like.1"}},
+		`column "n" (long) n`:           {Where: []string{"n.eq.one"}},
+		"followed by null":              {Where: []string{"n.is.1"}},
+		"can't hold a null":             {Where: []string{"n.in.[1,null]"}},
+		`not "null"`:                    {Where: []string{"n.in.null"}},
+		`not "[1]"`:                     {Where: []string{"n.in.[[1]]"}},
+		`the JSON "7"`:                  {Where: []string{"parcel.in.[7]"}},
+		"needs a string of valid UTF-8": {Where: []string{`parcel.in.["\ud800"]`}},
+		"up to 1000 values":             {Where: []string{"n.in.[1" + strings.Repeat(",1", 1000) + "]"}},
 	} {
 		if _, err := w.query(t, q); !errors.Is(err, table.ErrInvalid) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v gave the error %v, want %q", q, err, want)

@@ -202,7 +202,7 @@ func (g *group) onLanded(f *flight) {
 			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number})
 			g.queue.drop(w)
 		}
-		if r := v.entries[0].Change.Removal; r != nil && r.Large {
+		if r := v.entries[0].Change.Removal; r != nil && r.Large && !r.Coarse {
 			v.table.index.removals.supply(number, r.Rows)
 		}
 		g.checkBacklog(v.table)

@@ -33,7 +33,7 @@ const (
 func refuse(o Outcome) ruling { return ruling{action: answer, outcome: o} }
 
 // judge rules on one table's entries, for one swap. It changes nothing but what the entries
-// remember of the archive. Its copy must be usable.
+// remember of the archive, and the table's reservation for a removal. Its copy must be usable.
 type judge struct {
 	*env
 	*tableCopy
@@ -167,9 +167,11 @@ func (j *judge) onRemoval(w *waiting) ruling {
 		return ruling{action: block} // Rows expire only when the holder's clock agrees with the sender's.
 	case j.tailIsFull(j.MaxTail, j.removals+1):
 		return ruling{action: block} // The table's writes have been promised the last place in its tail.
+	case !j.index.removals.reserve(w, j.now):
+		return ruling{action: block}
 	}
 	taken, known := j.index.removals.taken(asked.Rows, asked.Seen)
-	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update
+	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update || asked.Coarse
 	switch {
 	case !asked.Rows.IsEmpty() && (!known || asked.Seen < j.index.since) || whole && !taken.IsEmpty():
 		return refuse(Outdated)
@@ -178,9 +180,11 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	}
 	left, taken := *asked, taken.Or(pending)
 	left.Rows = asked.Rows.Without(taken)
-	left.Count = left.Rows.Len()
+	if !left.Coarse {
+		left.Count = left.Rows.Len()
+	}
 	if left.Large {
-		left.Rows, left.Except = table.RowSet{}, taken
+		left.Rows, left.Except, left.Coarse = table.RowSet{}, taken, false
 	}
 	switch change := w.Change; {
 	case removalBytes(&left) <= 2*table.MaxInlineRows:

@@ -92,6 +92,45 @@ func TestALargeRemovalIsLeftOutOfLaterOnes(t *testing.T) {
 	r.check(r.land().Versions[0].Record.Removed() == 1, "a row is counted twice")
 }
 
+// coarse returns a delete of 7 of the first 100 rows, which looked at a version.
+func (r *rig) coarse(seen uint64) Entry {
+	return r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 100), Count: 7, Seen: seen, Large: true, Coarse: true}), func(e *Entry) {
+		e.Write.Name, e.Write.File.Length = table.Name{Kind: table.ByKey, Key: "coarse"}, 1
+	})
+}
+
+func (r *rig) removeRow(id table.RowID, seen uint64) Entry {
+	return r.write(scans, removing(table.Removal{Rows: table.RowRange(id, id+1), Seen: seen}))
+}
+
+func TestACoarseRemovalLandsWholeAndIsNotStarved(t *testing.T) {
+	r := newRig(t, Shared)
+	r.store(scans, scansRoot, appended(table.Write{Rows: 1000}))
+	earlier, first, later := r.removeRow(1, 1), r.coarse(1), r.removeRow(2, 2)
+	r.submit(earlier, first)
+	r.check(len(r.land().Versions) == 1, "it shares a swap with a removal that may have the same row")
+	r.wait(member.TickInterval)
+	r.check(r.outcome(first) == Outdated, "a row may be counted twice")
+
+	r.submit(later)
+	r.check(len(take[Swap](r)) == 0, "another removal outdates it again")
+	r.submit(r.coarse(2))
+	landed := r.land().Versions
+	r.check(len(landed) == 1 && landed[0].Record.Removed() == 7, "its count is not its origin's")
+	r.wait(member.TickInterval)
+	r.check(r.outcome(later) == Outdated, "the holder takes its range for its rows, or still keeps the others back")
+}
+
+func TestACoarseRemovalThatNeverReturnsHoldsUpNoOtherForLong(t *testing.T) {
+	r := newRig(t, Shared)
+	r.store(scans, scansRoot, appended(table.Write{Rows: 1000}))
+	r.submit(r.removeRow(1, 1))
+	r.land()
+	r.submit(r.coarse(1), r.removeRow(2, 2))
+	r.wait(reservation + member.TickInterval)
+	r.check(r.land().Versions[0].Record.Removed() == 1, "the other has not landed")
+}
+
 func TestARemovalThatLookedBeforeTheLastCheckpointIsOutdated(t *testing.T) {
 	r := newRig(t, Shared)
 	root := scansRoot

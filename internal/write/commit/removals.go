@@ -2,6 +2,7 @@ package commit
 
 import (
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -20,6 +21,24 @@ type removals struct {
 	bytes int
 	// dropped is the newest removal that has left the list.
 	dropped uint64
+	// No removal but the one with this name is admitted, until it lands or the time has come.
+	reservedFor   table.Name
+	reservedUntil time.Duration
+}
+
+// reservation is time enough to bring a coarse removal up to date and upload it again. Those that wait outlast it.
+const reservation = blockedDeadline * 4 / 5
+
+// reserve reports whether a removal may go ahead. A coarse one keeps the others back. In its own swap they
+// could not tell which rows it takes, and a stream of small deletes would outdate it every time.
+func (x *removals) reserve(w *waiting, now time.Duration) bool {
+	if now < x.reservedUntil && x.reservedFor != w.Write.Name {
+		return false
+	}
+	if w.Change.Removal.Coarse {
+		x.reservedFor, x.reservedUntil = w.Write.Name, now+reservation
+	}
+	return true
 }
 
 type landedRemoval struct {
@@ -30,6 +49,9 @@ type landedRemoval struct {
 }
 
 func (x *removals) remember(r *table.Record) {
+	if x.reservedUntil != 0 && r.Writes[0].Name == x.reservedFor {
+		x.reservedUntil = 0
+	}
 	if d := r.Change.Removal; d != nil && d.Count > 0 {
 		x.list = append(x.list, landedRemoval{r.Version, d.Rows, !d.Large})
 		x.grow(d.Rows)

@@ -25,12 +25,8 @@ const (
 	leadEpochs = 16
 )
 
-var (
-	errTooLarge = table.Invalidf("one commit can add at most %d MiB of encoded rows, in at most %d batches; insert them with several statements",
-		MaxEditBytes>>20, MaxBatches)
-	errTooScattered = table.Invalidf("the commit removes more scattered rows than one version can name, which is about a million; " +
-		"narrow the statement, such as by a range of time, and run it several times")
-)
+var errTooLarge = table.Invalidf("one commit can add at most %d MiB of encoded rows, in at most %d batches; insert them with several statements",
+	MaxEditBytes>>20, MaxBatches)
 
 // Edit is an outside engine's commit: rows to remove, rows to add, or both.
 type Edit struct {
@@ -68,9 +64,6 @@ type Edit struct {
 func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 	if err := r.Writes.Ready(); err != nil {
 		return table.Receipt{}, err
-	}
-	if len(edit.Remove.Bytes()) > table.MaxRemovalBytes {
-		return table.Receipt{}, errTooScattered
 	}
 	e := commit.Entry{Table: edit.Table, Generation: edit.Generation, Write: table.Write{Name: edit.Name, Digest: edit.Digest}}
 	receipt, err := r.recall(&e)

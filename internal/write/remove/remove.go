@@ -31,6 +31,7 @@ import (
 // Scanner is what removing needs of *scan.Scanner.
 type Scanner interface {
 	Find(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (scan.Found, error)
+	FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (scan.Found, error)
 	Refresh(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 }
 
@@ -68,11 +69,13 @@ type Remover struct {
 	Config
 	// sending bounds the row ids on their way to holders, which share links with heartbeats.
 	sending *semaphore.Weighted
+	// unbounded is held by the one delete whose ids may take any amount of memory.
+	unbounded *semaphore.Weighted
 }
 
 // New returns a Remover.
 func New(c Config) *Remover {
-	return &Remover{Config: c, sending: semaphore.NewWeighted(table.MaxRemovalBytes + 64*table.MaxInlineRows)}
+	return &Remover{Config: c, sending: semaphore.NewWeighted(table.MaxRemovalBytes + 64*table.MaxInlineRows), unbounded: semaphore.NewWeighted(1)}
 }
 
 const (
@@ -90,9 +93,6 @@ type Result struct {
 	// Rejects is how many the table held after that version.
 	Rejects int64
 }
-
-var errTooMany = table.Invalidf("the conditions match more scattered rows than one version can name, which is about a million; " +
-	"add a condition, such as a range of time, and delete them in several steps")
 
 // Request asks for a delete.
 type Request struct {
@@ -118,8 +118,9 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 	}
 	// If the table is altered meanwhile, the conditions may mean something else, and are read again.
 	var first table.ID
+	find := r.Scanner.Find
 	for range maxAttempts {
-		found, err := r.Scanner.Find(ctx, q.Table, q.Generation, q.Content, func(*table.Root) ([]string, error) { return q.Where, nil })
+		found, err := find(ctx, q.Table, q.Generation, q.Content, func(*table.Root) ([]string, error) { return q.Where, nil })
 		switch {
 		case errors.Is(err, scan.ErrAltered) && q.Generation == "":
 			continue
@@ -127,10 +128,16 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 			return Result{}, err
 		case first != 0 && found.Table != first:
 			return Result{}, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, q.Table)
-		case found.Partial:
-			return Result{}, errTooMany
 		}
 		first = found.Table
+		if found.Partial {
+			if err := r.unbounded.Acquire(ctx, 1); err != nil {
+				return Result{}, fmt.Errorf("%w: %w", table.ErrBusy, err)
+			}
+			defer r.unbounded.Release(1) // only once, since FindAll is never partial
+			find = r.Scanner.FindAll
+			continue
+		}
 		result, err := r.deleteFound(ctx, q, found)
 		if !errors.Is(err, table.ErrStale) {
 			return result, err
