@@ -107,7 +107,7 @@ type Record struct {
 	Time    int64 // Unix microseconds; never below the parent's. For people, not for safety.
 	Ticket  Ticket
 	Node    string // the holder's name
-	Epoch   Epoch  // at least the epoch of every object that the version brings in
+	Epoch   Epoch  // at least the epoch of each write's oldest object
 	// FirstRow is the id of its first row, and TableRows how many rows the table has after it.
 	FirstRow  RowID
 	TableRows int64

@@ -107,7 +107,7 @@ func (c *clients) generationFor(t *history) uint64 {
 // isStale reports whether an attempt can be turned down for good.
 func (w *watch) isStale(t *attempt) bool {
 	root, change := &t.write.table.root, &t.write.change
-	if change.Kind == table.Delete {
+	if change.Kind == table.Delete || t.write.parts > 0 {
 		return t.generation < root.Generation
 	}
 	if change.Kind == 0 {

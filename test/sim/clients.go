@@ -46,6 +46,8 @@ type write struct {
 	before   *write // must land first
 	landedAt time.Duration
 	batch    *batch // of a Kafka producer
+	parts    int    // of an edit
+	doomed   bool   // it is an update, and a row that it removes has been seen to be gone
 }
 
 // attempt is one request to one node.
@@ -62,7 +64,8 @@ type attempt struct {
 	began      time.Duration
 	outcome    commit.Outcome
 	landedIn   uint64
-	removal    *table.Removal // of a delete
+	removal    *table.Removal // of a delete or an update
+	parts      []table.Write
 
 	// These are of a Kafka producer's.
 	inquiry       bool
@@ -240,7 +243,7 @@ func (c *clients) send(w *write, p *process, otherBody bool) *attempt {
 	if c.stage.mixed && t.digest%8 == 0 {
 		t.lastField = w.table.root.LastField
 	}
-	t.removal = w.change.Removal
+	t.removal, t.inquiry = w.change.Removal, w.doomed
 	if otherBody {
 		t.digest++
 	}
@@ -288,7 +291,12 @@ func (t *attempt) entry() commit.Entry {
 		e.Change.Kind, e.Write.Rows, e.Write.File = table.Append, rowsInAWrite, table.File{Length: int64(len(t.rows)), Checksum: table.Checksum(t.rows)}
 		e.Generation, e.LastField = t.generation, t.lastField
 	}
-	if t.removal != nil {
+	if w.parts > 0 {
+		e.Generation, e.Parts = t.generation, t.parts
+	}
+	if w.doomed && t.inquiry {
+		e.Change = table.Change{Kind: table.Append}
+	} else if t.removal != nil {
 		if e.Change.Removal, e.Change.Generation = t.removal, t.generation; t.removal.Large {
 			e.Write.File.Length = 1
 		}
@@ -365,7 +373,10 @@ func (c *clients) answer(t *attempt, r commit.Result) {
 		return
 	case commit.Stale:
 		c.counts[Stale]++
-		return
+		if !w.doomed || !t.inquiry {
+			return
+		}
+		c.watch.onConflict(w)
 	case commit.Unknown:
 		c.counts[Unknown]++
 		return

@@ -63,6 +63,9 @@ const (
 	Inquiries
 	SlowNodes // times that a node came to call itself slow
 	Busy      // writes that admission refused, which count as not written too
+	Inserts   // edits that only add rows and landed; this and the rest come only with the command edits
+	Updates
+	Conflicts
 	counters
 )
 
@@ -75,6 +78,7 @@ var counterNames = [counters]string{
 	"alterations", "erasures", "names-taken", "stale",
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
+	"inserts", "updates", "conflicts",
 }
 
 func (c Counter) String() string { return counterNames[c] }

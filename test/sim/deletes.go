@@ -9,6 +9,11 @@ import (
 // deletes starts a stream of deletes among a table's newest rows, so that they often overlap.
 // Each searches at one moment and is sent at a later one, as package remove does.
 func (c *clients) deletes(perSecond int) {
+	c.removals(perSecond, func(*write) {})
+}
+
+// removals is deletes, but has adapt change each one after its search.
+func (c *clients) removals(perSecond int, adapt func(*write)) {
 	var next func()
 	next = func() {
 		if c.stage.over {
@@ -25,6 +30,7 @@ func (c *clients) deletes(perSecond int) {
 		w := c.newWrite(t, table.ByKey)
 		w.change = table.Change{Kind: table.Delete, Removal: &table.Removal{Rows: ids.Finish(), Large: c.chance(0.2)}}
 		w.refresh()
+		adapt(w)
 		c.after(c.between(0, 300*time.Millisecond), func() {
 			if c.remembered(w) && !c.stage.over {
 				c.persist(w, c.anyProcess())
@@ -34,8 +40,12 @@ func (c *clients) deletes(perSecond int) {
 	next()
 }
 
-// refresh leaves in a delete the rows that its table still has.
+// refresh leaves in a delete the rows that its table still has. An update needs them all.
 func (w *write) refresh() {
+	if w.change.Kind == table.Update && !w.change.Removal.Rows.And(w.table.removed).IsEmpty() {
+		w.doomed = true
+		return
+	}
 	fresh := *w.change.Removal
 	fresh.Rows, fresh.Seen = fresh.Rows.Without(w.table.removed), w.table.head.Version
 	fresh.Count, w.change.Removal = fresh.Rows.Len(), &fresh
@@ -45,13 +55,16 @@ func (w *write) refresh() {
 func (w *watch) checkRemoval(t *history, v table.Version) {
 	r := v.Record
 	attempt := w.clients.attempts[r.Writes[0].Attempt]
-	if attempt == nil || attempt.removal == nil || len(r.Writes) != 1 || v.Root != nil {
+	if attempt == nil || attempt.removal == nil || len(r.Writes) != 1+len(attempt.parts) || r.Kind != attempt.write.change.Kind || v.Root != nil {
 		w.violate(ExactlyOnce, "version %d of %s is a delete that no one sent", r.Version, t.name)
 	}
 	if attempt.generation != t.root.Generation || t.root.Dropped != 0 {
 		w.violate(ExactDeletes, "a delete for generation %d lands in %+v", attempt.generation, t.root)
 	}
 	d, want := r.Change.Removal, attempt.removal.Rows.Without(t.removed)
+	if r.Kind == table.Update && want.Len() < attempt.removal.Rows.Len() {
+		w.violate(WholeUpdates, "version %d of %s updates a row that an earlier one has removed", r.Version, t.name)
+	}
 	got := d.Rows
 	if d.Large {
 		got = attempt.removal.Rows.Without(d.Except)

@@ -172,6 +172,10 @@ func (p *process) ready() bool { return p.writes.Ready() == nil }
 
 // take starts on a client's request. Maintenance stores what a change brings in on its own, without packs.
 func (p *process) take(t *attempt) {
+	if len(t.parts) < t.write.parts && !t.inquiry {
+		p.uploadPart(t)
+		return
+	}
 	a := &machine.Attempt{Entry: p.Bug.onEntry(t.entry(), p), Rows: t.rows, Caller: t}
 	switch {
 	case t.rows != nil && p.ready() && !p.admit(t):

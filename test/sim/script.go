@@ -108,6 +108,8 @@ func (a *words) direct(verb string) bool {
 		a.clients.load(rate)
 	case "deletes":
 		a.clients.deletes(a.number())
+	case "edits":
+		a.clients.edits(a.number())
 	case "producer":
 		a.clients.startProducer(a.number())
 	case "write":

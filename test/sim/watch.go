@@ -34,6 +34,7 @@ const (
 	TrueAnswers     Rule = "promise 5: an attempt that was turned down never lands, and none is turned down wrongly"
 	Recovers        Rule = "promise 5: once faults end, writes land and claims are cleared without an operator"
 	ExactDeletes    Rule = "a delete removes, and counts, just those of its rows that the table still has"
+	WholeUpdates    Rule = "an update lands with all its parts, and only if every row that it removes is still there"
 	OneHolder       Rule = "at most one unfenced node holds a group's turn"
 	AllAcknowledged Rule = "every swap has the acknowledgment of every live peer"
 	Fencing         Rule = "nothing of a fenced incarnation lands"
@@ -115,8 +116,8 @@ func (w *watch) onSwapSent(s *table.Swap) {
 			w.violate(Protocol, "the catalog cannot take %s", describe(commit.Swap{Swap: s}))
 		}
 		for i := range v.Record.Writes {
-			if v.Record.Kind == table.Append {
-				w.checkRows(&v.Record.Writes[i])
+			if write := &v.Record.Writes[i]; v.Record.Kind == table.Append && !w.ofEdit(write) {
+				w.checkRows(write)
 			}
 		}
 	}
@@ -208,7 +209,7 @@ func (w *watch) onVersion(t *history, s *table.Swap, v table.Version) {
 		w.violate(OneChain, "%s's head %+v is followed by %+v", t.name, t.head, r)
 	}
 	switch {
-	case r.Kind == table.Delete:
+	case r.Kind == table.Delete || r.Kind == table.Update:
 		w.checkRemoval(t, v)
 	case r.Kind != table.Append:
 		w.checkChange(t, v)
@@ -217,8 +218,9 @@ func (w *watch) onVersion(t *history, s *table.Swap, v table.Version) {
 	case w.tailReaches(t, 5):
 		w.violate(BoundedTail, "%s takes more writes with a tail of %+v", t.name, t.tail())
 	}
-	for i := range r.Writes {
+	for i := 0; i < len(r.Writes); i++ {
 		w.checkWrite(t, r, &r.Writes[i])
+		i += w.checkParts(r, i)
 	}
 }
 
@@ -242,7 +244,7 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 	attempt := w.clients.attempts[landing.Attempt]
 	switch {
 	case attempt == nil || attempt.write.table != t || attempt.write.name != landing.Name || attempt.digest != landing.Digest ||
-		r.Change != attempt.write.change && r.Kind != table.Append && r.Kind != table.Delete:
+		r.Change != attempt.write.change && r.Kind != table.Append && r.Change.Removal == nil:
 		w.violate(ExactlyOnce, "version %d of %s has %+v, which no one sent", r.Version, t.name, landing)
 	case attempt.write.landed != nil:
 		w.violate(ExactlyOnce, "%s is in versions %d and %d of %s", landing.Name, attempt.write.landed.landedIn, r.Version, t.name)
@@ -255,7 +257,7 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 		w.violate(Fencing, "attempt %v lands after its origin was fenced", attempt.id)
 	case attempt.object.deleted:
 		w.violate(Readable, "attempt %v lands with an object that garbage collection has deleted", attempt.id)
-	case r.Epoch < attempt.object.epoch:
+	case r.Epoch < min(attempt.object.epoch, w.partsEpoch(attempt)):
 		w.violate(Readable, "version %d of %s is of an older epoch than its objects", r.Version, t.name)
 	case attempt.write.before != nil && attempt.write.before.landed == nil:
 		w.violate(InOrder, "%s lands before %s", landing.Name, attempt.write.before.name)

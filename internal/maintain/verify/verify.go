@@ -236,8 +236,11 @@ func (c *checker) checkChain(ctx context.Context, m *archive.Manifest) {
 		}
 		if r.Kind == table.Checkpoint {
 			manifest = r.Change.Manifest
-		} else if r.Kind == table.Append {
-			c.report.Writes += int64(len(r.Writes))
+		}
+		for _, w := range r.Writes {
+			if (r.Kind == table.Append || r.Kind == table.Update) && w.Name.Kind != table.ByPart {
+				c.report.Writes++
+			}
 		}
 		if r.Version <= m.Through && r.Kind != table.Checkpoint {
 			c.checkRemembered(ctx, &r)

@@ -667,7 +667,7 @@ components:
         version: *count
         parent: *count
         kind: {type: string, enum: [append, add_column, checkpoint,
-          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention]}
+          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, update]}
         time: {type: string, format: date-time}
         ticket: {type: string, pattern: '^\d+\.\d+$', description: COUNTER.INCARNATION of the turn that made the version.}
         node: {type: string, description: The node that held that turn.}

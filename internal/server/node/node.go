@@ -98,12 +98,15 @@ type Node struct {
 	account    *admission.Account
 	writes     *write.Service
 	peerCache  *peercache.Cache
+	remover    *remove.Remover
 	maintainer *maintain.Maintainer
 	handler    http.Handler
 }
 
 // Run serves until ctx ends, and then drains.
-func Run(ctx context.Context, c Config) (err error) {
+func Run(ctx context.Context, c Config) error { return new(Node).run(ctx, c) }
+
+func (n *Node) run(ctx context.Context, c Config) (err error) {
 	socket.ReserveDescriptors()
 	addresses := []string{c.Listen, c.PeerListen}
 	if c.KafkaListen != "" {
@@ -130,7 +133,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	n := &Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
+	*n = Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
 	if err := n.connect(); err != nil {
 		return err
 	}
@@ -248,10 +251,10 @@ func (n *Node) connect() (err error) {
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
 	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
-	remover := remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
+	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner,
-		Rows: scanner, Expire: remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
+		Rows: scanner, Expire: n.remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
@@ -262,7 +265,7 @@ func (n *Node) connect() (err error) {
 	})
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		FinishUpgrade: n.finishUpgrade, Remover: remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
+		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Log: n.log,
 		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},

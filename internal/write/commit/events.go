@@ -127,7 +127,7 @@ func (Answer) effect()    {}
 type Entry struct {
 	Table table.ID
 	Write table.Write
-	// Parts follow Write in its version (see table.Name.Part). They are durable, and the first has the oldest epoch.
+	// Parts follow Write in its version (see table.Name.Part). They are durable, and all of one epoch.
 	Parts  []table.Write
 	Change table.Change // Kind is Append for a write
 	Epoch  table.Epoch  // the oldest of the objects that it brings in

@@ -40,7 +40,7 @@ type judge struct {
 	readEpoch table.Epoch
 
 	// These sum up the entries that are in the swap already: how far they take their streams,
-	// how many are removals, and which rows those remove.
+	// how many writes their removals have, and which rows those remove.
 	ends     map[string]table.Place
 	removals int
 	removing table.RowSet
@@ -165,7 +165,7 @@ func (j *judge) onRemoval(w *waiting) ruling {
 		return refuse(Invalid)
 	case asked.Due > j.wall:
 		return ruling{action: block} // Rows expire only when the holder's clock agrees with the sender's.
-	case j.tailIsFull(j.MaxTail, j.removals+1):
+	case j.tailIsFull(j.MaxTail, j.removals+1+len(w.Parts)):
 		return ruling{action: block} // The table's writes have been promised the last place in its tail.
 	}
 	taken, known := j.index.removals.taken(asked.Rows, asked.Seen)
@@ -197,7 +197,7 @@ func removalBytes(r *table.Removal) int { return len(r.Rows.Bytes()) + len(r.Exc
 // note takes an entry that has been put into the swap.
 func (j *judge) note(w *waiting) {
 	if r := w.Change.Removal; r != nil {
-		j.removals, j.removing = j.removals+1, j.removing.Or(r.Rows)
+		j.removals, j.removing = j.removals+1+len(w.Parts), j.removing.Or(r.Rows)
 	}
 	if w.Write.Name.Kind == table.ByStream {
 		if j.ends == nil {

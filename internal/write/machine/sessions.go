@@ -89,8 +89,8 @@ func (m *Machine) commit(attempts []*Attempt) {
 			a.Write.Name = a.Write.Attempt.Name()
 		}
 		if len(a.Parts) > 0 {
-			oldest, _ := table.EpochOf(a.Parts[0].File.Object)
-			a.Epoch = min(a.Epoch, oldest)
+			ofParts, _ := table.EpochOf(a.Parts[0].File.Object)
+			a.Epoch = min(a.Epoch, ofParts)
 		}
 		s.waiting[s.serial], s.entries = a, append(s.entries, a.Entry)
 	}

@@ -2,6 +2,7 @@ package remove
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -19,15 +20,16 @@ const (
 	// A version is never split between data files, so one checkpoint has to convert all the bytes.
 	MaxBatches, MaxEditBytes = 1024, 2 << 30
 
-	// leadEpochs is how much longer than a write an edit may take, from its first upload to its swap. As
-	// with a checkpoint's objects, its parts are named after an epoch that is still to come. It is far
-	// enough below table.NameEpochs that a try which raced another still finds that one's name.
+	// leadEpochs is how much longer than a write an edit may take, from its start to its swap. As with a
+	// checkpoint's objects, its parts are named after an epoch that is still to come. That epoch closes
+	// well before the table forgets the name of another try that landed after this one began.
 	leadEpochs = 16
 )
 
 var (
 	errTooLarge = table.Invalidf("one commit can add at most %d MiB of encoded rows, in at most %d batches; insert them with several statements",
 		MaxEditBytes>>20, MaxBatches)
+	errTooSlow      = table.Invalidf("the commit's rows could not all be read and stored within %d epochs; insert them with several statements", leadEpochs)
 	errTooScattered = table.Invalidf("the commit removes more scattered rows than one version can name, which is about a million; " +
 		"narrow the statement, such as by a range of time, and run it several times")
 )
@@ -64,7 +66,7 @@ type Edit struct {
 // A repeat gets the first landing, even while the first try is in flight, and without reading Add if
 // that one has landed. After table.ErrOutcomeUnknown, this try may yet land. After any other error it
 // never will: table.ErrStale means that the table has been altered, renamed or dropped, and
-// table.ErrInvalid that the edit is too large.
+// table.ErrInvalid that the edit is too large or took too long.
 func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 	if err := r.Writes.Ready(); err != nil {
 		return table.Receipt{}, err
@@ -73,6 +75,7 @@ func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 		return table.Receipt{}, errTooScattered
 	}
 	e := commit.Entry{Table: edit.Table, Generation: edit.Generation, Write: table.Write{Name: edit.Name, Digest: edit.Digest}}
+	partsEpoch := r.Writes.Epoch() + leadEpochs
 	receipt, err := r.recall(&e)
 	if err != nil {
 		// A question changes nothing, even if its answer is lost.
@@ -83,12 +86,15 @@ func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 	}
 	var size int64
 	if edit.Add != nil {
-		if e.Parts, size, err = r.upload(ctx, &edit); err != nil {
+		if e.Parts, size, err = r.upload(ctx, &edit, partsEpoch); err != nil {
 			return receipt, err
 		}
 	}
 	receipt, err = r.commitEdit(ctx, &edit, e)
-	if err == nil && !receipt.Duplicate {
+	switch {
+	case errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrNotFound):
+		return r.unlessLanded(&e, table.ErrStale)
+	case err == nil && !receipt.Duplicate:
 		r.Share([]table.Copy{{Table: edit.Table, PartBytes: size}})
 	}
 	return receipt, err
@@ -112,7 +118,7 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, e commit.Entry) (t
 	if len(e.Parts) > 0 {
 		e.Change.Kind = table.Update
 		if found.Rows.Len() < edit.Remove.Len() {
-			return r.conflict(&e)
+			return r.unlessLanded(&e, table.ErrConflict)
 		}
 	}
 	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, edit.Authorize, e)
@@ -121,7 +127,7 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, e commit.Entry) (t
 
 // upload makes an edit's new rows durable, one batch at a time, and returns them as parts with their size.
 // They go to the main store and share no object, so no other write waits behind their bytes.
-func (r *Remover) upload(ctx context.Context, edit *Edit) (parts []table.Write, size int64, _ error) {
+func (r *Remover) upload(ctx context.Context, edit *Edit, epoch table.Epoch) (parts []table.Write, size int64, _ error) {
 	for batch, err := range edit.Add {
 		if err != nil {
 			return nil, 0, err
@@ -129,12 +135,13 @@ func (r *Remover) upload(ctx context.Context, edit *Edit) (parts []table.Write, 
 		if batch.Rows == 0 {
 			continue
 		}
-		file := table.File{
-			Object: table.NewPartKey(edit.Table, r.Writes.Epoch()+leadEpochs), Length: int64(len(batch.Bytes)), Checksum: table.Checksum(batch.Bytes),
-		}
+		file := table.File{Object: table.NewPartKey(edit.Table, epoch), Length: int64(len(batch.Bytes)), Checksum: table.Checksum(batch.Bytes)}
 		size += file.Length
 		if size > MaxEditBytes || len(parts) == MaxBatches {
 			return nil, 0, errTooLarge
+		}
+		if epoch.ClosedAt(r.Writes.Epoch()) {
+			return nil, 0, errTooSlow
 		}
 		if err := r.Store.Put(ctx, file.Object, batch.Bytes); err != nil {
 			return nil, 0, errNotStored(err)
@@ -144,15 +151,15 @@ func (r *Remover) upload(ctx context.Context, edit *Edit) (parts []table.Write, 
 	return parts, size, nil
 }
 
-// conflict answers an update of which a row has been seen to be gone. From then on no try at it can
-// land, so one question to the holder settles whether it was such a try that removed the row.
-func (r *Remover) conflict(e *commit.Entry) (table.Receipt, error) {
+// unlessLanded refuses an edit at which no try can land any more, since a row that it updates is gone or
+// the table has been altered. A try may have landed before that, and may be what removed the row.
+func (r *Remover) unlessLanded(e *commit.Entry, refusal error) (table.Receipt, error) {
 	receipt, err := r.recall(e)
 	switch {
 	case err != nil:
 		return receipt, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 	case !receipt.Duplicate:
-		return receipt, table.ErrConflict
+		return receipt, refusal
 	}
 	return receipt, nil
 }

@@ -219,7 +219,7 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 			return table.Receipt{}, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 		}
 		if e.Change.Kind == table.Update && found.Rows.Len() < asked {
-			return r.conflict(&e)
+			return r.unlessLanded(&e, table.ErrConflict)
 		}
 	}
 }
