@@ -325,7 +325,7 @@ paths:
           schema: *count
         - name: where
           in: query
-          description: COLUMN.OP.VALUE, with OP one of eq, ne, lt, le, gt and ge. All must hold.
+          description: COLUMN.OP.VALUE, with OP one of eq, ne, lt, le, gt and ge; COLUMN.is.null; COLUMN.is_not.null; or COLUMN.in. and a JSON array of up to 1,000 values. All must hold.
           schema: {type: array, items: {type: string}}
         - name: columns
           in: query
@@ -667,7 +667,7 @@ components:
         version: *count
         parent: *count
         kind: {type: string, enum: [append, add_column, checkpoint,
-          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention]}
+          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, update]}
         time: {type: string, format: date-time}
         ticket: {type: string, pattern: '^\d+\.\d+$', description: COUNTER.INCARNATION of the turn that made the version.}
         node: {type: string, description: The node that held that turn.}

@@ -106,7 +106,9 @@ func (r *rig) removeRow(id table.RowID, seen uint64) Entry {
 func TestACoarseRemovalLandsWholeAndIsNotStarved(t *testing.T) {
 	r := newRig(t, Shared)
 	r.store(scans, scansRoot, appended(table.Write{Rows: 1000}))
-	earlier, first, later := r.removeRow(1, 1), r.coarse(1), r.removeRow(2, 2)
+	r.submit(r.write(scans))
+	r.land()
+	earlier, first, later := r.removeRow(1, 2), r.coarse(2), r.removeRow(2, 3)
 	r.submit(earlier, first)
 	r.check(len(r.land().Versions) == 1, "it shares a swap with a removal that may have the same row")
 	r.wait(member.TickInterval)
@@ -114,7 +116,7 @@ func TestACoarseRemovalLandsWholeAndIsNotStarved(t *testing.T) {
 
 	r.submit(later)
 	r.check(len(take[Swap](r)) == 0, "another removal outdates it again")
-	r.submit(r.coarse(2))
+	r.submit(r.coarse(3))
 	landed := r.land().Versions
 	r.check(len(landed) == 1 && landed[0].Record.Removed() == 7, "its count is not its origin's")
 	r.wait(member.TickInterval)
