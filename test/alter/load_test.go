@@ -5,30 +5,28 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
 var plainColumns = []client.Column{{Name: "id", Type: "string"}}
 
-// sent is one request with two rows, which is never sent again.
-type sent struct {
-	id, table    string
-	began, ended time.Time
-	answer       cluster.Answer
-}
+// rowsInWrite are all alike. No write is ever sent again.
+const rowsInWrite = 2
 
-// reign is when the name "hot" may have led to one table: from the start of its creation, until
-// its drop or rename was acknowledged. It surely did from created until leaving.
+func keyOf(write int32) string { return fmt.Sprint("w", write) }
+
+// reign is when the name "hot" led to one table.
 type reign struct {
-	table                         client.Table
-	from, created, leaving, until time.Time
+	table client.Table
+	history.Life
 }
 
 // The name "hot" passes from table to table, and columns of "steady" come and go, while writers
@@ -41,22 +39,31 @@ func TestDropsAndRenamesUnderLoadAndFaults(t *testing.T) {
 	defer stop()
 	var all sync.WaitGroup
 	var mu sync.Mutex
-	var record []sent
-	var serial atomic.Int64
+	record := history.Record{Start: time.Now(), Nodes: s.Info().NodeURLs(), Tables: []string{"hot", "steady"}}
+	statuses := map[string]int{}
 	for i := range 24 {
 		all.Go(func() {
 			for node := s.nodes[i%len(s.nodes)]; running.Err() == nil; time.Sleep(rand.N(10 * time.Millisecond)) {
-				w := sent{id: fmt.Sprint("w", serial.Add(1)), table: []string{"hot", "steady"}[i%2], began: time.Now()}
-				w.answer = node.Call("POST", "/v1/tables/"+w.table+"/rows", strings.Repeat(`{"id":"`+w.id+`"}`+"\n", 2), "Idempotency-Key", w.id)
-				w.ended = time.Now()
 				mu.Lock()
-				record = append(record, w)
+				a := history.Attempt{Write: int32(len(record.Writes)), Node: int16(i % len(s.nodes))}
+				record.Writes = append(record.Writes, history.Write{Rows: rowsInWrite, Table: int16(i % 2)})
+				mu.Unlock()
+				id, table := keyOf(a.Write), record.Tables[i%2]
+				a.Sent = time.Since(record.Start)
+				answer := node.Call("POST", "/v1/tables/"+table+"/rows", strings.Repeat(`{"id":"`+id+`"}`+"\n", rowsInWrite), "Idempotency-Key", id)
+				a.Answered = time.Since(record.Start)
+				if !settle(&a, answer) || answer.Status == 404 && table != "hot" {
+					t.Errorf("%s to %s got %v, which no writer may see", id, table, answer)
+				}
+				mu.Lock()
+				record.Attempts = append(record.Attempts, a)
+				statuses[fmt.Sprint(table, " ", answer.Status)]++
 				mu.Unlock()
 			}
 		})
 	}
 	var reigns []reign
-	all.Go(func() { reigns = s.passTheName(running) })
+	all.Go(func() { reigns = s.passTheName(running, record.Start) })
 	all.Go(func() { s.churnColumns(running) })
 
 	for _, node := range []string{"node-1", "node-2", "node-3"} {
@@ -77,23 +84,21 @@ func TestDropsAndRenamesUnderLoadAndFaults(t *testing.T) {
 	for i, dropped := range must(s.client.DroppedTables(ctx)) {
 		must(s.client.UndropTable(ctx, dropped, fmt.Sprint("back", i)))
 	}
-	found := map[string][]string{} // the id of the table of each row
+	var findings history.Findings
+	checker, lives := history.NewChecker(&record, keyOf, &findings), make([]history.Life, len(reigns))
 	for _, table := range must(s.client.Tables(ctx)) {
 		table = must(s.client.Table(ctx, table.Name))
-		for line, err := range s.client.Rows(ctx, table.Name, client.Query{}) {
-			var row struct{ ID string }
-			if err := json.Unmarshal(must(line, err), &row); err != nil {
-				t.Fatal(err)
-			}
-			found[row.ID] = append(found[row.ID], idOf(table))
+		chain, read := s.readBack(table.Name)
+		if i := slices.IndexFunc(reigns, func(r reign) bool { return idOf(r.table) == idOf(table) }); i >= 0 {
+			lives[i] = reigns[i].Life
+			lives[i].Chain, lives[i].ReadBack = chain, []history.Read{read}
+		} else {
+			checker.Check(1, 0, chain, []history.Read{read})
 		}
 	}
-	statuses := map[string]int{}
-	for _, w := range record {
-		statuses[fmt.Sprint(w.table, " ", w.answer.Status)]++
-		if err := judge(w, found[w.id], reigns); err != nil {
-			t.Errorf("%s to %s got %v: %v", w.id, w.table, w.answer, err)
-		}
+	checker.CheckLives(0, lives)
+	for _, v := range findings.List() {
+		t.Error(v)
 	}
 	if t.Logf("%d tables had the name; answers: %v", len(reigns), statuses); len(reigns) < 5 || statuses["hot 200"] < 100 || statuses["hot 404"] == 0 {
 		t.Error("that proves too little")
@@ -106,26 +111,38 @@ func idOf(t client.Table) string {
 	return id
 }
 
-func judge(w sent, in []string, reigns []reign) error {
-	status := w.answer.Status
+// settle fills in how an attempt ended, and reports whether the API allows that answer.
+func settle(a *history.Attempt, answer cluster.Answer) bool {
+	a.Status = int16(answer.Status)
+	var receipt client.Receipt
 	switch {
-	case len(in) != 0 && (len(in) != 2 || in[0] != in[1]), status == 200 && len(in) == 0:
-		return fmt.Errorf("its rows are in the tables %v", in)
-	case status != 0 && status != 200 && status != 504 && len(in) > 0:
-		return fmt.Errorf("it was refused, but is in table %s", in[0])
-	case status != 0 && status != 200 && status != 429 && status < 503 && (status != 404 || w.table != "hot"):
-		return fmt.Errorf("no writer may see that")
+	case answer.Status == 200:
+		err := json.Unmarshal([]byte(answer.Body), &receipt)
+		a.Outcome, a.Version = history.Landed, receipt.Version
+		return err == nil && !receipt.Duplicate
+	case answer.Status == 0 || answer.Status == 504:
+		return true
 	}
-	for _, r := range reigns {
-		landed := len(in) > 0 && in[0] == idOf(r.table)
-		switch {
-		case landed && (w.began.After(r.until) || w.ended.Before(r.from) && status == 200):
-			return fmt.Errorf("it is in table %s, which did not have the name then", in[0])
-		case status == 404 && w.began.After(r.created) && w.ended.Before(r.leaving):
-			return fmt.Errorf("table %s had the name all that time", idOf(r.table))
-		}
+	a.Outcome = history.Refused
+	return answer.Status == 404 || answer.Status == 429 || answer.Status == 503
+}
+
+// readBack returns a table's history, and a read of all its rows.
+func (s *site) readBack(name string) (chain []history.Version, read history.Read) {
+	for v, err := range s.client.History(s.t.Context(), name, 0) {
+		var line history.Version
+		must(0, json.Unmarshal(must(json.Marshal(must(v, err))), &line))
+		chain = append(chain, line)
 	}
-	return nil
+	read.Version, read.Pinned = uint64(len(chain)), true
+	seen := map[int32]int32{}
+	for line, err := range s.client.Rows(s.t.Context(), name, client.Query{}) {
+		var write int32
+		must(fmt.Sscanf(string(must(line, err)), `{"id":"w%d"`, &write))
+		read.Rows.Add(write, seen[write])
+		seen[write]++
+	}
+	return chain, read
 }
 
 // done allows for an earlier attempt of the client's having done the work.
@@ -135,20 +152,20 @@ func (s *site) done(err error) {
 	}
 }
 
-func (s *site) passTheName(running context.Context) (reigns []reign) {
+func (s *site) passTheName(running context.Context, start time.Time) (reigns []reign) {
 	ctx := s.t.Context()
 	for running.Err() == nil {
-		r := reign{from: time.Now()}
+		r := reign{Life: history.Life{From: time.Since(start)}}
 		must(s.client.CreateTable(ctx, "hot", plainColumns))
-		r.created, r.table = time.Now(), must(s.client.Table(ctx, "hot"))
+		r.Created, r.table = time.Since(start), must(s.client.Table(ctx, "hot"))
 		time.Sleep(rand.N(300 * time.Millisecond))
-		if r.leaving = time.Now(); len(reigns)%2 == 0 {
+		if r.Leaving = time.Since(start); len(reigns)%2 == 0 {
 			s.done(s.client.DropTable(ctx, r.table))
 		} else {
 			_, err := s.client.RenameTable(ctx, r.table, fmt.Sprint("old", len(reigns)))
 			s.done(err)
 		}
-		r.until = time.Now()
+		r.Until = time.Since(start)
 		reigns = append(reigns, r)
 		time.Sleep(rand.N(20 * time.Millisecond))
 	}
