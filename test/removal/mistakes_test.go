@@ -125,7 +125,7 @@ func TestRowsFromBeforeAndAfterARuleExpireApart(t *testing.T) {
 	soon := new(time.Now().Add(2 * time.Second))
 	s.append(scan{N: 1, At: soon})
 	must(s.client.SetRetention(t.Context(), scans, &client.Retention{Column: "at", Keep: "1s"}))
-	both := s.append(scan{N: 2, At: soon}).Version
+	s.append(scan{N: 2, At: soon})
 	cluster.Eventually(t, patience, func() error {
 		if snap := s.snapshot(); snap.Head.Rows > 0 {
 			return fmt.Errorf("%d rows are left", snap.Head.Rows)
@@ -133,7 +133,7 @@ func TestRowsFromBeforeAndAfterARuleExpireApart(t *testing.T) {
 		return nil
 	})
 	s.awaitArchived(s.snapshot().Head.Version)
-	if removed := s.manifest().Removed; len(removed.Deleted) != 1 || removed.Deleted[0].Rows != 1 || removed.ExpiredAt <= both {
+	if removed := s.manifest().Removed; len(removed.Deleted) != 1 || removed.Deleted[0].Rows != 1 || removed.ExpiredBelow != 2 {
 		t.Errorf("the manifest has %+v", removed)
 	}
 }

@@ -15,8 +15,8 @@ func TestARepeatIsADuplicateAfterItsVersionAndAColumnAreGone(t *testing.T) {
 	s := start(t, up.Config{Nodes: 1}, 100*time.Millisecond, 0)
 	ctx, old := t.Context(), new(time.Now().Add(-2*time.Hour))
 	write := client.Write{Producer: "depot", Sequence: 1, Body: encode([]scan{{Parcel: "P1", At: old}})}
-	first := must(s.client.Write(ctx, scans, write))
 	must(s.client.SetRetention(ctx, scans, &client.Retention{Column: "at", Keep: "1h"}))
+	first := must(s.client.Write(ctx, scans, write))
 	cluster.Eventually(t, patience, func() error {
 		if s.awaitArchived(s.append(scan{At: old}).Version); s.manifest().Trimmed < first.Version {
 			return errors.New("the history still has the write")

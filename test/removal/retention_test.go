@@ -15,8 +15,9 @@ import (
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
+// The rows are older than the rule, so their file goes with the first round of erasure.
 func TestRetentionTakesOnlyOldRows(t *testing.T) {
-	s := start(t, up.Config{}, 200*time.Millisecond, 0)
+	s := start(t, up.Config{}, 200*time.Millisecond, 120)
 	ago := func(d time.Duration) *time.Time { return new(time.Now().Add(-d)) }
 	s.awaitArchived(s.append(scan{N: 1, At: ago(3 * time.Hour)}, scan{N: 2, At: ago(2 * time.Hour)}).Version)
 	s.awaitArchived(s.append(scan{N: 3, At: ago(2 * time.Hour)}, scan{N: 4}).Version)

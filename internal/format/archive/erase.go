@@ -20,6 +20,8 @@ type Removal struct {
 	Version uint64
 	Epoch   table.Epoch
 	Rows    table.RowSet
+	// Recoverable is as in a table.Removal.
+	Recoverable bool
 }
 
 // Hidden is a manifest's Expired and Erasing while a checkpoint changes them.
@@ -72,12 +74,15 @@ func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, remov
 	)
 	for _, removal := range removals {
 		into := &list
+		if removal.Kind == table.Expire {
+			r.ExpiredAt = removal.Version
+		}
 		switch _, end := removal.Rows.Bounds(); {
 		case removal.Rows.IsEmpty():
 			continue
-		case removal.Kind == table.Expire:
+		case removal.Kind == table.Expire && !removal.Recoverable:
 			into, h.Expired = &r.Expired, h.Expired.Or(removal.Rows)
-			r.ExpiredAt, r.ExpiredBelow = removal.Version, max(r.ExpiredBelow, end)
+			r.ExpiredBelow = max(r.ExpiredBelow, end)
 		default:
 			added.versions, added.sets = append(added.versions, removal.Version), append(added.sets, removal.Rows.Bytes())
 			all.AddSet(removal.Rows)

@@ -24,7 +24,7 @@ type Removed struct {
 	Expired, Erasing RowList
 
 	// Erased is the newest delete whose rows no version shows any more. ExpiredAt is the newest
-	// expiry, and ExpiredBelow is above the id of every row that has expired. They tell a long
+	// expiry, and ExpiredBelow is above the id of every row that has been in Expired. They tell a long
 	// read whether the files that it goes on in may lack rows that it should show.
 	Erased, ExpiredAt uint64
 	ExpiredBelow      table.RowID

@@ -36,11 +36,7 @@ func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Rec
 		if ids.Len() != d.Count {
 			return nil, fmt.Errorf("%w: version %d removed %d rows, but names %d", table.ErrMalformed, r.Version, d.Count, ids.Len())
 		}
-		kind := r.Kind
-		if d.Recoverable {
-			kind = table.Delete
-		}
-		removals = append(removals, archive.Removal{Kind: kind, Version: r.Version, Epoch: r.Epoch, Rows: ids})
+		removals = append(removals, archive.Removal{Kind: r.Kind, Recoverable: d.Recoverable, Version: r.Version, Epoch: r.Epoch, Rows: ids})
 	}
 	return removals, nil
 }

@@ -29,7 +29,7 @@ const (
 var (
 	errTooLarge = table.Invalidf("one commit can add at most %d MiB of encoded rows, in at most %d batches; insert them with several statements",
 		MaxEditBytes>>20, MaxBatches)
-	errTooSlow      = table.Invalidf("the commit's rows could not all be read and stored within %d epochs; insert them with several statements", leadEpochs)
+	errTooSlow = table.Invalidf("the commit's rows could not all be read and stored within %d epochs; insert them with several statements", leadEpochs)
 )
 
 // Edit is an outside engine's commit: rows to remove, rows to add, or both.
