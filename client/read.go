@@ -133,7 +133,7 @@ type Version struct {
 	Was     *Column   `json:"was,omitempty"`    // as a renamed, widened or dropped one was
 	Name    string    `json:"name,omitempty"`   // of a table that was renamed or brought back
 	OldName string    `json:"old_name,omitempty"`
-	Removed int64     `json:"removed,omitempty"` // rows, if Kind is delete or expire
+	Removed int64     `json:"removed,omitempty"` // rows, if Kind is delete, expire or update
 	Key     string    `json:"key,omitempty"`     // if Kind is delete
 }
 

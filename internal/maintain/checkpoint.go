@@ -139,7 +139,8 @@ func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, extr
 		files[content] = make([]table.DataFile, len(parts))
 		for i, c := range parts {
 			group.Go(func() (err error) {
-				weight := min(max(c.bytes, m.partBudget/maxPartsAtOnce), m.partBudget)
+				// A very large version is converted as a stream, and must leave room for other tables meanwhile.
+				weight := min(max(c.bytes, m.partBudget/maxPartsAtOnce), m.partBudget/2)
 				if err := m.partBytes.Acquire(ctx, weight); err != nil {
 					return err
 				}

@@ -31,3 +31,23 @@ func TestAPackIsKeptWhileATailThatMayReferToItCannotBeRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAPartIsKeptWhileItsTableHasNoCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, landed, orphan := newInstant(1), table.NewPartKey(1, 1), table.NewPartKey(1, 1)
+		_ = c.Put(t.Context(), landed, nil)
+		_ = c.Put(t.Context(), orphan, nil)
+		c.write(1, "key", landed)
+		gc := newCollector(c.maintainer())
+		for range 2 * DefaultLimits.GraceEpochs {
+			_ = gc.step(t.Context())
+			time.Sleep(table.EpochLength)
+		}
+		if _, err := c.Get(t.Context(), landed, 0, 0); err != nil {
+			t.Errorf("the rows of a version are gone: %v", err)
+		}
+		if _, err := c.Get(t.Context(), orphan, 0, 0); err == nil {
+			t.Error("a part that never landed is still there")
+		}
+	})
+}

@@ -240,7 +240,7 @@ func (c *clients) send(w *write, p *process, otherBody bool) *attempt {
 	if t.generation = c.generationFor(w.table); w.table.root.Erased {
 		c.settle(w)
 	}
-	if c.stage.mixed && t.digest%8 == 0 {
+	if c.stage.mixed && t.digest%8 == 0 && w.parts == 0 {
 		t.lastField = w.table.root.LastField
 	}
 	t.removal, t.inquiry = w.change.Removal, w.doomed

@@ -172,6 +172,10 @@ func (p *process) ready() bool { return p.writes.Ready() == nil }
 
 // take starts on a client's request. Maintenance stores what a change brings in on its own, without packs.
 func (p *process) take(t *attempt) {
+	if t.write.parts > 0 && t.parts == nil && !p.ready() {
+		p.clients.answer(t, commit.Result{Outcome: commit.NotWritten})
+		return
+	}
 	if len(t.parts) < t.write.parts && !t.inquiry {
 		p.uploadPart(t)
 		return

@@ -156,7 +156,7 @@ func (t *tableCheck) checkChain(chain []Version) (gapless bool) {
 		for _, e := range v.Writes {
 			t.checkEntry(v, e, &total)
 		}
-		if v.Kind == "delete" {
+		if v.Kind == "delete" || v.Kind == "update" { // It sends no update, so one has removed rows unasked.
 			t.checkDelete(v, &total)
 		}
 		t.totals = append(t.totals, total)

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -100,4 +101,29 @@ func TestARemovalThatLookedBeforeTheLastCheckpointIsOutdated(t *testing.T) {
 	e := r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 4}))
 	r.submit(e)
 	r.check(r.outcome(e) == Outdated, "the row may be counted twice")
+}
+
+func updating(rows table.RowSet) func(*Entry) {
+	return func(e *Entry) {
+		changing(table.Change{Kind: table.Update, Removal: &table.Removal{Rows: rows, Seen: 1}})(e)
+		e.Parts = []table.Write{{Name: e.Write.Name.Part(0), Rows: rows.Len()}}
+	}
+}
+
+func TestOfTwoUpdatesOfARowOneLands(t *testing.T) {
+	r := newRig(t, Shared)
+	r.store(scans, scansRoot, appended(table.Write{Rows: 10}))
+	first, second, plain := r.write(scans, updating(table.RowRange(0, 2))), r.write(scans, updating(table.RowRange(1, 3))), r.write(scans)
+	r.submit(first, second, plain)
+	r.check(r.outcome(second) == 0, "it is refused, though the first has not landed")
+	s := r.land()
+	r.check(len(s.Versions) == 2 && s.Versions[0].Record.TableRows == 10 && r.outcome(plain) == Landed, "the first and the write do not share a swap")
+	r.wait(member.TickInterval)
+	r.check(r.outcome(second) == Outdated && len(all[Swap](r.log)) == 0, "the second is not refused before any swap")
+}
+
+func TestPartsCountTowardsASwapsSize(t *testing.T) {
+	r := newRig(t, Shared)
+	r.submit(r.writes(8, func(e *Entry) { e.Parts = slices.Repeat([]table.Write{{Name: e.Write.Name.Part(0), Rows: 1}}, 2048) })...)
+	r.check(len(r.land().Versions) < 8, "the catalog would refuse a swap of this size")
 }

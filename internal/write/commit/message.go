@@ -163,9 +163,9 @@ func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 		e.Generation, e.LastField, e.Inquiry = entry.Generation, table.FieldID(entry.LastField), entry.Inquiry
 		var changeErr error
 		e.Write, err = table.WriteFromProto(entry.Write, p.Objects)
-		e.Parts = make([]table.Write, len(entry.Parts))
-		for j := 0; j < len(e.Parts) && err == nil; j++ {
-			e.Parts[j], err = table.WriteFromProto(entry.Parts[j], p.Objects)
+		for _, stored := range entry.Parts {
+			part, partErr := table.WriteFromProto(stored, p.Objects)
+			e.Parts, err = append(e.Parts, part), cmp.Or(err, partErr)
 		}
 		e.Change, changeErr = table.ChangeFromProto(entry.Change)
 		if err != nil || changeErr != nil {
