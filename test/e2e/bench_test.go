@@ -41,3 +41,9 @@ func TestBenchReportsTheWholeCost(t *testing.T) {
 		}
 	}
 }
+
+func TestBenchChecksTablesUnderDeletesAndRetention(t *testing.T) {
+	t.Parallel()
+	shell{t, t.TempDir()}.prints("bench --nodes 2 --rate 50 --tables 1 --warmup 1s --duration 8s --plain-rate 0 --retention 2s "+
+		"--node-env TURNTABLE_EPOCH_LENGTH=1s", "Every promise held")
+}

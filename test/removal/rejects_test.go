@@ -59,6 +59,7 @@ func TestRejectsAreWrittenRepeatedAndDeletedLikeRows(t *testing.T) {
 	s.expect(422, "POST", divertPath, "only-bad", "other")
 	s.expectRejects("?where=token.eq.first&limit=2", `{"n":2,"new":2}`, "nonsense")
 	s.expectRejects("?after=1", "worse")
+	s.expectRejects(fmt.Sprintf("?where=version.in.[0,%d]&where=token.is_not.null", second.Version), "worse")
 	s.expectRejects("?where=received_at.lt.2020-01-01T00:00:00Z")
 	if described := must(s.client.Table(t.Context(), scans)); described.Rows != 1 || len(s.read(client.Query{})) != 1 {
 		t.Errorf("the table is %+v", described)
