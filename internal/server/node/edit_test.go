@@ -47,11 +47,13 @@ type editor struct {
 	node   *Node
 	client *client.Client
 	table  table.Snapshot // as it was created
+	// meanwhile, if it has a function, is run after an edit's last look at the table and before its commit.
+	meanwhile chan func()
 }
 
 func startEditor(t *testing.T, epoch time.Duration) *editor {
 	t.Parallel()
-	s := &editor{t: t, dir: t.TempDir(), node: new(Node)}
+	s := &editor{t: t, dir: t.TempDir(), node: new(Node), meanwhile: make(chan func(), 1)}
 	s.Cluster = cluster.Start(t, up.Config{Nodes: 2, Dir: s.dir, Env: []string{"TURNTABLE_EPOCH_LENGTH=" + epoch.String()}})
 	info := s.Info()
 	ctx, stop := context.WithCancel(context.Background())
@@ -104,7 +106,12 @@ func (s *editor) edit(key string, ids table.RowSet, add iter.Seq2[rows.File, err
 	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		receipt, err := s.node.remover.Edit(s.t.Context(), remove.Edit{
 			Table: s.table.ID, TableName: scans, Name: table.Name{Kind: table.ByKey, Key: key}, Digest: 1, Remove: ids, Add: add,
-			Authorize: func() (string, error) { return "analyst", nil },
+			Authorize: func() (string, error) {
+				if len(s.meanwhile) > 0 {
+					(<-s.meanwhile)()
+				}
+				return "analyst", nil
+			},
 		})
 		passing := errors.Is(err, table.ErrOutcomeUnknown) || errors.Is(err, table.ErrUnavailable) && !errors.Is(err, table.ErrStale)
 		if !passing || time.Since(began) > patience {
@@ -305,6 +312,16 @@ func TestARepeatGetsTheLandingOfATryThatOvertakesIt(t *testing.T) {
 		t.Errorf("an update for the old columns gets %v", err)
 	}
 	s.expect(client.Query{}, []int64{1, 2, 2})
+}
+
+func TestAnUpdateConflictsWithOneThatLandsAfterItsLastLook(t *testing.T) {
+	s := startEditor(t, table.EpochLength)
+	s.append(0, 2)
+	s.meanwhile <- func() { must(s.edit("first", table.RowRange(1, 2), s.batches(2, 1))) }
+	if _, err := s.edit("second", table.RowRange(0, 2), s.batches(8, 2)); !errors.Is(err, table.ErrConflict) {
+		t.Errorf("the second gets %v", err)
+	}
+	s.expect(client.Query{}, []int64{0, 2})
 }
 
 func TestIDsThatNeverWereRemoveNothing(t *testing.T) {

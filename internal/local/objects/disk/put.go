@@ -20,6 +20,8 @@ const (
 	reserve = 256 << 20
 	// Objects are read and written this many bytes at a time.
 	chunkSize = 16 * blockSize
+	// A large object is synced every so many bytes. The log's syncs wait behind that one, on most file systems.
+	syncEvery = 8 << 20
 )
 
 // Condition decides whether a put may happen, atomically with it.
@@ -76,13 +78,19 @@ func (d *Disk) writeLarge(id uint64, in *intake) (err error) {
 	}()
 	buffer := buffers.Get().(*chunkBuffer)
 	defer buffers.Put(buffer)
-	for in.left > 0 {
+	for leftAtSync := in.left; in.left > 0; {
 		blocks, err := in.next(buffer[:])
 		if err != nil {
 			return err
 		}
 		if _, err := f.Write(blocks); err != nil {
 			return err
+		}
+		if in.left > 0 && leftAtSync-in.left >= syncEvery {
+			if err := d.sync(f); err != nil {
+				return err
+			}
+			leftAtSync = in.left
 		}
 	}
 	return errors.Join(d.sync(f), d.syncDir(d.largeDir()))
