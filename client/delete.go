@@ -34,6 +34,7 @@ func (e *UnknownDeleteError) Error() string {
 func (e *UnknownDeleteError) Unwrap() error { return e.Err }
 
 // Delete returns once no read of the newest version shows the rows. The receipt counts them.
+// A search of a large table is slow, so the time for which nodes stay silent is added to RetryFor, up to MaxRetryFor.
 func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, error) {
 	if !printable(d.Key) {
 		return Receipt{}, fmt.Errorf("the delete's key %q must be printable ASCII", d.Key)
@@ -49,7 +50,7 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 	var receipt Receipt
 	r := &request{
 		method: http.MethodDelete, path: tablePath(table) + "/rows?" + url.Values{"where": d.Where}.Encode(),
-		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt,
+		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt, long: true,
 	}
 	err = c.do(ctx, r)
 	// Without a body, net/http may have sent it again unseen, so only a refusal for good proves anything.

@@ -41,15 +41,17 @@ type request struct {
 	stream       *streamBody // receives that stream, which the caller closes
 	mayLand      bool        // some attempt ended without a promise that it will never land
 	silences     int         // attempts that timed out; each doubles the next one's time, as the work may just be long
+	long         bool        // the work may take longer than RetryFor, so silences do not count toward that
 }
 
 // do tries nodes until one answers, refuses for good, or the time is up.
 func (c *Client) do(ctx context.Context, r *request) error {
 	start := time.Now()
 	var last error
+	limit := c.config.RetryFor
 	for {
 		n, wait := c.pick()
-		if last != nil && elapsed(start)+wait > c.config.RetryFor {
+		if last != nil && elapsed(start)+wait > limit {
 			return fmt.Errorf("gave up after %v: %w", elapsed(start).Round(time.Millisecond), last)
 		}
 		if wait > 0 {
@@ -63,6 +65,7 @@ func (c *Client) do(ctx context.Context, r *request) error {
 				continue // the process slept; give up above
 			}
 		}
+		began := time.Now()
 		retryAfter, err := c.attempt(ctx, n, r)
 		if err == nil || !passing(err) {
 			c.setRest(n, 0, nil)
@@ -73,6 +76,9 @@ func (c *Client) do(ctx context.Context, r *request) error {
 		}
 		c.setRest(n, retryAfter, err)
 		last = err
+		if r.long && errors.Is(err, errSilent) {
+			limit = min(limit+time.Since(began)+silentRest, MaxRetryFor)
+		}
 	}
 }
 

@@ -206,3 +206,6 @@
 | Tables could take half of a small catalog's quota, and etcd's compaction doubles that, so writes were refused. | CI | They take a quarter. `TestCreatingAndDroppingCannotFillTheCatalog` now checks the file's size too. |
 | Under a short retention rule, files were compacted just before they expired. The result was thrown away, and the table took a third more room for a while. | CI, `TestATableAtSteadyLoadStaysLevel` | `TestFilesThatAreAboutToExpireAreNotCompacted` |
 | A node that was short of CPU evicted six healthy peers, one at a time, each for a broken link. It forgot a dispute as soon as its victim was back. | 20 minutes at 10× on separate machines | After wins against two different peers it wins no more, until no one has left for ten minutes. `TestCuts/third-link-after-both-losers-are-back` |
+| A new retention rule hid its rows from every version within an epoch, so a mistaken one was final. | a new user | They stay until erasure. `TestTheRowsOfAMistakenRuleComeBack` |
+| A delete of over a million scattered rows was refused, and so was a plain range with that many holes. | a new user | The holder gets only their range. `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` |
+| A delete that took over two minutes landed, but its answer was lost. The command gave up on one that took over 20 s. | a delete in a billion rows | `TestADeleteIsAnsweredHoweverLongItsSearchTakes`, `TestADeleteMayTakeLongerThanRetryFor` |

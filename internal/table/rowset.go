@@ -166,11 +166,11 @@ func (s RowSet) Bytes() []byte {
 	}
 	packed := s.ids.Clone()
 	packed.RunOptimize()
-	b, err := packed.ToBytes()
-	if err != nil {
+	b := bytes.NewBuffer(make([]byte, 0, packed.GetSerializedSizeInBytes()))
+	if _, err := packed.WriteTo(b); err != nil {
 		panic(err) // it writes only to memory
 	}
-	return b
+	return b.Bytes()
 }
 
 // Size returns about how many bytes s takes.

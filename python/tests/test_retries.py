@@ -55,3 +55,18 @@ def test_a_failure_is_unknown_if_any_try_may_have_landed(scripted, script, error
     answers += script
     with pytest.raises(error):
         db.append("t", {"n": 1})
+
+
+def test_a_delete_may_take_longer_than_retry_for():
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_DELETE(self):
+            time.sleep(0.5)
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b'{"table": "t", "version": 1, "rows": 7, "duplicate": false}')
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        db = turntable.Client(f"http://127.0.0.1:{server.server_port}", "token", try_timeout=0.2, retry_for=0.1)
+        assert db.delete("t", "n.eq.1", generation="1.0").rows == 7
+        server.shutdown()

@@ -48,9 +48,10 @@ class Nodes:
         headers = {**(headers or {}), "Authorization": f"Bearer {self._token}"}
         started = time.monotonic(), time.time()
         may_land, last, rest, timeout = False, None, _FIRST_REST, self._try_timeout
+        retry_for = self._retry_for
         while True:
             url, wait = self._pick()
-            if last and _elapsed(started) + wait > self._retry_for:
+            if last and _elapsed(started) + wait > retry_for:
                 break
             time.sleep(wait * random.uniform(1, 1.25))  # callers refused together don't return together
             if last and _elapsed(started) > MAX_RETRY_FOR:
@@ -66,6 +67,8 @@ class Nodes:
                 self._rest(url, max(rest, failure.rest))
                 rest = min(2 * rest, _LAST_REST)
                 if isinstance(failure.__cause__, urllib3.exceptions.ReadTimeoutError):
+                    if name and method == "DELETE":  # a search of a large table can outlast retry_for
+                        retry_for = min(retry_for + timeout + _SILENT_REST, MAX_RETRY_FOR)
                     timeout *= 2  # the work may just be long
         if name and may_land:
             raise OutcomeUnknown(name, last) from last

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/remove"
@@ -57,6 +58,8 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name,
 		Authorize: func() (string, error) { return h.tokenName(r) }, // The token may be revoked during a long search.
 	})
+	// A search takes as long as the table needs. This fails only on a closed connection.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerWait))
 	if err != nil {
 		return err
 	}

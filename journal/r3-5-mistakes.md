@@ -1,0 +1,51 @@
+# Mistakes that can be mended, and deletes of any size
+
+A new user meant `--keep 6m` as months, and lost 133,113 rows from every version. Deleting 40 customers took 40 requests, and a delete of over a million
+scattered rows was refused. Options without figures were ruled out by argument, and not built.
+
+## Which expired rows stay in earlier versions
+
+| option | why not, or why |
+| --- | --- |
+| All of them. | A table's size and history would follow `--erase-within`, not its rule. |
+| Those of a rule's first expiry. | A rule that takes nothing at first would hold the history back for no reason, and a large first expiry is several versions. |
+| Those that were too old when the rule was set. | Under `6m`, the rest go for good within six minutes. It also takes a second search. |
+| **Those that were in the table when the rule was set.** | Chosen. The rule records the next row id, so one search serves. Until they have all expired, the table is larger by up to a quarter of `--erase-within`. |
+
+They go into the same list as deleted rows, so erasure needed no change. A round of erasure takes all that has been removed so far, so there is no least time for getting rows back.
+
+## Deletes of any size
+
+The limit came from the message to the holder, which subtracts the rows that other removals have taken meanwhile.
+
+| option | why not, or why |
+| --- | --- |
+| Raise the limit. | The ids share a link with heartbeats, and the holder would work on them in its one goroutine. |
+| Let the holder fetch them from the store. | The same work, and every origin's sets in one node's memory. |
+| Several versions. | A reader could see half of a delete. |
+| **Send only their range, and land the delete whole if no other removal has touched that.** | Chosen. The ids go into a pack as before, and the record is that of any large delete. |
+
+Alone, that starves behind a stream of small deletes. So the holder keeps the table's other removals back from the first try until the next, for at most 8 s. Only progress depends on that time.
+Under `--turns classic` each node is its own holder, so there it does not help. Each node runs one such delete at a time, which bounds its memory by the table and not by the number of clients.
+
+On one node of a shared machine, four deletes at once of every other row peaked at 444 MiB for 240 million rows, and at PEAK MiB for a billion. It still grows with the table, since readers and
+checkpoints hold whole sets too. The run with a billion found that the answer was lost after two minutes, and that the clients gave up far sooner.
+
+## Lists
+
+A list of values is a condition with several keys, each looked up as `eq`'s is. One filter in 800 matches a key by chance, so 256 keys leave a quarter of the files, and 1,000 would leave 71%.
+Beyond 256 only bounds are used. Fewer indexes are asked at once as the list grows, which keeps the bytes in flight as they were.
+
+## A producer's dedup index does not stay level
+
+A repeat must get its first version, and another body under the same number must get 422, both without a time limit. That takes the version and digest of every write: 48 bytes and 3 of filter, or about 13 GB a day at the Harrowgate load if all writes are numbered.
+The holder's memory is level already, since it needs only each producer's ranges of numbers. Dropping the rest once the history is trimmed would leave only a choice of wrong answers:
+
+- *Duplicate* for any old number acknowledges, and loses, the writes of a reinstalled depot that counts from 1 again.
+- *422* for any old number is safe, but refuses a true repeat, which the API promises to recognize after an expiry.
+
+We changed neither. The second is the one to take if the promise may be narrowed.
+
+## Writers beside deletes and retention
+
+`turntable bench --retention 20s` runs that load and checks it. One pair of runs on a shared machine, beside a large test, gave a p99 of 58 ms without and 68 ms with. That settles nothing.
