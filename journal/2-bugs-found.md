@@ -113,6 +113,8 @@
 | bug | layer that found it | fix |
 | --- | --- | --- |
 | A stream's writes that waited for an earlier one counted as a queue, so admission refused the write that they waited for, and the stream crawled. | the simulator, once it ran admission: `18-budget-holds-while-messages-are-lost` | They do not count. |
+| The bundled store synced a large object once, at its end, and writes waited behind that: up to 410 ms for 1 GiB. | measuring depots beside a large insert | It syncs every 8 MiB. `TestALargeObjectIsSyncedAsItGrows` |
+| A checkpoint of one very large version took the node's whole budget, so no other table's checkpoint could run. | review | It takes half at most. `TestAVeryLargeVersionLeavesRoomForOtherTablesCheckpoints` |
 | The scratch object that tells new pack stores apart could be read as a pack of a later revision, so a second starting node refused the catalog. | real processes: `TestPackStoresEmptiedOneAfterAnother` | It is named for position zero. Every test in `store/packs` that starts stores checks that. |
 | Wrong bytes in one pack store's copy failed reads and `verify`, since every retry asked the same store. | an independent check | The reader's checksum goes with the request, and a copy that fails it is passed over. `TestAPackThatIsDamagedInOneStoreIsReadFromAnother` |
 | `pack-stores replace` took away the only copy of packs if another store had come back old unnoticed. | an independent check | It looks for every tail's packs in the two that stay. `TestAStoreIsNotReplacedWhileAnotherHasComeBackOldUnnoticed` |

@@ -146,3 +146,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Planted bugs](r3-2-planted-bugs.md): which rules of the write path had no test, which were deleted, and how the patches are applied.
 - [Lost swaps, many slow nodes and ten thousand tables](r3-2-stalls.md): when a swap is sent twice, whom a node compares itself with, and a quadratic read.
 - [Ten, thirty and a hundred times the load on separate machines](r3-4-separate-machines.md): hot tables that shared an owner, repeats after a loss of power, and four groups as the ceiling. [Earlier runs](r2-separate-machines.md).
+- [One version that adds and removes rows](r3-6-edits.md): parts that are ordinary writes, a conflict that only the origin declares, and an insert of 1 GiB.

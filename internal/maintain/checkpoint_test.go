@@ -49,3 +49,19 @@ func TestMoreCoresDoNotMakeCheckpointsTakeMoreMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestAVeryLargeVersionLeavesRoomForOtherTablesCheckpoints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		compactor := new(hungCompactor)
+		m := New(Config{Compactor: compactor, Registerer: prometheus.NewRegistry()})
+		for _, size := range []int64{1 << 30, 1} {
+			snap := table.Snapshot{Tail: []table.Record{{Version: 1, Writes: []table.Write{{Rows: 1, File: table.File{Length: size}}}}}}
+			parts, taken := m.Limits.parts(snap.Tail, 1)
+			go func() { _ = m.archiveTail(t.Context(), &snap, 0, parts, taken, nil) }()
+			synctest.Wait()
+		}
+		if compactor.bytes.Load() != 1<<30+1 {
+			t.Error("the small one waits for the large one")
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -45,6 +46,7 @@ type editor struct {
 	t      *testing.T
 	dir    string
 	node   *Node
+	stop   func() // ends that node
 	client *client.Client
 	table  table.Snapshot // as it was created
 	// meanwhile, if it has a function, is run after an edit's last look at the table and before its commit.
@@ -58,7 +60,8 @@ func startEditor(t *testing.T, epoch time.Duration) *editor {
 	info := s.Info()
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	t.Cleanup(func() { stop(); running.Wait() })
+	s.stop = func() { stop(); running.Wait() }
+	t.Cleanup(s.stop)
 	running.Go(func() {
 		err := s.node.run(ctx, Config{
 			Name: "editor", Listen: "127.0.0.1:0", PeerListen: "127.0.0.1:0", Advertise: "127.0.0.1", Trust: s.Trust(),
@@ -151,11 +154,13 @@ func (s *editor) awaitArchived(version uint64) {
 	})
 }
 
-func (s *editor) verify() {
+func (s *editor) command(args ...string) string {
 	s.t.Helper()
-	if out, err := exec.CommandContext(s.t.Context(), cluster.Binary(s.t), "verify", "--dir", s.dir).CombinedOutput(); err != nil {
-		s.t.Errorf("verify: %v: %s", err, out)
+	out, err := exec.CommandContext(s.t.Context(), cluster.Binary(s.t), append(args, "--dir", s.dir)...).CombinedOutput()
+	if err != nil {
+		s.t.Fatalf("%s: %v: %s", args[0], err, out)
 	}
+	return string(out)
 }
 
 // publish has a node publish the table, which counts the rows in its files against the table's.
@@ -233,7 +238,7 @@ func TestEditsAgreeWithAModel(t *testing.T) {
 			}
 		}
 		s.publish()
-		s.verify()
+		s.command("verify")
 	}
 	check()
 	s.awaitArchived(last.version)
@@ -288,7 +293,7 @@ func TestOfRacingUpdatesOneLandsAndItsRepeatsAreToldSo(t *testing.T) {
 		}
 		s.expect(client.Query{Where: []string{"n.eq.-1"}}, slices.Repeat([]int64{-1}, int(round+1)))
 	}
-	s.verify()
+	s.command("verify")
 }
 
 // A repeat finds no landing at first. While its rows are read, the first try lands.
@@ -333,5 +338,23 @@ func TestIDsThatNeverWereRemoveNothing(t *testing.T) {
 	must(s.edit("delete", table.RowRange(1, 1000), nil))
 	s.append(2, 1)
 	s.expect(client.Query{}, []int64{0, 2})
-	s.verify()
+	s.command("verify")
+}
+
+func TestARestoreKeepsAnUpdateInItsTailAndWarnsOfALaterOne(t *testing.T) {
+	s, file := startEditor(t, time.Hour), filepath.Join(t.TempDir(), "backup")
+	s.append(0, 2)
+	must(s.edit("saved", table.RowRange(0, 1), s.batches(2, 3)))
+	s.command("backup", file)
+	must(s.edit("lost", table.RowRange(1, 2), s.batches(5, 1)))
+	s.stop()
+	s.Terminate("node-1", "node-2")
+	out := s.command("restore", file, "--overwrite", "--catalog", s.Info().Catalog.Endpoints[0], "--store", s.Info().Store.Endpoint,
+		"--secret-file", filepath.Join(s.dir, "secret"))
+	if !strings.Contains(out, "are lost: 1.") {
+		t.Error(out)
+	}
+	s.Restart("node-1", "node-2")
+	s.expect(client.Query{}, []int64{1, 2, 3, 4})
+	s.command("verify")
 }

@@ -209,15 +209,13 @@ func (m *Machine) noQuorum() error {
 // which drains or has lost the store still finishes a checkpoint that it has made.
 func (m *Machine) submit(a *Attempt) {
 	switch {
-	case a.Rows == nil && a.Parts == nil:
+	case a.Rows == nil:
 		m.commit([]*Attempt{a})
 	case m.refusal != nil:
 		m.fail(a, m.refusal)
 	case m.current.Backlogged(a.Table):
 		a.Result.Outcome = commit.Backlogged
 		m.emit(a)
-	case a.Rows == nil:
-		m.commit([]*Attempt{a})
 	default:
 		m.lastID++
 		m.uploading[m.lastID], a.Epoch = a, m.epoch

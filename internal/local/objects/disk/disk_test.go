@@ -382,3 +382,17 @@ func TestListingPagesThroughFolders(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeObjectIsSyncedAsItGrows(t *testing.T) {
+	env, synced := testEnvironment(), int64(0)
+	env.sync = func(f *os.File) error {
+		if size := must(f.Stat()).Size(); size > maxSmall {
+			if size-synced > 2*syncEvery {
+				t.Errorf("one sync has %d bytes to write, and the log's would wait behind it", size-synced)
+			}
+			synced = size
+		}
+		return nil
+	}
+	check(put(start(t, t.TempDir(), env), "large", strings.Repeat("x", 3*syncEvery)))
+}
