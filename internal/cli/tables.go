@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -59,6 +61,12 @@ func (s *Session) showTable(t client.Table, err error) error {
 		if rule := t.Retention; rule != nil {
 			keep, _ := duration.Parse(rule.Keep) // A node has spelt it.
 			fmt.Fprintf(s.Out, "Rows leave once %s is older than %s.\n\n", rule.Column, duration.InWords(keep))
+		}
+		if t.Rescue != "" {
+			fmt.Fprintf(s.Out, "Fields that are no column are rescued into %s.\n\n", t.Rescue)
+		}
+		for _, name := range slices.Sorted(maps.Keys(t.EarlierNames)) {
+			fmt.Fprintf(s.Out, "Writes may still say %s for %s.\n\n", name, t.EarlierNames[name])
 		}
 		return printGrid(s.Out, t.Columns, func(c client.Column) []string {
 			return []string{c.Name, c.Type, yesOrNo(c.Required)}
@@ -163,4 +171,16 @@ func versionCells(v client.Version) []string {
 		strconv.FormatUint(v.Version, 10), v.Time.Format("2006-01-02 15:04:05.000Z"), kind, v.Node, v.Ticket,
 		strconv.Itoa(len(v.Writes)), thousands(rows),
 	}
+}
+
+// LastSequence prints only the number, so that a script can capture it.
+func (s *Session) LastSequence(ctx context.Context, table, producer string) error {
+	last, err := s.Client.LastSequence(ctx, table, producer)
+	if err != nil {
+		return err
+	}
+	return s.show(map[string]any{"last_sequence": last}, func() error {
+		_, err := fmt.Fprintln(s.Out, last)
+		return err
+	})
 }

@@ -160,11 +160,14 @@ func (r *run) readInEveryWay() {
 
 func (r *run) checkDescription() {
 	var got struct {
-		Columns []data.Column
-		Version uint64
-		Rows    int
+		Columns      []data.Column
+		Version      uint64
+		Rows         int
+		Rescue       string
+		EarlierNames map[string]string `json:"earlier_names"`
 	}
 	r.call("GET", r.path(""), nil, &got)
+	r.checkIntake(got.Rescue, got.EarlierNames)
 	if s := r.model.now(); !slices.Equal(got.Columns, plain(s.columns)) || got.Rows != len(s.rows) || got.Version < r.model.head() {
 		r.Fatalf("the table is described as %+v, want %d rows of %v", got, len(s.rows), s.columns)
 	}

@@ -164,7 +164,7 @@ func TestUnknownColumnsCanBeDropped(t *testing.T) {
 	const want = `{"long":9223372036854775807}` + "\n" + `{"long":null}` + "\n" + `{"long":null}`
 	expect(t, s, "CSV", csv, csvErr, want)
 	expect(t, s, "Arrow", stream, streamErr, want)
-	if !csv.Dropped || !stream.Dropped {
+	if !csv.OtherNames || !stream.OtherNames {
 		t.Error("a file does not say that it lacks something")
 	}
 }
@@ -190,8 +190,10 @@ func parseAnything(t *testing.T, body []byte) {
 	_, arrowErr := FromArrow(allTypes, body, limit)
 	_, laxCSVErr := FromCSV(allTypes[:6], body, rows.IgnoreUnknown)
 	_, laxArrowErr := FromArrow(allTypes[:6], body, limit, rows.IgnoreUnknown)
+	_, rescuedCSVErr := FromCSV(schemaOf("json int"), body, rescuing)
+	_, rescuedArrowErr := FromArrow(schemaOf("json int"), body, limit, rescuing)
 	runtime.ReadMemStats(&after)
-	for _, err := range []error{csvErr, arrowErr, laxCSVErr, laxArrowErr} {
+	for _, err := range []error{csvErr, arrowErr, laxCSVErr, laxArrowErr, rescuedCSVErr, rescuedArrowErr} {
 		if err != nil && !errors.Is(err, table.ErrInvalid) && !errors.Is(err, ErrTooLarge) {
 			t.Fatalf("%q: %v", body, err)
 		}
