@@ -36,6 +36,7 @@ func (e *UnknownDeleteError) Error() string {
 func (e *UnknownDeleteError) Unwrap() error { return e.Err }
 
 // Delete returns once no read of the newest version shows the rows. The receipt counts them.
+// A search of a large table is slow, so the time for which nodes stay silent is added to RetryFor, up to MaxRetryFor.
 func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, error) {
 	if !printable(d.Key) {
 		return Receipt{}, fmt.Errorf("the delete's key %q must be printable ASCII", d.Key)
@@ -55,7 +56,7 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 	}
 	r := &request{
 		method: http.MethodDelete, path: tablePath(table) + content + url.Values{"where": d.Where}.Encode(),
-		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt,
+		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt, long: true,
 	}
 	err = c.do(ctx, r)
 	// Without a body, net/http may have sent it again unseen, so only a refusal for good proves anything.
@@ -65,7 +66,7 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 	return receipt, err
 }
 
-// Retention makes rows leave a table once their time in Column is older than Keep, such as "2160h".
+// Retention makes rows leave a table once their time in Column is older than Keep, such as "90d" or "36h".
 type Retention struct {
 	Column string `json:"column"`
 	Keep   string `json:"keep"`

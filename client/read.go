@@ -28,6 +28,13 @@ type Query struct {
 	Generation string
 }
 
+// In returns the filter that holds if a column has any of up to 1,000 values. The filters for
+// nulls are "COLUMN.is.null" and "COLUMN.is_not.null".
+func In[T any](column string, values ...T) (string, error) {
+	list, err := json.Marshal(append([]T{}, values...))
+	return column + ".in." + string(list), err
+}
+
 func (q Query) values() url.Values {
 	v := url.Values{"where": q.Where}
 	if q.Version != nil {
@@ -127,13 +134,16 @@ type Version struct {
 	Time    time.Time `json:"time"`
 	Ticket  string    `json:"ticket"`
 	Node    string    `json:"node"`
+	By      string    `json:"by,omitempty"` // the name of the token that asked for it, unless it is an append
 	Writes  []Landed  `json:"writes"`
 	Column  *Column   `json:"column,omitempty"` // as an added, renamed or widened one is now
 	Was     *Column   `json:"was,omitempty"`    // as a renamed, widened or dropped one was
 	Name    string    `json:"name,omitempty"`   // of a table that was renamed or brought back
 	OldName string    `json:"old_name,omitempty"`
-	Removed int64     `json:"removed,omitempty"` // rows, if Kind is delete or expire
+	Removed int64     `json:"removed,omitempty"` // rows, if Kind is delete, expire or update
 	Key     string    `json:"key,omitempty"`     // if Kind is delete
+	// OlderThan is the time before which an expiry removed rows.
+	OlderThan time.Time `json:"older_than,omitzero"`
 }
 
 // Landed is one write in a version.

@@ -117,6 +117,8 @@
 | The status page was green with half the nodes dead, and gave a table no size until its first checkpoint. | a trial as a new user | `TestWhoIsMissing`, `TestWatchingBadRowsAndHalfTheNodesGo` |
 | The Python client raised `TypeError` for NumPy's numbers, `pd.NA` and a `timedelta`, and sent `NaT` as a text. | a trial as a new user | `test_values_of_numpy_and_pandas_in_dicts`, `test_a_timedelta_is_a_duration` |
 | A stream's writes that waited for an earlier one counted as a queue, so admission refused the write that they waited for, and the stream crawled. | the simulator, once it ran admission: `18-budget-holds-while-messages-are-lost` | They do not count. |
+| The bundled store synced a large object once, at its end, and writes waited behind that: up to 410 ms for 1 GiB. | measuring depots beside a large insert | It syncs every 8 MiB. `TestALargeObjectIsSyncedAsItGrows` |
+| A checkpoint of one very large version took the node's whole budget, so no other table's checkpoint could run. | review | It takes half at most. `TestAVeryLargeVersionLeavesRoomForOtherTablesCheckpoints` |
 | The scratch object that tells new pack stores apart could be read as a pack of a later revision, so a second starting node refused the catalog. | real processes: `TestPackStoresEmptiedOneAfterAnother` | It is named for position zero. Every test in `store/packs` that starts stores checks that. |
 | Wrong bytes in one pack store's copy failed reads and `verify`, since every retry asked the same store. | an independent check | The reader's checksum goes with the request, and a copy that fails it is passed over. `TestAPackThatIsDamagedInOneStoreIsReadFromAnother` |
 | `pack-stores replace` took away the only copy of packs if another store had come back old unnoticed. | an independent check | It looks for every tail's packs in the two that stay. `TestAStoreIsNotReplacedWhileAnotherHasComeBackOldUnnoticed` |
@@ -210,3 +212,6 @@
 | Tables could take half of a small catalog's quota, and etcd's compaction doubles that, so writes were refused. | CI | They take a quarter. `TestCreatingAndDroppingCannotFillTheCatalog` now checks the file's size too. |
 | Under a short retention rule, files were compacted just before they expired. The result was thrown away, and the table took a third more room for a while. | CI, `TestATableAtSteadyLoadStaysLevel` | `TestFilesThatAreAboutToExpireAreNotCompacted` |
 | A node that was short of CPU evicted six healthy peers, one at a time, each for a broken link. It forgot a dispute as soon as its victim was back. | 20 minutes at 10× on separate machines | After wins against two different peers it wins no more, until no one has left for ten minutes. `TestCuts/third-link-after-both-losers-are-back` |
+| A new retention rule hid its rows from every version within an epoch, so a mistaken one was final. | a new user | They stay until erasure. `TestTheRowsOfAMistakenRuleComeBack` |
+| A delete of over a million scattered rows was refused, and so was a plain range with that many holes. | a new user | The holder gets only their range. `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` |
+| A delete that took over two minutes landed, but its answer was lost. The command gave up on one that took over 20 s. | a delete in a billion rows | `TestADeleteIsAnsweredHoweverLongItsSearchTakes`, `TestADeleteMayTakeLongerThanRetryFor` |

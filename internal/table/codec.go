@@ -149,7 +149,7 @@ func (w *Write) FillProto(p *pb.Write, objects *[]string) {
 
 // WriteFromProto is the inverse of Write.FillProto.
 func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
-	if p == nil || p.NameKind > uint32(ByStream) || int(p.Object) > len(objects) || min(p.Rows, p.Rejects, p.Offset, p.Length, p.DataSize) < 0 {
+	if p == nil || p.NameKind > uint32(ByPart) || int(p.Object) > len(objects) || min(p.Rows, p.Rejects, p.Offset, p.Length, p.DataSize) < 0 {
 		return Write{}, ErrMalformed
 	}
 	w := Write{
@@ -165,6 +165,14 @@ func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
 
 // Proto returns c's stored form, which is nil for an append.
 func (c *Change) Proto() *pb.Change {
+	p := c.kindProto()
+	if p != nil {
+		p.By = c.By
+	}
+	return p
+}
+
+func (c *Change) kindProto() *pb.Change {
 	switch c.Kind {
 	case AddColumn:
 		return &pb.Change{Kind: &pb.Change_AddColumn{AddColumn: c.Column.proto()}, Generation: c.Generation}
@@ -177,6 +185,8 @@ func (c *Change) Proto() *pb.Change {
 		return &pb.Change{Kind: &pb.Change_Delete{Delete: c.Removal.proto()}, Generation: c.Generation}
 	case Expire:
 		return &pb.Change{Kind: &pb.Change_Expire{Expire: c.Removal.proto()}, Generation: c.Generation}
+	case Update:
+		return &pb.Change{Kind: &pb.Change_Update{Update: c.Removal.proto()}, Generation: c.Generation}
 	case SetRetention:
 		return &pb.Change{Kind: &pb.Change_SetRetention{SetRetention: cmp.Or(c.Retention.proto(), &pb.Retention{})}, Generation: c.Generation}
 	case Append:
@@ -193,6 +203,12 @@ func ChangeFromProto(p *pb.Change) (Change, error) {
 	if err := CheckKnown(p, p.GetCheckpoint(), p.GetSetRetention()); err != nil {
 		return Change{}, err
 	}
+	c, err := kindFromProto(p)
+	c.By = p.By
+	return c, err
+}
+
+func kindFromProto(p *pb.Change) (Change, error) {
 	switch kind := p.Kind.(type) {
 	case *pb.Change_AddColumn:
 		column, err := columnFromProto(kind.AddColumn)
@@ -222,6 +238,9 @@ func ChangeFromProto(p *pb.Change) (Change, error) {
 	case *pb.Change_Expire:
 		removal, err := removalFromProto(kind.Expire)
 		return Change{Kind: Expire, Removal: removal, Generation: p.Generation}, err
+	case *pb.Change_Update:
+		removal, err := removalFromProto(kind.Update)
+		return Change{Kind: Update, Removal: removal, Generation: p.Generation}, err
 	case *pb.Change_SetRetention:
 		return Change{Kind: SetRetention, Retention: retentionFromProto(kind.SetRetention), Generation: p.Generation}, nil
 	}

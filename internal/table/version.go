@@ -54,7 +54,7 @@ func (e Epoch) Covers(pack Epoch) bool { return pack <= e+1 }
 // Kind is what a version did.
 type Kind uint8
 
-// The kinds of version. Only an Append adds rows.
+// The kinds of version. Only an Append and an Update add rows.
 const (
 	Append Kind = iota + 1
 	AddColumn
@@ -71,6 +71,8 @@ const (
 	Expire
 	SetRetention
 	SetRescue // an alteration too
+	// Update removes rows and adds others. It lands only if all that it removes are still there.
+	Update
 )
 
 func (k Kind) String() string {
@@ -91,6 +93,8 @@ func (k Kind) String() string {
 		return "set_retention"
 	case SetRescue:
 		return "set_rescue"
+	case Update:
+		return "update"
 	}
 	return "unknown"
 }
@@ -106,13 +110,14 @@ type Record struct {
 	Time    int64 // Unix microseconds; never below the parent's. For people, not for safety.
 	Ticket  Ticket
 	Node    string // the holder's name
-	Epoch   Epoch  // at least the epoch of every object that the version brings in
+	Epoch   Epoch  // at least the epoch of each write's oldest object
 	// FirstRow is the id of its first row, and TableRows how many rows the table has after it.
 	FirstRow  RowID
 	TableRows int64
 	Rejects   RejectCounts // after it
-	// Writes are in the order that their rows are read. A version that is no Append has
-	// exactly one, without rows, so that it too lands exactly once. See Removal for its file.
+	// Writes are in the order that their rows are read. A version that is no Append starts with
+	// one without rows, so that it too lands exactly once. See Removal for its file. Only an
+	// Update has more, which are that one's parts.
 	Writes []Write
 	Change Change // unless Kind is Append
 }
@@ -120,6 +125,8 @@ type Record struct {
 // Change is what a version other than an Append does to the table's root.
 type Change struct {
 	Kind Kind
+	// By is the name of the token that asked for it. It is empty for what maintenance does.
+	By string
 
 	// Generation is that of the root which an AddColumn or an alteration was made for.
 	Generation uint64
@@ -131,7 +138,7 @@ type Change struct {
 	Through        uint64
 	Unerased       Epoch // becomes the root's
 
-	Removal   *Removal  // Delete, Expire
+	Removal   *Removal  // Delete, Expire, Update
 	Retention Retention // SetRetention
 }
 
@@ -242,7 +249,7 @@ func (r Root) Apply(c Change) (Root, error) {
 		if r.Retention.IsZero() || c.Removal.Rule != r.Retention {
 			return r, ErrSuperseded // the rule has changed, and may now keep these rows
 		}
-	case Append, Delete:
+	case Append, Delete, Update:
 	}
 	return r, nil
 }

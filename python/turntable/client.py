@@ -165,7 +165,7 @@ class Client:
     def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None):
         """Returns a pyarrow.Table, with the version read under b"turntable.version" in its schema's metadata.
 
-        where is filters such as "depot.eq.harrowgate", all of which must hold.
+        where is filters such as "depot.eq.harrowgate", "note.is.null" or "parcel.in." + json.dumps(parcels), all of which must hold.
         """
         query = {"where": where, "columns": columns and ",".join(columns), "version": version, "after": after, "limit": limit}
         encoded = urlencode({k: v for k, v in query.items() if v is not None}, doseq=True)
@@ -216,7 +216,7 @@ class Client:
         return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"])
 
     def set_retention(self, table, column, keep=None):
-        """Makes rows leave once their time in column is older than keep, a timedelta or a text such as "2160h".
+        """Makes rows leave once their time in column is older than keep, a timedelta or a text such as "90d".
 
         A column of None turns that off.
         """

@@ -383,6 +383,8 @@ type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Field         int32                  `protobuf:"varint,1,opt,name=field,proto3" json:"field,omitempty"`
 	Keep          int64                  `protobuf:"varint,2,opt,name=keep,proto3" json:"keep,omitempty"` // nanoseconds
+	NextRow       int64                  `protobuf:"varint,45,opt,name=next_row,json=nextRow,proto3" json:"next_row,omitempty"`
+	NextReject    int64                  `protobuf:"varint,46,opt,name=next_reject,json=nextReject,proto3" json:"next_reject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +433,20 @@ func (x *Retention) GetKeep() int64 {
 	return 0
 }
 
+func (x *Retention) GetNextRow() int64 {
+	if x != nil {
+		return x.NextRow
+	}
+	return 0
+}
+
+func (x *Retention) GetNextReject() int64 {
+	if x != nil {
+		return x.NextReject
+	}
+	return 0
+}
+
 // Sets of row ids are 64-bit roaring bitmaps, in the portable format.
 type Removal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -444,6 +460,8 @@ type Removal struct {
 	Rule          *Retention             `protobuf:"bytes,8,opt,name=rule,proto3" json:"rule,omitempty"`
 	Due           int64                  `protobuf:"varint,9,opt,name=due,proto3" json:"due,omitempty"`
 	OfRejects     bool                   `protobuf:"varint,20,opt,name=of_rejects,json=ofRejects,proto3" json:"of_rejects,omitempty"`
+	Recoverable   bool                   `protobuf:"varint,45,opt,name=recoverable,proto3" json:"recoverable,omitempty"`
+	Coarse        bool                   `protobuf:"varint,46,opt,name=coarse,proto3" json:"coarse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +562,20 @@ func (x *Removal) GetDue() int64 {
 func (x *Removal) GetOfRejects() bool {
 	if x != nil {
 		return x.OfRejects
+	}
+	return false
+}
+
+func (x *Removal) GetRecoverable() bool {
+	if x != nil {
+		return x.Recoverable
+	}
+	return false
+}
+
+func (x *Removal) GetCoarse() bool {
+	if x != nil {
+		return x.Coarse
 	}
 	return false
 }
@@ -701,6 +733,7 @@ type Change struct {
 	//	*Change_Delete
 	//	*Change_Expire
 	//	*Change_SetRetention
+	//	*Change_Update
 	//	*Change_RenameColumn
 	//	*Change_WidenColumn
 	//	*Change_DropColumn
@@ -711,6 +744,7 @@ type Change struct {
 	//	*Change_SetRescue
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
+	By            string        `protobuf:"bytes,45,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +831,15 @@ func (x *Change) GetSetRetention() *Retention {
 	return nil
 }
 
+func (x *Change) GetUpdate() *Removal {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Update); ok {
+			return x.Update
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetRenameColumn() *Change_Alteration {
 	if x != nil {
 		if x, ok := x.Kind.(*Change_RenameColumn); ok {
@@ -876,6 +919,13 @@ func (x *Change) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Change) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -898,6 +948,10 @@ type Change_Expire struct {
 
 type Change_SetRetention struct {
 	SetRetention *Retention `protobuf:"bytes,14,opt,name=set_retention,json=setRetention,proto3,oneof"`
+}
+
+type Change_Update struct {
+	Update *Removal `protobuf:"bytes,65,opt,name=update,proto3,oneof"`
 }
 
 type Change_RenameColumn struct {
@@ -941,6 +995,8 @@ func (*Change_Delete) isChange_Kind() {}
 func (*Change_Expire) isChange_Kind() {}
 
 func (*Change_SetRetention) isChange_Kind() {}
+
+func (*Change_Update) isChange_Kind() {}
 
 func (*Change_RenameColumn) isChange_Kind() {}
 
@@ -1276,10 +1332,13 @@ const file_table_proto_rawDesc = "" +
 	"\x06Intake\x12\x16\n" +
 	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
 	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
-	"\adropped\x18\x03 \x03(\tR\adropped\"5\n" +
+	"\adropped\x18\x03 \x03(\tR\adropped\"q\n" +
 	"\tRetention\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\x05R\x05field\x12\x12\n" +
-	"\x04keep\x18\x02 \x01(\x03R\x04keep\"\x86\x02\n" +
+	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x19\n" +
+	"\bnext_row\x18- \x01(\x03R\anextRow\x12\x1f\n" +
+	"\vnext_reject\x18. \x01(\x03R\n" +
+	"nextReject\"\xc0\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x16\n" +
 	"\x06except\x18\x02 \x01(\fR\x06except\x12\x14\n" +
@@ -1291,7 +1350,9 @@ const file_table_proto_rawDesc = "" +
 	"\x04rule\x18\b \x01(\v2\x14.turntable.RetentionR\x04rule\x12\x10\n" +
 	"\x03due\x18\t \x01(\x03R\x03due\x12\x1d\n" +
 	"\n" +
-	"of_rejects\x18\x14 \x01(\bR\tofRejects\"\xc9\x02\n" +
+	"of_rejects\x18\x14 \x01(\bR\tofRejects\x12 \n" +
+	"\vrecoverable\x18- \x01(\bR\vrecoverable\x12\x16\n" +
+	"\x06coarse\x18. \x01(\bR\x06coarse\"\xc9\x02\n" +
 	"\x05Write\x12\x1b\n" +
 	"\tname_kind\x18\x01 \x01(\rR\bnameKind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1306,7 +1367,7 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xfc\b\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xba\t\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1315,7 +1376,8 @@ const file_table_proto_rawDesc = "" +
 	"checkpoint\x12,\n" +
 	"\x06delete\x18\f \x01(\v2\x12.turntable.RemovalH\x00R\x06delete\x12,\n" +
 	"\x06expire\x18\r \x01(\v2\x12.turntable.RemovalH\x00R\x06expire\x12;\n" +
-	"\rset_retention\x18\x0e \x01(\v2\x14.turntable.RetentionH\x00R\fsetRetention\x12C\n" +
+	"\rset_retention\x18\x0e \x01(\v2\x14.turntable.RetentionH\x00R\fsetRetention\x12,\n" +
+	"\x06update\x18A \x01(\v2\x12.turntable.RemovalH\x00R\x06update\x12C\n" +
 	"\rrename_column\x18\x03 \x01(\v2\x1c.turntable.Change.AlterationH\x00R\frenameColumn\x12A\n" +
 	"\fwiden_column\x18\x04 \x01(\v2\x1c.turntable.Change.AlterationH\x00R\vwidenColumn\x12?\n" +
 	"\vdrop_column\x18\x05 \x01(\v2\x1c.turntable.Change.AlterationH\x00R\n" +
@@ -1331,7 +1393,8 @@ const file_table_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\n" +
 	" \x01(\x04R\n" +
-	"generation\x1a\xba\x01\n" +
+	"generation\x12\x0e\n" +
+	"\x02by\x18- \x01(\tR\x02by\x1a\xba\x01\n" +
 	"\n" +
 	"Alteration\x12)\n" +
 	"\x06column\x18\x01 \x01(\v2\x11.turntable.ColumnR\x06column\x12#\n" +
@@ -1402,24 +1465,25 @@ var file_table_proto_depIdxs = []int32{
 	6,  // 8: turntable.Change.delete:type_name -> turntable.Removal
 	6,  // 9: turntable.Change.expire:type_name -> turntable.Removal
 	5,  // 10: turntable.Change.set_retention:type_name -> turntable.Retention
-	10, // 11: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	10, // 12: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	10, // 13: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	10, // 14: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	10, // 15: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	10, // 16: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	10, // 17: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	10, // 18: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	0,  // 19: turntable.Record.ticket:type_name -> turntable.Ticket
-	7,  // 20: turntable.Record.writes:type_name -> turntable.Write
-	8,  // 21: turntable.Record.change:type_name -> turntable.Change
-	2,  // 22: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 23: turntable.Change.Alteration.was:type_name -> turntable.Column
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	6,  // 11: turntable.Change.update:type_name -> turntable.Removal
+	10, // 12: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	10, // 13: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	10, // 14: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	10, // 15: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	10, // 16: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	10, // 17: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	10, // 18: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	10, // 19: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	0,  // 20: turntable.Record.ticket:type_name -> turntable.Ticket
+	7,  // 21: turntable.Record.writes:type_name -> turntable.Write
+	8,  // 22: turntable.Record.change:type_name -> turntable.Change
+	2,  // 23: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 24: turntable.Change.Alteration.was:type_name -> turntable.Column
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -1433,6 +1497,7 @@ func file_table_proto_init() {
 		(*Change_Delete)(nil),
 		(*Change_Expire)(nil),
 		(*Change_SetRetention)(nil),
+		(*Change_Update)(nil),
 		(*Change_RenameColumn)(nil),
 		(*Change_WidenColumn)(nil),
 		(*Change_DropColumn)(nil),

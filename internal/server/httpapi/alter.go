@@ -68,6 +68,9 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 				return snap, err
 			}
 		}
+		if change.By, err = h.tokenName(r); err != nil {
+			return snap, err
+		}
 		var oldest table.Epoch
 		if change.Kind == table.DropTable {
 			oldest = change.Epoch // so that it lands in about the epoch that it records, or not at all
@@ -162,7 +165,7 @@ func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
 		case howMany(request.Name != nil, request.Retention != nil, request.Rescue != nil) != 1:
 			return table.Change{}, table.Invalidf("the body must be JSON such as %s", example)
 		case request.Retention != nil:
-			return planRetention(request.Retention, &s.Root)
+			return planRetention(request.Retention, s)
 		case request.Rescue != nil:
 			return planRescue(request.Rescue, &s.Root)
 		case table.CanonicalName(*request.Name) == s.Root.Name:

@@ -18,21 +18,37 @@ type versionLine struct {
 	Time    string        `json:"time"`
 	Ticket  string        `json:"ticket"`
 	Node    string        `json:"node"`
+	By      string        `json:"by,omitempty"`
 	Writes  []writeEntry  `json:"writes"`
 	Column  *table.Column `json:"column,omitempty"`
 	Was     *table.Column `json:"was,omitempty"`
 	Name    string        `json:"name,omitempty"`
 	OldName string        `json:"old_name,omitempty"`
-	Removed *int64        `json:"removed,omitempty"` // by a delete or an expiry
+	Removed *int64        `json:"removed,omitempty"` // by a delete, an expiry or an update
 	Key     string        `json:"key,omitempty"`     // of a delete
 
-	RemovedRejects int64 `json:"removed_rejects,omitempty"`
+	// OlderThan is the time before which an expiry removed rows.
+	OlderThan      string `json:"older_than,omitempty"`
+	RemovedRejects int64  `json:"removed_rejects,omitempty"`
 }
 
 type writeEntry struct {
 	Key      string `json:"key"`
 	Rows     int64  `json:"rows"`
 	Rejected int64  `json:"rejected,omitempty"`
+}
+
+// writeEntries shows a write that came in parts as the one write that it was.
+func writeEntries(writes []table.Write) []writeEntry {
+	entries := make([]writeEntry, 0, len(writes))
+	for _, write := range writes {
+		if write.Name.Kind != table.ByPart || len(entries) == 0 {
+			entries = append(entries, writeEntry{Key: write.Name.String()})
+		}
+		last := &entries[len(entries)-1]
+		last.Rows, last.Rejected = last.Rows+write.Rows, last.Rejected+write.Rejects
+	}
+	return entries
 }
 
 func lineOf(record table.Record) versionLine {
@@ -43,21 +59,23 @@ func lineOf(record table.Record) versionLine {
 		Time:    time.UnixMicro(record.Time).UTC().Format("2006-01-02T15:04:05.000000Z"),
 		Ticket:  record.Ticket.String(),
 		Node:    record.Node,
+		By:      record.Change.By,
 		Writes:  []writeEntry{},
 
 		RemovedRejects: record.RemovedOf(table.OfRejects),
 	}
 	switch record.Kind {
 	case table.Append:
-		for _, write := range record.Writes {
-			line.Writes = append(line.Writes, writeEntry{Key: write.Name.String(), Rows: write.Rows, Rejected: write.Rejects})
-		}
+		line.Writes = writeEntries(record.Writes)
+	case table.Update:
+		line.Writes, line.Removed = writeEntries(record.Writes), new(record.Removed())
 	case table.AddColumn:
 		line.Column = &record.Change.Column
 	case table.Delete:
 		line.Removed, line.Key = new(record.Removed()), record.Writes[0].Name.String()
 	case table.Expire:
-		line.Removed = new(record.Removed())
+		removal := record.Change.Removal
+		line.Removed, line.OlderThan = new(record.Removed()), removal.Rule.OlderThan(table.Timestamptz, time.UnixMicro(removal.Due))
 	case table.RenameColumn, table.WidenColumn:
 		line.Column, line.Was = &record.Change.Column, &record.Change.Was
 	case table.SetRescue:

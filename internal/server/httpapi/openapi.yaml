@@ -353,7 +353,7 @@ paths:
           schema: *count
         - name: where
           in: query
-          description: COLUMN.OP.VALUE, with OP one of eq, ne, lt, le, gt and ge. All must hold.
+          description: COLUMN.OP.VALUE, with OP one of eq, ne, lt, le, gt and ge; COLUMN.is.null; COLUMN.is_not.null; or COLUMN.in. and a JSON array of up to 1,000 values. All must hold.
           schema: {type: array, items: {type: string}}
         - name: columns
           in: query
@@ -688,7 +688,7 @@ components:
       additionalProperties: false
       properties:
         column: {type: string, description: "A timestamptz, timestamp or date column."}
-        keep: {type: string, example: 2160h}
+        keep: {type: string, example: 90d, description: "In d, h, m or s. An answer gives days as hours."}
     Receipt:
       type: object
       required: [table, version, rows, duplicate]
@@ -715,7 +715,7 @@ components:
         version: *count
         parent: *count
         kind: {type: string, enum: [append, add_column, checkpoint,
-          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, set_rescue]}
+          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, set_rescue, update]}
         time: {type: string, format: date-time}
         ticket: {type: string, pattern: '^\d+\.\d+$', description: COUNTER.INCARNATION of the turn that made the version.}
         node: {type: string, description: The node that held that turn.}
@@ -733,8 +733,10 @@ components:
         was: {$ref: "#/components/schemas/Column"}
         name: {type: string}
         old_name: {type: string}
+        by: {type: string, description: "The name of the token that asked for it, unless it is an append."}
         removed: *count
         key: {type: string, description: Of a delete.}
+        older_than: {type: string, description: The time before which an expiry removed rows.}
     Cluster:
       type: object
       required: [view, format, nodes]
