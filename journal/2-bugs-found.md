@@ -112,6 +112,7 @@
 
 | bug | layer that found it | fix |
 | --- | --- | --- |
+| After a column was renamed, writes under its old name were refused, or with `unknown=ignore` lost its values without a word. | a trial with real data | Writes may go on using earlier names. `TestRescueAndEarlierNames`, `TestEveryReadAgreesWithTheModel` |
 | `load`, and the Python client's large frames, failed with a token that is bound to a producer. | a trial as a new user | `Turntable-Series`, and `OPTIONS` for the columns. `TestCommands/a_depot's_token`, `test_a_depots_token` |
 | A node's default peer port was the first Kafka port of `up`. | a trial as a new user | It takes the ports of `up`'s next node. `TestANodeWithDefaultPortsJoinsUp` |
 | The status page was green with half the nodes dead, and gave a table no size until its first checkpoint. | a trial as a new user | `TestWhoIsMissing`, `TestWatchingBadRowsAndHalfTheNodesGo` |
