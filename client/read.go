@@ -28,6 +28,13 @@ type Query struct {
 	Generation string
 }
 
+// In returns the filter that holds if a column has any of up to 1,000 values. The filters for
+// nulls are "COLUMN.is.null" and "COLUMN.is_not.null".
+func In[T any](column string, values ...T) (string, error) {
+	list, err := json.Marshal(append([]T{}, values...))
+	return column + ".in." + string(list), err
+}
+
 func (q Query) values() url.Values {
 	v := url.Values{"where": q.Where}
 	if q.Version != nil {
@@ -134,8 +141,10 @@ type Version struct {
 	Steps   []Step    `json:"steps,omitempty"`  // if Kind is edit_table
 	Name    string    `json:"name,omitempty"`   // of a table that was renamed or brought back
 	OldName string    `json:"old_name,omitempty"`
-	Removed int64     `json:"removed,omitempty"` // rows, if Kind is delete or expire
+	Removed int64     `json:"removed,omitempty"` // rows, if Kind is delete, expire or update
 	Key     string    `json:"key,omitempty"`     // if Kind is delete
+	// OlderThan is the time before which an expiry removed rows.
+	OlderThan time.Time `json:"older_than,omitzero"`
 }
 
 // Step is what an engine's statement did to one column.

@@ -131,6 +131,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Sets of row ids, and what a ping waits for](r3-1-row-sets-and-pings.md): a quadratic check, probes that pass other messages, and one copy of the deleted ids for all readers.
 - [A full catalog](r3-1-full-catalog.md): what is refused and when, clearing etcd's alarm, and roots without their columns.
 - [The model](r3-2-model.md): streams, trial swaps and the new holder, and how two searches were made to fit.
+- [A depot's life](r3-5-depots.md): loading with a bound token, the last sequence, one address for all Kafka doors, and what the status page remembers.
 - [Rejects](r3-1-rejects.md): a second table inside the first, which shares its versions and all its code.
 - [What a Kafka producer could still double](r3-1-kafka-repeats.md): the same faults against Kafka itself, streams kept for ever, and an epoch that wraps.
 - [One state machine for the write path](r3-2-one-machine.md): answers that wait for the next swap, one state of the store, and one meaning of unfit.
@@ -148,3 +149,6 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Engines' definitions](r3-6-definitions.md): a table that is born dropped, several changes in one version, and what DuckDB takes for granted.
 - [Store keys for engines](r3-6-store-keys.md): one mechanism for Amazon and the bundled store, a staging folder for each token, and what each engine needs in a load.
 - [Ten, thirty and a hundred times the load on separate machines](r3-4-separate-machines.md): hot tables that shared an owner, repeats after a loss of power, and four groups as the ceiling. [Earlier runs](r2-separate-machines.md).
+- [Mistakes that can be mended, and deletes of any size](r3-5-mistakes.md): which expired rows stay, a delete that the holder knows only by its range, and why a producer's index can't stay level.
+- [One version that adds and removes rows](r3-6-edits.md): parts that are ordinary writes, a conflict that only the origin declares, and an insert of 1 GiB.
+- [The type json, the rescue column and earlier names](r3-5-dirty-rows.md): why a stale node misplaces no value, a bound that refuses, and what a clean write costs.

@@ -33,6 +33,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/socket"
@@ -48,13 +49,12 @@ import (
 
 // Config is everything that a node is told. It learns of its peers from the catalog.
 type Config struct {
-	Name        string // defaults to its peer address
-	Listen      string
-	PeerListen  string
-	KafkaListen string // empty for no Kafka door
-	// KafkaAdvertise is the HOST:PORT to which producers are sent, if that is not Advertise and the door's port.
-	KafkaAdvertise string
+	Name           string // defaults to its peer address
+	Listen         string
+	PeerListen     string
+	KafkaListen    string // empty for no Kafka door
 	Advertise      string // the host by which peers and clients reach it
+	KafkaAdvertise string // the HOST:PORT to which producers are sent, if not Advertise and the door's port
 	DialFrom       net.IP
 
 	TLS        *tls.Config    // towards clients; nil for plain HTTP
@@ -94,6 +94,7 @@ type Node struct {
 	keyring    *auth.Keyring
 	door       *door.Door
 	watchlist  *door.Watchlist
+	refusals   *refusals.Log
 	bucket     *store.S3
 	packs      *packs.Stores
 	mesh       *mesh.Mesh
@@ -103,12 +104,15 @@ type Node struct {
 	account    *admission.Account
 	writes     *write.Service
 	peerCache  *peercache.Cache
+	remover    *remove.Remover
 	maintainer *maintain.Maintainer
 	handler    http.Handler
 }
 
 // Run serves until ctx ends, and then drains.
-func Run(ctx context.Context, c Config) (err error) {
+func Run(ctx context.Context, c Config) error { return new(Node).run(ctx, c) }
+
+func (n *Node) run(ctx context.Context, c Config) (err error) {
 	socket.ReserveDescriptors()
 	addresses := []string{c.Listen, c.PeerListen}
 	if c.KafkaListen != "" {
@@ -135,7 +139,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	n := &Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
+	*n = Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
 	if err := n.connect(); err != nil {
 		return err
 	}
@@ -221,7 +225,7 @@ func (n *Node) connect() (err error) {
 		return err
 	}
 	n.keyring = auth.NewKeyring(auth.AdminToken(cmp.Or(c.Token, c.Trust.AdminToken())), c.Trust.TokenKey(), n.catalog)
-	n.watchlist = &door.Watchlist{Auth: n.keyring}
+	n.watchlist, n.refusals = &door.Watchlist{Auth: n.keyring}, refusals.New(c.EraseWithin, n.keyring.NameOf)
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
 		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log, OnMessage: n.metrics.peerMessages.Inc, OnSent: n.metrics.toPeers,
@@ -254,10 +258,10 @@ func (n *Node) connect() (err error) {
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
 	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
-	remover := remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
+	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner,
-		Rows: scanner, Expire: remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
+		Rows: scanner, Expire: n.remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
@@ -267,13 +271,13 @@ func (n *Node) connect() (err error) {
 		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.bucket.Vendor(c.EngineRole),
-		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
+		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		FinishUpgrade: n.finishUpgrade, Remover: remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
+		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Notes: notes, Log: n.log,
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Log: n.log,
 	})
 	return nil
 }
