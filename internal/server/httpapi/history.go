@@ -27,7 +27,9 @@ type versionLine struct {
 	Removed *int64     `json:"removed,omitempty"` // by a delete, an expiry or an update
 	Key     string     `json:"key,omitempty"`     // of a delete
 
-	RemovedRejects int64 `json:"removed_rejects,omitempty"`
+	// OlderThan is the time before which an expiry removed rows.
+	OlderThan      string `json:"older_than,omitempty"`
+	RemovedRejects int64  `json:"removed_rejects,omitempty"`
 }
 
 // columnLine is what a version did to one column.
@@ -97,7 +99,8 @@ func lineOf(record table.Record) versionLine {
 	case table.Delete:
 		line.Removed, line.Key = new(record.Removed()), record.Writes[0].Name.String()
 	case table.Expire:
-		line.Removed = new(record.Removed())
+		removal := record.Change.Removal
+		line.Removed, line.OlderThan = new(record.Removed()), removal.Rule.OlderThan(table.Timestamptz, time.UnixMicro(removal.Due))
 	case table.RenameTable, table.UndropTable:
 		line.Name, line.OldName = record.Change.Name, record.Change.OldName
 	case table.Checkpoint, table.DropTable, table.EraseTable, table.SetRetention:

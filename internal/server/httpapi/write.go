@@ -99,6 +99,9 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		if err == nil {
 			h.Account.Release(charge, true)
 		}
+		if err == nil && !receipt.Duplicate {
+			h.Refusals.Diverted(charge.Client, prepared.Bad)
+		}
 		if err == nil && receipt.Duplicate && form.diverts {
 			return h.sendRepeat(w, r, form, prepared, receipt.Version) // Other rows may have been bad then.
 		}
@@ -185,7 +188,10 @@ func (h *handler) parse(ctx context.Context, c limit.Client, f form, root *table
 		return rows.File{}, err
 	}
 	defer done()
-	return f.parse(root.Schema, body, append(f.options, rows.WithIntake(root.Intake))...)
+	if !root.Intake.IsZero() { // This spares most writes an allocation.
+		f.options = append(f.options, rows.WithIntake(root.Intake))
+	}
+	return f.parse(root.Schema, body, f.options...)
 }
 
 const maxNameSize, seriesHeader = 128, "Turntable-Series"

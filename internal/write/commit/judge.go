@@ -33,14 +33,14 @@ const (
 func refuse(o Outcome) ruling { return ruling{action: answer, outcome: o} }
 
 // judge rules on one table's entries, for one swap. It changes nothing but what the entries
-// remember of the archive. Its copy must be usable.
+// remember of the archive, and the table's reservation for a removal. Its copy must be usable.
 type judge struct {
 	*env
 	*tableCopy
 	readEpoch table.Epoch
 
 	// These sum up the entries that are in the swap already: how far they take their streams,
-	// how many are removals, and which rows those remove.
+	// how many writes their removals have, and which rows those remove.
 	ends     map[string]table.Place
 	removals int
 	removing table.RowSet
@@ -165,11 +165,13 @@ func (j *judge) onRemoval(w *waiting) ruling {
 		return refuse(Invalid)
 	case asked.Due > j.wall:
 		return ruling{action: block} // Rows expire only when the holder's clock agrees with the sender's.
-	case j.tailIsFull(j.MaxTail, j.removals+1):
+	case j.tailIsFull(j.MaxTail, j.removals+1+len(w.Parts)):
 		return ruling{action: block} // The table's writes have been promised the last place in its tail.
+	case !j.index.removals.reserve(w, j.now):
+		return ruling{action: block}
 	}
 	taken, known := j.index.removals.taken(asked.Rows, asked.Seen)
-	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update
+	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update || asked.Coarse
 	switch {
 	case !asked.Rows.IsEmpty() && (!known || asked.Seen < j.index.since) || whole && !taken.IsEmpty():
 		return refuse(Outdated)
@@ -178,9 +180,11 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	}
 	left, taken := *asked, taken.Or(pending)
 	left.Rows = asked.Rows.Without(taken)
-	left.Count = left.Rows.Len()
+	if !left.Coarse {
+		left.Count = left.Rows.Len()
+	}
 	if left.Large {
-		left.Rows, left.Except = table.RowSet{}, taken
+		left.Rows, left.Except, left.Coarse = table.RowSet{}, taken, false
 	}
 	switch change := w.Change; {
 	case removalBytes(&left) <= 2*table.MaxInlineRows:
@@ -197,7 +201,7 @@ func removalBytes(r *table.Removal) int { return len(r.Rows.Bytes()) + len(r.Exc
 // note takes an entry that has been put into the swap.
 func (j *judge) note(w *waiting) {
 	if r := w.Change.Removal; r != nil {
-		j.removals, j.removing = j.removals+1, j.removing.Or(r.Rows)
+		j.removals, j.removing = j.removals+1+len(w.Parts), j.removing.Or(r.Rows)
 	}
 	if w.Write.Name.Kind == table.ByStream {
 		if j.ends == nil {
