@@ -34,3 +34,27 @@ func TestStagedFilesOutliveAStatementButNotTheShortestErasureDeadline(t *testing
 		}
 	})
 }
+
+// Its name starts like that of an object from the first epoch, or from one that will never come.
+func TestDuckDBsDeleteFilesGoByAgeAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(1)
+		gc := newCollector(c.maintainer())
+		for _, start := range []string{"00000001", "ffffffff"} {
+			key := table.EnginePrefixes(1)[0] + start + "-c461-4c57-b000-36ba3f044bb1" + table.StrayDeletesSuffix
+			_ = c.Put(t.Context(), key, nil)
+			for age := range MinEraseEpochs - int(DefaultLimits.GraceEpochs) {
+				if _, err := c.Get(t.Context(), key, 0, 0); err != nil && age <= int(DefaultLimits.GraceEpochs) {
+					t.Fatalf("%s is gone after %d epochs", key, age)
+				}
+				if err := gc.step(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(table.EpochLength)
+			}
+			if _, err := c.Get(t.Context(), key, 0, 0); err == nil {
+				t.Errorf("%s is still there", key)
+			}
+		}
+	})
+}
