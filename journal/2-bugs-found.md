@@ -216,6 +216,7 @@
 | Tables could take half of a small catalog's quota, and etcd's compaction doubles that, so writes were refused. | CI | They take a quarter. `TestCreatingAndDroppingCannotFillTheCatalog` now checks the file's size too. |
 | Under a short retention rule, files were compacted just before they expired. The result was thrown away, and the table took a third more room for a while. | CI, `TestATableAtSteadyLoadStaysLevel` | `TestFilesThatAreAboutToExpireAreNotCompacted` |
 | A node that was short of CPU evicted six healthy peers, one at a time, each for a broken link. It forgot a dispute as soon as its victim was back. | 20 minutes at 10× on separate machines | After wins against two different peers it wins no more, until no one has left for ten minutes. `TestCuts/third-link-after-both-losers-are-back` |
+| DuckDB's DELETE and UPDATE got 403 from the store, since it writes its delete files beside our data files. Once it could write them but not delete them, its clean-up hid a 409. | `test_statements.py`, before any release | [Such files may be written and deleted](r3-6-statements.md#a-wrong-guess). `test_two_updates_of_one_row_conflict_and_two_deletes_do_not` |
 | DuckDB crashed on `CREATE TABLE`, because a staged table's schema had another id than 0. | `test_definitions.py`, before any release | `test_a_table_and_its_namespace_from_creation_to_drop` |
 | DuckDB's `DROP COLUMN` after `ADD COLUMN` named the earlier schema without any requirement. It was refused, and taking it could have dropped someone else's column. | `test_definitions.py`, before any release | Writers see only the current schema. `test_a_change_back_to_an_earlier_schema` |
 | A new retention rule hid its rows from every version within an epoch, so a mistaken one was final. | a new user | They stay until erasure. `TestTheRowsOfAMistakenRuleComeBack` |
