@@ -61,3 +61,23 @@ func TestEveryFormatDivertsJustItsBadRows(t *testing.T) {
 		}
 	}
 }
+
+// A delete of rows does not search the rejects, so a row's values would outlive its erasure there.
+func TestABadItemOfAnArrayIsQuotedWithoutItsNeighbours(t *testing.T) {
+	schema := table.NewRoot("t", table.Schema{{Name: "s", Type: table.Type{Primitive: table.String}}}).Schema
+	for _, item := range []string{"null", `{"\ud800":1}`, `{"s":1}`} {
+		body := []byte(`[` + item + `,{"s":"secret"}]`)
+		file, err := rows.FromJSON(schema, body, rows.Divert("depot", time.Now()))
+		if err != nil || file.Rows != 1 {
+			t.Fatal(file.Rows, err)
+		}
+		bad, err := rows.Decode(table.RejectSchema, file.Bytes)
+		if err != nil || bad.Rows != 1 || strings.Contains(string(bad.Columns[table.RejectError].Bytes(0)), "secret") {
+			t.Errorf("the rejects are %s, %v", bad.AppendNDJSON(nil), err)
+		}
+		_, err = rows.FromJSON(schema, body)
+		if example, ok := errors.AsType[*rows.BadRow](err); !ok || example.Record != item {
+			t.Errorf("the refusal of %s does not have it as its example: %v", item, err)
+		}
+	}
+}

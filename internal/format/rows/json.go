@@ -3,6 +3,7 @@ package rows
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"unicode/utf8"
 
@@ -40,14 +41,15 @@ func (p *parser) items() error {
 	return nil
 }
 
-// item reads one row. If that is bad, only JSON's own grammar can say where it ends.
+// item reads one row. If that is bad, only JSON's own grammar can say where it ends. It is then read
+// again alone, so that its error quotes none of the rows after it, whose values a reject must not keep.
 func (p *parser) item() error {
 	start := p.rest
 	err := p.fields()
 	if err == nil {
 		err = p.out.EndRow()
 	}
-	if err == nil || !p.out.Diverts() {
+	if err == nil || errors.As(err, new(overLimit)) {
 		return err
 	}
 	var record json.RawMessage
@@ -55,8 +57,10 @@ func (p *parser) item() error {
 	if decoder.Decode(&record) != nil {
 		return err
 	}
+	p.out.abandonRow()
+	err = p.row(record)
 	p.rest = start[decoder.InputOffset():]
-	return p.out.Reject(record, err)
+	return err
 }
 
 // maxDepth bounds how deeply the arrays and objects of a json value nest. It leaves readers that

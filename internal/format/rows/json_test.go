@@ -228,3 +228,11 @@ func FuzzJSONAndRescue(f *testing.F) {
 		}
 	})
 }
+
+func TestRowsThatSetTheRescueColumnAreBadForOneReason(t *testing.T) {
+	body := `{"extra":1,"x":1}` + "\n" + `{"extra":1,"x":2}`
+	file, err := rows.FromNDJSON(schemaOf(t, "a:int j:json extra:json"), []byte(body), intake, rows.Divert("depot", time.Now()))
+	if err != nil || len(file.Bad) != 1 {
+		t.Errorf("got %v, %v", file.Bad, err)
+	}
+}

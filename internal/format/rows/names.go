@@ -116,7 +116,7 @@ func (b *Builder) endRescued() error {
 		v.truncate(row)
 	}
 	if v.Len() > row {
-		return table.Invalidf("column %q is given, but must take the row's fields that are no column: %s",
+		return table.Invalidf("column %q is given, but only a row without unknown fields may give it, not one with %s",
 			b.batch.Schema[b.rescue].Name, excerpt(b.rescued))
 	}
 	v.addBytes(append(b.rescued, '}'))

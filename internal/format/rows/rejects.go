@@ -51,6 +51,13 @@ func (e overLimit) Unwrap() error { return e.error }
 // Diverts reports whether b was made with Divert.
 func (b *Builder) Diverts() bool { return b.options.divert }
 
+func (b *Builder) abandonRow() {
+	for i := range b.batch.Columns {
+		b.batch.Columns[i].truncate(b.batch.Rows)
+	}
+	b.rescued = b.rescued[:0]
+}
+
 // Reject gives up the row that is being built, because of cause. If b diverts, it keeps the row's
 // bytes as a reject, and can go on. Otherwise it returns cause as a *BadRow. A nil record is kept as a null.
 func (b *Builder) Reject(record []byte, cause error) error {
@@ -58,10 +65,7 @@ func (b *Builder) Reject(record []byte, cause error) error {
 		return badRow(record, cause)
 	}
 	b.countBad(record, cause)
-	for i := range b.batch.Columns {
-		b.batch.Columns[i].truncate(b.batch.Rows)
-	}
-	b.rescued = b.rescued[:0]
+	b.abandonRow()
 	if b.rejects == nil {
 		b.rejects = NewBuilder(table.RejectSchema)
 	}
