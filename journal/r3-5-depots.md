@@ -32,6 +32,12 @@ Nothing new is stored, and a write costs nothing more. With 6,144 producers in s
 Order and deduplication never depended on which node took a batch, so one address for all needed only one broker in the metadata. But `NOT_LEADER_OR_FOLLOWER`
 then leads the producer back to the same address, over the connection that it has. A node that gives that answer therefore hangs up, if it has `--kafka-advertise`.
 
+## Whose clock deletes a token
+
+At first the sweep went by its own node's clock, so one clock that ran a year ahead would have deleted every token that has an expiry. Deleting only when
+room is short would need no second clock, but would leave up to 32 MiB of dead tokens on every node. The status page already polls the members, so their
+reports now carry the time, and the slowest decides. That poll is made only when a token seems to have expired, or a name is taken.
+
 ## Refusals
 
 Reading the rejects would show diverted rows without any memory, but not refused writes, and would scan every table each second. So each node counts in a small table.

@@ -35,6 +35,10 @@ type Catalog interface {
 // Keyring is an Authorizer that knows the admin token and those made through it, on any node.
 // It checks tokens against a copy of them all, which Run keeps fresh.
 type Keyring struct {
+	// SlowestClock decides whether an expired token may be deleted, so that one clock that runs ahead
+	// destroys none. It starts as this node's own clock, and may be replaced before the Keyring is used.
+	SlowestClock func(context.Context) time.Time
+
 	admin    AdminToken
 	key      markKey
 	catalog  Catalog
@@ -62,7 +66,8 @@ type flight struct {
 // NewKeyring does no I/O. All nodes must have the same key.
 func NewKeyring(admin AdminToken, key []byte, c Catalog) *Keyring {
 	return &Keyring{
-		admin: admin, key: key, catalog: c, grants: map[digest]grant{},
+		SlowestClock: func(context.Context) time.Time { return time.Now() },
+		admin:        admin, key: key, catalog: c, grants: map[digest]grant{},
 		changing: make(chan struct{}, maxChanging), loading: make(chan struct{}, 1),
 	}
 }

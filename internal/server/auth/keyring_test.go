@@ -351,3 +351,27 @@ func TestTheSweepTakesOnlyExpiredTokens(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockThatRunsAheadDestroysNoTokenAndStillRevokes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &fakeCatalog{}
+		ahead, others := newKeyring(s), time.Now()
+		ahead.SlowestClock = func(context.Context) time.Time { return others }
+		for _, name := range []string{"depot", "stolen"} {
+			create(t, ahead, Token{Name: name, Right: Read, Expires: others.Add(time.Hour)})
+		}
+		time.Sleep(2 * time.Hour)
+		if _, err := ahead.Create(t.Context(), "root", &Token{Name: "depot", Right: Read}); !errors.Is(err, ErrTokenExists) {
+			t.Errorf("taking a name that is still in use: %v", err)
+		}
+		_ = ahead.Revoke(t.Context(), "root", "stolen") // It may say that there is none.
+		ctx, stop := context.WithTimeout(t.Context(), 2*sweepEvery)
+		defer stop()
+		ahead.Sweep(ctx, func() bool { return true })
+		if left := slices.Sorted(maps.Keys(s.records)); !slices.Equal(left, []string{"depot"}) {
+			t.Errorf("the catalog has %v", left)
+		}
+		others = time.Now()
+		create(t, ahead, Token{Name: "depot", Right: Read})
+	})
+}

@@ -131,7 +131,7 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 			return outcome, err
 		}
 		// The name is free if its token has expired, whether or not the sweep has come by.
-		if _, err := k.catalog.RevokeToken(ctx, asker, t.Name, k.hasExpired); err != nil {
+		if _, err := k.catalog.RevokeToken(ctx, asker, t.Name, k.expiredBy(k.SlowestClock(ctx))); err != nil {
 			return 0, err
 		}
 		return k.catalog.PutToken(ctx, asker, id, value)
@@ -140,9 +140,16 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 
 // Revoke removes a token. Within MaxAge no node accepts it.
 func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
+	expired := false
 	err := k.change(ctx, by, ErrNoSuchToken, func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
-		return k.catalog.RevokeToken(ctx, asker, name, func(hash string) bool { return !k.hasExpired(hash) })
+		return k.catalog.RevokeToken(ctx, asker, name, func(hash string) bool {
+			expired = k.expiredBy(time.Now())(hash)
+			return true // By the other nodes' clocks it may still be valid.
+		})
 	})
+	if err == nil && expired {
+		return ErrNoSuchToken
+	}
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, refreshWait)
 		defer cancel()
@@ -151,9 +158,11 @@ func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 	return err
 }
 
-func (k *Keyring) hasExpired(hash string) bool {
-	g, _, _ := k.lookUp(digestOf(hash))
-	return g.expired(time.Now())
+func (k *Keyring) expiredBy(now time.Time) func(hash string) bool {
+	return func(hash string) bool {
+		g, _, _ := k.lookUp(digestOf(hash))
+		return g.expired(now)
+	}
 }
 
 // Sweep takes expired tokens out of the catalog until ctx ends, whenever that is this node's job.
@@ -165,21 +174,21 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 			return
 		case <-ticks:
 		}
-		if !isMyJob() {
+		if !isMyJob() || len(k.expiredNames(time.Now())) == 0 {
 			continue
 		}
-		for _, name := range k.expiredNames() {
-			if _, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.hasExpired); err != nil {
+		now := k.SlowestClock(ctx)
+		for _, name := range k.expiredNames(now) {
+			if _, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now)); err != nil {
 				break // until the next sweep
 			}
 		}
 	}
 }
 
-func (k *Keyring) expiredNames() (names []string) {
+func (k *Keyring) expiredNames(now time.Time) (names []string) {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	now := time.Now()
 	for _, g := range k.grants {
 		if g.expired(now) {
 			names = append(names, g.identity().Name)

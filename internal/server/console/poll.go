@@ -22,6 +22,7 @@ const (
 
 // Report is what one node says about itself. Its counts are since its process started.
 type Report struct {
+	Clock    time.Time
 	Uptime   time.Duration
 	Problem  string // why it refuses writes, if it does
 	Writes   uint64

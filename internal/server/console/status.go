@@ -136,6 +136,18 @@ func (m *Monitor) current(ctx context.Context) ([]byte, error) {
 	return m.answer, err
 }
 
+// SlowestClock asks the members for the time. If this node has peers and none answers, it returns the zero time.
+func (m *Monitor) SlowestClock(ctx context.Context) time.Time {
+	m.gathering.Lock()
+	defer m.gathering.Unlock()
+	members := m.config.View().Members
+	reports := slices.Collect(maps.Values(m.poll(ctx, m.config.Self.Address, members)))
+	if len(reports) == 1 && len(members) != 1 {
+		return time.Time{}
+	}
+	return slices.MinFunc(reports, func(a, b *Report) int { return a.Clock.Compare(b.Clock) }).Clock
+}
+
 // dropStale keeps the examples in an answer from lingering once no one is looking.
 func (m *Monitor) dropStale() {
 	m.gathering.Lock()

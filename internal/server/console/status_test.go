@@ -142,3 +142,20 @@ func TestWatchersCostTheClusterABoundedAmount(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSlowestClockNeedsAPeersAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, now := newWorld(), time.Now()
+		for name, ahead := range map[string]time.Duration{"a": time.Hour, "b": time.Minute, "c": 0} {
+			w.monitors[name].report = func() Report { return Report{Clock: now.Add(ahead)} }
+		}
+		a := w.monitors["a"]
+		if got := a.SlowestClock(t.Context()); !got.Equal(now) {
+			t.Errorf("got %v", got)
+		}
+		a.send = func(string, []byte) {}
+		if got := a.SlowestClock(t.Context()); !got.IsZero() {
+			t.Errorf("with no answer: %v", got)
+		}
+	})
+}

@@ -18,13 +18,14 @@ func (n *Node) newMonitor() *console.Monitor {
 		Send: func(address string, message []byte) { n.mesh.Send(address, mesh.Status, wrapperspb.Bytes(message)) },
 	})
 	mesh.Handle(n.mesh, mesh.Status, func(from string, m *wrapperspb.BytesValue) error { return monitor.Receive(from, m.Value) })
+	n.keyring.SlowestClock = monitor.SlowestClock
 	return monitor
 }
 
 // report is this node's part of the status page. It reads the metrics, so that being
 // watched adds nothing to a write.
 func (n *Node) report() console.Report {
-	r := console.Report{Uptime: time.Since(n.started), Turns: n.writes.Report().Turns, Refusals: n.refusals.Entries()}
+	r := console.Report{Clock: time.Now(), Uptime: time.Since(n.started), Turns: n.writes.Report().Turns, Refusals: n.refusals.Entries()}
 	if err := n.writes.Ready(); err != nil {
 		r.Problem = err.Error()
 	}
