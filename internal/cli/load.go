@@ -84,6 +84,9 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 			if p.Rejected > 0 {
 				fmt.Fprintf(s.Err, "%s: kept %s as rejects, which `turntable rejects %s` shows\n", p.File, count(p.Rejected, "bad row"), name)
 			}
+			if len(p.LeftOut) > 0 {
+				fmt.Fprintf(s.Err, "%s: left out %q, since only a collection's features are rows\n", p.File, p.LeftOut)
+			}
 			if p.NaNs > 0 {
 				fmt.Fprintf(s.Err, "%s: loaded %s as null, since no column can hold NaN\n", p.File, count(p.NaNs, "NaN"))
 			}

@@ -69,6 +69,7 @@ func TestCommands(t *testing.T) {
 	s.run("delimiters and null markers", testLoadOfOtherDialects)
 	s.run("Parquet with a bad row", testLoadOfParquetWithABadRow)
 	s.run("a depot's token", testLoadWithADepotsToken)
+	s.run("a rescued field gets its column", testLoadAfterARescuedFieldGetsItsColumn)
 	s.run("nested events", testLoadOfNestedEvents)
 	s.run("a load keeps every value", testLoadKeepsEveryValue)
 }

@@ -176,6 +176,25 @@ func testLoadOfParquetWithABadRow(t *testing.T, s site) {
 	sh.prints("describe readings", "readings: 200,000 rows")
 }
 
+// A load that is refused as changed can only be finished by loading all of it again.
+func testLoadAfterARescuedFieldGetsItsColumn(t *testing.T, s site) {
+	type row struct {
+		Day int32 `parquet:"day,date"`
+	}
+	var file bytes.Buffer
+	if err := parquet.Write(&file, []row{{1}}); err != nil {
+		t.Fatal(err)
+	}
+	sh := s.shell()
+	sh.write("days.parquet", file.String())
+	sh.prints("create days extra:json", "days")
+	sh.prints("rescue days extra", "rescued")
+	sh.prints("load days.parquet", "loaded 1 row")
+	sh.prints("read days", "1970-01-02")
+	sh.prints("add-column days day:date", "day")
+	sh.prints("load days.parquet", "loaded nothing")
+}
+
 func testLoadWithADepotsToken(t *testing.T, s site) {
 	type row struct {
 		N int64 `parquet:"n"`
@@ -262,4 +281,5 @@ func testLoadOfNestedEvents(t *testing.T, s site) {
 			t.Errorf("%s came back as %s", name, got)
 		}
 	}
+	sh.prints("load quakes.geojson --as again", `left out ["metadata" "bbox"]`)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 )
 
 // How JSON begins that is not one row on each line.
@@ -15,12 +16,15 @@ var (
 	indentedObject    = regexp.MustCompile(`^\s*\{\s*\n`)
 )
 
+const maxLeftOut = 16
+
 // documents reads JSON whatever its lines are, and gives each row a line of its own.
 type documents struct {
 	source  *io.LimitedReader // so that no value takes more than maxRecord
 	decoder *json.Decoder
 	// inFeatures says that the decoder is in a collection's list of features.
 	inFeatures bool
+	leftOut    []string // the names of the collections' own members, up to maxLeftOut
 }
 
 func newDocuments(r io.Reader) *documents {
@@ -86,6 +90,9 @@ func (d *documents) skipToFeatures() (found bool, err error) {
 		}
 		if name == "features" {
 			return true, d.expect('[')
+		}
+		if name := fmt.Sprintf("%.64s", name); name != "type" && len(d.leftOut) < maxLeftOut && !slices.Contains(d.leftOut, name) {
+			d.leftOut = append(d.leftOut, name)
 		}
 		if _, err := d.appendValue(nil); err != nil {
 			return false, err

@@ -34,7 +34,7 @@ var (
 
 // inference narrows down each column's type, value by value. All columns come out optional.
 type inference struct {
-	diverts bool // A line that is no object will be a reject, and says nothing of the columns.
+	diverts bool // A row that no table could take will be a reject, and says nothing of the columns.
 	columns []*guess
 	byName  map[string]*guess
 	folded  map[string]bool // the columns' names in lower case
@@ -227,6 +227,10 @@ func (g *inference) addCSV(body []byte) error {
 		} else if err != nil {
 			return err
 		}
+		notText := func(f interchange.CSVField) bool { return !utf8.Valid(f.Value) }
+		if g.diverts && reader.Line > 1 && (len(record) != len(columns) || slices.ContainsFunc(record, notText)) {
+			continue
+		}
 		for i, field := range record {
 			if reader.Line == 1 {
 				columns = append(columns, g.column(string(field.Value)))
@@ -242,7 +246,7 @@ func (g *inference) addCSV(body []byte) error {
 func (g *inference) addNDJSON(body []byte) error {
 	number := 0
 	for line := range bytes.Lines(body) {
-		if number++; len(bytes.TrimSpace(line)) == 0 {
+		if number++; len(bytes.TrimSpace(line)) == 0 || g.diverts && !utf8.Valid(line) {
 			continue
 		}
 		var row map[string]json.RawMessage

@@ -37,6 +37,7 @@ type input struct {
 	zoned      []string        // the declared columns whose times have another zone than UTC
 	guess      *inference      // if a new table's columns were inferred from only the input's first batch
 	parquet    *parquetFile    // nil for text
+	geoJSON    *documents      // nil for all else
 	// appendRecord appends one text record with its line end, or returns io.EOF.
 	appendRecord func(dst []byte) ([]byte, error)
 	fraction     func() float64
@@ -210,8 +211,8 @@ func openText(r *bufio.Reader, d Dialect) (*input, error) {
 	}
 	switch start, _ := r.Peek(64); {
 	case featureCollection.Match(start):
-		in.unit = "feature"
-		in.readRecords(newDocuments(r).appendFeature)
+		in.unit, in.geoJSON = "feature", newDocuments(r)
+		in.readRecords(in.geoJSON.appendFeature)
 	case indentedObject.Match(start):
 		in.unit = "object"
 		in.readRecords(newDocuments(r).appendValue)

@@ -64,6 +64,7 @@ func TestInference(t *testing.T) {
 		`{"z":"1","a":null}` + "\n\n" + `{"a":1,"y":"2026-01-31","b":true,"z":"true"}`: "z:string a:long y:date b:boolean",
 		padding + `{"n":1.5}`: "n:double s:string",
 		padding + `{"n":"x"}`: "n:json s:string",
+		padding + `{"n":`:     "line 3001 is no JSON object",
 		`{"n":[1]}`:           "n:json",
 		`{"a":null,"b":true}` + "\n" + `{"a":{},"b":1}`:        "a:json b:json",
 		`{"id":1,"ID":2,"":3,"_pos":4,"_Rescued":5,"a.b c":6}`: "id:long a.b c:long _rescued:json",
@@ -335,6 +336,18 @@ func TestEachFeatureIsARowAndACollectionThatIsCutShortIsAnError(t *testing.T) {
 	for _, text := range bad {
 		if _, err := read(text); err == nil || errors.Is(err, io.EOF) {
 			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+func TestRowsThatWillBeDivertedSayNothingOfTheColumns(t *testing.T) {
+	for _, data := range []string{
+		"n,s\n1,a\n2,caf\xe9\n", "n,s\n1,a\nTotal: 1 row\n", "n,s\n1,a\nx,2,b\n", `{"n":1,"s":"a"}` + "\n{\"caf\xe9\":1,\"n\":[]}",
+	} {
+		l := Loader{Divert: true, Stdin: strings.NewReader(data), Inferring: func(string) {}}
+		got, err := l.Infer(t.Context(), []string{Stdin})
+		if want := []client.Column{{Name: "n", Type: "long"}, {Name: "s", Type: "string"}}; !slices.Equal(got, want) || err != nil {
+			t.Errorf("%q: got %v, %v", data, got, err)
 		}
 	}
 }

@@ -42,15 +42,16 @@ type Loader struct {
 
 // Progress is how far one input has got.
 type Progress struct {
-	File     string  `json:"file"`
-	Rows     int64   `json:"rows"`               // that this run added
-	Repeated int64   `json:"repeated"`           // that an earlier run had added, and may have been deleted since
-	Rejected int64   `json:"rejected,omitempty"` // bad rows that this run or an earlier one has diverted
-	Resent   bool    `json:"-"`                  // part of it had landed before, even if its version has expired and so counts no rows
-	Version  uint64  `json:"version"`            // in which the last of them landed
-	NaNs     int64   `json:"nans,omitempty"`     // among the values that this run added, which became nulls
-	Fraction float64 `json:"-"`                  // of the input; negative if its size is unknown
-	Done     bool    `json:"-"`
+	File     string   `json:"file"`
+	Rows     int64    `json:"rows"`               // that this run added
+	Repeated int64    `json:"repeated"`           // that an earlier run had added, and may have been deleted since
+	Rejected int64    `json:"rejected,omitempty"` // bad rows that this run or an earlier one has diverted
+	Resent   bool     `json:"-"`                  // part of it had landed before, even if its version has expired and so counts no rows
+	Version  uint64   `json:"version"`            // in which the last of them landed
+	NaNs     int64    `json:"nans,omitempty"`     // among the values that this run added, which became nulls
+	LeftOut  []string `json:"left_out,omitempty"` // the members of a GeoJSON collection that are in no feature
+	Fraction float64  `json:"-"`                  // of the input; negative if its size is unknown
+	Done     bool     `json:"-"`
 }
 
 // Load sends the inputs one after another. If there is no such table, it is created with
@@ -176,6 +177,9 @@ func (l *Loader) send(ctx context.Context, in *input, t client.Table, names prod
 			err = cmp.Or(in.checkHeader(t), err)
 		}
 		if errors.Is(err, io.EOF) {
+			if in.geoJSON != nil {
+				progress.LeftOut = in.geoJSON.leftOut
+			}
 			progress.Fraction, progress.Done = 1, true
 			l.Progress(progress)
 			return nil
@@ -210,8 +214,12 @@ func (l *Loader) send(ctx context.Context, in *input, t client.Table, names prod
 func explain(err error, in *input, b batch) error {
 	switch client.Code(err) {
 	case "key_reused":
-		return fmt.Errorf("it starts like an input of this name that was loaded before, but differs somewhere from %s %d on. "+
-			"Nothing from there on was loaded now. If it is new data, load all of it with --as NAME", in.unit, b.linesBefore+1)
+		var orTable string
+		if in.parquet != nil {
+			orTable = ", or a column's type has changed since"
+		}
+		return fmt.Errorf("it starts like an input of this name that was loaded before, but differs somewhere from %s %d on%s. "+
+			"Nothing from there on was loaded now. If it is new data, load all of it with --as NAME", in.unit, b.linesBefore+1, orTable)
 	case "invalid_request":
 		if b.linesBefore > 0 {
 			return fmt.Errorf("%w\nRows before %s %d are loaded. Correct this one and run the same command again",

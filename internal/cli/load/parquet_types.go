@@ -159,7 +159,8 @@ func (t parquetType) goesAsText(column string) bool {
 	case "float":
 		return column == "double" || strings.HasPrefix(column, "decimal")
 	}
-	return t.native == nil || column != t.kind
+	// What is rescued goes as it will once it has its column, or a load could not be repeated after that.
+	return t.native == nil || column != "" && column != t.kind
 }
 
 // appender returns the function that adds a value, which is not null, to a builder of a native type.
