@@ -233,3 +233,14 @@ def test_dirty_rows_are_rescued_or_diverted(db):
     assert [json.loads(r["record"]) for r in db.rejects("dirty")] == [{"n": "heavy"}, {"n": 3.5}]
     assert db.delete("dirty", [f"version.eq.{receipt.version}"], rejects=True).rows == 1
     assert "rescue" not in db.set_rescue("dirty", None)
+
+
+def test_divert_changes_no_json_value_and_keeps_half_a_surrogate_pair(db):
+    db.create_table("texts", {"s": "string", "old": "json"})
+    db.rename_column("texts", "old", "doc")
+    for frame in {"doc": ['{"a":1}']}, {"old": ['{"a":1}']}, {"new": [{"a": 1}, {"b": 2}]}:
+        with pytest.raises(ValueError, match="dicts"):
+            db.append("texts", pd.DataFrame(frame), divert=True)
+    receipt = db.append("texts", [{"s": "cut \ud83d"}, {"doc": "cut \ud83d"}], divert=True)
+    assert (receipt.rows, receipt.rejected) == (1, 1)
+    assert json.loads(db.read("texts")["doc"][0].as_py()) == "cut \ud83d"

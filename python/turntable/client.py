@@ -117,17 +117,27 @@ class Client:
         in_pieces does that for a frame of any size. An error's name has it, in case a correction
         makes the frame small enough for one write.
 
-        divert keeps each bad row as a reject, and lets the others land. A frame then goes as dicts, in one write.
+        divert keeps each bad row as a reject, and lets the others land. A frame then goes as dicts,
+        in one write, and may have no nested values and nothing for a json column.
         """
         given = {"key": key, "producer": producer, "sequence": sequence}
         name = {part: value for part, value in given.items() if value is not None} or {"key": uuid.uuid4().hex}
         frame = frames.as_table(rows)
         if frame is None or divert:
-            body = as_ndjson(rows if frame is None else frame.to_pylist())
+            body = as_ndjson(rows if frame is None else self._as_dicts(table, frame))
             return self._write(table, NDJSON, body, name, "?bad_rows=divert" if divert else "")
         if not (in_pieces and frame.num_rows) and (body := frames.as_one_body(frame)):
             return self._write(table, ARROW, body, name)
         return self._write_pieces(table, frame, name)
+
+    def _as_dicts(self, table, frame):
+        # As dicts, a frame's JSON text would land as a string, and its objects would have each other's fields.
+        shape = self._json("OPTIONS", _path(table) + "/rows")
+        types = {column["name"]: column["type"] for column in shape["columns"]}
+        for field in frame.schema:
+            if field.type.num_fields or types.get(shape.get("earlier_names", {}).get(field.name, field.name)) == "json":
+                raise ValueError(f"divert cannot keep the values of the frame's column {field.name!r} as they are: give dicts")
+        return frame.to_pylist()
 
     def _write_pieces(self, table, frame, name):
         # They are numbered and not keyed, since a key might be forgotten before the last one is sent.

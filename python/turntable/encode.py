@@ -19,7 +19,8 @@ def as_ndjson(rows):
 
 
 def as_json(value):
-    return _ENCODER.encode(value).encode()
+    # Half a surrogate pair becomes JSON's escape for it, so that the node judges its row alone.
+    return _ENCODER.encode(value).encode(errors="backslashreplace")
 
 
 def _plain(v):
