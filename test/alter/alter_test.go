@@ -21,7 +21,12 @@ func TestEveryNodeJudgesAWriteByTheNewState(t *testing.T) {
 	s.expect(200, "PATCH", "a/columns/n", `{"type":"long"}`)
 	s.everywhere(200, "a", `{"id":"x","n":5000000000}`)
 	s.expect(200, "PATCH", "a/columns/n", `{"name":"m"}`)
-	s.everywhere(400, "a", `{"id":"x","n":2,"m":2}`)
+	for range s.nodes {
+		// A node that went by the old columns would refuse it too, but for having no column m.
+		if problem := s.expect(400, "POST", "a/rows", `{"id":"x","n":2,"m":2}`); !strings.Contains(problem, "given twice") {
+			t.Fatalf("two names of one column got %s", problem)
+		}
+	}
 	s.expect(204, "DELETE", "a/columns/note", "")
 	s.everywhere(400, "a", `{"id":"x","note":"late"}`)
 	for range s.nodes {
