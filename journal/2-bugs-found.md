@@ -112,6 +112,13 @@
 
 | bug | layer that found it | fix |
 | --- | --- | --- |
+| The error of a diverted item of a JSON array quoted the good rows after it, whose values so outlived their erasure. A refused array had no example on the status page. | an independent check with messy data | A bad item is read again alone. `TestABadItemOfAnArrayIsQuotedWithoutItsNeighbours` |
+| One node whose clock ran ahead deleted every token that it took for expired, and did not revoke such a token when asked. | the same check, by reading | Deleting goes by the slowest member's clock, and revoking by none. `TestAClockThatRunsAheadDestroysNoTokenAndStillRevokes`, `TestTheSlowestClockNeedsAPeersAnswer` |
+| With `divert=True`, the Python client stored a frame's JSON text as a JSON string. Half a surrogate pair in one dict failed all of them. | the same check | Such a frame is refused, and the half is sent as an escape. `test_divert_changes_no_json_value_and_keeps_half_a_surrogate_pair` |
+| An interrupted load of Parquet could not be finished once a rescued date, time or decimal had been given its column. | the same check | Its bytes no longer change with that. They still do if a `float` or a decimal is widened, and the error says so. `testLoadAfterARescuedFieldGetsItsColumn` |
+| `load` left out a GeoJSON collection's own members, such as its `crs`, without a word. | the same check | It names them. `testLoadOfNestedEvents` |
+| With `--bad-rows divert`, one line that was not UTF-8 stopped the load of a CSV file into a new table, and a line with too few fields made a number column a string. | the same check | `TestRowsThatWillBeDivertedSayNothingOfTheColumns` |
+| Rows that set the rescue column had their values in their reason, so each took a line of its own on the status page. | the same check | `TestRowsThatSetTheRescueColumnAreBadForOneReason` |
 | After a column was renamed, writes under its old name were refused, or with `unknown=ignore` lost its values without a word. | a trial with real data | Writes may go on using earlier names. `TestRescueAndEarlierNames`, `TestEveryReadAgreesWithTheModel` |
 | `load`, and the Python client's large frames, failed with a token that is bound to a producer. | a trial as a new user | `Turntable-Series`, and `OPTIONS` for the columns. `TestCommands/a_depot's_token`, `test_a_depots_token` |
 | A node's default peer port was the first Kafka port of `up`. | a trial as a new user | It takes the ports of `up`'s next node. `TestANodeWithDefaultPortsJoinsUp` |

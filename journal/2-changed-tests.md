@@ -334,6 +334,10 @@ Each test was read against the one before it by someone who had not changed it, 
 | `TestAQueueToBeReadIsRefusedOnceItIsLongButNeverWholly` (b8dd104) | It replaces `…OnceItStands…`, whose rule is gone, and is as exact about the new one. A queue of just under 3 s must cost no refusal, where 120 ms cost one in eight. One of 5 s must cost 7,040 of 8,000, and not 7,000. It fails without the floor of 48 writes. **The 3 s are pinned only from below:** the package's tests pass with 4 s. |
 | The tests that lost their variant with eager packs (40c3b60) | That variant went with its code. The fault tests, the power cuts and the seeds keep their faults and assertions, and all now run the way that ships. **But `TestRequestsDoNotPileUpAtAStoreThatHangs` had become weaker.** If a store that is behind is not asked last, it failed in seven of eight runs, and now in one of eight. `TestAStoreThatIsBehindIsAskedLast` is new, and depends on no timing. |
 | The ports to one type for each message and event (up to 3097739) | As strict. No test was dropped, no figure or expectation changed, and the planted patches plant the same bugs. The simulator's notices of fitness no longer pass through bytes, but there is no conversion left to get wrong. |
+| `TestWatchingANodeDie` says "4 of 5" | Stricter. "4 of 4" was the bug. It now also demands the warning colour and the dead node's tile, and still that no member's link or table's cell names that node. |
+| Three cases of `TestInference` expect `json` | The old errors are no longer wanted, and the new answers are as exact. **One had also pinned the line number of an error beyond the first batch.** A new case does that again. |
+| `TestEveryNodeJudgesAWriteByTheNewState` | **It was weaker, and is mended.** An earlier name is now taken, so the row had both names. But a node with the old columns refuses that row too. The test now demands the reason that only the new columns give. |
+| The draws of `TestEveryReadAgreesWithTheModel` | As strict. It has no regression seeds, since each bug that it found has a test of its own. The four [planted bugs](r2-1-model-based-test.md#the-test-of-the-whole) that it caught fail 7, 7, 23 and 6 of its 32 seeds, where they failed 8, 8, 23 and 3. A new one, in which `is.null` skips the files from before a column, fails 2. |
 
 ### Recovery after seeds 2176 and 9469
 
