@@ -35,7 +35,7 @@ test-without-race: build ## Run the tests that the race detector weakens
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./internal/maintain ./test/memory
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -timeout 30m ./test/neighbours
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./test/operating ./test/removal \
-		-run '^(TestUnfinishedRequestsRefuseNoOneElse|TestStalledReadersGiveWay|TestDeletingOneOfTwoAlternating.*)$$'
+		-run '^(TestLargeScattered.*|TestUnfinishedRequestsRefuseNoOneElse|TestStalledReadersGiveWay|TestDeletingOneOfTwoAlternating.*)$$'
 
 neighbours: build ## Check that no client more than doubles another's p99 (needs a quiet machine)
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -timeout 60m -v ./test/neighbours -timed -length 30s

@@ -28,7 +28,7 @@ The limit came from the message to the holder, which subtracts the rows that oth
 Alone, that starves behind a stream of small deletes. So the holder keeps the table's other removals back from the first try until the next, for at most 8 s. Only progress depends on that time.
 Under `--turns classic` each node is its own holder, so there it does not help. Each node runs one such delete at a time, which bounds its memory by the table and not by the number of clients.
 
-On one node of a shared machine, four deletes at once of every other row peaked at 444 MiB for 240 million rows, and at PEAK MiB for a billion. It still grows with the table, since readers and
+On one node of a shared machine, four deletes at once of every other row peaked at 444 MiB for 240 million rows, and at 1,001 MiB for a billion. It still grows with the table, since readers and
 checkpoints hold whole sets too. The run with a billion found that the answer was lost after two minutes, and that the clients gave up far sooner.
 
 ## Lists

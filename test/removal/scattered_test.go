@@ -11,12 +11,16 @@ import (
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/test/cluster"
 )
 
 // The ids of one row in 16 take a bit for each row of the table, so these are too many to send to the
 // holder. Each large delete must land whole beside small ones that keep taking some of its rows.
 func TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes(t *testing.T) {
 	const writes, rowsInWrite, marked = 18, 1 << 20, 1000
+	if cluster.Race() {
+		t.Skip("searching so many rows takes minutes under the race detector; `make test-without-race` runs it")
+	}
 	s := start(t, up.Config{Nodes: 3}, table.EpochLength, 0)
 	ctx, caller := t.Context(), s.Caller("node-1", 0)
 	caller.Expect(t, http.StatusCreated, "PUT", "/v1/tables/t", `{"columns":[{"name":"depot","type":"int"},{"name":"at","type":"date"}]}`)
