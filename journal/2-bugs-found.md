@@ -112,6 +112,11 @@
 
 | bug | layer that found it | fix |
 | --- | --- | --- |
+| After a column was renamed, writes under its old name were refused, or with `unknown=ignore` lost its values without a word. | a trial with real data | Writes may go on using earlier names. `TestRescueAndEarlierNames`, `TestEveryReadAgreesWithTheModel` |
+| `load`, and the Python client's large frames, failed with a token that is bound to a producer. | a trial as a new user | `Turntable-Series`, and `OPTIONS` for the columns. `TestCommands/a_depot's_token`, `test_a_depots_token` |
+| A node's default peer port was the first Kafka port of `up`. | a trial as a new user | It takes the ports of `up`'s next node. `TestANodeWithDefaultPortsJoinsUp` |
+| The status page was green with half the nodes dead, and gave a table no size until its first checkpoint. | a trial as a new user | `TestWhoIsMissing`, `TestWatchingBadRowsAndHalfTheNodesGo` |
+| The Python client raised `TypeError` for NumPy's numbers, `pd.NA` and a `timedelta`, and sent `NaT` as a text. | a trial as a new user | `test_values_of_numpy_and_pandas_in_dicts`, `test_a_timedelta_is_a_duration` |
 | A stream's writes that waited for an earlier one counted as a queue, so admission refused the write that they waited for, and the stream crawled. | the simulator, once it ran admission: `18-budget-holds-while-messages-are-lost` | They do not count. |
 | The bundled store synced a large object once, at its end, and writes waited behind that: up to 410 ms for 1 GiB. | measuring depots beside a large insert | It syncs every 8 MiB. `TestALargeObjectIsSyncedAsItGrows` |
 | A checkpoint of one very large version took the node's whole budget, so no other table's checkpoint could run. | review | It takes half at most. `TestAVeryLargeVersionLeavesRoomForOtherTablesCheckpoints` |

@@ -33,6 +33,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/socket"
@@ -47,13 +48,12 @@ import (
 
 // Config is everything that a node is told. It learns of its peers from the catalog.
 type Config struct {
-	Name        string // defaults to its peer address
-	Listen      string
-	PeerListen  string
-	KafkaListen string // empty for no Kafka door
-	// KafkaAdvertise is the HOST:PORT to which producers are sent, if that is not Advertise and the door's port.
-	KafkaAdvertise string
+	Name           string // defaults to its peer address
+	Listen         string
+	PeerListen     string
+	KafkaListen    string // empty for no Kafka door
 	Advertise      string // the host by which peers and clients reach it
+	KafkaAdvertise string // the HOST:PORT to which producers are sent, if not Advertise and the door's port
 	DialFrom       net.IP
 
 	TLS        *tls.Config    // towards clients; nil for plain HTTP
@@ -92,6 +92,7 @@ type Node struct {
 	keyring    *auth.Keyring
 	door       *door.Door
 	watchlist  *door.Watchlist
+	refusals   *refusals.Log
 	bucket     *store.S3
 	packs      *packs.Stores
 	mesh       *mesh.Mesh
@@ -222,7 +223,7 @@ func (n *Node) connect() (err error) {
 		return err
 	}
 	n.keyring = auth.NewKeyring(auth.AdminToken(cmp.Or(c.Token, c.Trust.AdminToken())), c.Trust.TokenKey(), n.catalog)
-	n.watchlist = &door.Watchlist{Auth: n.keyring}
+	n.watchlist, n.refusals = &door.Watchlist{Auth: n.keyring}, refusals.New(c.EraseWithin, n.keyring.NameOf)
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
 		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log, OnMessage: n.metrics.peerMessages.Inc, OnSent: n.metrics.toPeers,
@@ -271,7 +272,7 @@ func (n *Node) connect() (err error) {
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Log: n.log,
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Log: n.log,
 		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
 	})
 	return nil
