@@ -29,5 +29,6 @@ A name with a character that XML cannot carry would have been listed wrongly and
 
 - That `storage-credentials` would do for all. ClickHouse 26.9 reads only the load's `config`, so the keys are in both.
 - That DuckDB 1.5 would take the store's address from the catalog's defaults. It went to Amazon. Only DuckDB is now told the address with its keys, since for the others it would override the user's own.
+- That a 503 from STS is a passing failure. SeaweedFS answers so for good, and every load from PyIceberg would have failed on it. The bundled store now marks its answers, and any other means no keys.
 
 Nothing here has run against Amazon's STS or S3.

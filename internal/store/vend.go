@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/sts"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/singleflight"
@@ -21,8 +22,8 @@ const (
 	// KeyLife is how long vended keys work, and so how long they can outlive the token that got them.
 	// They are handed out for the first half of it, which leaves the second to an engine that never renews them.
 	KeyLife = 30 * time.Minute
-	// BundledRole is the role as which the bundled store says that it has made keys.
-	BundledRole = "arn:aws:iam::turntable:role/engine"
+	// BundledHeader is in each of the bundled store's answers to STS's requests, its refusals too.
+	BundledHeader = "Turntable-Makes-Keys"
 
 	// A store that makes no keys is asked again after askAgain, and one that failed to after failAgain.
 	askAgain, failAgain = time.Minute, time.Second
@@ -55,6 +56,7 @@ func (s *S3) Vendor(role string) *Vendor {
 		store: s, role: role, made: lru.New[string, vended](lru.Config{Bytes: cachedKeyBytes}),
 		sts: sts.New(sts.Options{
 			Region: s.region, BaseEndpoint: s.stsEndpoint, HTTPClient: &http.Client{Transport: s.transport},
+			RetryMaxAttempts: 1, // The engine tries its load again. SeaweedFS answers 503 for good, which must not take seconds.
 			Credentials: aws.CredentialsProviderFunc(func(ctx context.Context) (aws.Credentials, error) {
 				return s.credentials(ctx, s.fallenBack.Load())
 			}),
@@ -93,7 +95,7 @@ func (v *Vendor) assumeRole(ctx context.Context, policy string) vended {
 	defer cancel()
 	asked := time.Now()
 	answer, err := v.sts.AssumeRole(ctx, &sts.AssumeRoleInput{
-		RoleArn: new(cmp.Or(v.role, BundledRole)), RoleSessionName: new("turntable-engine"),
+		RoleArn: new(cmp.Or(v.role, "arn:aws:iam::turntable:role/engine")), RoleSessionName: new("turntable-engine"),
 		Policy: &policy, DurationSeconds: new(int32(KeyLife.Seconds())),
 	})
 	if v.role == "" && fromAnotherStore(answer, err) {
@@ -115,9 +117,11 @@ func (v *Vendor) assumeRole(ctx context.Context, policy string) vended {
 // fromAnotherStore reports whether a store answered, and was not the bundled one. Its keys are not
 // taken unless an operator has named a role: if it ignores session policies, they have all of a node's rights.
 func fromAnotherStore(answer *sts.AssumeRoleOutput, err error) bool {
-	if err == nil {
-		return answer.AssumedRoleUser == nil || aws.ToString(answer.AssumedRoleUser.AssumedRoleId) != BundledRole
+	var response *smithyhttp.Response
+	if refused, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
+		response = refused.Response
+	} else if err == nil {
+		response, _ = middleware.GetRawResponse(answer.ResultMetadata).(*smithyhttp.Response)
 	}
-	refused, ok := errors.AsType[*smithyhttp.ResponseError](err)
-	return ok && refused.HTTPStatusCode() != 0 && refused.HTTPStatusCode() != http.StatusServiceUnavailable
+	return response != nil && response.StatusCode != 0 && response.Header.Get(BundledHeader) == ""
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,15 +73,19 @@ func TestOnlyTheBundledStoreMakesKeysWithoutARole(t *testing.T) {
 		{"", "<html>", http.StatusOK, true},
 		{"", "", http.StatusNotImplemented, true},
 		{"", "", http.StatusForbidden, true},
-		{"", "", http.StatusServiceUnavailable, false},
+		{"", "", http.StatusServiceUnavailable, true},
+		{"", "bundled", http.StatusServiceUnavailable, false},
 		{"arn", "", http.StatusForbidden, false},
 		{"arn", "", http.StatusOK, false},
 	} {
 		t.Run(fmt.Sprint(c.role, c.status), func(t *testing.T) {
 			t.Parallel()
 			keys, err := vendorAt(t, c.role, func(w http.ResponseWriter, _ *http.Request) {
+				if c.answer == "bundled" {
+					w.Header().Set(BundledHeader, "true")
+				}
 				w.WriteHeader(c.status)
-				_, _ = io.Copy(w, strings.NewReader(c.answer))
+				io.WriteString(w, c.answer)
 			}).Keys(t.Context(), Access{})
 			if err == nil || keys.HasKeys() || errors.Is(err, ErrNoKeys) != c.none {
 				t.Errorf("got %v, %v", keys, err)

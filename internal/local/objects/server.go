@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -136,6 +137,9 @@ type call struct {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == HealthPath {
 		return
+	}
+	if r.URL.Path == "/" {
+		w.Header().Set(store.BundledHeader, "true")
 	}
 	time.Sleep(s.delay(r))
 	c := &call{w: w, r: r}
@@ -270,7 +274,7 @@ func (c *call) refuse(err error) {
 	if e == errInternal {
 		c.log(err)
 	}
-	clear(c.w.Header())
+	maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return name != store.BundledHeader })
 	_ = c.sendXML(e.status, xml.Name{Local: "Error"}, e) // Two strings can always be encoded.
 }
 

@@ -102,6 +102,5 @@ func (s *Server) assumeRole(c *call) error {
 		Secret  string    `xml:"AssumeRoleResult>Credentials>SecretAccessKey"`
 		Token   string    `xml:"AssumeRoleResult>Credentials>SessionToken"`
 		Expires time.Time `xml:"AssumeRoleResult>Credentials>Expiration"`
-		Role    string    `xml:"AssumeRoleResult>AssumedRoleUser>AssumedRoleId"`
-	}{access, s.sessionSecret(access, token), token, made.Expires, store.BundledRole})
+	}{access, s.sessionSecret(access, token), token, made.Expires})
 }

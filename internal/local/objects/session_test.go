@@ -3,6 +3,7 @@ package objects_test
 import (
 	"bytes"
 	"encoding/base64"
+	"errors"
 	"maps"
 	"testing"
 
@@ -117,6 +118,10 @@ func TestTemporaryKeysCannotBeWidenedOrProlonged(t *testing.T) {
 	play(t, url, as(keys, "", get("403 .*InvalidAccessKeyId"))...)
 	play(t, url, as(keys, token, exchange{request: "PUT /turntable/tables/1/data/f", want: "403"})...)
 	play(t, url, as(objects.Keys{Access: "ASIAFROMAMAZON", Secret: "x"}, token, get("403 .*InvalidAccessKeyId"))...)
+
+	if _, err := objectstest.Client(t, url, objectstest.EngineKeys).Vendor("").Keys(t.Context(), store.Access{}); err == nil || errors.Is(err, store.ErrNoKeys) {
+		t.Errorf("the bundled store's refusal is taken for: %v", err)
+	}
 
 	assume := func(keys objects.Keys, token, policy string, seconds int32) (*sts.AssumeRoleOutput, error) {
 		client := sts.New(sts.Options{Region: "any", BaseEndpoint: &url, Credentials: credentials.NewStaticCredentialsProvider(keys.Access, keys.Secret, token)})
