@@ -31,7 +31,7 @@ type Keys struct{ Access, Secret string }
 
 // EngineAccess is all that any outside engine may do, to any table.
 var EngineAccess = store.Access{
-	Read: table.AllEnginePrefixes(), Write: []string{table.StagingPrefix}, Put: table.StrayDeletes(table.AllEnginePrefixes()),
+	Read: table.AllEnginePrefixes(), Write: []string{table.StagingPrefix}, Stray: table.StrayDeletes(table.AllEnginePrefixes()),
 }
 
 // Config describes a store.

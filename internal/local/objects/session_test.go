@@ -54,7 +54,7 @@ func TestEnginesKeysReachNothingElse(t *testing.T) {
 			}
 			keys, token, hidden := objectstest.EngineKeys, "", ours
 			if kind == "vended" {
-				keys, token = vend(t, url, store.Access{Read: table.EnginePrefixes(1), Write: []string{staging}, Put: table.StrayDeletes(table.EnginePrefixes(1))})
+				keys, token = vend(t, url, store.Access{Read: table.EnginePrefixes(1), Write: []string{staging}, Stray: table.StrayDeletes(table.EnginePrefixes(1))})
 				hidden = append(hidden, others...)
 			}
 			try := func(script ...exchange) { t.Helper(); play(t, url, as(keys, token, script...)...) }

@@ -44,7 +44,7 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 		access.Write = []string{table.StagingPrefixOf(id, caller.Name)}
 	}
 	if forWriter(r) && caller.Authorize(auth.Admin, name) == nil {
-		access.Put = table.StrayDeletes(access.Read)
+		access.Stray = table.StrayDeletes(access.Read)
 	}
 	keys, err := s.cfg.Vendor.Keys(r.Context(), access)
 	if errors.Is(err, store.ErrNoKeys) {

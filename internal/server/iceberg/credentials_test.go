@@ -46,7 +46,7 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 				want.Write = []string{table.StagingPrefixOf(scans, "ann")}
 			}
 			if base == writersBase && right == auth.Admin {
-				want.Put = table.StrayDeletes(want.Read)
+				want.Stray = table.StrayDeletes(want.Read)
 			}
 			// The load, and then the renewal to which it points.
 			path := "v1/namespaces/default/tables/scans"
@@ -71,7 +71,7 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 }
 
 func TestNoEngineMayOverwriteOurParquetFiles(t *testing.T) {
-	policy := store.Access{Put: table.StrayDeletes(table.EnginePrefixes(scans))}.Policy("b", "")
+	policy := store.Access{Stray: table.StrayDeletes(table.EnginePrefixes(scans))}.Policy("b", "")
 	stem := table.NewIcebergKey(scans, 1, 1)
 	for _, key := range []string{stem + deletesSuffix, stem + dataSuffix, table.NewObjectKey(scans, table.DataFolder, 1, "parquet")} {
 		if policy.Allows(store.ActionPut, "b", key) {
