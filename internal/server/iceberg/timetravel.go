@@ -22,7 +22,7 @@ const (
 	// beginningOfTime, in Unix microseconds, starts the gap that stands for dropped snapshots.
 	beginningOfTime = 1000
 	// gapList is the name that the user finds in the engine's error.
-	gapList = "no-snapshot-is-kept-for-this-time.avro"
+	gapList = "iceberg/no-snapshot-is-kept-for-this-time.avro"
 )
 
 // gapFrom returns the snapshot.GapFrom for snap's head, if the snapshot before shows after.
