@@ -203,6 +203,7 @@
 | A thousand open uploads kept the bundled store from dropping a later, abandoned one. | reading the code, once engines could upload | It looks at all of them. `TestManyOpenUploadsHideNoAbandonedOne` |
 | An object with a character in its key that XML cannot carry was listed wrongly, and so could not be collected. | the same | Listings are URL-encoded. `TestAKeyThatXMLCannotCarryIsListedAndDeleted` |
 | On SeaweedFS, whose STS answers 503 for good, every load that asked for keys would have got 503. | `TestSeaweedFSVendsNoKeysAndTellsTheAgeOfStagedFiles` | Without a role, any answer that is not the bundled store's means that there are no keys. |
+| Time travel into a gap failed with 403, since its missing file lay outside what engines' keys may read. | `test_deletes.py`, with vended keys | It is named under `iceberg/`. |
 | After an outage each late repeat cost its holder a GET, and the backlog took 90 s to clear. | a loss of power at 10× on separate machines | Buckets of the dedup index are cached. `TestManyRepeatsShareTheirRequests` |
 | A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |
 | In classic turns, a stream's write that waited for its predecessor was not judged again when its table was loaded, so a stream spread over many nodes took two ticks a write. | the simulator, seed 6019 with deletes and alterations | `TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded` |

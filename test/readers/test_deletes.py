@@ -101,7 +101,7 @@ def test_a_new_stream_never_starts_with_deleted_rows(patient, tmp_path):  # noqa
 
 @pytest.mark.parametrize("engine", engines.ALL)
 def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows(patient, engine):  # noqa: F811
-    table, engine = Table(patient), engine(patient.token_only(), patient.urls[0])
+    table, vended, engine = Table(patient), engine(patient.token_only(), patient.urls[0]), engine(patient.with_engine_keys(), patient.urls[0])
     table.append(10)
     time.sleep(0.1)
     full = now()
@@ -110,6 +110,8 @@ def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_
     assert numbers(engine.read(table.name)) == [] and count(engine, table.name) == 0
     with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time|NoSuchKeyException"):  # Spark does not name the file.
         engine.read_at(table.name, full)
+    with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time|NoSuchKeyException|code: 404"):  # Nor does ClickHouse, with vended keys.
+        vended.read_at(table.name, full)
     table.append(2)
     assert numbers(engine.read(table.name)) == [10, 11]
 

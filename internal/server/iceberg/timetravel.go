@@ -21,7 +21,7 @@ const (
 	maxStaleness = 50 * time.Second
 	// beginningOfTime, in Unix microseconds, starts the gap that stands for dropped snapshots.
 	beginningOfTime = 1000
-	// gapList is the name that the user finds in the engine's error.
+	// gapList is the name that the user finds in the engine's error. It is where an engine's keys may look.
 	gapList = "iceberg/no-snapshot-is-kept-for-this-time.avro"
 )
 
