@@ -11,7 +11,7 @@ const (
 	// MaxInlineRows is the most bytes of row ids that a record holds. Every read fetches the
 	// tail's records, so more than that go into a pack, as the File of the version's first write.
 	MaxInlineRows = 8 << 10
-	// MaxRemovalBytes bounds the row ids of one version. They must fit in a message to the holder.
+	// MaxRemovalBytes is the most bytes of row ids that are sent to the holder. See Removal.Coarse.
 	MaxRemovalBytes = 2 << 20
 )
 
@@ -26,7 +26,10 @@ type Removal struct {
 	// always has Rows.
 	Rows, Except RowSet
 	Large        bool
-	Count        int64
+	// Coarse marks an entry with too many ids for a message. Its Rows are a range that covers them, so
+	// the holder cannot leave any out, and lands it only if no other removal has touched that range.
+	Coarse bool
+	Count  int64
 	// Seen is a version at which all of Rows were still in the table.
 	Seen uint64
 
@@ -39,6 +42,8 @@ type Removal struct {
 	// Expire: under Rule, these rows are too old from the time Due on, in Unix microseconds.
 	Rule Retention
 	Due  int64
+	// Recoverable says that they were in the table when the rule was set. See Retention.NextRow.
+	Recoverable bool
 }
 
 // Retention makes rows leave a table once their time in a column is older than Keep. The zero
@@ -46,6 +51,19 @@ type Removal struct {
 type Retention struct {
 	Field FieldID
 	Keep  time.Duration
+	// NextRow is, for each content, the table's next id when the rule was set. The rule may be a
+	// mistake, so the rows below it stay in earlier versions until they are erased, as deleted rows do.
+	NextRow [len(Contents)]RowID
+}
+
+// OlderThan returns the value that a column's times must be below to be too old at the time now. A date
+// is too old only once all of that day is. Dates, and timestamps without a zone, are taken to be in UTC.
+func (r Retention) OlderThan(p Primitive, now time.Time) string {
+	layout := "2006-01-02T15:04:05.000000Z"
+	if p == Date {
+		layout = time.DateOnly
+	}
+	return now.Add(-r.Keep).UTC().Format(layout)
 }
 
 // IsZero reports whether there is no rule.
@@ -81,17 +99,21 @@ func (r Retention) proto() *pb.Retention {
 	if r.IsZero() {
 		return nil
 	}
-	return &pb.Retention{Field: int32(r.Field), Keep: int64(r.Keep)}
+	return &pb.Retention{Field: int32(r.Field), Keep: int64(r.Keep), NextRow: int64(r.NextRow[OfRows]), NextReject: int64(r.NextRow[OfRejects])}
 }
 
 func retentionFromProto(p *pb.Retention) Retention {
-	return Retention{Field: FieldID(p.GetField()), Keep: time.Duration(p.GetKeep())}
+	return Retention{
+		Field: FieldID(p.GetField()), Keep: time.Duration(p.GetKeep()),
+		NextRow: [...]RowID{OfRows: RowID(p.GetNextRow()), OfRejects: RowID(p.GetNextReject())},
+	}
 }
 
 func (r *Removal) proto() *pb.Removal {
 	return &pb.Removal{
 		Rows: r.Rows.Bytes(), Except: r.Except.Bytes(), Large: r.Large, Count: r.Count, Seen: r.Seen,
 		Marker: r.Marker, Predicate: r.Predicate, Rule: r.Rule.proto(), Due: r.Due, OfRejects: r.Content == OfRejects,
+		Recoverable: r.Recoverable, Coarse: r.Coarse,
 	}
 }
 
@@ -102,6 +124,7 @@ func removalFromProto(p *pb.Removal) (r *Removal, err error) {
 	r = &Removal{
 		Large: p.GetLarge(), Count: p.GetCount(), Seen: p.GetSeen(),
 		Marker: p.GetMarker(), Predicate: p.GetPredicate(), Rule: retentionFromProto(p.GetRule()), Due: p.GetDue(),
+		Recoverable: p.GetRecoverable(), Coarse: p.GetCoarse(),
 	}
 	if p.GetOfRejects() {
 		r.Content = OfRejects
@@ -109,7 +132,7 @@ func removalFromProto(p *pb.Removal) (r *Removal, err error) {
 	if r.Rows, err = ParseRowSet(p.GetRows()); err != nil {
 		return nil, err
 	}
-	if r.Count < 0 || !r.Large && r.Count != r.Rows.Len() {
+	if r.Count < 0 || !r.Large && (r.Coarse || r.Count != r.Rows.Len()) {
 		return nil, fmt.Errorf("%w: a removal of %d rows names %d", ErrMalformed, r.Count, r.Rows.Len())
 	}
 	r.Except, err = ParseRowSet(p.GetExcept())

@@ -24,7 +24,7 @@ func (r *run) export() {
 	var filters []filter
 	for range conditions {
 		filtered := data.Pick(r.random, s.columns...)
-		c := drawCondition(r.random, column{filtered.ForEngines(), filtered.id}, s.rows)
+		c := drawComparison(r.random, column{filtered.ForEngines(), filtered.id}, s.rows)
 		f := filter{Column: c.column.Name, Type: c.column.Type, Op: c.op, Text: c.column.Text(c.constant), Rows: []int{}}
 		if n, ok := c.constant.(int64); ok {
 			f.Number = &n
