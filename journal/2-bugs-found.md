@@ -213,6 +213,11 @@
 | Reading all tables' schemas took etcd quadratic time, because it counts a whole range for each page. | by reading, after the benchmark with 10,000 tables | Each page asks for a range of 64 ids. See [the figures](r3-2-stalls.md#ten-thousand-tables). |
 | Two nodes that each thought they were last in a line corrected each other's list of backlogged tables, to everyone, and the messages multiplied without end. | the simulator, seed 3244 with deletes, which ran out of memory | Such a message causes no other. `TestWordOfABacklogIsNotAnswered` |
 | Two of the hottest tables could draw one owner, which fell behind with both until they were refused. | 30× on separate machines | Owners announce their hot tables, which then get different owners. `TestTwoHotTablesDoNotKeepOneOwner` |
+| The bundled store's read-only keys also opened packs, the dedup index and the keys of deletes. | reading the code, for vended keys | The keys for engines read only data files and Iceberg metadata. `TestEnginesKeysReachNothingElse` |
+| A thousand open uploads kept the bundled store from dropping a later, abandoned one. | reading the code, once engines could upload | It looks at all of them. `TestManyOpenUploadsHideNoAbandonedOne` |
+| An object with a character in its key that XML cannot carry was listed wrongly, and so could not be collected. | the same | Listings are URL-encoded. `TestAKeyThatXMLCannotCarryIsListedAndDeleted` |
+| On SeaweedFS, whose STS answers 503 for good, every load that asked for keys would have got 503. | `TestSeaweedFSVendsNoKeysAndTellsTheAgeOfStagedFiles` | Without a role, any answer that is not the bundled store's means that there are no keys. |
+| Time travel into a gap failed with 403, since its missing file lay outside what engines' keys may read. | `test_deletes.py`, with vended keys | It is named under `iceberg/`. |
 | After an outage each late repeat cost its holder a GET, and the backlog took 90 s to clear. | a loss of power at 10× on separate machines | Buckets of the dedup index are cached. `TestManyRepeatsShareTheirRequests` |
 | A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |
 | In classic turns, a stream's write that waited for its predecessor was not judged again when its table was loaded, so a stream spread over many nodes took two ticks a write. | the simulator, seed 6019 with deletes and alterations | `TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded` |
@@ -220,6 +225,8 @@
 | Tables could take half of a small catalog's quota, and etcd's compaction doubles that, so writes were refused. | CI | They take a quarter. `TestCreatingAndDroppingCannotFillTheCatalog` now checks the file's size too. |
 | Under a short retention rule, files were compacted just before they expired. The result was thrown away, and the table took a third more room for a while. | CI, `TestATableAtSteadyLoadStaysLevel` | `TestFilesThatAreAboutToExpireAreNotCompacted` |
 | A node that was short of CPU evicted six healthy peers, one at a time, each for a broken link. It forgot a dispute as soon as its victim was back. | 20 minutes at 10× on separate machines | After wins against two different peers it wins no more, until no one has left for ten minutes. `TestCuts/third-link-after-both-losers-are-back` |
+| DuckDB crashed on `CREATE TABLE`, because a staged table's schema had another id than 0. | `test_definitions.py`, before any release | `test_a_table_and_its_namespace_from_creation_to_drop` |
+| DuckDB's `DROP COLUMN` after `ADD COLUMN` named the earlier schema without any requirement. It was refused, and taking it could have dropped someone else's column. | `test_definitions.py`, before any release | Writers see only the current schema. `test_a_change_back_to_an_earlier_schema` |
 | A new retention rule hid its rows from every version within an epoch, so a mistaken one was final. | a new user | They stay until erasure. `TestTheRowsOfAMistakenRuleComeBack` |
 | A delete of over a million scattered rows was refused, and so was a plain range with that many holes. | a new user | The holder gets only their range. `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` |
 | A delete that took over two minutes landed, but its answer was lost. The command gave up on one that took over 20 s. | a delete in a billion rows | `TestADeleteIsAnsweredHoweverLongItsSearchTakes`, `TestADeleteMayTakeLongerThanRetryFor` |

@@ -1,6 +1,8 @@
 package iceberg
 
 import (
+	"encoding/binary"
+	"maps"
 	"strings"
 	"time"
 
@@ -57,15 +59,33 @@ type branch struct {
 	Type       string `json:"type"`
 }
 
+func (s *Server) location(id table.ID) string {
+	return s.url(strings.TrimSuffix(table.Prefix(id), "/"))
+}
+
+// idBytes is how many bytes at the end of a table's UUID are its id.
+const idBytes = 6
+
+// uuidOf depends on the table's id, so a new table under an old name gets another UUID.
+func (s *Server) uuidOf(id table.ID) uuid.UUID {
+	u := uuid.NewSHA1(uuid.NameSpaceURL, []byte(s.location(id)))
+	copy(u[len(u)-idBytes:], binary.BigEndian.AppendUint64(nil, uint64(id))[8-idBytes:])
+	return u
+}
+
+// idIn is the inverse of uuidOf. For any other text it returns an arbitrary id.
+func idIn(text string) table.ID {
+	u, _ := uuid.Parse(text)
+	return table.ID(binary.BigEndian.Uint64(u[8:]) % (1 << (8 * idBytes)))
+}
+
 // metadata returns p's metadata file. It depends on nothing but p and the store's
-// location, so every node renders the same. The location has the table's id in it, so a new
-// table under an old name gets another UUID.
+// location, so every node renders the same.
 func (s *Server) metadata(p *publication) tableMetadata {
-	location := s.url(strings.TrimSuffix(table.Prefix(p.Table), "/"))
 	m := tableMetadata{
 		FormatVersion:      formatVersion,
-		UUID:               uuid.NewSHA1(uuid.NameSpaceURL, []byte(location)),
-		Location:           location,
+		UUID:               s.uuidOf(p.Table),
+		Location:           s.location(p.Table),
 		LastSequenceNumber: p.Version,
 		LastUpdated:        time.UnixMicro(p.Time).UnixMilli(),
 		LastColumnID:       int(p.LastField),
@@ -73,12 +93,12 @@ func (s *Server) metadata(p *publication) tableMetadata {
 		PartitionSpecs:     []spec.PartitionSpec{*spec.UnpartitionedSpec},
 		LastPartitionID:    spec.PartitionDataIDStart - 1,
 		SortOrders:         []sortOrder{{}},
-		// gc.enabled keeps an engine's own garbage collection away from files that it cannot account for.
-		Properties:  map[string]string{"gc.enabled": "false"},
-		Snapshots:   []snapshotMetadata{},
-		SnapshotLog: []snapshotLogEntry{},
-		Refs:        map[string]branch{},
+		Properties:         maps.Clone(ownProperties),
+		Snapshots:          []snapshotMetadata{},
+		SnapshotLog:        []snapshotLogEntry{},
+		Refs:               map[string]branch{},
 	}
+	maps.Copy(m.Properties, p.Properties)
 	addSchema := func(id int, columns []column) {
 		if n := len(m.Schemas); n == 0 || m.Schemas[n-1].ID != id {
 			m.Schemas = append(m.Schemas, schemaOf(id, columns))
@@ -104,7 +124,7 @@ func (s *Server) metadata(p *publication) tableMetadata {
 			snapshotLogEntry: snapshotLogEntry{ID: v.ID, Time: stamp}, Parent: m.CurrentSnapshotID, SequenceNumber: v.Version,
 			ManifestList: s.url(v.Stem + listSuffix), Summary: summary(&v, m.CurrentSnapshotID == nil, total, dropped, deletes), SchemaID: v.schemaID(),
 		})
-		m.CurrentSnapshotID, m.Refs["main"] = &v.ID, branch{SnapshotID: v.ID, Type: "branch"}
+		m.CurrentSnapshotID, m.Refs[mainBranch] = &v.ID, branch{SnapshotID: v.ID, Type: "branch"}
 	}
 	addSchema(p.schemaID(), p.Schema)
 	return m
