@@ -34,6 +34,9 @@ func storeCommand() *cobra.Command {
 					return err
 				}
 				config.Keys.Access, config.Keys.Secret = cluster.StoreKeys()
+				if config.ReadOnlyKeys == (objects.Keys{}) {
+					config.ReadOnlyKeys.Access, config.ReadOnlyKeys.Secret = cluster.StoreReadKeys()
+				}
 				if config.EngineKeys == (objects.Keys{}) {
 					config.EngineKeys.Access, config.EngineKeys.Secret = cluster.StoreEngineKeys()
 				}
@@ -71,6 +74,8 @@ func storeCommand() *cobra.Command {
 	flags.Float64Var(&config.Throttle.MiBPerSecond, "max-mib", 0, "the same, beyond this many MiB a second")
 	flags.StringVar(&config.Keys.Access, "access-key", "", "the access key that may read and write")
 	flags.StringVar(&config.Keys.Secret, "secret-key", "", "its secret; set it as TURNTABLE_SECRET_KEY, since other users can see a command line")
+	flags.StringVar(&config.ReadOnlyKeys.Access, "read-access-key", "", "an access key that may only read")
+	flags.StringVar(&config.ReadOnlyKeys.Secret, "read-secret-key", "", "its secret; set it as TURNTABLE_READ_SECRET_KEY")
 	flags.StringVar(&config.EngineKeys.Access, "engine-access-key", "", "an access key that may read all tables, and write only where engines stage their files")
 	flags.StringVar(&config.EngineKeys.Secret, "engine-secret-key", "", "its secret; set it as TURNTABLE_ENGINE_SECRET_KEY")
 	secret.register(flags)

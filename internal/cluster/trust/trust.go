@@ -189,6 +189,12 @@ func (t *Trust) StoreKeys() (access, secret string) {
 		hex.EncodeToString(t.derive("store secret key", 20))
 }
 
+// StoreReadKeys returns the bundled store's default read-only keys.
+func (t *Trust) StoreReadKeys() (access, secret string) {
+	return "TR" + strings.ToUpper(hex.EncodeToString(t.derive("store read access key", 9))),
+		hex.EncodeToString(t.derive("store read secret key", 20))
+}
+
 // StoreEngineKeys returns the bundled store's default keys for outside engines.
 func (t *Trust) StoreEngineKeys() (access, secret string) {
 	return "TE" + strings.ToUpper(hex.EncodeToString(t.derive("store engine access key", 9))),

@@ -38,6 +38,8 @@ var EngineAccess = store.Access{
 type Config struct {
 	Dir  string
 	Keys Keys
+	// ReadOnlyKeys, if set, may get and list, and nothing else.
+	ReadOnlyKeys Keys
 	// EngineKeys, if set, have EngineAccess.
 	EngineKeys Keys
 	// Latency imitates cloud storage: each request takes this much longer at the median,
@@ -74,12 +76,13 @@ func Open(c Config) (*Server, error) {
 		phase: rand.N(s3SlowEvery), unordered: c.Profile == ProfileExpress && !c.OrderedListings,
 		accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, nil)}, sessionKey: []byte("sessions " + c.Keys.Secret),
 	}
-	if c.EngineKeys != (Keys{}) {
-		if c.EngineKeys.Access == c.Keys.Access {
-			return nil, errors.New("the engines' access key must differ from the other")
+	for keys, access := range map[*Keys]store.Access{&c.ReadOnlyKeys: {Read: []string{""}}, &c.EngineKeys: EngineAccess} {
+		if s.accounts[keys.Access] != nil {
+			return nil, errors.New("the store's access keys must all differ")
 		}
-		policy := EngineAccess.Policy(store.DefaultBucket, "")
-		s.accounts[c.EngineKeys.Access] = newAccount(c.EngineKeys, &policy)
+		if *keys != (Keys{}) {
+			s.accounts[keys.Access] = newAccount(*keys, new(access.Policy(store.DefaultBucket, "")))
+		}
 	}
 	for _, a := range s.accounts {
 		if a.keys.AccessKeyID == "" || a.keys.SecretAccessKey == "" {

@@ -80,7 +80,7 @@ func setBody(body string) func(*http.Request) {
 
 func TestNoKeyNoEntry(t *testing.T) {
 	unsign := func(r *http.Request) { r.Header.Del("Authorization") }
-	reader, put := objectstest.EngineKeys, "PUT /turntable/k"
+	reader, put := objectstest.ReadOnlyKeys, "PUT /turntable/k"
 	play(t, objectstest.Start(t),
 		exchange{request: put, body: "good", want: "200"},
 		exchange{request: "GET /healthz", tamper: unsign, want: "200"},
@@ -97,8 +97,9 @@ func TestNoKeyNoEntry(t *testing.T) {
 		exchange{request: "DELETE /turntable/k", keys: reader, want: "403"},
 		exchange{request: "POST /turntable?delete", keys: reader, body: "<Delete><Object><Key>k</Key></Object></Delete>", want: "403"},
 		exchange{request: "POST /turntable/k?uploads", keys: reader, want: "403"},
-		exchange{request: "GET /turntable/k", keys: reader, want: "403"},
-		exchange{request: "GET /turntable/k", want: "200 good$"},
+		exchange{request: "GET /turntable/k", keys: objectstest.EngineKeys, want: "403"},
+		exchange{request: "GET /turntable?list-type=2", keys: reader, want: "200 .*<Key>k<"},
+		exchange{request: "GET /turntable/k", keys: reader, want: "200 good$"},
 	)
 }
 

@@ -44,6 +44,9 @@ type StoreInfo struct {
 	Bucket    string `json:"bucket"`
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key"`
+	// The pair for analysts' tools, which cannot write.
+	ReadAccessKey string `json:"read_access_key"`
+	ReadSecretKey string `json:"read_secret_key"`
 	// The pair for outside engines, which reads all tables and writes only where engines stage their files.
 	EngineAccessKey string `json:"engine_access_key"`
 	EngineSecretKey string `json:"engine_secret_key"`

@@ -230,6 +230,7 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 		Catalog: CatalogInfo{LatencyMicros: c.CatalogLatency.Microseconds()},
 	}
 	info.Store.AccessKey, info.Store.SecretKey = tr.StoreKeys()
+	info.Store.ReadAccessKey, info.Store.ReadSecretKey = tr.StoreReadKeys()
 	info.Store.EngineAccessKey, info.Store.EngineSecretKey = tr.StoreEngineKeys()
 	for _, address := range c.catalogAddresses() {
 		info.Catalog.Endpoints = append(info.Catalog.Endpoints, "https://"+address)

@@ -11,14 +11,15 @@ import (
 
 // The keys of every store that Start runs.
 var (
-	Keys       = objects.Keys{Access: "writer", Secret: "writer-secret"}
-	EngineKeys = objects.Keys{Access: "engine", Secret: "engine-secret"}
+	Keys         = objects.Keys{Access: "writer", Secret: "writer-secret"}
+	ReadOnlyKeys = objects.Keys{Access: "reader", Secret: "reader-secret"}
+	EngineKeys   = objects.Keys{Access: "engine", Secret: "engine-secret"}
 )
 
 // Start runs an empty store until the test ends, and returns its URL.
 func Start(t testing.TB) string {
 	t.Helper()
-	s, err := objects.Open(objects.Config{Dir: t.TempDir(), Keys: Keys, EngineKeys: EngineKeys})
+	s, err := objects.Open(objects.Config{Dir: t.TempDir(), Keys: Keys, ReadOnlyKeys: ReadOnlyKeys, EngineKeys: EngineKeys})
 	if err != nil {
 		t.Fatal(err)
 	}
