@@ -17,6 +17,8 @@ type Delete struct {
 	// name since. If it is empty, the table is described first. A key means nothing to another
 	// table, so whoever saves a Key for a later repeat must save this with it.
 	Generation string
+	// Rejects removes rejects instead of rows. Where is then on version, token and received_at.
+	Rejects bool
 }
 
 // UnknownDeleteError means that the client gave up on a delete that may have landed. Any other
@@ -34,6 +36,7 @@ func (e *UnknownDeleteError) Error() string {
 func (e *UnknownDeleteError) Unwrap() error { return e.Err }
 
 // Delete returns once no read of the newest version shows the rows. The receipt counts them.
+// A search of a large table is slow, so the time for which nodes stay silent is added to RetryFor, up to MaxRetryFor.
 func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, error) {
 	if !printable(d.Key) {
 		return Receipt{}, fmt.Errorf("the delete's key %q must be printable ASCII", d.Key)
@@ -47,9 +50,13 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 		return Receipt{}, err
 	}
 	var receipt Receipt
+	content := "/rows?"
+	if d.Rejects {
+		content = "/rejects?"
+	}
 	r := &request{
-		method: http.MethodDelete, path: tablePath(table) + "/rows?" + url.Values{"where": d.Where}.Encode(),
-		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt,
+		method: http.MethodDelete, path: tablePath(table) + content + url.Values{"where": d.Where}.Encode(),
+		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt, long: true,
 	}
 	err = c.do(ctx, r)
 	// Without a body, net/http may have sent it again unseen, so only a refusal for good proves anything.
@@ -59,7 +66,7 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 	return receipt, err
 }
 
-// Retention makes rows leave a table once their time in Column is older than Keep, such as "2160h".
+// Retention makes rows leave a table once their time in Column is older than Keep, such as "90d" or "36h".
 type Retention struct {
 	Column string `json:"column"`
 	Keep   string `json:"keep"`

@@ -112,7 +112,21 @@
 
 | bug | layer that found it | fix |
 | --- | --- | --- |
+| The error of a diverted item of a JSON array quoted the good rows after it, whose values so outlived their erasure. A refused array had no example on the status page. | an independent check with messy data | A bad item is read again alone. `TestABadItemOfAnArrayIsQuotedWithoutItsNeighbours` |
+| One node whose clock ran ahead deleted every token that it took for expired, and did not revoke such a token when asked. | the same check, by reading | Deleting goes by the slowest member's clock, and revoking by none. `TestAClockThatRunsAheadDestroysNoTokenAndStillRevokes`, `TestTheSlowestClockNeedsAPeersAnswer` |
+| With `divert=True`, the Python client stored a frame's JSON text as a JSON string. Half a surrogate pair in one dict failed all of them. | the same check | Such a frame is refused, and the half is sent as an escape. `test_divert_changes_no_json_value_and_keeps_half_a_surrogate_pair` |
+| An interrupted load of Parquet could not be finished once a rescued date, time or decimal had been given its column. | the same check | Its bytes no longer change with that. They still do if a `float` or a decimal is widened, and the error says so. `testLoadAfterARescuedFieldGetsItsColumn` |
+| `load` left out a GeoJSON collection's own members, such as its `crs`, without a word. | the same check | It names them. `testLoadOfNestedEvents` |
+| With `--bad-rows divert`, one line that was not UTF-8 stopped the load of a CSV file into a new table, and a line with too few fields made a number column a string. | the same check | `TestRowsThatWillBeDivertedSayNothingOfTheColumns` |
+| Rows that set the rescue column had their values in their reason, so each took a line of its own on the status page. | the same check | `TestRowsThatSetTheRescueColumnAreBadForOneReason` |
+| After a column was renamed, writes under its old name were refused, or with `unknown=ignore` lost its values without a word. | a trial with real data | Writes may go on using earlier names. `TestRescueAndEarlierNames`, `TestEveryReadAgreesWithTheModel` |
+| `load`, and the Python client's large frames, failed with a token that is bound to a producer. | a trial as a new user | `Turntable-Series`, and `OPTIONS` for the columns. `TestCommands/a_depot's_token`, `test_a_depots_token` |
+| A node's default peer port was the first Kafka port of `up`. | a trial as a new user | It takes the ports of `up`'s next node. `TestANodeWithDefaultPortsJoinsUp` |
+| The status page was green with half the nodes dead, and gave a table no size until its first checkpoint. | a trial as a new user | `TestWhoIsMissing`, `TestWatchingBadRowsAndHalfTheNodesGo` |
+| The Python client raised `TypeError` for NumPy's numbers, `pd.NA` and a `timedelta`, and sent `NaT` as a text. | a trial as a new user | `test_values_of_numpy_and_pandas_in_dicts`, `test_a_timedelta_is_a_duration` |
 | A stream's writes that waited for an earlier one counted as a queue, so admission refused the write that they waited for, and the stream crawled. | the simulator, once it ran admission: `18-budget-holds-while-messages-are-lost` | They do not count. |
+| The bundled store synced a large object once, at its end, and writes waited behind that: up to 410 ms for 1 GiB. | measuring depots beside a large insert | It syncs every 8 MiB. `TestALargeObjectIsSyncedAsItGrows` |
+| A checkpoint of one very large version took the node's whole budget, so no other table's checkpoint could run. | review | It takes half at most. `TestAVeryLargeVersionLeavesRoomForOtherTablesCheckpoints` |
 | The scratch object that tells new pack stores apart could be read as a pack of a later revision, so a second starting node refused the catalog. | real processes: `TestPackStoresEmptiedOneAfterAnother` | It is named for position zero. Every test in `store/packs` that starts stores checks that. |
 | Wrong bytes in one pack store's copy failed reads and `verify`, since every retry asked the same store. | an independent check | The reader's checksum goes with the request, and a copy that fails it is passed over. `TestAPackThatIsDamagedInOneStoreIsReadFromAnother` |
 | `pack-stores replace` took away the only copy of packs if another store had come back old unnoticed. | an independent check | It looks for every tail's packs in the two that stay. `TestAStoreIsNotReplacedWhileAnotherHasComeBackOldUnnoticed` |
@@ -203,3 +217,9 @@
 | A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |
 | In classic turns, a stream's write that waited for its predecessor was not judged again when its table was loaded, so a stream spread over many nodes took two ticks a write. | the simulator, seed 6019 with deletes and alterations | `TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded` |
 | In classic turns, nodes whose trial swap was lost just before a fault ended were evicted after it and sat out a probation, so an ordered producer needed over 15 s to catch up. | the simulator, seed 2020 of `TestSeedsWithDeletesAndAlterations` | A late trial is sent again, unless a swap has lately been answered: without that condition (c8e042d) a slow catalog got swaps twice. `TestALateTrialIsSentAgain` |
+| Tables could take half of a small catalog's quota, and etcd's compaction doubles that, so writes were refused. | CI | They take a quarter. `TestCreatingAndDroppingCannotFillTheCatalog` now checks the file's size too. |
+| Under a short retention rule, files were compacted just before they expired. The result was thrown away, and the table took a third more room for a while. | CI, `TestATableAtSteadyLoadStaysLevel` | `TestFilesThatAreAboutToExpireAreNotCompacted` |
+| A node that was short of CPU evicted six healthy peers, one at a time, each for a broken link. It forgot a dispute as soon as its victim was back. | 20 minutes at 10× on separate machines | After wins against two different peers it wins no more, until no one has left for ten minutes. `TestCuts/third-link-after-both-losers-are-back` |
+| A new retention rule hid its rows from every version within an epoch, so a mistaken one was final. | a new user | They stay until erasure. `TestTheRowsOfAMistakenRuleComeBack` |
+| A delete of over a million scattered rows was refused, and so was a plain range with that many holes. | a new user | The holder gets only their range. `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` |
+| A delete that took over two minutes landed, but its answer was lost. The command gave up on one that took over 20 s. | a delete in a billion rows | `TestADeleteIsAnsweredHoweverLongItsSearchTakes`, `TestADeleteMayTakeLongerThanRetryFor` |

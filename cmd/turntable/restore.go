@@ -89,6 +89,7 @@ func restoreCommand() *cobra.Command {
 	flags.register(cmd.Flags())
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace what the catalog holds now")
 	cmd.Flags().BoolVar(&options.KeepRetention, "keep-retention", false, "confirm the restored retention rules, which are otherwise turned off")
+	registerGroups(cmd.Flags(), &options.Groups)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -136,6 +137,9 @@ func printRestored(w io.Writer, report *backup.Report) error {
 		} else if rule != nil {
 			fmt.Fprintf(columns, "\nRetention is OFF for %s. If its restored rule is still wanted, confirm it:\n"+
 				"  turntable retain %[1]s --column %q --keep %s\n", o.Table, rule.Column, rule.Keep)
+		}
+		if o.Rescue != "" {
+			fmt.Fprintf(columns, "\nThe rescue column of %s is %s.\n", o.Table, o.Rescue)
 		}
 		for _, object := range o.LostIndexes {
 			fmt.Fprintf(columns, "\nThe store has lost %s, an index of %s. Nodes make it again when they first need it.\n", object, o.Table)

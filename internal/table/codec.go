@@ -111,20 +111,20 @@ func (r *Root) Proto() *pb.Root {
 	return &pb.Root{
 		Name: r.Name, Columns: r.Schema.Proto(), LastField: int32(r.LastField), Manifest: r.Manifest, Through: r.Through,
 		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased,
-		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased),
+		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased), Intake: r.Intake.proto(),
 	}
 }
 
 // RootFromProto is the inverse of Root.Proto.
 func RootFromProto(p *pb.Root) (Root, error) {
-	if err := CheckKnown(p, p.GetRetention()); err != nil {
+	if err := CheckKnown(p, p.GetRetention(), p.GetIntake()); err != nil {
 		return Root{}, err
 	}
 	schema, err := SchemaFromProto(p.GetColumns())
 	return Root{
 		Name: p.GetName(), Schema: schema, LastField: FieldID(p.GetLastField()), Manifest: p.GetManifest(), Through: p.GetThrough(),
 		Generation: p.GetGeneration(), Dropped: Epoch(p.GetDropped()), Erased: p.GetErased(),
-		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()),
+		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()), Intake: intakeFromProto(p.GetIntake()),
 	}, err
 }
 
@@ -149,7 +149,7 @@ func (w *Write) FillProto(p *pb.Write, objects *[]string) {
 
 // WriteFromProto is the inverse of Write.FillProto.
 func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
-	if p == nil || p.NameKind > uint32(ByStream) || int(p.Object) > len(objects) || min(p.Rows, p.Rejects, p.Offset, p.Length, p.DataSize) < 0 {
+	if p == nil || p.NameKind > uint32(ByPart) || int(p.Object) > len(objects) || min(p.Rows, p.Rejects, p.Offset, p.Length, p.DataSize) < 0 {
 		return Write{}, ErrMalformed
 	}
 	w := Write{
@@ -165,10 +165,18 @@ func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
 
 // Proto returns c's stored form, which is nil for an append.
 func (c *Change) Proto() *pb.Change {
+	p := c.kindProto()
+	if p != nil {
+		p.By = c.By
+	}
+	return p
+}
+
+func (c *Change) kindProto() *pb.Change {
 	switch c.Kind {
 	case AddColumn:
 		return &pb.Change{Kind: &pb.Change_AddColumn{AddColumn: c.Column.proto()}, Generation: c.Generation}
-	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable:
+	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, SetRescue:
 		return c.alterationProto()
 	case Checkpoint:
 		checkpoint := &pb.Change_Checkpoint{Base: c.Base, Manifest: c.Manifest, Through: c.Through, Unerased: uint64(c.Unerased)}
@@ -177,6 +185,8 @@ func (c *Change) Proto() *pb.Change {
 		return &pb.Change{Kind: &pb.Change_Delete{Delete: c.Removal.proto()}, Generation: c.Generation}
 	case Expire:
 		return &pb.Change{Kind: &pb.Change_Expire{Expire: c.Removal.proto()}, Generation: c.Generation}
+	case Update:
+		return &pb.Change{Kind: &pb.Change_Update{Update: c.Removal.proto()}, Generation: c.Generation}
 	case SetRetention:
 		return &pb.Change{Kind: &pb.Change_SetRetention{SetRetention: cmp.Or(c.Retention.proto(), &pb.Retention{})}, Generation: c.Generation}
 	case Append:
@@ -193,6 +203,12 @@ func ChangeFromProto(p *pb.Change) (Change, error) {
 	if err := CheckKnown(p, p.GetCheckpoint(), p.GetSetRetention()); err != nil {
 		return Change{}, err
 	}
+	c, err := kindFromProto(p)
+	c.By = p.By
+	return c, err
+}
+
+func kindFromProto(p *pb.Change) (Change, error) {
 	switch kind := p.Kind.(type) {
 	case *pb.Change_AddColumn:
 		column, err := columnFromProto(kind.AddColumn)
@@ -211,6 +227,8 @@ func ChangeFromProto(p *pb.Change) (Change, error) {
 		return alterationFromProto(UndropTable, p.Generation, kind.UndropTable)
 	case *pb.Change_EraseTable:
 		return alterationFromProto(EraseTable, p.Generation, kind.EraseTable)
+	case *pb.Change_SetRescue:
+		return alterationFromProto(SetRescue, p.Generation, kind.SetRescue)
 	case *pb.Change_Checkpoint_:
 		c := kind.Checkpoint
 		return Change{Kind: Checkpoint, Base: c.GetBase(), Manifest: c.GetManifest(), Through: c.GetThrough(), Unerased: Epoch(c.GetUnerased())}, nil
@@ -220,6 +238,9 @@ func ChangeFromProto(p *pb.Change) (Change, error) {
 	case *pb.Change_Expire:
 		removal, err := removalFromProto(kind.Expire)
 		return Change{Kind: Expire, Removal: removal, Generation: p.Generation}, err
+	case *pb.Change_Update:
+		removal, err := removalFromProto(kind.Update)
+		return Change{Kind: Update, Removal: removal, Generation: p.Generation}, err
 	case *pb.Change_SetRetention:
 		return Change{Kind: SetRetention, Retention: retentionFromProto(kind.SetRetention), Generation: p.Generation}, nil
 	}

@@ -173,10 +173,10 @@ type Write struct {
 // Prepare finds the table with a canonical name, and has parse make rows for its columns.
 // It may call parse again with newer columns, if that has made rejects or failed with table.ErrInvalid. If
 // parse fails, the Write still says which table it was for.
-func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (Write, error) {
-	return s.schemas.Prepare(ctx, name, func(schema table.Schema) (rows.File, error) {
+func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (Write, error) {
+	return s.schemas.Prepare(ctx, name, func(root table.Root) (rows.File, error) {
 		defer prometheus.NewTimer(s.metrics.parse).ObserveDuration()
-		return parse(schema)
+		return parse(root)
 	})
 }
 
@@ -237,7 +237,7 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 		}
 	}
 	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: oldest}})
-	if err == nil && c.Kind.Alters() {
+	if err == nil && c.OldName != "" {
 		s.announce(id, &c, receipt.Version)
 	}
 	return receipt.Version, err
@@ -247,19 +247,19 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 // It may yet land as it was.
 var ErrOutdated = errors.New("the holder cannot tell which of the rows are still in the table")
 
-// removalDigest is the same for all removals, since a digest of a predicate could be guessed.
-var removalDigest = table.Digest([]byte("a removal"))
-
-// Remove commits a delete or an expiry, given a removal with its Rows and Seen.
-func (s *Service) Remove(id table.ID, generation uint64, name table.Name, kind table.Kind, removal table.Removal) (table.Receipt, error) {
-	ids := removal.Rows.Bytes()
-	removal.Count, removal.Large = removal.Rows.Len(), len(ids) > table.MaxInlineRows
-	a := &machine.Attempt{Entry: commit.Entry{
-		Table: id, Change: table.Change{Kind: kind, Removal: &removal, Generation: generation}, Epoch: s.Epoch(),
-		Write: table.Write{Name: name, Digest: removalDigest},
-	}}
-	if removal.Large {
-		a.Rows, a.Write.File = ids, fileOf(ids)
+// Commit lands an entry whose parts, if it has any, are durable. A removal must have its Rows and Seen.
+func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
+	a := &machine.Attempt{Entry: e}
+	a.Epoch = s.Epoch()
+	if e.Change.Removal != nil {
+		removal, ids := *e.Change.Removal, e.Change.Removal.Rows.Bytes()
+		removal.Count, removal.Large, a.Change.Removal = removal.Rows.Len(), len(ids) > table.MaxInlineRows, &removal
+		if removal.Large {
+			a.Rows, a.Write.File = ids, fileOf(ids)
+		}
+		if len(ids) > table.MaxRemovalBytes {
+			removal.Coarse, removal.Rows = true, table.RowRange(removal.Rows.Bounds())
+		}
 	}
 	return s.submit(a)
 }

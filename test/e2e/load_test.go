@@ -2,13 +2,21 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/turntable-db/turntable/client"
 )
 
 func writeBelow(t *testing.T, sh shell, path, content string) {
@@ -166,4 +174,112 @@ func testLoadOfParquetWithABadRow(t *testing.T, s site) {
 	sh.prints("load readings.parquet", "loaded 1 NaN as null")
 	sh.prints("load readings.parquet", "loaded nothing")
 	sh.prints("describe readings", "readings: 200,000 rows")
+}
+
+// A load that is refused as changed can only be finished by loading all of it again.
+func testLoadAfterARescuedFieldGetsItsColumn(t *testing.T, s site) {
+	type row struct {
+		Day int32 `parquet:"day,date"`
+	}
+	var file bytes.Buffer
+	if err := parquet.Write(&file, []row{{1}}); err != nil {
+		t.Fatal(err)
+	}
+	sh := s.shell()
+	sh.write("days.parquet", file.String())
+	sh.prints("create days extra:json", "days")
+	sh.prints("rescue days extra", "rescued")
+	sh.prints("load days.parquet", "loaded 1 row")
+	sh.prints("read days", "1970-01-02")
+	sh.prints("add-column days day:date", "day")
+	sh.prints("load days.parquet", "loaded nothing")
+}
+
+func testLoadWithADepotsToken(t *testing.T, s site) {
+	type row struct {
+		N int64 `parquet:"n"`
+	}
+	type rawRow struct {
+		Note []byte `parquet:"note"`
+	}
+	var file, raw bytes.Buffer
+	if err := errors.Join(parquet.Write(&file, []row{{3}}), parquet.Write(&raw, []rawRow{{[]byte("x")}})); err != nil {
+		t.Fatal(err)
+	}
+	sh := s.shell()
+	sh.prints("create depots n:long note:string", "depots")
+	sh.write("raw.parquet", raw.String())
+	files := map[string]string{"a.csv": "n\n1\n", "a.ndjson": `{"n":2}`, "note=7/a.parquet": file.String()}
+	for _, depot := range []string{"north", "south"} { // whose files look alike, and are not the same rows
+		token, err := s.client().CreateToken(t.Context(), client.Token{Name: depot, Right: "append", Tables: []string{"depots"}, Producer: depot})
+		if err != nil {
+			t.Fatal(err)
+		}
+		as := " --token " + token.Secret
+		for name, content := range files {
+			writeBelow(t, sh, name, content)
+			sh.prints("load --table depots "+name+as, "loaded 1 row")
+			sh.prints("load --table depots "+name+as, "loaded nothing")
+		}
+		sh.fails("load --table depots raw.parquet"+as, `"note" is binary`)
+		sh.prints("last-sequence --json depots "+depot+as, `{"last_sequence":0}`)
+		sh.fails("describe depots"+as, "may only append")
+	}
+	sh.prints("rename-column depots note remark", "remark")
+	sh.fails("load --table depots raw.parquet", `"note" is binary`)
+	sh.prints("describe depots", "depots: 6 rows")
+	sh.prints("read depots --where n=3 --format csv", "n,remark\n3,7\n3,7\n")
+	sh.prints("history depots --json", `"key":"north:load-`)
+}
+
+func testLoadOfNestedEvents(t *testing.T, s site) {
+	webhooks := []string{
+		`{"action":"opened","number":7,"pull_request":{"id":12345678901234567890123,"labels":[],"_links":{"self":{"href":"a?b=<c>&d"}},"body":"é\n\"x\""},"ref":1}`,
+		`{"ref":"refs/heads/main","commits":[{"added":["a"],"reactions":{"+1":1}}],"deleted":false,"+1":2,"_links":{}}`,
+		`{"action":"created","Action":"shout","_deleted":true,"":[null],"_turntable_x":1.10,"` + strings.Repeat("k", 300) + `":0}`,
+	}
+	features := []string{
+		`{"type":"Feature","properties":{"mag":1.20,"felt":null,"time":1767225600000},"geometry":{"type":"Point","coordinates":[-116.7861667,33.49,-0.0]},"id":"ci41"}`,
+		`{"type":"Feature","properties":{"mag":2},"geometry":{"type":"Point","coordinates":[1,2,3e0]},"id":42}`,
+	}
+	var indented bytes.Buffer
+	for _, hook := range webhooks {
+		if err := json.Indent(&indented, []byte(hook+"\n"), "", "  "); err != nil {
+			t.Fatal(err)
+		}
+	}
+	decode := func(text string) (row map[string]any) {
+		decoder := json.NewDecoder(strings.NewReader(text))
+		decoder.UseNumber()
+		if err := decoder.Decode(&row); err != nil {
+			t.Fatal(err)
+		}
+		rescued, _ := row["_rescued"].(map[string]any)
+		maps.Copy(row, rescued)
+		maps.DeleteFunc(row, func(name string, v any) bool { return v == nil || name == "_rescued" })
+		return row
+	}
+	sh := s.shell()
+	// This is what a load leaves that is killed as soon as it has created its table.
+	sh.prints("create halfway action:string _rescued:json", "halfway")
+	for name, c := range map[string]struct {
+		content string
+		rows    []string
+	}{
+		"hooks.ndjson":   {strings.Join(webhooks, "\n"), webhooks},
+		"halfway.ndjson": {strings.Join(webhooks, "\n"), webhooks},
+		"indented.json":  {indented.String(), webhooks},
+		"quakes.geojson": {
+			`{"type":"FeatureCollection","metadata":{"count":2},"features":[` + strings.Join(features, ",\n") + `],"bbox":[-179.9,1]}`, features,
+		},
+	} {
+		sh.write(name, c.content)
+		sh.prints("load "+name, fmt.Sprintf("loaded %d rows", len(c.rows)))
+		sh.prints("load "+name, "loaded nothing")
+		got := strings.Split(strings.TrimSpace(s.send(1, "GET /v1/tables/"+strings.TrimSuffix(name, filepath.Ext(name))+"/rows", "").body), "\n")
+		if !slices.EqualFunc(got, c.rows, func(a, b string) bool { return reflect.DeepEqual(decode(a), decode(b)) }) {
+			t.Errorf("%s came back as %s", name, got)
+		}
+	}
+	sh.prints("load quakes.geojson --as again", `left out ["metadata" "bbox"]`)
 }

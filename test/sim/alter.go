@@ -58,7 +58,7 @@ func (c *clients) alter(t *history, p *process) {
 		c.alteration(t, p, table.Change{Kind: table.DropColumn, Alteration: table.Alteration{Was: was}})
 	case c.catalog.named(name) != nil:
 	case dice < 5 && len(c.catalog.tables) < 8:
-		c.catalog.addTable(table.Group(c.rand.IntN(table.Groups)))
+		c.catalog.addTable(table.Group(c.rand.IntN(c.groupCount)))
 		c.catalog.tables[len(c.catalog.tables)-1].root.Name = name
 	default:
 		// Two tables often want the same name at once.
@@ -107,7 +107,7 @@ func (c *clients) generationFor(t *history) uint64 {
 // isStale reports whether an attempt can be turned down for good.
 func (w *watch) isStale(t *attempt) bool {
 	root, change := &t.write.table.root, &t.write.change
-	if change.Kind == table.Delete {
+	if change.Kind == table.Delete || t.write.parts > 0 {
 		return t.generation < root.Generation
 	}
 	if change.Kind == 0 {

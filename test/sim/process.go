@@ -71,8 +71,8 @@ type process struct {
 type incarnation struct {
 	process *process
 	Self    table.Incarnation
-	swaps   [table.Groups]*table.Swap // in each group, the one that has had no definite answer
-	acks    map[claim]incarnations    // as delivered by the network
+	swaps   [table.MaxGroups]*table.Swap // in each group, the one that has had no definite answer
+	acks    map[claim]incarnations       // as delivered by the network
 }
 
 type claim struct {
@@ -123,7 +123,7 @@ func (w *world) start(h *host, name string) {
 	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)}
 	p.account.gate = admission.NewGate(uploads.SlowestGap())
 	p.writes = machine.New(machine.Config{
-		Commit: commit.Config{Name: h.name, Mode: w.Mode, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
+		Commit: commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
 		Upload: uploads,
 		Random: w.rand.Uint64(),
 	})
@@ -172,6 +172,14 @@ func (p *process) ready() bool { return p.writes.Ready() == nil }
 
 // take starts on a client's request. Maintenance stores what a change brings in on its own, without packs.
 func (p *process) take(t *attempt) {
+	if t.write.parts > 0 && t.parts == nil && !p.ready() {
+		p.clients.answer(t, commit.Result{Outcome: commit.NotWritten})
+		return
+	}
+	if len(t.parts) < t.write.parts && !t.inquiry {
+		p.uploadPart(t)
+		return
+	}
 	a := &machine.Attempt{Entry: p.Bug.onEntry(t.entry(), p), Rows: t.rows, Caller: t}
 	switch {
 	case t.rows != nil && p.ready() && !p.admit(t):
@@ -253,7 +261,7 @@ func (p *process) step(event machine.Event) {
 	}
 	p.setTimer(event == commit.Wake{})
 	if p.status.Self != 0 && (!routine || len(effects) > 0) {
-		for g := range table.Group(table.Groups) {
+		for g := range table.Group(p.groupCount) {
 			p.watch.checkHolders(p.incarnation(p.status.Self), g)
 		}
 	}

@@ -15,15 +15,16 @@ import (
 // Removed names the rows that have left a table but are still in its files. Each such row is in
 // exactly one of its lists, and they have no other. So the files' rows less these are the table's.
 //
-// A delete's rows go into Deleted, where earlier versions can still show them. An expiry's go into
-// Expired. When the oldest of either is due, a round of erasure moves them all into Erasing.
+// A delete's rows go into Deleted, where earlier versions can still show them, and so do those of a
+// recoverable expiry. Any other expiry's go into Expired. When the oldest of either is due,
+// a round of erasure moves them all into Erasing.
 // Every compaction leaves out the rows in Expired and Erasing, and no version shows them.
 type Removed struct {
 	Deleted          []RowList // oldest first; only the last may be without an object
 	Expired, Erasing RowList
 
 	// Erased is the newest delete whose rows no version shows any more. ExpiredAt is the newest
-	// expiry, and ExpiredBelow is above the id of every row that has expired. They tell a long
+	// expiry, and ExpiredBelow is above the id of every row that has been in Expired. They tell a long
 	// read whether the files that it goes on in may lack rows that it should show.
 	Erased, ExpiredAt uint64
 	ExpiredBelow      table.RowID

@@ -3,9 +3,9 @@ package rows
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math/bits"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -17,7 +17,7 @@ import (
 // FromNDJSON makes the file of one write from a body with one JSON object on each line.
 // Blank lines are passed over. A bad row is a table.ErrInvalid that names line and column.
 //
-// Rows are flat, so the grammar is small enough to read here without allocating.
+// Rows are flat, so the grammar is small enough to read here without allocating. What nests is left to appendJSON.
 // encoding/json would also let invalid UTF-8 and repeated keys through.
 func FromNDJSON(s table.Schema, body []byte, options ...Option) (File, error) {
 	p := newParser(s, "line", options)
@@ -38,16 +38,14 @@ func FromNDJSON(s table.Schema, body []byte, options ...Option) (File, error) {
 type parser struct {
 	out       *Builder
 	schema    table.Schema
-	positions map[string]int // made when a key first comes out of order
-	rest      []byte         // of the current unit
-	unit      string         // "line", "record" or "body"
-	ignore    bool           // IgnoreUnknown
+	rest      []byte // of the current unit
+	unit      string // "line", "record" or "body"
 	unescaped []byte
 	plain     int // so many of the first columns are known to have names that JSON need not escape
 }
 
 func newParser(s table.Schema, unit string, options []Option) parser {
-	return parser{out: NewBuilder(s, options...), schema: s, unit: unit, ignore: slices.Contains(options, IgnoreUnknown)}
+	return parser{out: NewBuilder(s, options...), schema: s, unit: unit}
 }
 
 // TrimLineEnd returns a line without its "\n" or "\r\n".
@@ -104,8 +102,7 @@ func (p *parser) fields() error {
 
 const noColumn = -1
 
-// key reads a name and its colon. Most writers send columns in order, so guess is tried first.
-// If the field is to be dropped, it reads the value too, and returns noColumn.
+// key reads a name and its colon. If the field is no column, it reads the value too, and returns noColumn.
 func (p *parser) key(guess int) (column int, err error) {
 	name, ok := p.text()
 	if !ok {
@@ -114,31 +111,18 @@ func (p *parser) key(guess int) (column int, err error) {
 	if !p.take(':') {
 		return 0, p.expected("a colon after " + excerpt(name))
 	}
-	if guess < len(p.schema) && p.schema[guess].Name == string(name) {
-		return guess, nil
+	column, err = p.out.Find(name, guess)
+	if err != nil || column >= 0 {
+		return column, err
 	}
-	if p.positions == nil {
-		p.positions = make(map[string]int, len(p.schema))
-		for i, c := range p.schema {
-			p.positions[c.Name] = i
-		}
+	value := p.rawValue()
+	if column == Rescued {
+		return noColumn, p.out.Rescue(name, value)
 	}
-	if column, ok = p.positions[string(name)]; !ok {
-		return noColumn, p.unknown(name)
+	if !json.Valid(value) || !utf8.Valid(value) {
+		return noColumn, badField(name, value)
 	}
-	return column, nil
-}
-
-// unknown deals with a field that is no column, whose name and colon have been read.
-func (p *parser) unknown(name []byte) error {
-	if !p.ignore || !utf8.Valid(name) {
-		return UnknownColumn(string(name))
-	}
-	if !p.skipValue() {
-		return p.expected("a JSON value for the field " + excerpt(name))
-	}
-	p.out.Drop()
-	return nil
+	return noColumn, nil
 }
 
 // takeKey reads a name and its colon if they are spelt in the plainest way.
@@ -197,8 +181,14 @@ func (p *parser) takeNumber(v *Vector) bool {
 
 func (p *parser) value(column int) error {
 	c, v := &p.schema[column], &p.out.batch.Columns[column]
-	if t := c.Type.Primitive; (t == table.Int || t == table.Long || t == table.Double) && p.takeNumber(v) {
-		return nil
+	switch c.Type.Primitive {
+	case table.Int, table.Long, table.Double:
+		if p.takeNumber(v) {
+			return nil
+		}
+	case table.JSON:
+		return p.out.Text(column, p.rawValue())
+	default:
 	}
 	if text, ok := p.text(); ok {
 		if !isQuoted(c.Type) || !v.acceptText(text) {
@@ -349,8 +339,10 @@ func isNumber(s []byte) bool {
 }
 
 // isQuoted reports whether JSON spells a type's values as strings.
-func isQuoted(t table.Type) bool {
-	return t.Primitive != table.Boolean && t.Primitive != table.Int && t.Primitive != table.Long && !isFloat(t)
+func isQuoted(t table.Type) bool { return quotedTypes[t.Primitive] }
+
+var quotedTypes = [256]bool{
+	table.Decimal: true, table.Date: true, table.Timestamp: true, table.Timestamptz: true, table.String: true, table.UUID: true, table.Binary: true,
 }
 
 // AppendNDJSON appends a line for each row, with every column in order, nulls included.
@@ -394,6 +386,12 @@ func (b *Batch) StreamNDJSON(dst []byte, spill func([]byte) []byte) []byte {
 }
 
 func appendLong(dst []byte, v *Vector, i int, spill func([]byte) []byte) []byte {
+	if v.Type.Primitive == table.JSON {
+		for piece := range v.TextPieces(i) {
+			dst = spill(append(dst, piece...))
+		}
+		return dst
+	}
 	dst = append(dst, '"')
 	for piece := range v.TextPieces(i) {
 		dst = spill(appendEscaped(dst, piece))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -24,13 +25,17 @@ const (
 	Write
 	// Admin covers creating and changing tables, and all else.
 	Admin
+	// Any is no token's right. It is what a request needs that any token for its table may make.
+	Any
 )
 
 var rightNames = []string{Read: "read", Append: "append", Write: "write", Admin: "admin"}
 
 func (r Right) String() string { return rightNames[r] }
 
-func (r Right) includes(needed Right) bool { return r == needed || r >= Write && r > needed }
+func (r Right) includes(needed Right) bool {
+	return needed == Any || r == needed || r >= Write && r > needed
+}
 
 // MarshalText spells the right as people do.
 func (r Right) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
@@ -49,7 +54,7 @@ func (r *Right) UnmarshalText(b []byte) error {
 const AllTables = "*"
 
 var (
-	// ErrUnauthenticated means that the token is missing or not known.
+	// ErrUnauthenticated means that the token is missing, not known, or no longer valid.
 	ErrUnauthenticated = errors.New("the token is missing or wrong")
 	// ErrForbidden means that the token is known but lacks the right.
 	ErrForbidden = errors.New("the token does not allow this")
@@ -60,14 +65,15 @@ type Authorizer interface {
 	// Authorize returns nil if token has right on table. The table is empty for a request
 	// that is about no one table.
 	Authorize(token string, right Right, table string) error
-	// Identify says whose token it is. It fails if the token has been revoked.
+	// Identify says whose token it is. It fails if the token has been revoked or has expired.
 	Identify(token string) (Identity, error)
 }
 
 // Identity is who holds a token. It is zero for the first admin token.
 type Identity struct {
 	Name     string
-	Producer string // that the token is bound to, if any
+	Producer string    // that the token is bound to, if any
+	Expires  time.Time // zero for never
 }
 
 // FirstTokenName stands for the token that is derived from the secret.
@@ -87,6 +93,15 @@ func (id Identity) Scope(name table.Name) (table.Name, error) {
 		return table.Name{}, fmt.Errorf("%w: token %s may number its writes only as the producer %q", ErrForbidden, id.Name, id.Producer)
 	}
 	return name, nil
+}
+
+// Series returns the producer that stands for one of this holder's series. A bound token's series
+// are its producer's own, as its keys are, so they use up none of that producer's numbers.
+func (id Identity) Series(name string) string {
+	if id.Producer == "" {
+		return name
+	}
+	return table.ProducerKey(id.Producer, name).Key
 }
 
 // AdminToken is an Authorizer that knows one token, which may do everything.

@@ -29,12 +29,16 @@ type Catalog interface {
 	TokenChanges(ctx context.Context, known catalog.TokenCursor) (catalog.TokenChanges, error)
 	Tokens(ctx context.Context) iter.Seq2[[]byte, error]
 	PutToken(ctx context.Context, asker, token catalog.TokenID, record []byte) (catalog.TokenOutcome, error)
-	RevokeToken(ctx context.Context, asker catalog.TokenID, name string) (catalog.TokenOutcome, error)
+	RevokeToken(ctx context.Context, asker catalog.TokenID, name string, only func(hash string) bool) (catalog.TokenOutcome, error)
 }
 
 // Keyring is an Authorizer that knows the admin token and those made through it, on any node.
 // It checks tokens against a copy of them all, which Run keeps fresh.
 type Keyring struct {
+	// SlowestClock decides whether an expired token may be deleted, so that one clock that runs ahead
+	// destroys none. It starts as this node's own clock, and may be replaced before the Keyring is used.
+	SlowestClock func(context.Context) time.Time
+
 	admin    AdminToken
 	key      markKey
 	catalog  Catalog
@@ -62,7 +66,8 @@ type flight struct {
 // NewKeyring does no I/O. All nodes must have the same key.
 func NewKeyring(admin AdminToken, key []byte, c Catalog) *Keyring {
 	return &Keyring{
-		admin: admin, key: key, catalog: c, grants: map[digest]grant{},
+		SlowestClock: func(context.Context) time.Time { return time.Now() },
+		admin:        admin, key: key, catalog: c, grants: map[digest]grant{},
 		changing: make(chan struct{}, maxChanging), loading: make(chan struct{}, 1),
 	}
 }
@@ -100,6 +105,15 @@ func (k *Keyring) Identify(secret string) (Identity, error) {
 	return g.identity(), err
 }
 
+// NameOf returns the name that the copy has for a token, valid or not, or nothing. It never waits.
+func (k *Keyring) NameOf(secret string) string {
+	if _, err := k.admin.Identify(secret); err == nil {
+		return FirstTokenName
+	}
+	g, _, _ := k.lookUp(hash(secret))
+	return g.identity().Name
+}
+
 func (k *Keyring) find(secret string) (grant, error) {
 	if !wellFormed(secret) {
 		return grant{}, ErrUnauthenticated
@@ -114,7 +128,7 @@ func (k *Keyring) find(secret string) (grant, error) {
 		}
 		g, known, _ = k.lookUp(key)
 	}
-	if !known {
+	if !known || g.expired(time.Now()) {
 		return grant{}, ErrUnauthenticated
 	}
 	return g, nil

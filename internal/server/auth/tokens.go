@@ -16,10 +16,11 @@ import (
 
 const (
 	// maxCopySize bounds a node's copy, but for the tokens made since its last refresh. It has
-	// room for about 250,000 depots.
+	// room for about 240,000 depots.
 	maxCopySize = 32 << 20
 	// maxChanging keeps a rush of new tokens from filling the catalog's queue ahead of swaps.
 	maxChanging = 16
+	sweepEvery  = 5 * time.Second
 )
 
 var (
@@ -39,6 +40,7 @@ type Token struct {
 	Tables   []string  `json:"tables,omitempty"`   // none means all
 	Producer string    `json:"producer,omitempty"` // none means any
 	Created  time.Time `json:"created"`
+	Expires  time.Time `json:"expires_at,omitzero"` // zero means never
 }
 
 func (t *Token) validate() error {
@@ -51,6 +53,8 @@ func (t *Token) validate() error {
 		return table.Invalidf("a token needs a right: read, append, write or admin")
 	case t.Tables != nil && len(t.Tables) == 0:
 		return table.Invalidf("tables is empty: name some, or leave it out to allow all")
+	case !t.Expires.IsZero() && !t.Expires.After(time.Now()):
+		return table.Invalidf("expires_at has passed already: the time is %s", time.Now().UTC().Format(time.RFC3339))
 	case t.Producer == "":
 	// A header's value loses the spaces around it, so such a producer could never be sent.
 	case !producerName.MatchString(t.Producer) || t.Producer[0] == ' ' || t.Producer[len(t.Producer)-1] == ' ':
@@ -86,13 +90,16 @@ func digestOf(digits string) (d digest) {
 	return d
 }
 
-// List yields every token, oldest first.
+// List yields every token that has not expired, oldest first.
 func (k *Keyring) List(ctx context.Context) iter.Seq2[Token, error] {
 	return func(yield func(Token, error) bool) {
 		for value, err := range k.catalog.Tokens(ctx) {
 			var r record
 			if err == nil {
 				r, err = decode(value)
+			}
+			if err == nil && grantOf(&r.Token).expired(time.Now()) {
+				continue
 			}
 			if !yield(r.Token, err) || err != nil {
 				return
@@ -119,21 +126,75 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 		return "", table.Invalidf("the cluster has too many tokens: revoke some, or let several clients share one")
 	}
 	return secret, k.change(ctx, by, fmt.Errorf("%w: %s", ErrTokenExists, t.Name), func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
+		outcome, err := k.catalog.PutToken(ctx, asker, id, value)
+		if outcome != catalog.TokenNameRefused || k.load(ctx, time.Now()) != nil {
+			return outcome, err
+		}
+		// The name is free if its token has expired, whether or not the sweep has come by.
+		if _, err := k.catalog.RevokeToken(ctx, asker, t.Name, k.expiredBy(k.SlowestClock(ctx))); err != nil {
+			return 0, err
+		}
 		return k.catalog.PutToken(ctx, asker, id, value)
 	})
 }
 
 // Revoke removes a token. Within MaxAge no node accepts it.
 func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
+	expired := false
 	err := k.change(ctx, by, ErrNoSuchToken, func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
-		return k.catalog.RevokeToken(ctx, asker, name)
+		return k.catalog.RevokeToken(ctx, asker, name, func(hash string) bool {
+			expired = k.expiredBy(time.Now())(hash)
+			return true // By the other nodes' clocks it may still be valid.
+		})
 	})
+	if err == nil && expired {
+		return ErrNoSuchToken
+	}
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, refreshWait)
 		defer cancel()
 		_ = k.load(ctx, time.Now()) // so that this node follows at once; failing that, within MaxAge
 	}
 	return err
+}
+
+func (k *Keyring) expiredBy(now time.Time) func(hash string) bool {
+	return func(hash string) bool {
+		g, _, _ := k.lookUp(digestOf(hash))
+		return g.expired(now)
+	}
+}
+
+// Sweep takes expired tokens out of the catalog until ctx ends, whenever that is this node's job.
+// It only frees their room: every node refuses them by its own clock.
+func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
+	for ticks := time.Tick(sweepEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if !isMyJob() || len(k.expiredNames(time.Now())) == 0 {
+			continue
+		}
+		now := k.SlowestClock(ctx)
+		for _, name := range k.expiredNames(now) {
+			if _, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now)); err != nil {
+				break // until the next sweep
+			}
+		}
+	}
+}
+
+func (k *Keyring) expiredNames(now time.Time) (names []string) {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	for _, g := range k.grants {
+		if g.expired(now) {
+			names = append(names, g.identity().Name)
+		}
+	}
+	return names
 }
 
 // change runs apply on behalf of the secret by. The catalog checks the asker in the transaction

@@ -14,6 +14,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -24,15 +25,18 @@ const (
 	gatherWait = time.Second
 	// Rates are between one status and the last, unless that is older than this.
 	maxInterval = 10 * time.Second
+	maxRefusals = 200
 )
 
 // Config is what a Monitor needs of its node.
 type Config struct {
 	Self     member.Member
+	Groups   int
 	View     func() member.View // as this node knows it, so that it works without the catalog
 	Report   func() Report
 	Send     func(address string, message []byte) // to that peer's Receive; it may be lost
 	Tables   func(context.Context) ([]table.Snapshot, error)
+	Tail     func(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Manifest func(context.Context, table.Root) (*archive.Manifest, error)
 	Hot      func() []table.ID // those that placement.Owner keeps apart
 }
@@ -47,9 +51,12 @@ type Status struct {
 	// Load is that of the members which answered both times. It is null in a first status.
 	Load       *Load       `json:"load"`
 	Members    []Member    `json:"members"`
-	Departures []Departure `json:"departures"`        // newest first
-	Tables     []Table     `json:"tables"`            // by name
-	Dropped    []string    `json:"dropped,omitempty"` // the names of tables that can still be brought back
+	Departures []Departure `json:"departures"` // newest first
+	// Missing names the members that were evicted, and have been neither restarted nor replaced.
+	Missing  []string         `json:"missing"`
+	Refusals []refusals.Entry `json:"refusals"`          // the most frequent first
+	Tables   []Table          `json:"tables"`            // by name
+	Dropped  []string         `json:"dropped,omitempty"` // the names of tables that can still be brought back
 }
 
 // Load is how many writes land, and how long they took inside their nodes.
@@ -125,12 +132,34 @@ func (m *Monitor) current(ctx context.Context) ([]byte, error) {
 	m.gathered = time.Now()
 	var err error
 	m.answer, err = json.Marshal(m.gather(ctx))
+	time.AfterFunc(freshFor, m.dropStale)
 	return m.answer, err
+}
+
+// SlowestClock asks the members for the time. If this node has peers and none answers, it returns the zero time.
+func (m *Monitor) SlowestClock(ctx context.Context) time.Time {
+	m.gathering.Lock()
+	defer m.gathering.Unlock()
+	members := m.config.View().Members
+	reports := slices.Collect(maps.Values(m.poll(ctx, m.config.Self.Address, members)))
+	if len(reports) == 1 && len(members) != 1 {
+		return time.Time{}
+	}
+	return slices.MinFunc(reports, func(a, b *Report) int { return a.Clock.Compare(b.Clock) }).Clock
+}
+
+// dropStale keeps the examples in an answer from lingering once no one is looking.
+func (m *Monitor) dropStale() {
+	m.gathering.Lock()
+	defer m.gathering.Unlock()
+	if time.Since(m.gathered) >= freshFor {
+		m.answer = nil
+	}
 }
 
 func (m *Monitor) gather(ctx context.Context) Status {
 	self, view := m.config.Self, m.config.View()
-	s := Status{Node: self.Name, Time: time.Now().UTC(), View: view.ID, Problems: []string{}, Members: []Member{}, Departures: []Departure{}}
+	s := Status{Node: self.Name, Time: time.Now().UTC(), View: view.ID, Problems: []string{}, Members: []Member{}, Departures: []Departure{}, Missing: []string{}}
 	var tablesErr error
 	var reading sync.WaitGroup
 	reading.Go(func() { s.Tables, tablesErr = m.tables.read(ctx, &m.config) })
@@ -143,13 +172,27 @@ func (m *Monitor) gather(ctx context.Context) Status {
 	if tablesErr != nil {
 		s.Problems = append(s.Problems, "the tables cannot be read: "+tablesErr.Error())
 	}
+	s.Refusals = takeRefusals(reports)
+	for _, d := range view.Missing() {
+		s.Missing = append(s.Missing, d.Name)
+	}
 	m.addMembers(&s, view, reports)
 	s.Dropped = m.tables.dropped
-	addTurns(s.Tables, view, reports, m.config.Hot())
+	addTurns(s.Tables, view, reports, m.config.Hot(), m.config.Groups)
 	for _, d := range slices.Backward(view.Departures) {
 		s.Departures = append(s.Departures, Departure{d.Name, d.Incarnation, d.Reason != member.Drained, d.Reason, d.By, d.View})
 	}
 	return s
+}
+
+// takeRefusals leaves none in the reports, which are kept until the next status however late that is.
+func takeRefusals(reports map[string]*Report) []refusals.Entry {
+	var all []refusals.Entry
+	for _, r := range reports {
+		all, r.Refusals = append(all, r.Refusals...), nil
+	}
+	all = refusals.Merge(all)
+	return append([]refusals.Entry{}, all[:min(len(all), maxRefusals)]...)
 }
 
 func (m *Monitor) addMembers(s *Status, view member.View, reports map[string]*Report) {

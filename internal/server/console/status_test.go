@@ -40,8 +40,9 @@ func newWorld() *world {
 	sofar := func() uint64 { return uint64(time.Since(began) / (10 * time.Millisecond)) }
 	for _, me := range view.Members {
 		w.monitors[me.Name] = New(Config{
-			Hot:  func() []table.ID { return nil },
-			Self: me, View: func() member.View { return view },
+			Groups: table.DefaultGroups,
+			Hot:    func() []table.ID { return nil },
+			Self:   me, View: func() member.View { return view },
 			Report: func() Report {
 				waits := []Bucket{{0.01, sofar()}, {0.1, 0}, {0.2, 0}}
 				if me.Name == "c" {
@@ -60,6 +61,13 @@ func newWorld() *world {
 					all = append(all, table.Snapshot{ID: table.ID(i + 1), Head: table.Head{Version: 7 + sofar()}, Root: table.Root{Name: name, Manifest: name, Through: 5}})
 				}
 				return all, w.catalogErr
+			},
+			Tail: func(_ context.Context, _ table.ID, after uint64) (s table.Snapshot, _ error) {
+				s.Head.Version = 7 + sofar()
+				for range s.Head.Version - max(after, 5) {
+					s.Tail = append(s.Tail, table.Record{Writes: []table.Write{{File: table.File{Length: 10}}}})
+				}
+				return s, nil
 			},
 			Manifest: func(context.Context, table.Root) (*archive.Manifest, error) {
 				w.gets.Add(1)
@@ -88,7 +96,8 @@ func TestLoadIsSummedOverTheMembersThatAnswer(t *testing.T) {
 		}
 		// The p99 is that of all the waits together, not a mean of the nodes'.
 		s := w.status(t, 2*time.Second)
-		if s.Load.Writes != 300 || math.Round(s.Load.P99) != 197 || s.Load.P50 != 7.5 || s.Tables[0].VersionRate != 100 {
+		if s.Load.Writes != 300 || math.Round(s.Load.P99) != 197 || s.Load.P50 != 7.5 || s.Tables[0].VersionRate != 100 ||
+			s.Tables[0].TailBytes != 10*int64(s.Tables[0].Tail) {
 			t.Errorf("got %+v and %+v", s.Load, s.Tables)
 		}
 		w.silent, w.catalogErr = "c", errors.New("no catalog")
@@ -130,6 +139,23 @@ func TestWatchersCostTheClusterABoundedAmount(t *testing.T) {
 		}
 		if s := w.status(t, time.Second); s.Tables[manifestsAtOnce].DataFiles == nil || w.gets.Load() != manifestsAtOnce+1 {
 			t.Errorf("%d manifests were read for %d tables", w.gets.Load(), w.tables)
+		}
+	})
+}
+
+func TestTheSlowestClockNeedsAPeersAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, now := newWorld(), time.Now()
+		for name, ahead := range map[string]time.Duration{"a": time.Hour, "b": time.Minute, "c": 0} {
+			w.monitors[name].report = func() Report { return Report{Clock: now.Add(ahead)} }
+		}
+		a := w.monitors["a"]
+		if got := a.SlowestClock(t.Context()); !got.Equal(now) {
+			t.Errorf("got %v", got)
+		}
+		a.send = func(string, []byte) {}
+		if got := a.SlowestClock(t.Context()); !got.IsZero() {
+			t.Errorf("with no answer: %v", got)
 		}
 	})
 }

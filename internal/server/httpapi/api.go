@@ -22,6 +22,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
@@ -33,7 +34,7 @@ import (
 // Writes is what requests need of *write.Service.
 type Writes interface {
 	Ready() error
-	Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error)
+	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	Recall(write.Write) (version uint64, err error)
 	Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error)
@@ -67,7 +68,7 @@ type Scanner interface {
 
 // Remover deletes rows.
 type Remover interface {
-	Delete(ctx context.Context, tbl, generation string, content table.Content, where []string, name table.Name, mayCommit func() error) (remove.Result, error)
+	Delete(ctx context.Context, q remove.Request) (remove.Result, error)
 }
 
 // Notes tells a later restore of what has landed. See backup.Notes.
@@ -79,6 +80,7 @@ type Notes interface {
 // Archive reads a table's history, wherever each part of it is kept.
 type Archive interface {
 	History(ctx context.Context, snap table.Snapshot, after uint64) iter.Seq2[table.Record, error]
+	LastSequence(ctx context.Context, snap table.Snapshot, producer string) (uint64, error)
 	Trimmed(ctx context.Context, root table.Root) (uint64, error)
 }
 
@@ -113,6 +115,7 @@ type Config struct {
 
 	MaxBody    int64                 // of a write; DefaultMaxBody if zero
 	Watchlist  *door.Watchlist       // optional
+	Refusals   *refusals.Log         // optional
 	Registerer prometheus.Registerer // optional
 	Log        *slog.Logger          // optional
 }
@@ -132,6 +135,7 @@ const (
 type handler struct {
 	Config
 	reads, deletes, pages *limit.Limit
+	tails                 limit.Fresh[string, table.Snapshot]
 	followers             *follow.Hub
 	gaveWay               prometheus.Counter
 	problems              *prometheus.CounterVec

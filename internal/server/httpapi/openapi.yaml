@@ -69,9 +69,9 @@ paths:
         "503": *later
     patch:
       operationId: alterTable
-      summary: Rename a table, or set its retention rule (admin)
+      summary: Rename a table, or set its retention rule or its rescue column (admin)
       description: >-
-        Give one of the two. A retention of null turns it off. On a rename its rows, history and dedup index go with it. The right is needed on both names. 409 means that the name is taken.
+        Give one of the three. A retention or a rescue of null turns it off. On a rename its rows, history and dedup index go with it. The right is needed on both names. 409 means that the name is taken.
       parameters: &sameGeneration [{$ref: "#/components/parameters/Generation"}]
       requestBody:
         required: true
@@ -83,6 +83,7 @@ paths:
               properties:
                 name: {type: string}
                 retention: {$ref: "#/components/schemas/Retention"}
+                rescue: {type: string, nullable: true, description: "An optional json column, which takes each row's fields that are no column."}
       responses:
         "200": *described
         "400": *refused
@@ -232,6 +233,10 @@ paths:
           in: header
           description: With Turntable-Sequence, remembered for ever.
           schema: *name
+        - name: Turntable-Series
+          in: header
+          description: In place of Turntable-Producer. A token that is bound to a producer may name any series, which is then that producer's own.
+          schema: *name
         - name: Turntable-Sequence
           in: header
           description: Counts from 1 for each producer and table. Sequences may arrive in any order.
@@ -274,6 +279,29 @@ paths:
         "429": *later
         "503": *later
         "504": *unknown
+    options:
+      operationId: describeWrites
+      summary: The columns that a row may have (append)
+      responses:
+        "200":
+          description: The table's name and columns.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, columns]
+                properties:
+                  name: {type: string}
+                  columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+                  rescue: &rescue {type: string, description: The column that takes the fields that are no column.}
+                  earlier_names: &earlierNames
+                    {type: object, additionalProperties: {type: string}, description: "From each name that writes may still use, to the column's present one."}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "429": *later
+        "503": *later
     delete:
       operationId: deleteRows
       summary: Delete the rows that match, in one version (admin)
@@ -325,7 +353,7 @@ paths:
           schema: *count
         - name: where
           in: query
-          description: COLUMN.OP.VALUE, with OP one of eq, ne, lt, le, gt and ge. All must hold.
+          description: COLUMN.OP.VALUE, with OP one of eq, ne, lt, le, gt and ge; COLUMN.is.null; COLUMN.is_not.null; or COLUMN.in. and a JSON array of up to 1,000 values. All must hold.
           schema: {type: array, items: {type: string}}
         - name: columns
           in: query
@@ -445,6 +473,24 @@ paths:
         "404": *refused
         "409": *refused
         "410": *refused
+        "429": *later
+        "503": *later
+
+  /v1/tables/{table}/producers/{producer}:
+    parameters: [{$ref: "#/components/parameters/Table"}, {name: producer, in: path, required: true, schema: *name}]
+    get:
+      operationId: lastSequence
+      summary: A producer's highest sequence number (read, or a token that is bound to that producer)
+      responses:
+        "200":
+          description: The highest that has landed, or 0. Lower ones may be missing.
+          content:
+            application/json:
+              schema: {type: object, required: [last_sequence], properties: {last_sequence: {type: integer, format: int64, minimum: 0}}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
         "429": *later
         "503": *later
 
@@ -620,7 +666,7 @@ components:
         name: {type: string, minLength: 1, maxLength: 255}
         type:
           type: string
-          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary)$'
+          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary|json)$'
         required: {type: boolean, default: false}
     Table:
       type: object
@@ -631,6 +677,8 @@ components:
         version: *count
         rows: *count
         generation: {type: string, description: Only of a dropped table.}
+        rescue: *rescue
+        earlier_names: *earlierNames
         retention: {$ref: "#/components/schemas/Retention"}
     Retention:
       type: object
@@ -640,7 +688,7 @@ components:
       additionalProperties: false
       properties:
         column: {type: string, description: "A timestamptz, timestamp or date column."}
-        keep: {type: string, example: 2160h}
+        keep: {type: string, example: 90d, description: "In d, h, m or s. An answer gives days as hours."}
     Receipt:
       type: object
       required: [table, version, rows, duplicate]
@@ -667,7 +715,7 @@ components:
         version: *count
         parent: *count
         kind: {type: string, enum: [append, add_column, checkpoint,
-          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention]}
+          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, set_rescue, update]}
         time: {type: string, format: date-time}
         ticket: {type: string, pattern: '^\d+\.\d+$', description: COUNTER.INCARNATION of the turn that made the version.}
         node: {type: string, description: The node that held that turn.}
@@ -685,8 +733,10 @@ components:
         was: {$ref: "#/components/schemas/Column"}
         name: {type: string}
         old_name: {type: string}
+        by: {type: string, description: "The name of the token that asked for it, unless it is an append."}
         removed: *count
         key: {type: string, description: Of a delete.}
+        older_than: {type: string, description: The time before which an expiry removed rows.}
     Cluster:
       type: object
       required: [view, format, nodes]
@@ -715,6 +765,7 @@ components:
           type: string
           pattern: "^[ -~]{1,128}$"
           description: The only producer under which the token may number its writes. Its idempotency keys are that producer's own.
+        expires_at: {type: string, format: date-time, description: From then on the token is as if revoked. Left out for never.}
         created: {type: string, format: date-time, readOnly: true}
         token: {type: string, readOnly: true, description: What a client sends as its bearer token.}
     Problem:

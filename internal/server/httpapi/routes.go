@@ -29,12 +29,15 @@ type route struct {
 const (
 	open      auth.Right = 0 // needs no token
 	anyMethod            = ""
+	rowsPath             = "/v1/tables/{table}/rows"
 )
 
 // routes lists what this package answers itself. A test holds openapi.yaml to it.
 func (h *handler) routes() []route {
 	return []route{
-		{http.MethodPost, "/v1/tables/{table}/rows", auth.Append, h.write},
+		{http.MethodPost, rowsPath, auth.Append, h.write},
+		{http.MethodOptions, "/v1/tables/{table}/rows", auth.Append, h.describeWrites},
+		{http.MethodGet, "/v1/tables/{table}/producers/{producer}", auth.Any, h.lastSequence},
 		{http.MethodGet, "/v1/tables/{table}/rows", auth.Read, h.read},
 		{http.MethodDelete, "/v1/tables/{table}/rows", auth.Admin, h.deleteRows},
 		{http.MethodGet, "/v1/tables/{table}/rejects", auth.Read, h.readRejects},
@@ -215,6 +218,12 @@ func bearer(r *http.Request) string {
 		return ""
 	}
 	return strings.TrimLeft(token, " ")
+}
+
+// tokenName returns what the history calls the sender of a request. It fails if the token has been revoked.
+func (h *handler) tokenName(r *http.Request) (string, error) {
+	id, err := h.Auth.Identify(bearer(r))
+	return id.TokenName(), err
 }
 
 // clientOf returns who is charged for what a request holds.

@@ -20,6 +20,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
@@ -32,7 +33,7 @@ type Writes interface {
 	Ready() error
 	Epoch() table.Epoch
 	Find(ctx context.Context, name string) (table.ID, error)
-	Prepare(ctx context.Context, name string, parse func(table.Schema) (rows.File, error)) (write.Write, error)
+	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
 	Landing(ctx context.Context, w write.Write, former []table.ID) (version, head uint64, err error)
@@ -55,10 +56,13 @@ type Config struct {
 	Watchlist *door.Watchlist
 	// Brokers returns the members that take produce requests now.
 	Brokers func() []member.Member
+	// Proxied says that the address which producers are given may lead to other nodes too.
+	Proxied bool
 	// Secret is the same on all nodes, and ties producer ids to tokens.
 	Secret []byte
 
 	MaxBody    int64                 // of a batch, compressed or not
+	Refusals   *refusals.Log         // optional
 	Registerer prometheus.Registerer // optional
 	Log        *slog.Logger          // optional
 }

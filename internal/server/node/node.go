@@ -33,6 +33,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
+	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/socket"
@@ -47,12 +48,13 @@ import (
 
 // Config is everything that a node is told. It learns of its peers from the catalog.
 type Config struct {
-	Name        string // defaults to its peer address
-	Listen      string
-	PeerListen  string
-	KafkaListen string // empty for no Kafka door
-	Advertise   string // the host by which peers and clients reach it
-	DialFrom    net.IP
+	Name           string // defaults to its peer address
+	Listen         string
+	PeerListen     string
+	KafkaListen    string // empty for no Kafka door
+	Advertise      string // the host by which peers and clients reach it
+	KafkaAdvertise string // the HOST:PORT to which producers are sent, if not Advertise and the door's port
+	DialFrom       net.IP
 
 	TLS        *tls.Config    // towards clients; nil for plain HTTP
 	Catalog    catalog.Config // where it is, and how to get in
@@ -63,6 +65,7 @@ type Config struct {
 
 	Turns          commit.Mode
 	TurnLength     time.Duration
+	Groups         int
 	PutBudget      float64
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
@@ -89,6 +92,7 @@ type Node struct {
 	keyring    *auth.Keyring
 	door       *door.Door
 	watchlist  *door.Watchlist
+	refusals   *refusals.Log
 	bucket     *store.S3
 	packs      *packs.Stores
 	mesh       *mesh.Mesh
@@ -98,12 +102,15 @@ type Node struct {
 	account    *admission.Account
 	writes     *write.Service
 	peerCache  *peercache.Cache
+	remover    *remove.Remover
 	maintainer *maintain.Maintainer
 	handler    http.Handler
 }
 
 // Run serves until ctx ends, and then drains.
-func Run(ctx context.Context, c Config) (err error) {
+func Run(ctx context.Context, c Config) error { return new(Node).run(ctx, c) }
+
+func (n *Node) run(ctx context.Context, c Config) (err error) {
 	socket.ReserveDescriptors()
 	addresses := []string{c.Listen, c.PeerListen}
 	if c.KafkaListen != "" {
@@ -126,11 +133,11 @@ func Run(ctx context.Context, c Config) (err error) {
 	me := member.Member{Process: rand.Uint64(), URL: scheme + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
 	me.Name, me.NewestFormat = cmp.Or(c.Name, me.Address), table.NewestFormat()
 	if producers != nil {
-		me.Kafka = advertised(c.Advertise, producers)
+		me.Kafka = cmp.Or(c.KafkaAdvertise, advertised(c.Advertise, producers))
 	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	n := &Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
+	*n = Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
 	if err := n.connect(); err != nil {
 		return err
 	}
@@ -176,6 +183,7 @@ func (n *Node) start() {
 	n.background.Go(n.tendCatalog)
 	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
+	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
 	n.background.Go(func() {
@@ -209,13 +217,13 @@ func (n *Node) connect() (err error) {
 		return err
 	}
 	c.Catalog.LocalIP, c.Catalog.Latency, c.Catalog.OnCall, c.Catalog.Held = c.DialFrom, c.CatalogLatency, n.metrics.catalogCalls.Inc, true
-	c.Catalog.OnSent, c.Catalog.OnReceived = n.metrics.toCatalog, n.metrics.fromCatalog
+	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
 	}
 	n.keyring = auth.NewKeyring(auth.AdminToken(cmp.Or(c.Token, c.Trust.AdminToken())), c.Trust.TokenKey(), n.catalog)
-	n.watchlist = &door.Watchlist{Auth: n.keyring}
+	n.watchlist, n.refusals = &door.Watchlist{Auth: n.keyring}, refusals.New(c.EraseWithin, n.keyring.NameOf)
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
 		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log, OnMessage: n.metrics.peerMessages.Inc, OnSent: n.metrics.toPeers,
@@ -234,7 +242,7 @@ func (n *Node) connect() (err error) {
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
 	n.writes = write.New(n.ctx, write.Config{
-		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, TurnLength: c.TurnLength},
+		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},
 		Upload:  uploads,
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
@@ -248,10 +256,10 @@ func (n *Node) connect() (err error) {
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
 	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
-	remover := remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket})
+	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner,
-		Rows: scanner, Expire: remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
+		Rows: scanner, Expire: n.remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
@@ -262,9 +270,9 @@ func (n *Node) connect() (err error) {
 	})
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		FinishUpgrade: n.finishUpgrade, Remover: remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
+		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Log: n.log,
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Log: n.log,
 		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
 	})
 	return nil

@@ -44,7 +44,7 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 	var blocked []Result
 	for i := range entries {
 		e := &entries[i]
-		if e.Write.Attempt.Origin != from || e.Table.Group() != g.id {
+		if e.Write.Attempt.Origin != from || e.Table.Group(g.Groups) != g.id {
 			continue
 		}
 		t := g.copies.get(e.Table)
@@ -202,7 +202,7 @@ func (g *group) onLanded(f *flight) {
 			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number})
 			g.queue.drop(w)
 		}
-		if r := v.entries[0].Change.Removal; r != nil && r.Large {
+		if r := v.entries[0].Change.Removal; r != nil && r.Large && !r.Coarse {
 			v.table.index.removals.supply(number, r.Rows)
 		}
 		g.checkBacklog(v.table)

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -92,6 +93,47 @@ func TestALargeRemovalIsLeftOutOfLaterOnes(t *testing.T) {
 	r.check(r.land().Versions[0].Record.Removed() == 1, "a row is counted twice")
 }
 
+// coarse returns a delete of 7 of the first 100 rows, which looked at a version.
+func (r *rig) coarse(seen uint64) Entry {
+	return r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 100), Count: 7, Seen: seen, Large: true, Coarse: true}), func(e *Entry) {
+		e.Write.Name, e.Write.File.Length = table.Name{Kind: table.ByKey, Key: "coarse"}, 1
+	})
+}
+
+func (r *rig) removeRow(id table.RowID, seen uint64) Entry {
+	return r.write(scans, removing(table.Removal{Rows: table.RowRange(id, id+1), Seen: seen}))
+}
+
+func TestACoarseRemovalLandsWholeAndIsNotStarved(t *testing.T) {
+	r := newRig(t, Shared)
+	r.store(scans, scansRoot, appended(table.Write{Rows: 1000}))
+	r.submit(r.write(scans))
+	r.land()
+	earlier, first, later := r.removeRow(1, 2), r.coarse(2), r.removeRow(2, 3)
+	r.submit(earlier, first)
+	r.check(len(r.land().Versions) == 1, "it shares a swap with a removal that may have the same row")
+	r.wait(member.TickInterval)
+	r.check(r.outcome(first) == Outdated, "a row may be counted twice")
+
+	r.submit(later)
+	r.check(len(take[Swap](r)) == 0, "another removal outdates it again")
+	r.submit(r.coarse(3))
+	landed := r.land().Versions
+	r.check(len(landed) == 1 && landed[0].Record.Removed() == 7, "its count is not its origin's")
+	r.wait(member.TickInterval)
+	r.check(r.outcome(later) == Outdated, "the holder takes its range for its rows, or still keeps the others back")
+}
+
+func TestACoarseRemovalThatNeverReturnsHoldsUpNoOtherForLong(t *testing.T) {
+	r := newRig(t, Shared)
+	r.store(scans, scansRoot, appended(table.Write{Rows: 1000}))
+	r.submit(r.removeRow(1, 1))
+	r.land()
+	r.submit(r.coarse(1), r.removeRow(2, 2))
+	r.wait(reservation + member.TickInterval)
+	r.check(r.land().Versions[0].Record.Removed() == 1, "the other has not landed")
+}
+
 func TestARemovalThatLookedBeforeTheLastCheckpointIsOutdated(t *testing.T) {
 	r := newRig(t, Shared)
 	root := scansRoot
@@ -100,4 +142,29 @@ func TestARemovalThatLookedBeforeTheLastCheckpointIsOutdated(t *testing.T) {
 	e := r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 4}))
 	r.submit(e)
 	r.check(r.outcome(e) == Outdated, "the row may be counted twice")
+}
+
+func updating(rows table.RowSet) func(*Entry) {
+	return func(e *Entry) {
+		changing(table.Change{Kind: table.Update, Removal: &table.Removal{Rows: rows, Seen: 1}})(e)
+		e.Parts = []table.Write{{Name: e.Write.Name.Part(0), Rows: rows.Len()}}
+	}
+}
+
+func TestOfTwoUpdatesOfARowOneLands(t *testing.T) {
+	r := newRig(t, Shared)
+	r.store(scans, scansRoot, appended(table.Write{Rows: 10}))
+	first, second, plain := r.write(scans, updating(table.RowRange(0, 2))), r.write(scans, updating(table.RowRange(1, 3))), r.write(scans)
+	r.submit(first, second, plain)
+	r.check(r.outcome(second) == 0, "it is refused, though the first has not landed")
+	s := r.land()
+	r.check(len(s.Versions) == 2 && s.Versions[0].Record.TableRows == 10 && r.outcome(plain) == Landed, "the first and the write do not share a swap")
+	r.wait(member.TickInterval)
+	r.check(r.outcome(second) == Outdated && len(all[Swap](r.log)) == 0, "the second is not refused before any swap")
+}
+
+func TestPartsCountTowardsASwapsSize(t *testing.T) {
+	r := newRig(t, Shared)
+	r.submit(r.writes(8, func(e *Entry) { e.Parts = slices.Repeat([]table.Write{{Name: e.Write.Name.Part(0), Rows: 1}}, 2048) })...)
+	r.check(len(r.land().Versions) < 8, "the catalog would refuse a swap of this size")
 }

@@ -98,13 +98,17 @@ func (m *Message) forwardProto() *pb.CommitMessage_Forward {
 		entry.Epoch, entry.ResumesBefore, p.Entries[i] = uint64(e.Epoch), e.ResumesBefore, entry
 		entry.Generation, entry.LastField, entry.Inquiry = e.Generation, int32(e.LastField), e.Inquiry
 		e.Write.FillProto(entry.Write, &p.Objects)
+		for j := range e.Parts {
+			entry.Parts = append(entry.Parts, new(pb.Write))
+			e.Parts[j].FillProto(entry.Parts[j], &p.Objects)
+		}
 	}
 	return p
 }
 
 // MessageFromProto is the inverse of Message.Proto.
 func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
-	if p.Group >= table.Groups {
+	if p.Group >= table.MaxGroups {
 		return m, table.ErrMalformed
 	}
 	m = Message{From: table.Incarnation(p.From), To: table.Incarnation(p.To), Group: table.Group(p.Group)}
@@ -123,7 +127,7 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 		for _, id := range kind.Backlog.Tables {
 			m.Tables = append(m.Tables, table.ID(id))
 		}
-		if !slices.IsSorted(m.Tables) || slices.ContainsFunc(m.Tables, func(id table.ID) bool { return id.Group() != m.Group }) {
+		if !slices.IsSorted(m.Tables) {
 			err = table.ErrMalformed
 		}
 	}
@@ -159,6 +163,10 @@ func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 		e.Generation, e.LastField, e.Inquiry = entry.Generation, table.FieldID(entry.LastField), entry.Inquiry
 		var changeErr error
 		e.Write, err = table.WriteFromProto(entry.Write, p.Objects)
+		for _, stored := range entry.Parts {
+			part, partErr := table.WriteFromProto(stored, p.Objects)
+			e.Parts, err = append(e.Parts, part), cmp.Or(err, partErr)
+		}
 		e.Change, changeErr = table.ChangeFromProto(entry.Change)
 		if err != nil || changeErr != nil {
 			return cmp.Or(err, changeErr)

@@ -1,5 +1,6 @@
 // Package remove takes rows out of tables: those that match a client's conditions, or those that
-// are too old for a table's retention rule.
+// are too old for a table's retention rule. It also lands outside engines' commits, which name the
+// rows that they remove, and may add others (edit.go).
 //
 // The search is an ordinary read, and takes no turn. Only the ids of the rows that it finds are
 // committed, so the conditions stay in this node's memory. Erasing the values is left to package
@@ -24,11 +25,13 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 // Scanner is what removing needs of *scan.Scanner.
 type Scanner interface {
 	Find(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (scan.Found, error)
+	FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (scan.Found, error)
 	Refresh(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 }
 
@@ -36,7 +39,8 @@ type Scanner interface {
 type Writes interface {
 	Ready() error
 	Epoch() table.Epoch
-	Remove(id table.ID, generation uint64, name table.Name, kind table.Kind, removal table.Removal) (table.Receipt, error)
+	Commit(commit.Entry) (table.Receipt, error)
+	Recall(write.Write) (version uint64, _ error)
 }
 
 // Catalog is what it needs of *catalog.Client.
@@ -56,6 +60,8 @@ type Config struct {
 	Catalog Catalog
 	Archive Archive
 	Store   store.Store
+	// Share tells a table's owner of rows that have landed. It must not block.
+	Share func([]table.Copy)
 }
 
 // Remover is safe for concurrent use. Its errors are those of package table.
@@ -63,11 +69,13 @@ type Remover struct {
 	Config
 	// sending bounds the row ids on their way to holders, which share links with heartbeats.
 	sending *semaphore.Weighted
+	// unbounded is held by the one delete whose ids may take any amount of memory.
+	unbounded *semaphore.Weighted
 }
 
 // New returns a Remover.
 func New(c Config) *Remover {
-	return &Remover{Config: c, sending: semaphore.NewWeighted(table.MaxRemovalBytes + 64*table.MaxInlineRows)}
+	return &Remover{Config: c, sending: semaphore.NewWeighted(table.MaxRemovalBytes + 64*table.MaxInlineRows), unbounded: semaphore.NewWeighted(1)}
 }
 
 const (
@@ -86,18 +94,23 @@ type Result struct {
 	Rejects int64
 }
 
-var errTooMany = table.Invalidf("the conditions match more scattered rows than one version can name, which is about a million; " +
-	"add a condition, such as a range of time, and delete them in several steps")
+// Request asks for a delete.
+type Request struct {
+	Table string
+	// Unless Generation is empty, a table of any other is left alone, with scan.ErrAltered. The holder
+	// lands a removal only in the generation that was searched, so the check cannot go stale.
+	Generation string
+	Content    table.Content
+	Where      []string
+	// If Name is not zero, a repeat gets the first answer.
+	Name table.Name
+	// Authorize is asked once the search is over, and returns the name of the token.
+	Authorize func() (by string, err error)
+}
 
-// Delete removes the rows, or the rejects, that match all the conditions, in one version. If name is not zero, a
-// repeat gets the first answer. mayCommit is asked once the search is over.
-//
-// Unless generation is empty, a table of any other is left alone, with scan.ErrAltered. The holder
-// lands a removal only in the generation that was searched, so the check cannot go stale.
-func (r *Remover) Delete(ctx context.Context, tableName, generation string, content table.Content, where []string, name table.Name,
-	mayCommit func() error,
-) (Result, error) {
-	if len(where) == 0 {
+// Delete removes the rows, or the rejects, that match all the conditions, in one version.
+func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
+	if len(q.Where) == 0 {
 		return Result{}, table.Invalidf("a delete needs at least one where=COLUMN.OP.VALUE")
 	}
 	if err := r.Writes.Ready(); err != nil {
@@ -105,20 +118,27 @@ func (r *Remover) Delete(ctx context.Context, tableName, generation string, cont
 	}
 	// If the table is altered meanwhile, the conditions may mean something else, and are read again.
 	var first table.ID
+	find := r.Scanner.Find
 	for range maxAttempts {
-		found, err := r.Scanner.Find(ctx, tableName, generation, content, func(*table.Root) ([]string, error) { return where, nil })
+		found, err := find(ctx, q.Table, q.Generation, q.Content, func(*table.Root) ([]string, error) { return q.Where, nil })
 		switch {
-		case errors.Is(err, scan.ErrAltered) && generation == "":
+		case errors.Is(err, scan.ErrAltered) && q.Generation == "":
 			continue
 		case err != nil:
 			return Result{}, err
 		case first != 0 && found.Table != first:
-			return Result{}, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, tableName)
-		case found.Partial:
-			return Result{}, errTooMany
+			return Result{}, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, q.Table)
 		}
 		first = found.Table
-		result, err := r.deleteFound(ctx, tableName, found, where, name, mayCommit)
+		if found.Partial {
+			if err := r.unbounded.Acquire(ctx, 1); err != nil {
+				return Result{}, fmt.Errorf("%w: %w", table.ErrBusy, err)
+			}
+			defer r.unbounded.Release(1) // only once, since FindAll is never partial
+			find = r.Scanner.FindAll
+			continue
+		}
+		result, err := r.deleteFound(ctx, q, found)
 		if !errors.Is(err, table.ErrStale) {
 			return result, err
 		}
@@ -126,36 +146,19 @@ func (r *Remover) Delete(ctx context.Context, tableName, generation string, cont
 	return Result{}, table.ErrStale
 }
 
-func (r *Remover) deleteFound(ctx context.Context, tableName string, found scan.Found, where []string, name table.Name, mayCommit func() error,
-) (Result, error) {
-	// The marker also tells a restore that this delete was begun, so it comes before the commit.
-	key := []byte(rand.Text())
-	removal := table.Removal{Marker: table.NewMarkerKey(found.Table, max(found.Epoch, r.Writes.Epoch()), found.Version), Predicate: digest(key, where)}
-	if err := r.Store.Put(ctx, removal.Marker, key); err != nil {
-		return Result{}, fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
-	}
-	var receipt table.Receipt
-	err := mayCommit()
-	if err == nil {
-		receipt, err = r.commit(ctx, tableName, found, name, table.Delete, removal)
-	}
+// removalDigest is the same for all deletes and expiries, since a digest of a predicate could be guessed.
+var removalDigest = table.Digest([]byte("a removal"))
 
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
-	defer cancel()
-	var landed table.Record
-	if err == nil {
-		if landed, err = r.landed(ctx, found.Table, receipt.Version); err != nil {
-			err = fmt.Errorf("%w: it has landed, but its record could not be read: %w", table.ErrOutcomeUnknown, err)
-		}
-	}
-	if errors.Is(err, table.ErrOutcomeUnknown) {
-		return Result{}, err
-	}
-	if receipt.Duplicate = err == nil && landed.Change.Removal.Marker != removal.Marker; err != nil || receipt.Duplicate {
-		_ = r.Store.Delete(ctx, []string{removal.Marker}) // if it stays, a restore may warn without cause
-	}
-	if receipt.Duplicate {
-		err = r.checkRepeat(ctx, landed.Change.Removal, where, found)
+func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
+	key := []byte(rand.Text())
+	receipt, landed, err := r.commitMarked(ctx, q.Table, found, key, q.Authorize, commit.Entry{
+		Write:  table.Write{Name: q.Name, Digest: removalDigest},
+		Change: table.Change{Kind: table.Delete, Removal: &table.Removal{Predicate: digest(key, q.Where)}},
+	})
+	if err == nil && receipt.Duplicate {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
+		defer cancel()
+		err = r.checkRepeat(ctx, landed.Change.Removal, q.Where, found)
 	}
 	if err != nil {
 		return Result{}, err
@@ -163,20 +166,55 @@ func (r *Remover) deleteFound(ctx context.Context, tableName string, found scan.
 	return Result{receipt, landed.Change.Removal.Count, landed.Rejects.Held}, nil
 }
 
-// commit lands a removal of those of the rows found that are still there.
-func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, name table.Name, kind table.Kind, removal table.Removal,
-) (table.Receipt, error) {
-	if name == (table.Name{}) {
-		name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
+// commitMarked is commit for a removal that a user has asked for. It also returns the record that has e's name.
+func (r *Remover) commitMarked(ctx context.Context, tableName string, found scan.Found, key []byte, authorize func() (string, error), e commit.Entry,
+) (receipt table.Receipt, landed table.Record, err error) {
+	// The marker also tells a restore that this removal was begun, so it comes before the commit.
+	marker := table.NewMarkerKey(found.Table, max(found.Epoch, r.Writes.Epoch()), found.Version)
+	if err := r.Store.Put(ctx, marker, key); err != nil {
+		return receipt, landed, errNotStored(err)
 	}
-	weight := int64(min(found.Rows.Size(), table.MaxRemovalBytes))
+	e.Change.Removal.Marker = marker
+	e.Change.By, err = authorize()
+	if err == nil {
+		receipt, err = r.commit(ctx, tableName, found, e)
+	}
+
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
+	defer cancel()
+	if err == nil {
+		if landed, err = r.landed(ctx, found.Table, receipt.Version); err != nil {
+			err = fmt.Errorf("%w: it has landed, but its record could not be read: %w", table.ErrOutcomeUnknown, err)
+		}
+	}
+	receipt.Duplicate = err == nil && landed.Change.Removal.Marker != marker
+	if receipt.Duplicate || err != nil && !errors.Is(err, table.ErrOutcomeUnknown) {
+		_ = r.Store.Delete(ctx, []string{marker}) // if it stays, a restore may warn without cause
+	}
+	return receipt, landed, err
+}
+
+func errNotStored(cause error) error {
+	return fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, cause)
+}
+
+// commit lands e, with a removal of those of the rows found that are still there. For an update, that must be all of them.
+func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, e commit.Entry) (table.Receipt, error) {
+	if e.Write.Name == (table.Name{}) {
+		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
+	}
+	weight := int64(min(found.Rows.Size(), table.MaxRemovalBytes) + table.PartsSize(e.Parts))
 	if err := r.sending.Acquire(ctx, weight); err != nil {
 		return table.Receipt{}, fmt.Errorf("%w: %w", table.ErrBusy, err)
 	}
 	defer r.sending.Release(weight)
+	e.Table, e.Generation = found.Table, found.Generation
+	asked := found.Rows.Len()
 	for attempt := 1; ; attempt++ {
-		removal.Content, removal.Rows, removal.Seen = found.Content, found.Rows, found.Version
-		receipt, err := r.Writes.Remove(found.Table, found.Generation, name, kind, removal)
+		if d := e.Change.Removal; d != nil {
+			e.Change.Generation, d.Content, d.Rows, d.Seen = found.Generation, found.Content, found.Rows, found.Version
+		}
+		receipt, err := r.Writes.Commit(e)
 		if attempt == 1 && !errors.Is(err, write.ErrOutdated) || err == nil || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrStale) {
 			return receipt, err
 		}
@@ -187,22 +225,25 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 			// An outdated attempt may still be in another holder's queue.
 			return table.Receipt{}, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 		}
+		if e.Change.Kind == table.Update && found.Rows.Len() < asked {
+			return r.unlessLanded(&e, table.ErrConflict)
+		}
 	}
 }
 
-// landed returns the record of a delete.
+// landed returns the record of a removal.
 func (r *Remover) landed(ctx context.Context, id table.ID, version uint64) (table.Record, error) {
 	snap, err := r.Catalog.ReadID(ctx, id, version-1)
 	if err != nil {
 		return table.Record{}, err
 	}
 	for record, err := range r.Archive.History(ctx, snap, version-1) {
-		if err != nil || record.Kind == table.Delete {
+		if err != nil || record.Change.Removal != nil {
 			return record, err
 		}
 		break
 	}
-	return table.Record{}, fmt.Errorf("%w: version %d is no delete", table.ErrMalformed, version)
+	return table.Record{}, fmt.Errorf("%w: version %d is no removal", table.ErrMalformed, version)
 }
 
 // checkRepeat fails if a delete that landed had other conditions.
