@@ -120,10 +120,23 @@ func (v *Vector) truncate(rows int) {
 func (v *Vector) padTo(rows int) {
 	if n := rows - v.Len(); n > 0 {
 		v.reserve(n, 0)
-		for range n {
-			v.addNull()
+		v.nulls = appendRepeated(v.nulls, true, n)
+		if hasBytes(v.Type) {
+			v.offsets = appendRepeated(v.offsets, uint32(len(v.data)), n)
+		} else {
+			v.nums = append(v.nums, make([]int64, n)...)
 		}
 	}
+}
+
+// appendRepeated copies ever longer stretches, since a sparse table is nearly all nulls. s must have the room.
+func appendRepeated[T any](s []T, value T, n int) []T {
+	added := s[len(s):][:n]
+	added[0] = value
+	for done := 1; done < n; done *= 2 {
+		copy(added[done:], added[:done])
+	}
+	return s[:len(s)+n]
 }
 
 // addNumbers adds so many rows, and returns their values for the caller to set.

@@ -90,6 +90,10 @@ func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Comp
 // full is the Batch.size of a full row group with values in so many columns.
 func (m *Compactor) full(columns int) int { return cmp.Or(m.groupBytes, groupSize(columns)) }
 
+// size is the Batch.size of the pending rows without their ids, which most reads do not decode. Counting them
+// would give a narrow table a third more row groups, and each of its readers a footer that much larger.
+func (m *Compactor) size() int { return m.pending.size() - m.pending.Rows*valueSize }
+
 // width is how many columns the pending rows have values in.
 func (m *Compactor) width() (n int) {
 	for c := range m.pending.Columns {
@@ -194,7 +198,7 @@ func (m *Compactor) AddGroup(g *Group, chunks, index [][]byte) error {
 	// Few pending rows join g rather than stay a small group for ever, which costs every scan a
 	// request; unless g is already so large that groups would grow without bound.
 	large := g.Size >= full/2
-	if g.Size >= full*3/2 || large && m.pending.size() >= full/2 {
+	if g.Size >= full*3/2 || large && m.size() >= full/2 {
 		if err := m.flush(); err != nil {
 			return err
 		}
@@ -250,7 +254,7 @@ func (m *Compactor) placeGroup(g *Group) error {
 // flushIfFull shares the rows to come evenly among row groups, each at most a quarter over full.
 // A small last group would have the next compaction encode it again, and its neighbour too.
 func (m *Compactor) flushIfFull() error {
-	size, full := float64(m.pending.size()), float64(m.full(m.width()))
+	size, full := float64(m.size()), float64(m.full(m.width()))
 	if rows := m.expected - m.out.meta.NumRows; rows >= int64(m.pending.Rows) && size > full/2 {
 		rest := size * float64(rows) / float64(m.pending.Rows)
 		full = min(rest/math.Ceil(rest/full-0.25), full*1.25)
@@ -281,7 +285,7 @@ func (m *Compactor) flush() error {
 	}
 	filter := newGroupFilter(g.keys)
 	m.filters = append(m.filters, filter)
-	m.notes = append(m.notes, groupNotes{Size: m.pending.size(), FilterSize: len(filter), Checksums: g.checksums})
+	m.notes = append(m.notes, groupNotes{Size: m.size(), FilterSize: len(filter), Checksums: g.checksums})
 	m.pending.reset(m.pending.Schema)
 	m.pending.trim(5 * groupSize(width) / 2) // vectors grow by doubling
 	if m.encoder.output.Cap() > groupSize(width) {

@@ -5,6 +5,8 @@ package rows_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"runtime"
 	"syscall"
@@ -117,4 +119,30 @@ func perWrite(b *testing.B, writes int, run func() int64) {
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/n, "allocs/write")
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/n, "garbage/write")
 	b.ReportMetric(float64(size)/float64(writes), "stored/write")
+}
+
+// BenchmarkSparseRows compacts rows that each have a value in three of a thousand columns.
+func BenchmarkSparseRows(b *testing.B) {
+	const columns, each, writes = 1000, 10_000, 4
+	var s table.Schema
+	for c := range columns {
+		s = append(s, table.Column{ID: table.FieldID(c + 1), Name: fmt.Sprint("c", c), Type: table.Type{Primitive: []table.Primitive{table.String, table.Long}[c%2]}})
+	}
+	var body []byte
+	for row := range each {
+		c := 2 * (row * 7919 % (columns/2 - 1))
+		body = fmt.Appendf(body, `{"c%d":"v%d","c%d":%d,"c999":1}`+"\n", c, row, c+1, row)
+	}
+	write := mustFile(b, s, string(body)).Bytes
+	for b.Loop() {
+		m := rows.NewCompactor(s, io.Discard, 0, each*writes)
+		var err error
+		for v := range uint64(writes) {
+			err = errors.Join(err, m.AddFile(at(v+1), write))
+		}
+		if _, closing := m.Close(); err != nil || closing != nil {
+			b.Fatal(err, closing)
+		}
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*each*writes), "s/million-rows")
 }

@@ -199,10 +199,32 @@ func (e *groupEncoder) encode(b *Batch, repetitive ...int) ([]byte, *format.File
 	return e.output.Bytes(), meta, err
 }
 
-// toValues fills dst with the rows from lo on. A parquet.Value is slow to return or to copy,
-// so each type has a loop that makes them in place.
+// toValues fills dst with the rows from lo on.
 func (v *Vector) toValues(dst []parquet.Value, lo int, required bool) {
+	if required {
+		v.makeValues(dst, lo)
+		return
+	}
+	clear(dst) // to nulls
 	nulls := v.nulls[lo:][:len(dst)]
+	for end := 0; end < len(dst); {
+		for end < len(dst) && nulls[end] {
+			end++
+		}
+		start := end
+		for end < len(dst) && !nulls[end] {
+			end++
+		}
+		v.makeValues(dst[start:end], lo+start)
+		for i := start; i < end; i++ {
+			dst[i] = dst[i].Level(0, 1, 0) // a column's writer looks only at the definition level
+		}
+	}
+}
+
+// makeValues takes rows that are not null. A parquet.Value is slow to return or to copy,
+// so each type has a loop that makes them in place.
+func (v *Vector) makeValues(dst []parquet.Value, lo int) {
 	switch kind, width := storage(v.Type); {
 	case kind == parquet.ByteArray:
 		for i := range dst {
@@ -210,9 +232,7 @@ func (v *Vector) toValues(dst []parquet.Value, lo int, required bool) {
 		}
 	case hasBytes(v.Type):
 		for i := range dst {
-			if !nulls[i] {
-				dst[i] = fixedValue(v.Bytes(lo+i), kind, width)
-			}
+			dst[i] = fixedValue(v.Bytes(lo+i), kind, width)
 		}
 	case kind == parquet.Boolean:
 		for i := range dst {
@@ -233,16 +253,6 @@ func (v *Vector) toValues(dst []parquet.Value, lo int, required bool) {
 	default:
 		for i := range dst {
 			dst[i] = parquet.Int64Value(v.Int(lo + i))
-		}
-	}
-	if required {
-		return
-	}
-	for i, null := range nulls {
-		if null {
-			dst[i] = parquet.NullValue()
-		} else {
-			dst[i] = dst[i].Level(0, 1, 0) // a column's writer looks only at the definition level
 		}
 	}
 }

@@ -60,7 +60,7 @@ func TestValuesWithOneHashStayApartInADictionary(t *testing.T) {
 
 // A compaction copies a row group only if it is at least half full.
 func TestAFileOfKnownLengthHasNoSmallRowGroup(t *testing.T) {
-	const full = 27 * 1000
+	const full = 18 * 1000
 	s := schemaOf(t, "n:long")
 	write := mustFile(t, s, string(bytes.Repeat([]byte(`{"n":1}`+"\n"), 10))).Bytes
 	for writes := 50; writes < 450; writes += 7 {

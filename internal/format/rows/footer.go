@@ -17,7 +17,7 @@ const notesKey = "turntable.groups.v1"
 // groupNotes is what we keep about a row group beyond what Parquet does. The manifest
 // has the footer's checksum and the footer has these, so every ranged read can be checked.
 type groupNotes struct {
-	Size       int      `json:"size"` // its Batch.size
+	Size       int      `json:"size"` // see Compactor.size
 	FilterSize int      `json:"filter"`
 	Checksums  []uint32 `json:"checksums"` // of each chunk
 }
