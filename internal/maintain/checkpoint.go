@@ -38,6 +38,7 @@ type outcome struct {
 	snap     table.Snapshot // as read before, without its tail
 	manifest *archive.Manifest
 	hidden   [len(table.Contents)]archive.Hidden // the manifest's
+	copies   []*compaction                       // the live copies that it is due for
 	behind   bool                                // the tail was too long for one checkpoint
 }
 
@@ -125,6 +126,10 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	m.note("trim", id, m.Catalog.Trim(ctx, id, next.Through))
 
 	done.manifest, done.behind = next, taken < len(snap.Tail)
+	if len(results) > 0 || next.Removed.Rows() != base.Removed.Rows() {
+		done.copies, err = m.liveCopies(ctx, next)
+		m.note("compaction", id, err)
+	}
 	return done, nil
 }
 

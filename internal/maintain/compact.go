@@ -88,6 +88,16 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	}
 	soon := time.Now().Add(time.Duration(m.Limits.GraceEpochs) * m.EpochLength)
 	small = slices.DeleteFunc(small, func(c *compaction) bool { return m.Limits.wasted(c, done.snap.Root.Retention, soon) })
+	// Copies go last. The checkpoint that brings in the others plans them again.
+	slots := m.largeCompactions
+	if large == nil && t.large.state == idle {
+		slots = m.indexSlots // They have no deadline, and so need not take the memory of several at once.
+		for _, c := range done.copies {
+			if !takes(small, c.from) {
+				large = append(large, c)
+			}
+		}
+	}
 	var through uint64
 	for _, c := range large {
 		through = max(through, c.base.Files[c.to-1].Last)
@@ -100,7 +110,7 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	if large != nil && !t.large.backoff.until.After(now) {
 		t.large.state, t.large.through = running, through
 		t.large.lead.allowFor(large[0].bytes(), m.EpochLength)
-		m.jobs.Go(func() { m.runLane(ctx, t, &t.large, &done.snap, large, m.largeCompactions) })
+		m.jobs.Go(func() { m.runLane(ctx, t, &t.large, &done.snap, large, slots) })
 	}
 }
 
@@ -180,12 +190,18 @@ func (m *Maintainer) compact(ctx context.Context, snap *table.Snapshot, c *compa
 		}
 		return err
 	}
-	rows := rowsIn(c.files()) - c.without.Len()
-	if c.without.IsEmpty() {
+	without := c.without
+	if c.live {
+		if without, err = m.deletedFrom(ctx, c); err != nil {
+			return err
+		}
+	}
+	rows := rowsIn(c.files()) - without.Len()
+	if without.IsEmpty() {
 		c.file, err = m.compactRows(ctx, snap, c.extraLead, c.files(), nil, rows)
 		return err
 	}
-	c.file, err = m.Rows.Rewrite(ctx, snap.ID, snap.Root, m.namer(snap, c.extraLead, dataFolder, "parquet"), c.files(), c.without)
+	c.file, err = m.Rows.Rewrite(ctx, snap.ID, snap.Root, m.namer(snap, c.extraLead, dataFolder, "parquet"), c.files(), without)
 	if err == nil && c.file.Rows != rows {
 		return fmt.Errorf("%s has %d rows, but should have %d", c.file.Object, c.file.Rows, rows)
 	}

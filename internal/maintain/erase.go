@@ -153,17 +153,22 @@ func (l *Limits) compactionsHiding(m *archive.Manifest, h *archive.Hidden, busy 
 }
 
 // rewrites returns the files that should be written anew, other than the inputs of planned
-// compactions: those with a row or a column of this round, and those of which half has expired.
+// compactions: those with a row or a column of this round, and those of which a tenth has expired.
 func (l *Limits) rewrites(m *archive.Manifest, h *archive.Hidden, planned []*compaction) (batch []*compaction) {
 	var bytes int64
 	for i := 0; i < len(m.Files) && len(batch) < maxRewrites && bytes < 2*l.FileBytes; i++ {
 		f := &m.Files[i]
-		due := erasable(m, h, f) || 2*h.Expired.Within(f.FirstRow, f.EndRow()).Len() > f.Rows && !l.expiresSoon(m, i)
-		if due && !slices.ContainsFunc(planned, func(c *compaction) bool { return c.ofFiles && c.from <= i && i < c.to }) {
+		due := erasable(m, h, f) || worthRewriting(h.Expired.Within(f.FirstRow, f.EndRow()).Len(), f.Rows) && !l.expiresSoon(m, i)
+		if due && !takes(planned, i) {
 			batch, bytes = append(batch, &compaction{base: m, window: window{from: i, to: i + 1}, ofFiles: true}), bytes+f.Size
 		}
 	}
 	return batch
+}
+
+// takes reports whether a manifest's i-th file is an input of one of its planned compactions.
+func takes(planned []*compaction, i int) bool {
+	return slices.ContainsFunc(planned, func(c *compaction) bool { return c.ofFiles && c.from <= i && i < c.to })
 }
 
 // expiresSoon reports whether the i-th file is better left until it can be dropped whole. The

@@ -39,6 +39,8 @@ type Limits struct {
 	// A table with IndexAfter final files gets lookup indexes. Those of a few files are compacted
 	// IndexInputs at a time, and compaction ends at IndexFiles.
 	IndexAfter, IndexInputs, IndexFiles int
+	// LiveCopyRows is the fewest deleted rows for which a file gets a live copy.
+	LiveCopyRows int64
 
 	// LeadEpochs is how much longer than an upload a compaction may take, from start to commit,
 	// until it has shown that it needs more. See lead.
@@ -60,8 +62,15 @@ var DefaultLimits = Limits{
 	LargeBytes:   8 << 20,
 	ChunkEntries: 64,
 	IndexAfter:   16, IndexInputs: 8, IndexFiles: 128,
-	LeadEpochs:  8,
-	GraceEpochs: archive.GraceEpochs, PackGraceEpochs: PackGraceEpochs,
+	LiveCopyRows: 8192,
+	LeadEpochs:   8,
+	GraceEpochs:  archive.GraceEpochs, PackGraceEpochs: PackGraceEpochs,
+}
+
+// WithFileBytes returns l with another size at which compaction ends.
+func (l Limits) WithFileBytes(size int64) Limits {
+	l.FileBytes, l.PartBytes = size, min(l.PartBytes, size)
+	return l
 }
 
 // part is a stretch of a tail that becomes one file for each content of which it has any.
@@ -171,6 +180,7 @@ type compaction struct {
 	// without is the hidden rows in its files, and erases says that a round of erasure waits for one of those files.
 	without   table.RowSet
 	erases    bool
+	live      bool // its result does not replace its one input, but is that file's live copy
 	extraLead table.Epoch
 
 	// Its result, once uploaded. The file has no Object if no row was left.
@@ -237,6 +247,9 @@ func (m *compaction) apply(next *archive.Manifest) (ok bool) {
 	}
 	if m.ofFiles {
 		chunked, _ := next.Chunked()
+		if m.live {
+			return m.applyLive(next, chunked)
+		}
 		if m.erases || !m.without.IsEmpty() {
 			return m.applyRewrite(next, chunked)
 		}

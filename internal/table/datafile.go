@@ -24,6 +24,9 @@ type DataFile struct {
 
 	// Filter rules the whole file out for most lookups. Only final files have one.
 	Filter FilterPlace `json:"-"`
+	// Live, if it is set, is a copy without the rows that had been deleted when it was made. Outside engines
+	// read it instead, since they are slow to leave rows out. Earlier versions still need the file itself.
+	Live *DataFile `json:"-"`
 }
 
 // A footer describes every column in every row group, and is held whole while its file is written

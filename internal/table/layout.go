@@ -124,6 +124,25 @@ func NewIcebergKey(id ID, e Epoch, version uint64) string {
 	return fmt.Sprintf("%s%s/%d-%d-%s", Prefix(id), icebergFolder, e, version, strings.ToLower(rand.Text()[:16]))
 }
 
+// deletesFolder holds the position deletes that are published. Later publications may use them too.
+const deletesFolder = icebergFolder + "/deletes"
+
+// NewDeleteFileKey names a position delete file whose contents have the given digest.
+func NewDeleteFileKey(id ID, e Epoch, digest string) string {
+	return NewObjectKey(id, deletesFolder, e, digest+".parquet")
+}
+
+// DeleteFileDigest returns the digest in a key from NewDeleteFileKey.
+func DeleteFileDigest(key string) string {
+	return strings.TrimPrefix(path.Ext(strings.TrimSuffix(key, ".parquet")), ".")
+}
+
+// DeleteFilesFrom returns how to list the position delete files that are named after epoch e or a later one.
+func DeleteFilesFrom(id ID, e Epoch) (prefix, after string) {
+	prefix = Prefix(id) + deletesFolder + "/"
+	return prefix, fmt.Sprintf("%s%08x", prefix, uint64(e))
+}
+
 // EpochOf returns the epoch in the name of a pack, or of a key from NewObjectKey or NewIcebergKey.
 func EpochOf(key string) (Epoch, bool) {
 	var digits string

@@ -91,12 +91,25 @@ func (s RowSet) Bounds() (first, end RowID) {
 	return RowID(s.ids.Minimum()), RowID(s.ids.Maximum()) + 1
 }
 
-// Below returns how many ids are lower than id.
-func (s RowSet) Below(id RowID) int64 {
-	if s.ids == nil || id <= 0 {
-		return 0
+// PositionsOf returns, for each id that is in both sets, how many ids of s are lower.
+func (s RowSet) PositionsOf(t RowSet) RowSet {
+	var positions RowSetBuilder
+	first, end := s.Bounds()
+	if s.Len() == int64(end-first) {
+		for id := range t.Within(first, end).From(0) {
+			positions.Add(id - first)
+		}
+		return positions.Finish()
 	}
-	return int64(s.ids.Rank(uint64(id - 1)))
+	// Asking for the rank of each would count through a bitmap each time.
+	var position RowID
+	for id := range s.From(0) {
+		if t.Has(id) {
+			positions.Add(position)
+		}
+		position++
+	}
+	return positions.Finish()
 }
 
 // At returns the id that has so many below it. There must be one.
@@ -228,6 +241,17 @@ func (sets RowSets) Within(first, end RowID) RowSet {
 		all.AddSet(s.Within(first, end))
 	}
 	return all.Finish()
+}
+
+// CountWithin is the length of Within, or more if the sets have ids in common. It copies none of them.
+func (sets RowSets) CountWithin(first, end RowID) (n int64) {
+	span := RowRange(first, end)
+	for _, s := range sets {
+		if s.ids != nil && span.ids != nil {
+			n += int64(s.ids.AndCardinality(span.ids))
+		}
+	}
+	return n
 }
 
 // stretch is how many ids are looked at in one step of a walk that may end early. It is the span of

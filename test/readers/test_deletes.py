@@ -8,7 +8,7 @@ import pytest
 
 import engines
 import local
-from test_history import now, numbers, patient, snapshot_id, spark_on  # noqa: F401
+from test_history import now, numbers, patient, running, snapshot_id, spark_on  # noqa: F401
 from test_readers import Table, wait_until
 
 
@@ -20,6 +20,12 @@ def erasing(tmp_path_factory):
         with local.up(tmp_path_factory.mktemp("erasing"), 0) as cluster:
             patch.undo()
             yield cluster
+
+
+@pytest.fixture(scope="module")
+def keeping(tmp_path_factory):
+    """A cluster that makes checkpoints soon, and erases nothing for hours."""
+    yield from running(tmp_path_factory.mktemp("keeping"), 1)
 
 
 def delete(table, first, end):
@@ -72,6 +78,31 @@ def test_an_engine_leaves_out_deleted_rows(erasing, engine):
     remove(0, 10_000)
     table.append(3)
     check()
+
+
+@pytest.mark.parametrize("engine", engines.ALL)
+def test_an_engine_reads_a_large_delete_file_and_then_a_live_copy(keeping, engine):
+    name, node = f"many_{engine.__name__.lower()}", keeping.node(0)
+    engine = engine(keeping.read_only(), keeping.urls[0])
+    node.call("PUT", f"/v1/tables/{name}", json.dumps({"columns": [{"name": c, "type": "long"} for c in "nk"]}))
+    node.call("POST", f"/v1/tables/{name}/rows", "".join(f'{{"n":{n},"k":{n * n % 101}}}\n' for n in range(100_000)),
+              {"Content-Type": "application/x-ndjson"})
+
+    def shown():
+        summary = node.load(name)["metadata"]["snapshots"][-1]["summary"]
+        return int(summary["total-records"]), int(summary["total-position-deletes"])
+
+    def delete_and_check(below, copied):
+        node.call("DELETE", f"/v1/tables/{name}/rows?where=k.lt.{below}")
+        want = [n for n in range(100_000) if n * n % 101 >= below]
+        if copied:
+            wait_until(lambda: shown() == (len(want), 0), "engines are shown a copy")
+        assert numbers(engine.read(name)) == want
+        assert copied or shown()[1] > 0
+
+    delete_and_check(6, False)
+    delete_and_check(30, True)
+    delete_and_check(32, False)  # by positions in the copy
 
 
 def test_incremental_reads_get_every_append_and_streams_stop_at_a_delete(patient, tmp_path):  # noqa: F811

@@ -351,11 +351,15 @@ func TestEveryFieldOfAFileIsStored(t *testing.T) {
 			index.Object, index.Files = index.Object+"x", 1+int(uint16(index.Files))
 			index.Stripes, index.StripeSize = 1<<(uint(index.Stripes)%20), 1+int64(uint16(index.StripeSize))
 		}
+		if f.Live != nil {
+			positive(reflect.ValueOf(f.Live).Elem())
+			f.Live.Filter, f.Live.Live = table.FilterPlace{}, nil // a copy has neither
+		}
 		got, err := reencode(&Manifest{Files: []table.DataFile{f}})
-		if err != nil || !reflect.DeepEqual(got.Files[0].Filter, f.Filter) {
+		if err != nil || !reflect.DeepEqual(got.Files[0].Filter, f.Filter) || fmt.Sprint(got.Files[0].Live) != fmt.Sprint(f.Live) {
 			return false
 		}
-		got.Files[0].Filter = f.Filter // an index prints as its address
+		got.Files[0].Filter, got.Files[0].Live = f.Filter, f.Live // pointers print as their addresses
 		return fmt.Sprint(got.Files[0]) == fmt.Sprint(f)
 	}
 	if err := quick.Check(roundTrip, nil); err != nil {

@@ -85,14 +85,7 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 		return nil, err
 	}
 	for _, f := range p.Files {
-		if min(f.Size, f.Rows, f.FirstRow, f.FooterOffset, f.FooterLength, int64(f.Stripes), f.StripeSize, f.Holes) < 0 {
-			return nil, table.ErrMalformed
-		}
-		err := table.CheckKnown(f)
-		for _, c := range f.Columns {
-			err = cmp.Or(err, table.CheckKnown(c))
-		}
-		if err != nil {
+		if err := checkFile(f); err != nil {
 			return nil, err
 		}
 		m.Files = append(m.Files, fileFromProto(f))
@@ -135,7 +128,24 @@ func fileProto(f *table.DataFile) *pb.DataFile {
 	for _, c := range f.Columns {
 		p.Columns = append(p.Columns, &pb.DataFile_ColumnStats{Field: int32(c.Field), Nulls: c.Nulls, Lower: c.Lower, Upper: c.Upper})
 	}
+	if f.Live != nil {
+		p.Live = fileProto(f.Live)
+	}
 	return p
+}
+
+func checkFile(f *pb.DataFile) error {
+	if min(f.Size, f.Rows, f.FirstRow, f.FooterOffset, f.FooterLength, int64(f.Stripes), f.StripeSize, f.Holes) < 0 {
+		return table.ErrMalformed
+	}
+	err := table.CheckKnown(f)
+	for _, c := range f.Columns {
+		err = cmp.Or(err, table.CheckKnown(c))
+	}
+	if f.Live != nil {
+		err = cmp.Or(err, checkFile(f.Live))
+	}
+	return err
 }
 
 func fileFromProto(p *pb.DataFile) table.DataFile {
@@ -146,6 +156,9 @@ func fileFromProto(p *pb.DataFile) table.DataFile {
 	}
 	for i, c := range p.Columns {
 		f.Columns[i] = table.ColumnStats{Field: table.FieldID(c.Field), Nulls: c.Nulls, Lower: c.Lower, Upper: c.Upper}
+	}
+	if p.Live != nil {
+		f.Live = new(fileFromProto(p.Live))
 	}
 	return f
 }

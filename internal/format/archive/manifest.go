@@ -156,7 +156,7 @@ func (m *Manifest) Objects() iter.Seq[string] {
 			}
 		}
 		for i := range m.Files {
-			if f := &m.Files[i]; !yield(f.Object) || f.Filter.Index != nil && !yield(f.Filter.Object()) {
+			if f := &m.Files[i]; !yield(f.Object) || f.Filter.Index != nil && !yield(f.Filter.Object()) || f.Live != nil && !yield(f.Live.Object) {
 				return
 			}
 		}

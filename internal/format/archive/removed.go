@@ -152,6 +152,18 @@ func (a *Archive) RemovedAt(ctx context.Context, m *Manifest, version uint64) (t
 	return slices.DeleteFunc(slices.Concat(sets...), table.RowSet.IsEmpty), nil
 }
 
+// Deleted returns the removed rows that earlier versions still show. No row is in two of the sets.
+func (a *Archive) Deleted(ctx context.Context, m *Manifest) (sets table.RowSets, _ error) {
+	for i := range m.Removed.Deleted {
+		all, err := a.allOf(ctx, &m.Removed.Deleted[i])
+		if err != nil {
+			return nil, err
+		}
+		sets = append(sets, all...)
+	}
+	return sets, nil
+}
+
 // share gives all readers the same copy of some part of a list. One without an object is too small to matter.
 func (a *Archive) share(ctx context.Context, l *RowList, part string, load func(context.Context) (table.RowSet, error)) (table.RowSet, error) {
 	if l.Object == "" {

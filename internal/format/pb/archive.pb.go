@@ -199,6 +199,7 @@ type DataFile struct {
 	Holes          int64                   `protobuf:"varint,16,opt,name=holes,proto3" json:"holes,omitempty"`
 	LookupIndex    uint32                  `protobuf:"varint,14,opt,name=lookup_index,json=lookupIndex,proto3" json:"lookup_index,omitempty"` // counts from 1 in the manifest's list; 0 for none
 	FilterOffset   int64                   `protobuf:"varint,15,opt,name=filter_offset,json=filterOffset,proto3" json:"filter_offset,omitempty"`
+	Live           *DataFile               `protobuf:"bytes,55,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -343,6 +344,13 @@ func (x *DataFile) GetFilterOffset() int64 {
 		return x.FilterOffset
 	}
 	return 0
+}
+
+func (x *DataFile) GetLive() *DataFile {
+	if x != nil {
+		return x.Live
+	}
+	return nil
 }
 
 type LookupIndex struct {
@@ -1146,7 +1154,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x03R\x04rows\x12\x19\n" +
 	"\bnext_row\x18\x05 \x01(\x03R\anextRow\x12)\n" +
 	"\x10rejects_received\x18\x06 \x01(\x03R\x0frejectsReceived\x12!\n" +
-	"\frejects_held\x18\a \x01(\x03R\vrejectsHeld\"\xfa\x04\n" +
+	"\frejects_held\x18\a \x01(\x03R\vrejectsHeld\"\xa3\x05\n" +
 	"\bDataFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
@@ -1165,7 +1173,8 @@ const file_archive_proto_rawDesc = "" +
 	"stripeSize\x12\x14\n" +
 	"\x05holes\x18\x10 \x01(\x03R\x05holes\x12!\n" +
 	"\flookup_index\x18\x0e \x01(\rR\vlookupIndex\x12#\n" +
-	"\rfilter_offset\x18\x0f \x01(\x03R\ffilterOffset\x1a\x83\x01\n" +
+	"\rfilter_offset\x18\x0f \x01(\x03R\ffilterOffset\x12'\n" +
+	"\x04live\x187 \x01(\v2\x13.turntable.DataFileR\x04live\x1a\x83\x01\n" +
 	"\vColumnStats\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\x05R\x05field\x12\x14\n" +
 	"\x05nulls\x18\x02 \x01(\x03R\x05nulls\x12\x19\n" +
@@ -1266,17 +1275,18 @@ var file_archive_proto_depIdxs = []int32{
 	2,  // 8: turntable.Manifest.lookup_indexes:type_name -> turntable.LookupIndex
 	0,  // 9: turntable.Manifest.rejects:type_name -> turntable.Manifest
 	11, // 10: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
-	13, // 11: turntable.HistoryBlock.records:type_name -> turntable.Record
-	7,  // 12: turntable.Removed.deleted:type_name -> turntable.RowList
-	7,  // 13: turntable.Removed.expired:type_name -> turntable.RowList
-	7,  // 14: turntable.Removed.erasing:type_name -> turntable.RowList
-	14, // 15: turntable.Manifest.Former.column:type_name -> turntable.Column
-	15, // 16: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	1,  // 11: turntable.DataFile.live:type_name -> turntable.DataFile
+	13, // 12: turntable.HistoryBlock.records:type_name -> turntable.Record
+	7,  // 13: turntable.Removed.deleted:type_name -> turntable.RowList
+	7,  // 14: turntable.Removed.expired:type_name -> turntable.RowList
+	7,  // 15: turntable.Removed.erasing:type_name -> turntable.RowList
+	14, // 16: turntable.Manifest.Former.column:type_name -> turntable.Column
+	15, // 17: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

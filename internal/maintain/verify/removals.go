@@ -75,7 +75,22 @@ func (c *checker) openLedger(ctx context.Context, whole *archive.Manifest, conte
 	if l.live.Len() != snap.Head.Rows {
 		c.problemf("the head counts %d rows, but reads would show %d", snap.Head.Rows, l.live.Len())
 	}
+	for i := range m.Files {
+		if f := &m.Files[i]; f.Live != nil {
+			c.checkLiveCopy(ctx, scanner, l, f)
+		}
+	}
 	return l
+}
+
+// checkLiveCopy checks that a file's copy lacks only removed rows, and has no row that the file lacks.
+func (c *checker) checkLiveCopy(ctx context.Context, scanner *scan.Scanner, l *rowLedger, f *table.DataFile) {
+	ids, err := scanner.RowIDs(ctx, f.Live)
+	if err != nil {
+		c.problemf("%v", err)
+	} else if !l.live.Within(f.FirstRow, f.EndRow()).Without(ids).Or(ids.Without(l.stored.Within(f.FirstRow, f.EndRow()))).IsEmpty() {
+		c.problemf("%s: does not have the live rows of %s", f.Live.Object, f.Object)
+	}
 }
 
 // checkRemoval checks that the rows which a version removed are out of sight.

@@ -308,6 +308,9 @@ func (c *checker) checkObjects(ctx context.Context, m *archive.Manifest) {
 		for _, f := range slices.Backward(m.Of(content).Files) {
 			c.report.DataFiles, c.report.Bytes = c.report.DataFiles+1, c.report.Bytes+f.Size
 			check(func() error { return scanner.Verify(ctx, schema, f) })
+			if f.Live != nil {
+				check(func() error { return scanner.Verify(ctx, schema, *f.Live) })
+			}
 		}
 	}
 	for _, x := range slices.Backward(archive.LookupIndexes(m.Files)) {

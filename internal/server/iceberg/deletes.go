@@ -2,8 +2,13 @@ package iceberg
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -13,6 +18,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -25,72 +31,140 @@ import (
 // deletes. So a base that removes rows always lists one, which is empty if only whole files have gone.
 
 const (
-	deletesSuffix        = ".deletes.parquet"
 	deleteManifestSuffix = ".deletes.avro"
 
 	// pathField is the id that Iceberg gives to the file_path of a position delete.
 	pathField = 2147483546
-	// An engine reads a whole delete file for each data file that it may concern, so one is ended
-	// once it has this many positions.
-	positionsInFile  = 1 << 18
-	positionsInGroup = 1 << 20
-	maxFootersAtOnce = 16
+	// An engine reads a whole delete file for each data file that it may concern, so they have about this many positions.
+	positionsInFile      = 1 << 17
+	positionsInGroup     = 1 << 20
+	maxDeleteFilesAtOnce = 8
+
+	// A delete file of at least minReused positions is kept for later bases, for between one and two times
+	// reuseEpochs. It holds no values, so erasure need not wait for it.
+	minReused   = 1 << 12
+	reuseEpochs = 120
 )
 
 // positionDelete is a row of a position delete file. PyIceberg needs the dictionary.
 type positionDelete struct {
 	Path     string `parquet:"file_path,dict,id(2147483546)"`
-	Position int64  `parquet:"pos,plain,id(2147483545)"`
+	Position int64  `parquet:"pos,delta,id(2147483545)"`
 }
 
 // holed is a data file of which some rows have been removed.
 type holed struct {
-	url          string
-	ids, removed table.RowSet
+	*table.DataFile
+	url       string
+	removed   table.RowSet // in a live copy, also those that it has left out
+	positions int64        // how many of them it has
 }
 
-// findRemoved returns those of files that still have a row of the table, and those among them
-// that also have removed ones, in the order of their URLs.
-func (d *draft) findRemoved(ctx context.Context, m *archive.Manifest, files []table.DataFile) (kept []table.DataFile, _ []holed, _ error) {
+// findRemoved returns those of files that still have a row of the table, or their live copies, and those
+// among them that also have removed ones, in the order of their URLs.
+func (d *draft) findRemoved(ctx context.Context, m *archive.Manifest, files []table.DataFile) (kept []table.DataFile, some []holed, _ error) {
 	if d.Removed == 0 {
 		return files, nil, nil
 	}
-	removed, err := d.server.cfg.Removals.Removed(ctx, d.snap, m, d.Version)
+	all, err := d.server.cfg.Removals.Removed(ctx, d.snap, m, d.Version)
 	if err != nil {
 		return nil, nil, err
 	}
-	all := make([]holed, len(files))
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(maxFootersAtOnce)
 	for i := range files {
-		f, h := &files[i], &all[i]
-		if h.removed = removed.Within(f.FirstRow, f.EndRow()); !h.removed.IsEmpty() {
-			g.Go(func() (err error) {
-				h.ids, err = d.server.cfg.Removals.RowIDs(ctx, f)
-				h.url, h.removed = d.server.url(f.Object), h.removed.And(h.ids)
-				return err
-			})
+		f := &files[i]
+		shown, removed := cmp.Or(f.Live, f), all.Within(f.FirstRow, f.EndRow())
+		live := f.Rows - removed.Len()
+		if live > 0 {
+			kept = append(kept, *shown)
 		}
-	}
-	if err := g.Wait(); err != nil {
-		return nil, nil, err
-	}
-	var some []holed
-	for i, h := range all {
-		if n := h.removed.Len(); n < files[i].Rows {
-			if kept = append(kept, files[i]); n > 0 {
-				some = append(some, h)
-			}
+		if live > 0 && live < shown.Rows {
+			some = append(some, holed{shown, d.server.url(shown.Object), removed, shown.Rows - live})
 		}
 	}
 	slices.SortFunc(some, func(a, b holed) int { return strings.Compare(a.url, b.url) })
 	return kept, some, nil
 }
 
-// addDeletes writes the position deletes of a base, and their manifest.
-func (d *draft) addDeletes(s *snapshot, files []holed) error {
-	if len(files) == 0 && !s.Base.Removes {
+// deleteFile has the positions of the removed rows in some data files.
+type deleteFile struct {
+	of        []holed
+	positions int64
+	digest    string // of its contents
+	store.Object
+	body []byte // nil if it is in the store already
+}
+
+// planDeletes shares data files out among delete files. Whether one ends after a data file depends on that
+// file alone, so a change to one delete file does not shift the contents of all that follow.
+func planDeletes(files []holed) (all []deleteFile) {
+	start, positions, digest := 0, int64(0), sha256.New()
+	for i, f := range files {
+		positions += f.positions
+		_, _ = fmt.Fprintf(digest, "%q %x\n", f.url, sha256.Sum256(f.removed.Bytes()))
+		if draw := int64(table.Checksum([]byte(f.url)) % positionsInFile); draw < f.positions || i == len(files)-1 {
+			all = append(all, deleteFile{of: files[start : i+1], positions: positions, digest: hex.EncodeToString(digest.Sum(nil)[:16])})
+			start, positions, digest = i+1, 0, sha256.New()
+		}
+	}
+	return all
+}
+
+// reuseDeletes finds those of files that an earlier base has written. Only an object that is named after this
+// base's epoch or a later one will do: garbage collection then keeps it for as long as one that is written now.
+func (d *draft) reuseDeletes(ctx context.Context, files []deleteFile) error {
+	wanted := map[string]*deleteFile{}
+	for i := range files {
+		if files[i].positions >= minReused {
+			wanted[files[i].digest] = &files[i]
+		}
+	}
+	if len(wanted) == 0 {
 		return nil
+	}
+	prefix, from := table.DeleteFilesFrom(d.Table, d.snap.Epoch)
+	for o, err := range d.server.cfg.Store.List(ctx, prefix, from) {
+		if err != nil {
+			return err
+		}
+		if f := wanted[table.DeleteFileDigest(o.Key)]; f != nil {
+			f.Object = o
+		}
+	}
+	return nil
+}
+
+// makeDeletes encodes those of files that cannot be reused.
+func (d *draft) makeDeletes(ctx context.Context, files []deleteFile) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(maxDeleteFilesAtOnce)
+	for i := range files {
+		f, until := &files[i], d.snap.Epoch
+		if f.Key != "" {
+			continue
+		}
+		if f.positions >= minReused {
+			until += reuseEpochs + rand.N[table.Epoch](reuseEpochs) // so that no one load has to write them all again
+		}
+		g.Go(func() (err error) {
+			f.body, err = d.server.encodeDeletes(ctx, f.of)
+			f.Object = store.Object{Key: table.NewDeleteFileKey(d.Table, until, f.digest), Size: int64(len(f.body))}
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+// addDeletes writes the position deletes of a base, and their manifest.
+func (d *draft) addDeletes(ctx context.Context, s *snapshot, of []holed) error {
+	if len(of) == 0 && !s.Base.Removes {
+		return nil
+	}
+	files := planDeletes(of)
+	if err := d.reuseDeletes(ctx, files); err != nil {
+		return err
+	}
+	if err := d.makeDeletes(ctx, files); err != nil {
+		return err
 	}
 	var manifest bytes.Buffer
 	w, err := spec.NewManifestWriter(formatVersion, &manifest, *spec.UnpartitionedSpec, schemaOf(d.schemaID(), d.Schema), s.ID,
@@ -98,27 +172,21 @@ func (d *draft) addDeletes(s *snapshot, files []holed) error {
 	if err != nil {
 		return err
 	}
-	for len(files) > 0 {
-		n, positions := 0, int64(0)
-		for ; n < len(files) && positions < positionsInFile; n++ {
-			positions += files[n].removed.Len()
-		}
-		body, err := encodeDeletes(files[:n])
+	for _, f := range files {
+		b, err := spec.NewDataFileBuilder(*spec.UnpartitionedSpec, spec.EntryContentPosDeletes, d.server.url(f.Key),
+			spec.ParquetFile, nil, nil, nil, f.positions, f.Size)
 		if err != nil {
 			return err
 		}
-		key, size := newStem(d.snap)+deletesSuffix, int64(len(body))
-		b, err := spec.NewDataFileBuilder(*spec.UnpartitionedSpec, spec.EntryContentPosDeletes, d.server.url(key),
-			spec.ParquetFile, nil, nil, nil, positions, size)
-		if err != nil {
-			return err
-		}
-		b.LowerBoundValues(map[int][]byte{pathField: []byte(files[0].url)}).UpperBoundValues(map[int][]byte{pathField: []byte(files[n-1].url)})
+		b.LowerBoundValues(map[int][]byte{pathField: []byte(f.of[0].url)}).UpperBoundValues(map[int][]byte{pathField: []byte(f.of[len(f.of)-1].url)})
 		sequence := int64(s.Version)
 		if err := w.Add(spec.NewManifestEntry(spec.EntryStatusADDED, &s.ID, &sequence, &sequence, b.Build())); err != nil {
 			return err
 		}
-		d.objects[key], s.Base.Deletes, files = body, s.Base.Deletes.plus(count{1, positions, size}), files[n:]
+		s.Base.Deletes = s.Base.Deletes.plus(count{1, f.positions, f.Size})
+		if f.body != nil {
+			d.objects[f.Key] = f.body
+		}
 	}
 	if err := w.Close(); err != nil && !errors.Is(err, spec.ErrEmptyManifest) {
 		return err
@@ -127,20 +195,37 @@ func (d *draft) addDeletes(s *snapshot, files []holed) error {
 	return nil
 }
 
-func encodeDeletes(files []holed) ([]byte, error) {
+// positionsOf returns where the removed rows are in each of files.
+func (s *Server) positionsOf(ctx context.Context, files []holed) ([]table.RowSet, error) {
+	all := make([]table.RowSet, len(files))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(maxDeleteFilesAtOnce)
+	for i, f := range files {
+		g.Go(func() error {
+			ids, err := s.cfg.Removals.RowIDs(ctx, f.DataFile)
+			all[i] = ids.PositionsOf(f.removed)
+			if err == nil && all[i].Len() != f.positions {
+				err = fmt.Errorf("%s should hold %d removed rows, but holds %d", f.Object, f.positions, all[i].Len())
+			}
+			return err
+		})
+	}
+	return all, g.Wait()
+}
+
+func (s *Server) encodeDeletes(ctx context.Context, files []holed) ([]byte, error) {
+	positions, err := s.positionsOf(ctx, files)
+	if err != nil {
+		return nil, err
+	}
 	var out bytes.Buffer
 	w := parquet.NewGenericWriter[positionDelete](&out, parquet.Compression(&parquet.Zstd),
 		parquet.DataPageVersion(1), parquet.MaxRowsPerRowGroup(positionsInGroup))
 	batch := make([]positionDelete, 0, 1024)
-	for _, f := range files {
-		first, end := f.ids.Bounds()
-		contiguous := int64(end-first) == f.ids.Len()
-		for id := range f.removed.From(0) {
-			position := int64(id - first)
-			if !contiguous {
-				position = f.ids.Below(id)
-			}
-			if batch = append(batch, positionDelete{f.url, position}); len(batch) == cap(batch) {
+	for i, f := range files {
+		for position := range positions[i].From(0) {
+			batch = append(batch, positionDelete{f.url, int64(position)})
+			if len(batch) == cap(batch) {
 				if _, err := w.Write(batch); err != nil {
 					return nil, err
 				}

@@ -124,7 +124,7 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 	}
 	s, entries := d.next(id, files)
 	s.Base = &base{Epoch: d.snap.Epoch, Removes: d.removing > 0}
-	if err := d.addDeletes(&s, holed); err != nil {
+	if err := d.addDeletes(ctx, &s, holed); err != nil {
 		return err
 	}
 	d.removing, d.mayLack = 0, false

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -15,6 +16,12 @@ import (
 )
 
 const noTail = math.MaxUint64 // as the version to read a tail after
+
+// publishTimeout bounds the making of one publication.
+const publishTimeout = 5 * time.Minute
+
+// maxRedrafts bounds how often a publication begins again because its inputs have been replaced.
+const maxRedrafts = 3
 
 func pointerKey(id table.ID) string { return table.PublicationSetting(id) }
 
@@ -57,6 +64,10 @@ func (s *Server) load(ctx context.Context, name string) (*publication, error) {
 			return parent, err
 		}
 	}
+	// Copying a large tail may take longer than a request or its client will wait. If that ended the
+	// work, each retry would begin it again, and none would ever be answered.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), publishTimeout)
+	defer cancel()
 	return s.publish(ctx, asked.ID, asked.Head.Version, parent, pointer)
 }
 
@@ -96,13 +107,17 @@ func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent
 ) (*publication, error) {
 	// A round is lost only to a node that read the head before this load began, and each
 	// of those wins once, so the rounds are bounded by the number of nodes.
-	for {
+	for redrafts := 0; ; {
 		// Read after the pointer, so the head is at or past the parent's version.
 		snap, err := s.cfg.Catalog.ReadID(ctx, id, 0)
 		if err != nil {
 			return nil, err
 		}
 		d, err := s.draft(ctx, &snap, parent, idFor(snap.Head.Version, pointer))
+		if errors.Is(err, store.ErrNotFound) && redrafts < maxRedrafts {
+			redrafts++ // A checkpoint has overtaken a long copy, and the packs have been deleted.
+			continue
+		}
 		if err == nil {
 			err = d.upload(ctx)
 			for range len(d.objects) + len(d.uploads) {

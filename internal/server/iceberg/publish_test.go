@@ -1,14 +1,17 @@
 package iceberg
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -220,6 +223,25 @@ func TestANodeThatLosesTheRace(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Otherwise a tail that takes longer to copy than a client waits would never be published.
+func TestALoadThatIsGivenUpStillPublishes(t *testing.T) {
+	w := newWorld()
+	w.write()
+	ctx, giveUp := context.WithCancel(t.Context())
+	w.onCompaction = giveUp
+	request(ctx, w.node(), http.MethodGet, tablePath)
+	if w.check(t, load(t, w.node())); w.copied != 1 {
+		t.Errorf("the tail was copied %d times", w.copied)
+	}
+}
+
+func TestALoadGoesOnWhenACheckpointHasTakenItsPacks(t *testing.T) {
+	w := newWorld()
+	w.write()
+	w.onCompaction, w.copyFailure = func() { w.checkpoint(0) }, store.ErrNotFound
+	w.check(t, load(t, w.node()))
 }
 
 func TestConcurrentLoadsAreNeverStale(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// requestTimeout bounds a request, its wait in line included.
+// requestTimeout bounds a request, its wait in line included. One that has begun to publish goes on: see publishTimeout.
 const requestTimeout = time.Minute
 
 // endpoints is what the catalog offers, in the specification's spelling. Clients that

@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -43,6 +44,7 @@ type world struct {
 	settings     map[string][]byte
 	copied       int    // records that Compact was given
 	onCompaction func() // runs once, during the next Compact
+	copyFailure  error  // of the next copy
 	down         bool
 }
 
@@ -174,11 +176,14 @@ func (w *world) copy(ctx context.Context, schema table.Schema, key func() string
 	body, _ := w.store.Get(ctx, f.Object, 0, -1)
 	_ = w.store.Delete(ctx, []string{f.Object})
 	w.copied += len(versions)
-	hook := w.onCompaction
-	w.onCompaction = nil
+	hook, failure := w.onCompaction, w.copyFailure
+	w.onCompaction, w.copyFailure = nil, nil
 	w.mu.Unlock()
 	if hook != nil {
 		hook()
+	}
+	if err := cmp.Or(ctx.Err(), failure); err != nil {
+		return f, nil, err
 	}
 	return f, func() error { return w.store.Put(ctx, f.Object, body) }, nil
 }
