@@ -252,3 +252,19 @@ func TestAColdLookupWaitsForTheStoreFourTimes(t *testing.T) {
 		}
 	})
 }
+
+// The owner has just changed, so each write of the tail must come from its pack.
+func TestALongTailFromTheStoreAddsNoWaitToALookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.grow(t, 300, 10)
+		w.add(t, 1000, 2)
+		w.objects = slow{w.objects}
+		for _, file := range []int{7, w.files - 1} {
+			start := time.Now()
+			if w.node().find(t, file, 1); time.Since(start) > 4*time.Second {
+				t.Errorf("a lookup in file %d waited for %v", file, time.Since(start))
+			}
+		}
+	})
+}

@@ -85,9 +85,9 @@ func TestLatencies(t *testing.T) {
 	measure("an Iceberg load of an unchanged table", *timed/3, func(n *node) { n.load(t) })
 
 	// A tail is a few seconds' writes. These nodes have no peer cache, as when the owner has just died.
-	for _, writes := range []int{300, 2000} {
+	for _, writes := range []int{300, 1000, 2000} {
 		withTail(writes)
-		measure(fmt.Sprint("one parcel, with a tail of ", writes, " writes from the store"), *timed/10, find)
+		measure(fmt.Sprint("one parcel, with a tail of ", writes, " writes from the store"), *timed, find)
 	}
 }
 

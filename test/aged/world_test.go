@@ -205,7 +205,9 @@ func (w *world) node() *node {
 		Node: w, Catalog: w, Store: n, Archive: a, Compactor: n.scanner, Indexer: n.scanner, Rows: n.scanner, Expire: neverExpire, Limits: w.limits, Log: log,
 	})
 	n.scanner.OnLostIndex = n.maintainer.LostIndex
-	n.iceberg = iceberg.New(iceberg.Config{Catalog: w, Store: n, Archive: a, Compactor: n.scanner, Log: log, Bucket: iceberg.Bucket{Location: bucket}})
+	n.iceberg = iceberg.New(iceberg.Config{
+		Catalog: w, Store: n, Archive: a, Compactor: n.scanner, Removals: n.scanner, Log: log, Bucket: iceberg.Bucket{Location: bucket},
+	})
 	return n
 }
 
@@ -272,7 +274,12 @@ func (n *node) maintain(t testing.TB, w *world) {
 
 func (n *node) query(t testing.TB, where ...string) string {
 	t.Helper()
-	r, err := n.scanner.Open(t.Context(), name, scan.Query{Where: where, Limit: -1})
+	return n.read(t, scan.Query{Where: where, Limit: -1})
+}
+
+func (n *node) read(t testing.TB, q scan.Query) string {
+	t.Helper()
+	r, err := n.scanner.Open(t.Context(), name, q)
 	must(t, err)
 	var out []byte
 	for b, err := range r.Batches(t.Context()) {

@@ -33,7 +33,8 @@ func (p *plan) overlaps(first, last uint64) bool { return last > p.after && firs
 
 // allRemoved reports whether none of the ids from first to end-1 is wanted.
 func (p *plan) allRemoved(first, end table.RowID) bool {
-	return len(p.removed) > 0 && p.removed.Cover(table.RowRange(first, end))
+	// Counting makes no garbage, and nearly always settles it.
+	return len(p.removed) > 0 && p.removed.CountWithin(first, end) >= int64(end-first) && p.removed.Cover(table.RowRange(first, end))
 }
 
 // part is checked bytes: of one row group, or else of the files of some consecutive writes.
@@ -187,7 +188,11 @@ func (s *Scanner) planTail(p *plan, add func(job[*part]) error) error {
 	flush := func() error {
 		next, its := &part{places: places, next: places[len(places)-1].FirstRow + table.RowID(writes[len(writes)-1].Rows)}, writes
 		j := job[*part]{bytes: bytes, requests: int64(min(len(its), partRequests)), run: func(ctx context.Context) (_ *part, err error) {
-			next.data, err = s.fetchWrites(ctx, p.table, its, p.cached)
+			data, ok := p.previewed.takeWrites(its)
+			if !ok {
+				data, err = s.fetchWrites(ctx, p.table, its, p.cached, partRequests)
+			}
+			next.data = data
 			return next, err
 		}}
 		places, writes, bytes = nil, nil, 0
@@ -230,7 +235,7 @@ func (p *plan) writes(yield func(rows.Place, *table.Write) bool) {
 
 // fetchWrites asks the store for what is in neither this node's cache nor the peer cache, for
 // many packs at once. Writes that share a pack may share a request.
-func (s *Scanner) fetchWrites(ctx context.Context, id table.ID, writes []*table.Write, cached bool) ([][]byte, error) {
+func (s *Scanner) fetchWrites(ctx context.Context, id table.ID, writes []*table.Write, cached bool, requests int) ([][]byte, error) {
 	data := make([][]byte, len(writes))
 	for i := 0; cached && i < len(writes); i++ {
 		data[i] = s.fetcher.cache.get(keyOf(&writes[i].File))
@@ -247,7 +252,7 @@ func (s *Scanner) fetchWrites(ctx context.Context, id table.ID, writes []*table.
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(partRequests)
+	group.SetLimit(requests)
 	for pack, positions := range byPack {
 		group.Go(func() error {
 			if ctx.Err() != nil {

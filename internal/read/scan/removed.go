@@ -44,7 +44,7 @@ func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Rec
 func (s *Scanner) largeRemoval(ctx context.Context, id table.ID, r *table.Record) (table.RowSet, error) {
 	w, except := &r.Writes[0], r.Change.Removal.Except
 	return s.removals.Load(ctx, fmt.Sprint(keyOf(&w.File), sha256.Sum256(except.Bytes())), func(ctx context.Context) (table.RowSet, error) {
-		data, err := s.fetchWrites(ctx, id, []*table.Write{w}, false)
+		data, err := s.fetchWrites(ctx, id, []*table.Write{w}, false, 1)
 		if err != nil {
 			return table.RowSet{}, err
 		}

@@ -135,12 +135,13 @@ type source struct {
 // maxRelocations bounds how often a read looks for its rows again without getting further.
 const maxRelocations = 5
 
-// locate finds the rows of the versions above after.
-func (s *Scanner) locate(ctx context.Context, name string, after uint64) (src source, err error) {
+// locate finds the rows of the versions above after. It shows each snapshot to seen before it waits for the manifest.
+func (s *Scanner) locate(ctx context.Context, name string, after uint64, seen func(*table.Snapshot)) (src source, err error) {
 	for range maxRelocations {
 		if src.Snapshot, err = s.catalog.Read(ctx, name, after); err != nil {
 			return src, err
 		}
+		seen(&src.Snapshot)
 		if src.manifest = new(archive.Manifest); after >= src.Root.Through {
 			return src, nil
 		}
@@ -161,7 +162,7 @@ func (src source) of(c table.Content) source {
 // relocate is locate for a table that a read has already found. Its name may have passed to
 // another table since.
 func (s *Scanner) relocate(ctx context.Context, id table.ID, name string, after uint64) (source, error) {
-	src, err := s.locate(ctx, name, after)
+	src, err := s.locate(ctx, name, after, func(*table.Snapshot) {})
 	if err == nil && src.ID != id {
 		err = fmt.Errorf("%w: %s is no longer the table that was being read", table.ErrNotFound, name)
 	}
@@ -236,7 +237,7 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 		from = min(from, *q.Version)
 	}
 	previewing, previewed := s.preview(ctx, q.Where)
-	src, err := s.locate(previewing, name, from)
+	src, err := s.locate(previewing, name, from, func(snap *table.Snapshot) { s.previewTail(ctx, previewed, snap, &q) })
 	src.previewed = previewed
 	if err != nil {
 		return nil, err
