@@ -59,6 +59,9 @@ func nodeCommand() *cobra.Command {
 			if config.EpochLength < 100*time.Millisecond {
 				return errors.New("--epoch-length must be at least 100ms")
 			}
+			if config.FileBytes < 1<<10 || config.FileBytes > 1<<30 {
+				return errors.New("--file-bytes must be from 1 KiB to 1 GiB")
+			}
 			least := maintain.MinEraseEpochs * config.EpochLength
 			if config.EraseWithin == maintain.DefaultEraseWithin {
 				config.EraseWithin = max(config.EraseWithin, least)
@@ -114,6 +117,7 @@ func nodeCommand() *cobra.Command {
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
+	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,
 		"the unit of time in which garbage collection waits, the same on all nodes; below the default, keys are remembered for less than the promised 15 minutes")

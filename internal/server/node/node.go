@@ -69,6 +69,7 @@ type Config struct {
 	PutBudget      float64
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
+	FileBytes      int64
 	CompactCatalog bool
 	MaxBody        int64
 	CacheBytes     int64
@@ -258,7 +259,7 @@ func (n *Node) connect() (err error) {
 	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
 	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
-		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner,
+		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
