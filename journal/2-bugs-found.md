@@ -76,7 +76,7 @@
 | Ten clients with bodies of 4 and 16 MiB took both nodes of a cluster past 1 GiB, to 1,109 and 1,254 MiB. With 16 cores or more, checkpoints merged 128 MiB at once, and a merge takes about five times its input. | an independent check, on real processes | They merge 48 MiB at once on any machine, and the same load peaked at 839 and 872 MiB. That has a price, and little margin. One node that was sent 140 MiB a second for 20 s peaked at 965 MiB where it had taken 1,643, but its tails grew to about 200 versions where they had stayed near 30. Merging 80 MiB at once kept up, and took over 1 GiB even with a ceiling on the heap. `TestMoreCoresDoNotMakeCheckpointsTakeMoreMemory` |
 | With 600 tables of 990 long-named columns, a few writes to 40 narrow ones took each node to 520 MiB. The schema cache read every table's root in one request, and so did a listing of Iceberg tables, while maintenance held every schema in each epoch. | the same | Roots are read in pages until the cache is full, the listing reads only names, and heads come without columns: 224 MiB. `TestTheSchemaCacheReadsNoMoreThanItKeeps`, `TestAllTablesCanBeSeenWithoutAllTheirColumns`. **Not fixed:** the schema is still part of the root, so each poll reads it and each checkpoint writes it. The catalog took 1.3 GiB. |
 | A drained node left the cluster and then never exited. It waited for a checkpoint whose commit had no answer yet, after it had stopped the ticks that would have ended it. | the same, in two of three storms of restarts with short epochs | Every attempt ends with the service, as unknown. `TestAChangeEndsWhenTheServiceDoes` |
-| With 4 million mostly empty rows of 1,000 columns in the tail, Iceberg loads ran out of their minute. While a client kept retrying, the table's own checkpoint failed too, at 8 s epochs on a busy machine. Probably it queued behind the loads' copies for longer than its lead. | an independent check, on real processes | **Not fixed.** Both are errors, not wrong answers. Checkpoints could go before copies in the queue for wide merges. |
+| With 4 million mostly empty rows of 1,000 columns in the tail, Iceberg loads ran out of their minute. While a client kept retrying, the table's own checkpoint failed too, at 8 s epochs on a busy machine. Probably it queued behind the loads' copies for longer than its lead. | an independent check, on real processes | [Fixed in round 3](r3-6-lineage.md#a-load-of-sparse-rows): the copies are made once, and not for each retry. |
 | With a catalog that was never prompt for 4 s, a holder cut off from it was never evicted. | an independent check | Trouble is judged against the judge's own successes, however slow. `23-sluggish-catalog-holder-cut-off`, `23-stuttering-catalog-holder-cut-off` |
 | Nodes whose swaps hung took the turn one after another. | an independent check | Trial swaps. `23-half-the-nodes-hang-on-swaps` |
 | When swaps were slow, a steady stream of checkpoints and new columns kept a table's writes waiting for over 15 s. | simulator, seed 25120, once it drew slow catalogs | Writes go first after each change. `bug-changes-starve-a-tables-writes` |
@@ -220,6 +220,10 @@
 | Tables could take half of a small catalog's quota, and etcd's compaction doubles that, so writes were refused. | CI | They take a quarter. `TestCreatingAndDroppingCannotFillTheCatalog` now checks the file's size too. |
 | Under a short retention rule, files were compacted just before they expired. The result was thrown away, and the table took a third more room for a while. | CI, `TestATableAtSteadyLoadStaysLevel` | `TestFilesThatAreAboutToExpireAreNotCompacted` |
 | A node that was short of CPU evicted six healthy peers, one at a time, each for a broken link. It forgot a dispute as soon as its victim was back. | 20 minutes at 10× on separate machines | After wins against two different peers it wins no more, until no one has left for ten minutes. `TestCuts/third-link-after-both-losers-are-back` |
+| After a large delete every Iceberg base wrote all delete files again, and engines stayed slow until the rows were erased. | an independent check | [Unchanged delete files are reused, and files with many deleted rows get live copies](r3-6-lineage.md). `TestABaseWritesOnlyTheDeleteFilesThatHaveChanged`, `TestEnginesGetACopyOfAFileWithManyDeletedRows` |
+| An Iceberg load whose copies took over a minute could never succeed, since each retry began them again. One that a checkpoint overtook failed too. | an independent check, with 4 million sparse rows | A publication outlives its request, and begins again if its packs have gone. `TestALoadThatIsGivenUpStillPublishes`, `TestALoadGoesOnWhenACheckpointHasTakenItsPacks` |
+| With a new owner, a lookup fetched the tail from the store only after all else, and from few packs at a time. | `TestLatencies` | It is fetched from the start. `TestALongTailFromTheStoreAddsNoWaitToALookup`. A tail in 1,000 packs [still misses 500 ms](r3-6-lineage.md#a-lookup-when-the-owner-is-new). |
 | A new retention rule hid its rows from every version within an epoch, so a mistaken one was final. | a new user | They stay until erasure. `TestTheRowsOfAMistakenRuleComeBack` |
 | A delete of over a million scattered rows was refused, and so was a plain range with that many holes. | a new user | The holder gets only their range. `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` |
 | A delete that took over two minutes landed, but its answer was lost. The command gave up on one that took over 20 s. | a delete in a billion rows | `TestADeleteIsAnsweredHoweverLongItsSearchTakes`, `TestADeleteMayTakeLongerThanRetryFor` |
+| The first live copies and the column of ids took a node that read 90 million deleted ids to 604 MiB. | `TestReadersShareTheIDsOfDeletedRows` | Copies are made one at a time and hold no ids while they wait, and ids do not count toward a row group's size. |

@@ -147,6 +147,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Planted bugs](r3-2-planted-bugs.md): which rules of the write path had no test, which were deleted, and how the patches are applied.
 - [Lost swaps, many slow nodes and ten thousand tables](r3-2-stalls.md): when a swap is sent twice, whom a node compares itself with, and a quadratic read.
 - [Ten, thirty and a hundred times the load on separate machines](r3-4-separate-machines.md): hot tables that shared an owner, repeats after a loss of power, and four groups as the ceiling. [Earlier runs](r2-separate-machines.md).
+- [Lineage columns, delete files, and two slow paths](r3-6-lineage.md): ids in every file, delete files found by their contents, live copies, sparse rows, and a lookup with a new owner.
 - [Mistakes that can be mended, and deletes of any size](r3-5-mistakes.md): which expired rows stay, a delete that the holder knows only by its range, and why a producer's index can't stay level.
 - [One version that adds and removes rows](r3-6-edits.md): parts that are ordinary writes, a conflict that only the origin declares, and an insert of 1 GiB.
 - [The type json, the rescue column and earlier names](r3-5-dirty-rows.md): why a stale node misplaces no value, a bound that refuses, and what a clean write costs.
