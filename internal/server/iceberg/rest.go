@@ -13,7 +13,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// requestTimeout bounds a request, its wait in line included.
+// requestTimeout bounds a request, its wait in line included. One that has begun to publish goes on: see publishTimeout.
 const requestTimeout = time.Minute
 
 // The base URIs. Only the writers' one takes changes.
