@@ -167,6 +167,23 @@ def test_equal_rows_survive_a_rewrite_once_each(site):
     assert commits_in(node, table) == [("delete", 0, 2), ("append", 2, 0), ("delete", 0, 1)]
 
 
+def test_positions_in_a_live_copy_lead_to_the_right_rows(site):
+    rows = [(n, n % 3, 0) for n in range(30000)]
+    table, node = new_table(site, rows)
+    connected = [kind(site, site.urls[0]) for kind in writers.ALL]
+    connected[1].delete(table, "lane = 0")
+
+    def shown():
+        append(node, table, [(-1, 0, 0)])
+        return node.load(table)["metadata"]["snapshots"][-1]["summary"]
+
+    wait_until(lambda: shown()["total-position-deletes"] == "0", "engines were shown a copy without the deleted rows", 180)
+    for i, engine in enumerate(connected):
+        engine.update(table, f"n = {3000 * i + 1}", 1)
+        engine.delete(table, f"n = {3000 * i + 2}")
+    assert rows_in(node, table, "n.ge.0") == [(n, lane, int(n in (1, 3001, 6001))) for n, lane, _ in rows if lane and n not in (2, 3002, 6002)]
+
+
 def test_a_transaction_is_one_version(site):
     table, node = new_table(site)
     engine = writers.DuckDB(site, site.urls[0])

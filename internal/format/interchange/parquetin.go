@@ -2,6 +2,7 @@ package interchange
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -56,11 +57,19 @@ func AddRow(b *rows.Builder, columns table.Schema, row []Value) (err error) {
 	return b.EndRow()
 }
 
+// ParquetOptions says what ReadParquet takes besides the columns.
+type ParquetOptions struct {
+	// Ignore reports whether a file may have a column with this id that is not asked for. It may be nil.
+	Ignore func(table.FieldID) bool
+	// Own says that Turntable wrote the file, so that any encoding is safe to decode.
+	Own bool
+}
+
 // ReadParquet reads a file that an Iceberg engine wrote, and calls each with every row, which is valid only
-// during that call. Columns are found by their field ids. Those that the file lacks are null, and it may have
-// others only if ignore is true for them. A file that is at fault gives a table.ErrInvalid.
-func ReadParquet(body []byte, columns table.Schema, ignore func(table.FieldID) bool, each func([]Value) error) (err error) {
-	in := parquetInput{columns: columns}
+// during that call. Columns are found by their field ids. Those that the file lacks are null.
+// A file that is at fault gives a table.ErrInvalid.
+func ReadParquet(body []byte, columns table.Schema, options ParquetOptions, each func([]Value) error) (err error) {
+	in := parquetInput{ParquetOptions: options, columns: columns}
 	inLibrary := true // which panics on much bad input, and then each must not be blamed, nor its panics hidden
 	defer func() {
 		if !inLibrary {
@@ -76,7 +85,7 @@ func ReadParquet(body []byte, columns table.Schema, ignore func(table.FieldID) b
 			err = table.Invalidf("it is no Parquet file that this table can take: %.300v", err.Error())
 		}
 	}()
-	if err := in.open(body, ignore); err != nil {
+	if err := in.open(body); err != nil {
 		return err
 	}
 	row := make([]Value, len(columns))
@@ -101,13 +110,14 @@ func ReadParquet(body []byte, columns table.Schema, ignore func(table.FieldID) b
 }
 
 type parquetInput struct {
+	ParquetOptions
 	columns   table.Schema
 	places    []int // for each of the file's columns, the table's, or -1
 	file      *file.Reader
 	allocator boundedAllocator
 }
 
-func (in *parquetInput) open(body []byte, ignore func(table.FieldID) bool) error {
+func (in *parquetInput) open(body []byte) error {
 	end := len(body) - len("SIZEPAR1")
 	if end < 0 || !bytes.HasSuffix(body, []byte("PAR1")) {
 		return errors.New("it does not end with PAR1")
@@ -130,7 +140,7 @@ func (in *parquetInput) open(body []byte, ignore func(table.FieldID) bool) error
 		id := table.FieldID(c.SchemaNode().FieldID())
 		place := in.columns.Field(id)
 		switch {
-		case id <= 0 || place < 0 && !ignore(id):
+		case id <= 0 || place < 0 && (in.Ignore == nil || !in.Ignore(id)):
 			return fmt.Errorf("its column %q has no field id of the table's", c.Name())
 		case place >= 0 && slices.Contains(in.places, place):
 			return fmt.Errorf("it has the column %q twice", in.columns[place].Name)
@@ -197,13 +207,14 @@ func (in *parquetInput) openGroup(group *file.RowGroupReader) ([]columnReader, e
 		if place < 0 {
 			continue
 		}
-		pages, err := vetPages(group, i, &in.allocator)
+		pages, err := in.vetPages(group, i)
 		if err != nil {
 			return nil, err
 		}
 		//nolint:staticcheck // It is the only way to see a page before it is decoded.
 		chunk := file.NewColumnReader(in.file.MetaData().Schema.Column(i), pages, &in.allocator, buffers)
-		if readers[place] = readerOf(chunk); in.columns[place].Type.Primitive == table.Decimal {
+		readers[place] = readerOf(chunk)
+		if in.columns[place].Type.Primitive == table.Decimal {
 			readers[place] = asDecimals(readers[place])
 		}
 	}
@@ -273,7 +284,7 @@ func readValues[T any](chunk typedChunk[T], convert func(T) Value) columnReader 
 		if len(levels) == 0 {
 			total, n, err := chunk.ReadBatchInPage(valuesAtOnce, allValues, allLevels, nil)
 			if err != nil || total == 0 {
-				return fmt.Errorf("column %q: %w", chunk.Descriptor().Name(), errors.Join(err, chunk.Err(), io.ErrUnexpectedEOF))
+				return fmt.Errorf("column %q: %w", chunk.Descriptor().Name(), cmp.Or(err, chunk.Err(), io.ErrUnexpectedEOF))
 			}
 			values, levels = allValues[:n], allLevels[:total]
 		}

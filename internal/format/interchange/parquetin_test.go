@@ -41,7 +41,7 @@ func oneColumn(t testing.TB, node parquet.Node, values []parquet.Value, options 
 // throughBuilder returns a file's rows as NDJSON.
 func throughBuilder(body []byte, columns table.Schema) (string, error) {
 	b, count := rows.NewBuilder(columns), 0
-	err := ReadParquet(body, columns, func(table.FieldID) bool { return false }, func(row []Value) error {
+	err := ReadParquet(body, columns, ParquetOptions{}, func(row []Value) error {
 		if count++; count > 100_000 {
 			return table.Invalidf("too many rows")
 		}

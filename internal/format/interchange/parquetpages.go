@@ -53,7 +53,7 @@ type vettedPages struct {
 	refusal   error
 }
 
-func vetPages(group *file.RowGroupReader, column int, allocator *boundedAllocator) (file.PageReader, error) {
+func (in *parquetInput) vetPages(group *file.RowGroupReader, column int) (file.PageReader, error) {
 	chunk, err := group.MetaData().ColumnChunk(column)
 	if err != nil {
 		return nil, err
@@ -62,7 +62,10 @@ func vetPages(group *file.RowGroupReader, column int, allocator *boundedAllocato
 		return nil, fmt.Errorf("it is compressed with %s, and not with one of %v", chunk.Compression(), codecs)
 	}
 	pages, err := group.GetColumnPageReader(column)
-	return &vettedPages{PageReader: pages, allocator: allocator}, err
+	if in.Own {
+		return pages, err
+	}
+	return &vettedPages{PageReader: pages, allocator: &in.allocator}, err
 }
 
 func (p *vettedPages) Next() bool { return p.refusal == nil && p.PageReader.Next() && p.vet(p.Page()) }

@@ -39,6 +39,12 @@ type position struct {
 	Pos  int64  `parquet:"pos,plain,id(2147483545)"`
 }
 
+// ownPosition is encoded as we do it, and as an engine may not.
+type ownPosition struct {
+	Path string `parquet:"file_path,dict,id(2147483546)"`
+	Pos  int64  `parquet:"pos,delta,id(2147483545)"`
+}
+
 // site is a store with our files and an engine's.
 type site struct {
 	mu      sync.Mutex
@@ -92,11 +98,16 @@ func (s *site) data(key string, values ...int64) spec.DataFile {
 
 func (s *site) deletes(key string, of spec.DataFile, at ...int64) spec.DataFile {
 	var records []position
+	var own []ownPosition
 	for _, pos := range at {
-		records = append(records, position{of.FilePath(), pos})
+		records, own = append(records, position{of.FilePath(), pos}), append(own, ownPosition{of.FilePath(), pos})
+	}
+	b := putParquet(s, key, spec.EntryContentPosDeletes, records)
+	if strings.HasPrefix(key, ours) {
+		b = putParquet(s, key, spec.EntryContentPosDeletes, own)
 	}
 	bound := map[int][]byte{pathField: []byte(of.FilePath())}
-	return putParquet(s, key, spec.EntryContentPosDeletes, records).LowerBoundValues(bound).UpperBoundValues(bound).Build()
+	return b.LowerBoundValues(bound).UpperBoundValues(bound).Build()
 }
 
 // manifest lists one file.

@@ -181,7 +181,8 @@ func (c *Change) read(ctx context.Context, f file, columns table.Schema, last ta
 ) error {
 	var body []byte
 	var err error
-	if _, ours := c.parent[f.key]; ours {
+	_, ours := c.parent[f.key]
+	if ours {
 		body, err = c.fetchOurs(ctx, f.key)
 	} else {
 		body, err = c.fetchStaged(ctx, f.key, f.size)
@@ -191,8 +192,8 @@ func (c *Change) read(ctx context.Context, f file, columns table.Schema, last ta
 	}
 	var position int64
 	work := 0
-	ignore := func(id table.FieldID) bool { return id <= last || id >= firstReservedField }
-	err = interchange.ReadParquet(body, columns, ignore, func(row []interchange.Value) error {
+	options := interchange.ParquetOptions{Own: ours, Ignore: func(id table.FieldID) bool { return id <= last || id >= firstReservedField }}
+	err = interchange.ReadParquet(body, columns, options, func(row []interchange.Value) error {
 		position, work = position+1, work+sizeOf(row)
 		if position > f.rows {
 			return errMiscounted
@@ -250,7 +251,8 @@ func (c *Change) batches(ctx context.Context, root *table.Root, deleted position
 				if err := interchange.AddRow(b, root.Schema, row); err != nil {
 					return fmt.Errorf("row %d: %w", position+1, err)
 				}
-				if size += sizeOf(row); size >= batchBytes {
+				size += sizeOf(row)
+				if size >= batchBytes {
 					return flush()
 				}
 				return nil
@@ -301,14 +303,16 @@ func pick(ctx context.Context, ids, at table.RowSet) table.RowSet {
 		return ids
 	}
 	var picked table.RowSetBuilder
-	position, end := table.RowID(0), at.At(at.Len()-1)
+	position := table.RowID(0)
+	_, end := at.Bounds()
 	for id := range ids.From(0) {
+		if position == end {
+			break
+		}
 		if at.Has(position) {
 			picked.Add(id)
 		}
-		if position++; position > end {
-			break
-		}
+		position++
 		if position%4096 == 0 {
 			limit.Yield(ctx)
 		}
