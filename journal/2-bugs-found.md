@@ -235,3 +235,8 @@
 | A delete of over a million scattered rows was refused, and so was a plain range with that many holes. | a new user | The holder gets only their range. `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` |
 | A delete that took over two minutes landed, but its answer was lost. The command gave up on one that took over 20 s. | a delete in a billion rows | `TestADeleteIsAnsweredHoweverLongItsSearchTakes`, `TestADeleteMayTakeLongerThanRetryFor` |
 | The first live copies and the column of ids took a node that read 90 million deleted ids to 604 MiB. | `TestReadersShareTheIDsOfDeletedRows` | Copies are made one at a time and hold no ids while they wait, and ids do not count toward a row group's size. |
+| A manifest of 4 KB, from any `write` token, took all of a node's memory: its Avro types doubled by their names. Others ran past their deadline, or took 1.3 GiB for their schema. | an independent check of engines' commits | Only schemas whose work is in proportion to their bytes are read. `TestCommitsThatAreRefused` |
+| A Parquet footer of 8 MB took 1.7 GiB. Time was checked only every 2,000 rows, each of which could be a page of 100 MB. Positions in files that claimed endless rows had no useful bound. | the same check | `TestAFootersListsAreBoundedTogether`, `TestReadingStopsAtTheRowAfterItsTimeIsUp`, `TestCommitsThatAreRefused` |
+| DuckDB and PyIceberg could not insert 130,000 rows of 200 longs, since their pages did not fit in memory. | the same check | The table's properties ask for small pages. `test_many_rows_of_many_columns` |
+| With its cache on, as it is by default, Spark failed every UPDATE of a busy table once one had failed, and one failed every 21 epochs: 71 of 122. | the same check | A pin waits for a client that is one view behind, and keeps each view for a whole period. `test_a_long_session_recovers_from_a_conflict`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestAPinKeepsEachViewForAWholePeriod` |
+| A commit that an alteration overtook got 503, which Java takes for an unknown outcome. | the same check, by reading | It gets 409. `TestACommitThatAnAlterationOvertakesIsKnownToHaveFailed` |

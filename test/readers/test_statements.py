@@ -367,6 +367,27 @@ def test_a_long_session_sees_its_own_commits(site):
     assert rows_in(node, table)[1] == (1, 0, 4)
 
 
+def test_a_long_session_recovers_from_a_conflict(site):
+    table, node = new_table(site)
+    with Proxy(site.urls[0], before=lambda: node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.1")) as proxy:
+        spark = writers.Spark(site, proxy.url, cached=True)
+        for i in range(3):  # The second still reads the table that Spark has kept.
+            append(node, table, [(100 + i, 0, 0)])
+            with contextlib.suppress(Exception):
+                spark.update(table, "n <= 2", 100)
+    assert rows_in(node, table)[:2] == [(0, 0, 100), (2, 0, 102)]
+
+
+def test_many_rows_of_many_columns(site, writer):
+    width, height = 200, 125_000  # By default, an engine's pages for these do not fit in the memory for a row group.
+    table, node = new_table(site, None, [{"name": f"c{i}", "type": "long"} for i in range(width)])
+    if isinstance(writer, writers.PyIceberg):
+        writer.load(table).append(pyarrow.table(dict.fromkeys((f"c{i}" for i in range(width)), pyarrow.array(range(height)))))
+    else:
+        writer.run(f"INSERT INTO {writer.name(table)} SELECT {', '.join(['id'] * width)} FROM range({height}) AS r(id)")
+    assert commits_in(node, table) == [("append", height, 0)]
+
+
 @pytest.fixture
 def slow(tmp_path):
     yield from cluster_with(tmp_path, "30s", "--store-latency", "20ms", "--catalog-latency", "20ms")

@@ -61,7 +61,7 @@ func AddRow(b *rows.Builder, columns table.Schema, row []Value) (err error) {
 type ParquetOptions struct {
 	// Ignore reports whether a file may have a column with this id that is not asked for. It may be nil.
 	Ignore func(table.FieldID) bool
-	// Own says that Turntable wrote the file, so that any encoding is safe to decode.
+	// Own says that Turntable wrote the file, so that its footer and any encoding are safe to decode.
 	Own bool
 }
 
@@ -126,7 +126,11 @@ func (in *parquetInput) open(body []byte) error {
 	if size > min(end, maxFooterSize) {
 		return errors.New("its footer is too large")
 	}
-	footer, err := rows.FlatFooter(body[end-size : end])
+	footer := body[end-size : end]
+	var err error
+	if !in.Own {
+		footer, err = rows.FlatFooter(footer)
+	}
 	if err != nil {
 		return err
 	}

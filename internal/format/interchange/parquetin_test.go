@@ -201,3 +201,13 @@ func FuzzReadParquet(f *testing.F) {
 		}
 	})
 }
+
+func TestAFootersListsAreBoundedTogether(t *testing.T) {
+	// Each group has 60,000 column chunks of three bytes.
+	group := slices.Concat(binary.AppendUvarint([]byte{0x19, 0xfc}, 60_000), bytes.Repeat([]byte{0x26, 0, 0}, 60_000), []byte{0x16, 0, 0x16, 0, 0})
+	footer := slices.Concat([]byte{0x15, 2, 0x19, 0x1c, 0x48, 1, 'a', 0, 0x16, 0, 0x19, 0x5c}, bytes.Repeat(group, 5), []byte{0})
+	_, err := throughBuilder(withFooter(oneColumn(t, plainText, nil), footer), columnOfType(t, "string"))
+	if !errors.Is(err, table.ErrInvalid) || !strings.Contains(err.Error(), "lists too much") {
+		t.Error(err)
+	}
+}

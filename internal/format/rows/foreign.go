@@ -8,10 +8,11 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-// No Parquet footer comes near these.
-const maxForeignList, maxForeignFrames = 1 << 16, 500
+// maxForeignElements is for all of a footer's lists together, since an element of three bytes may take 650 once
+// it is parsed. It has room for 35 row groups of the widest table. No footer comes near maxForeignFrames.
+const maxForeignElements, maxForeignFrames = 1 << 18, 500
 
-var errStrangeFooter = errors.New("its footer nests too deeply, or has a list that is too long")
+var errStrangeFooter = errors.New("its footer nests too deeply, or lists too much")
 
 // FlatFooter checks the footer of someone else's Parquet file, whose columns must not be nested, and
 // encodes it anew. Libraries allocate for whatever a footer claims, and running out of memory or of stack
@@ -38,8 +39,8 @@ func FlatFooter(data []byte) ([]byte, error) {
 // foreignReader adds the bounds that only a hostile footer needs.
 type foreignReader struct {
 	*thriftReader
-	reads   int
-	refused bool
+	reads, elements int
+	refused         bool
 }
 
 // allow also looks at the depth of the stack, since the library recurses into unknown fields without counting.
@@ -61,7 +62,8 @@ func (r *foreignReader) ReadField() (thrift.Field, error) {
 
 func (r *foreignReader) ReadList() (thrift.List, error) {
 	list, err := r.thriftReader.ReadList()
-	return list, errors.Join(err, r.allow(list.Size <= maxForeignList))
+	r.elements += int(list.Size)
+	return list, errors.Join(err, r.allow(list.Size >= 0 && r.elements <= maxForeignElements))
 }
 
 func (r *foreignReader) ReadSet() (thrift.Set, error) { return thrift.Set{}, r.allow(false) }

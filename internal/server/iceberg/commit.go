@@ -151,7 +151,7 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer again()
+	defer func() { again(err) }()
 	plan := func(t *table.Snapshot) (table.Change, error) { return s.plan(r, t, c) }
 	change, err := plan(&t)
 	switch hasRows := len(rows.Snapshots) > 0; {

@@ -119,7 +119,7 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	if err != nil {
 		return nil, err
 	}
-	defer again()
+	defer again(nil)
 	if change, err := s.plan(r, &t, c); err != nil {
 		return nil, err
 	} else if change.Kind != 0 {

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -23,7 +24,7 @@ import (
 // loads get the same view again. No commit is right or wrong because of a pin: it only lets it be sent.
 //
 // A token cannot be changed once it is handed out, so a pin's moves are noted in the store, as the names
-// of empty objects. Trying to commit releases a pin, and so does the end of each period of pinEpochs.
+// of empty objects. Trying to commit releases a pin, and so does staying on one view for pinEpochs.
 // The next load then pins the newest view.
 
 const (
@@ -52,6 +53,8 @@ var writersProperties = map[string]string{
 	"write.target-file-size-bytes":  "67108864",
 	"commit.manifest-merge.enabled": "false",
 	"commit.retry.num-retries":      "0", // A 409 means that the whole statement must be run again.
+	// A page and a dictionary of every column must fit in memory at once. DuckDB has one page for each row group, and takes this size for its rows.
+	"write.parquet.page-size-bytes": "8192", "write.parquet.dict-size-bytes": "8192", "write.parquet.page-row-limit": "1024",
 }
 
 // WithoutPin returns the token that a pin was made from, which alone decides what a request may do.
@@ -91,35 +94,45 @@ func newPin(r *http.Request, p *publication, now table.Epoch) string {
 
 // pinState is where a pin has got to.
 type pinState struct {
-	prefix string     // of the keys of its moves in this period
-	number int        // of its last move. They count down, so that a listing starts with the newest.
-	view   string     // or released
-	commit commitName // the last that was tried with it, or zero. With a view, it has landed.
+	prefix string      // of the keys of its moves in this period of pinEpochs, which garbage collection takes together
+	number int         // of its last move. They count down, so that a listing starts with the newest.
+	view   string      // or released
+	since  table.Epoch // when it moved to the view
+	commit commitName  // the last that was tried with it, or zero. With a view, it has landed.
 }
 
 const (
 	released   = "-"
-	moveFormat = "%09d~%x~%x~%s"
+	moveFormat = "%09d~%x~%x~%d~%s"
 	firstMove  = 999_999_998
 )
 
 func (s *Server) stateOf(ctx context.Context, p pin, t *table.Snapshot) (pinState, error) {
 	start := t.Epoch - (t.Epoch-p.issued)%pinEpochs
 	owner := table.Digest(fmt.Append(nil, p.id, callerOf(ctx).Name))
-	state := pinState{prefix: fmt.Sprintf("%s%d-pin-%x~", table.IcebergPrefix(t.ID), start, owner), number: firstMove, view: released}
-	if start == p.issued {
-		state.view = p.view
+	prefix := func(e table.Epoch) string { return fmt.Sprintf("%s%d-pin-%x~", table.IcebergPrefix(t.ID), e, owner) }
+	state := pinState{prefix: prefix(start), number: firstMove, view: p.view, since: p.issued}
+	found, err := s.lastMove(ctx, prefix(start), &state)
+	if !found && err == nil && start > p.issued {
+		_, err = s.lastMove(ctx, prefix(start-pinEpochs), &state)
 	}
+	if t.Epoch >= state.since+pinEpochs {
+		state.view = released
+	}
+	return state, err
+}
+
+func (s *Server) lastMove(ctx context.Context, prefix string, into *pinState) (found bool, _ error) {
 	if err := s.awaitPut(ctx); err != nil { // A listing costs as much.
-		return state, err
+		return false, err
 	}
-	for o, err := range s.cfg.Store.List(ctx, state.prefix, "") {
+	for o, err := range s.cfg.Store.List(ctx, prefix, "") {
 		if err == nil {
-			_, err = fmt.Sscanf(o.Key[len(state.prefix):], moveFormat, &state.number, &state.commit.snapshot, &state.commit.digest, &state.view)
+			_, err = fmt.Sscanf(o.Key[len(prefix):], moveFormat, &into.number, &into.commit.snapshot, &into.commit.digest, &into.since, &into.view)
 		}
-		return state, err
+		return true, err
 	}
-	return state, nil
+	return false, nil
 }
 
 func (s *Server) move(ctx context.Context, to pinState) error {
@@ -128,31 +141,44 @@ func (s *Server) move(ctx context.Context, to pinState) error {
 		number-- // It wins over a load that moves the pin at the same time, perhaps to a view without the commit.
 	}
 	s.puts.Reserve()
-	return s.cfg.Store.Put(ctx, to.prefix+fmt.Sprintf(moveFormat, number, to.commit.snapshot, to.commit.digest, to.view), nil)
+	return s.cfg.Store.Put(ctx, to.prefix+fmt.Sprintf(moveFormat, number, to.commit.snapshot, to.commit.digest, to.since, to.view), nil)
 }
 
 // unpin releases the request's pin, if it has one, so that its client sees the commit even if this node dies in
 // the middle of it. The result does so again afterwards, since another thread's load may have pinned a view meanwhile.
-func (s *Server) unpin(r *http.Request, t *table.Snapshot, st statement) (again func(), _ error) {
+//
+// But a statement that read an earlier view than the pin's gets the pin back. A client that keeps its table loads
+// it only in order to commit, so each of its statements would otherwise be one view behind, for ever.
+func (s *Server) unpin(r *http.Request, t *table.Snapshot, st statement) (again func(outcome error), _ error) {
 	p, pinned := pinOf(r, t)
 	if !pinned {
-		return func() {}, nil
+		return func(error) {}, nil
 	}
-	release := func() error {
+	release := func(restore *pinState) (pinState, error) {
 		leave, err := s.pins.Await(r.Context(), 1)
 		if err != nil {
-			return err
+			return pinState{}, err
 		}
 		defer leave()
-		state, err := s.stateOf(r.Context(), p, t)
+		was, err := s.stateOf(r.Context(), p, t)
 		if err != nil {
-			return err
+			return was, err
 		}
-		state.view, state.commit = released, st.name()
-		return s.move(r.Context(), state)
+		to := was
+		to.view, to.commit = released, st.name()
+		if restore != nil && to == was { // Nothing else has moved it.
+			to.view, to.commit = restore.view, restore.commit
+		}
+		return was, s.move(r.Context(), to)
 	}
-	// A failure of the second must not hide the commit's outcome.
-	return func() { _ = release() }, release()
+	before, err := release(nil)
+	return func(outcome error) {
+		restore := &before
+		if !errors.Is(outcome, rebase.ErrElsewhere) {
+			restore = nil
+		}
+		_, _ = release(restore) // Its failure must not hide the commit's outcome.
+	}, err
 }
 
 // addAlias lists the current snapshot a second time, under the id that an engine gave to its own, and on no
@@ -193,7 +219,7 @@ func (s *Server) loadPinned(ctx context.Context, t *table.Snapshot, pin pin) (*p
 	if p, err = s.load(ctx, *t); err != nil {
 		return nil, commitName{}, err
 	}
-	state.view = path.Base(p.Stem)
+	state.view, state.since = path.Base(p.Stem), t.Epoch
 	return p, state.commit, s.move(ctx, state)
 }
 

@@ -25,15 +25,16 @@ type engine struct {
 	token    string
 	landed   uint64      // what the holder says of any commit
 	restored table.Epoch // when the catalog was
+	failure  error       // of those commits
 }
 
 // GetAtMost fails every commit that has been let through.
-func (*engine) GetAtMost(context.Context, string, int64) ([]byte, error) {
-	return nil, table.Invalidf("let through")
+func (e *engine) GetAtMost(context.Context, string, int64) ([]byte, error) {
+	return nil, e.failure
 }
 
 func newEngine(t *testing.T) *engine {
-	e := &engine{world: newWorld(), t: t, right: auth.Admin, token: "secret"}
+	e := &engine{world: newWorld(), t: t, right: auth.Admin, token: "secret", failure: table.Invalidf("let through")}
 	e.write()
 	return e
 }
@@ -143,6 +144,39 @@ func TestACommitMovesOnlyItsOwnPin(t *testing.T) {
 	}
 }
 
+func TestAPinKeepsEachViewForAWholePeriod(t *testing.T) {
+	e := newEngine(t)
+	first := e.load(writersPath)
+	e.pass(t, pinEpochs-1)
+	e.commit(first, anAppend)
+	e.write()
+	second := e.load(writersPath)
+	for age := 1; age <= pinEpochs; age++ {
+		e.write()
+		e.pass(t, 1)
+		if moved := e.load(writersPath).Location != second.Location; moved != (age == pinEpochs) {
+			t.Fatalf("%d epochs after it got its view, the pin has moved: %t", age, moved)
+		}
+	}
+}
+
+// Spark, with its cache on, reads the view that it loaded for its last commit.
+func TestAPinWaitsForAClientThatIsOneViewBehind(t *testing.T) {
+	e := newEngine(t)
+	first := e.load(writersPath)
+	e.commit(first, anAppend)
+	e.write()
+	second := e.load(writersPath)
+	first.Metadata.Location = second.Metadata.Location
+	if got := e.commit(first, anAppend); !strings.Contains(got, "earlier snapshot") {
+		t.Fatal(got)
+	}
+	e.write()
+	if e.load(writersPath).Location != second.Location {
+		t.Error("the pin has moved on again")
+	}
+}
+
 func TestAViewLapsesBeforeItsFilesGo(t *testing.T) {
 	e := newEngine(t)
 	e.load(tablePath)
@@ -197,5 +231,14 @@ func TestCommitsThatCannotBeRebased(t *testing.T) {
 		if !strings.Contains(got, want) {
 			t.Errorf("want %q in %s", want, got)
 		}
+	}
+}
+
+// Java takes a 503 for an unknown outcome.
+func TestACommitThatAnAlterationOvertakesIsKnownToHaveFailed(t *testing.T) {
+	e := newEngine(t)
+	e.failure = table.ErrStale
+	if got := e.commit(e.load(writersPath), anAppend); !strings.HasPrefix(got, "409") {
+		t.Error(got)
 	}
 }

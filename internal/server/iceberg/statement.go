@@ -66,8 +66,8 @@ func (s *Server) commitStatement(r *http.Request, t *table.Snapshot, st statemen
 	switch {
 	case err == nil, errors.Is(err, table.ErrOutcomeUnknown):
 		return err
-	case errors.Is(err, table.ErrConflict), errors.Is(err, rebase.ErrElsewhere), errors.Is(err, errLapsed):
-		err = conflict("%v. Nothing has been changed: run the statement again", err)
+	case errors.Is(err, table.ErrConflict), errors.Is(err, rebase.ErrElsewhere), errors.Is(err, errLapsed), errors.Is(err, table.ErrStale):
+		err = errors.Join(conflict("%v. Nothing has been changed: run the statement again", err), err)
 	case errors.Is(err, table.ErrNameReused):
 		return table.Invalidf("another commit has had this snapshot's id")
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 
 	"github.com/twmb/avro"
 	"github.com/twmb/avro/ocf"
@@ -18,6 +19,10 @@ import (
 const (
 	// maxAvroSize bounds a manifest or a list of them, and each of its blocks once decompressed.
 	maxAvroSize = 16 << 20
+	// maxAvroHeader has room for the widest table's columns. A schema takes ninety times its size to parse.
+	maxAvroHeader = 1 << 20
+	// maxAvroDepth is of types within types.
+	maxAvroDepth = 8
 	// An engine that drops one of our files copies the entries of all others in that manifest.
 	maxEntries, maxURLBytes = 200_000, 32 << 20
 )
@@ -93,9 +98,13 @@ func readAvro[T any](ctx context.Context, c *Change, url string, each func(T) er
 			err = bad(p)
 		}
 	}()
-	r, err := ocf.NewReader(bytes.NewReader(body), ocf.WithMaxBlockBytes(maxAvroSize), ocf.WithMaxDecompressedBlockBytes(maxAvroSize),
+	in := &io.LimitedReader{R: bytes.NewReader(body), N: maxAvroHeader}
+	r, err := ocf.NewReader(in, ocf.WithMaxBlockBytes(maxAvroSize), ocf.WithMaxDecompressedBlockBytes(maxAvroSize),
 		ocf.WithReaderSchemaFunc(func(r *ocf.Reader) (*avro.Schema, error) {
 			root := r.Schema().Root()
+			if !isPlain(root, maxAvroDepth, false) {
+				return nil, errors.New("its schema is unlike Iceberg's")
+			}
 			project(root, reflect.TypeFor[T]())
 			return root.Schema()
 		}))
@@ -103,6 +112,7 @@ func readAvro[T any](ctx context.Context, c *Change, url string, each func(T) er
 		return bad(err)
 	}
 	defer func() { _ = r.Close() }() // It has only read memory.
+	in.N = maxAvroSize
 	for ; ctx.Err() == nil; limit.Yield(ctx) {
 		var record T
 		if err := r.Decode(&record); errors.Is(err, io.EOF) {
@@ -115,6 +125,28 @@ func readAvro[T any](ctx context.Context, c *Change, url string, each func(T) er
 		}
 	}
 	return ctx.Err()
+}
+
+// isPlain reports whether reading a value of type n takes work in proportion to its bytes. The library cannot be
+// interrupted within a record, and types that take no bytes can be multiplied without end, by arrays or by their names.
+func isPlain(n *avro.SchemaNode, depth int, repeated bool) bool {
+	var within []avro.SchemaNode
+	switch n.Type {
+	case "boolean", "int", "long", "float", "double", "bytes", "string":
+		return true
+	case "array":
+		within, repeated = []avro.SchemaNode{*n.Items}, true
+	case "union":
+		within = slices.DeleteFunc(slices.Clone(n.Branches), func(b avro.SchemaNode) bool { return b.Type == "null" })
+	case "record":
+		for _, field := range n.Fields {
+			within = append(within, field.Type)
+		}
+	default:
+		return false
+	}
+	odd := func(m avro.SchemaNode) bool { return !isPlain(&m, depth-1, repeated) }
+	return depth > 0 && (len(within) > 0 || !repeated) && !slices.ContainsFunc(within, odd)
 }
 
 // project takes the fields that the struct t lacks out of a record, so that the library skips them.

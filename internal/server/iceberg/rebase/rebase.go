@@ -26,6 +26,8 @@ const (
 	maxManifests, maxFiles = 1000, 10_000
 	// maxFileSize is above that of our own largest data file, which an engine may write anew.
 	maxFileSize = 256 << 20
+	// maxRows is for all of those files. It bounds the memory for positions in them, however scattered.
+	maxRows = 1 << 30
 )
 
 // ErrElsewhere means that an engine read another snapshot than the one that it commits onto, so
@@ -100,7 +102,7 @@ func Compare(ctx context.Context, c Commit) (*Change, error) {
 
 // sort takes each live entry of the engine's manifests for a file that it adds, or for one of ours that it keeps.
 func (c *Change) sort(entries []entry) error {
-	seen := map[string]bool{}
+	seen, rowsLeft := map[string]bool{}, int64(maxRows)
 	for _, e := range entries {
 		url := e.File.URL
 		if seen[url] {
@@ -124,11 +126,14 @@ func (c *Change) sort(entries []entry) error {
 			return table.Invalidf("%s has %d bytes, and a file may have %d MiB", url, f.size, maxFileSize>>20)
 		case len(c.added)+len(c.addedDeletes) == maxFiles:
 			return table.Invalidf("a commit may add %d files", maxFiles)
+		case f.rows < 0 || f.rows > rowsLeft:
+			return table.Invalidf("a commit's files may have %d rows", maxRows)
 		case f.deletes:
 			c.addedDeletes = append(c.addedDeletes, f)
 		default:
 			c.added = append(c.added, f)
 		}
+		rowsLeft -= f.rows
 	}
 	elsewhere := func(f file) bool { return strings.HasPrefix(f.key, c.Staging) && !strings.HasPrefix(f.key, c.Folder) }
 	if c.Removes() && slices.ContainsFunc(slices.Concat(c.added, c.addedDeletes), elsewhere) {

@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/avro/ocf"
 	"pgregory.net/rapid"
 
+	"github.com/turntable-db/turntable/internal/format/interchange"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -288,6 +289,13 @@ func TestCommitsThatAreRefused(t *testing.T) {
 		`{"type":"record","name":"r","fields":[{"name":"a","type":{"type":"array","items":"null"}},{"name":"status","type":"int"}]}`)))
 	must(0, errors.Join(w.Encode(int64(1<<62)), w.Close()))
 	size := good.FileSizeBytes()
+	// withField returns a manifest of no entries. Its schema alone must be refused.
+	withField := func(of string) []spec.ManifestFile {
+		var out bytes.Buffer
+		must(0, must(ocf.NewWriter(&out, avro.MustParse(`{"type":"record","name":"r","fields":[{"name":"a","type":`+of+`},{"name":"status","type":"int"}]}`))).Close())
+		return foreignManifest(out.Bytes())
+	}
+	const empty = `{"type":"record","name":"e","fields":[]}`
 
 	for _, c := range []struct {
 		name, want string
@@ -315,6 +323,12 @@ func TestCommitsThatAreRefused(t *testing.T) {
 		{"an undelete", "bring deleted rows back", parent[:1]},
 		{"an empty manifest", "no Avro file", foreignManifest(nil)},
 		{"an endless manifest", "no Avro file", foreignManifest(endless.Bytes())},
+		{"types that double by their names", "unlike", withField(`{"type":"record","name":"d","fields":[{"name":"a","type":` + empty + `},{"name":"b","type":"e"}]}`)},
+		{"arrays of nulls", "unlike", withField(`{"type":"array","items":{"type":"array","items":"null"}}`)},
+		{"arrays of nothing", "unlike", withField(`{"type":"array","items":` + empty + `}`)},
+		{"deep types", "unlike", withField(strings.Repeat(`{"type":"array","items":`, maxAvroDepth) + `"int"` + strings.Repeat("}", maxAvroDepth))},
+		{"a huge schema", "no Avro file", withField(`{"type":"int","x":"` + strings.Repeat("x", maxAvroHeader) + `"}`)},
+		{"room for endless positions", "files may have", with(described(spec.EntryContentData, folder+"good", spec.ParquetFile, maxRows+1, size))},
 		{"deletes in a file that the parent lacks", ErrElsewhere.Error(), with(s.deletes(folder+"old", s.data(ours+"old", 1), 0))},
 		{"a rewrite from an older view", ErrElsewhere.Error(), s.manifests(folder, s.data(staging+"older/f", 1, 2))},
 		{"an update of a deleted row", table.ErrConflict.Error(), with(good, s.deletes(folder+"again", f, 0))},
@@ -330,5 +344,22 @@ func TestCommitsThatAreRefused(t *testing.T) {
 		if !strings.HasPrefix(key, ours) && !strings.HasPrefix(key, staging) || strings.Contains(key, "..") {
 			t.Errorf("%s was read", key)
 		}
+	}
+}
+
+// A few kilobytes can make each row cost a page of a hundred megabytes.
+func TestReadingStopsAtTheRowAfterItsTimeIsUp(t *testing.T) {
+	s, read := newSite(), 0
+	f := s.data(folder+"f", 1, 2, 3)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c := Change{Commit: Commit{Store: s}}
+	err := c.read(ctx, file{key: folder + "f", rows: f.Count(), size: f.FileSizeBytes()}, root.Schema, 0, func(table.RowID, []interchange.Value) error {
+		read++
+		cancel()
+		return nil
+	})
+	if read != 1 || !errors.Is(err, context.Canceled) {
+		t.Errorf("%d rows were read: %v", read, err)
 	}
 }

@@ -92,7 +92,7 @@ func (c *Change) readDeleted(ctx context.Context) (positions, error) {
 		length, known := lengths[key]
 		left--
 		switch {
-		case left < 0 || position >= maxPositions:
+		case left < 0:
 			return false, table.Invalidf("a commit may have %d position deletes", maxPositions)
 		case !known:
 			return false, ErrElsewhere
@@ -201,9 +201,9 @@ func (c *Change) read(ctx context.Context, f file, columns table.Schema, last ta
 		if work >= 16<<10 {
 			work = 0
 			limit.Yield(ctx)
-			if err := ctx.Err(); err != nil {
-				return err
-			}
+		}
+		if err := ctx.Err(); err != nil { // Each row may have a huge page to itself.
+			return err
 		}
 		return each(table.RowID(position-1), row)
 	})
