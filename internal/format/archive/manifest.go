@@ -28,8 +28,9 @@ type Manifest struct {
 	Generation uint64
 	Dropped    table.Epoch
 	Former     []FormerColumn
-	// Intake is as of Through as well.
-	Intake table.Intake
+	// Intake and Annotations are as of Through as well.
+	Intake      table.Intake
+	Annotations table.Annotations
 	// Retention is the table's rule when the manifest was made.
 	Retention table.Retention
 
@@ -93,7 +94,7 @@ func (m *Manifest) Unerased() table.Epoch {
 func (m *Manifest) Root(key string) table.Root {
 	return table.Root{
 		Name: m.Name, Schema: m.Schema, LastField: m.LastField, Manifest: key, Through: m.Through,
-		Generation: m.Generation, Dropped: m.Dropped, Intake: m.Intake,
+		Generation: m.Generation, Dropped: m.Dropped, Intake: m.Intake, Annotations: m.Annotations,
 		Retention: m.Retention, Unerased: m.Unerased(),
 	}
 }
@@ -108,7 +109,7 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	}
 	root := snap.Root.Before(snap.Tail[taken:])
 	m.Name, m.Schema, m.LastField, m.Through = root.Name, root.Schema, root.LastField, m.Head.Version
-	m.Generation, m.Dropped = root.Generation, root.Dropped
+	m.Generation, m.Dropped, m.Annotations = root.Generation, root.Dropped, root.Annotations
 	m.Files, m.Retention = append(m.Files, files...), root.Retention
 	if m.Schema.Field(m.Retention.Field) < 0 {
 		m.Retention = table.Retention{} // after a restore another column could get that id
@@ -122,16 +123,18 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	m.unsaved = slices.Concat(m.unsaved, addition.bytes)
 	for i := range snap.Tail[:taken] {
 		r := &snap.Tail[i]
-		m.Intake = m.Intake.After(&r.Change)
-		switch r.Kind {
-		case table.AddColumn:
-			m.Added = append(m.Added, r.Version)
-		case table.RenameColumn, table.WidenColumn:
-			m.Former = append(m.Former, FormerColumn{r.Version, r.Change.Was})
-		case table.DropColumn:
-			m.Former = slices.DeleteFunc(m.Former, func(f FormerColumn) bool { return f.ID == r.Change.Was.ID })
-			m.Removed.ColumnsSince = cmp.Or(m.Removed.ColumnsSince, r.Epoch+1)
-		default:
+		for _, c := range r.Change.Steps() {
+			m.Intake = m.Intake.After(&c)
+			switch c.Kind {
+			case table.AddColumn:
+				m.Added = append(m.Added, r.Version)
+			case table.RenameColumn, table.WidenColumn:
+				m.Former = append(m.Former, FormerColumn{r.Version, c.Was})
+			case table.DropColumn:
+				m.Former = slices.DeleteFunc(m.Former, func(f FormerColumn) bool { return f.ID == c.Was.ID })
+				m.Removed.ColumnsSince = cmp.Or(m.Removed.ColumnsSince, r.Epoch+1)
+			default:
+			}
 		}
 	}
 }

@@ -18,12 +18,8 @@ const noTail = math.MaxUint64 // as the version to read a tail after
 
 func pointerKey(id table.ID) string { return table.PublicationSetting(id) }
 
-// load returns a publication that shows every write acknowledged before the call.
-func (s *Server) load(ctx context.Context, name string) (*publication, error) {
-	asked, err := s.cfg.Catalog.Read(ctx, name, noTail)
-	if err != nil {
-		return nil, err
-	}
+// load returns a publication that shows at least the version of a table that a read of the catalog has found.
+func (s *Server) load(ctx context.Context, asked table.Snapshot) (*publication, error) {
 	asked.Root = table.Root{} // Thousands of loads may wait below, and must not each keep a wide table's columns.
 	if p, _, err := s.current(ctx, asked.ID, asked.Epoch); err != nil || p.serves(asked.Head.Version, asked.Epoch) {
 		return p, err
@@ -68,25 +64,31 @@ func (s *Server) current(ctx context.Context, id table.ID, now table.Epoch) (*pu
 	if err != nil || !servable(now).admitsKey(stem) {
 		return nil, pointer, err
 	}
+	p, err := s.fetch(ctx, id, stem)
+	if p != nil {
+		s.seen.Add(id, p, 1)
+	}
+	return p, pointer, err
+}
+
+// fetch returns a publication, or nil if it is no longer in the store.
+func (s *Server) fetch(ctx context.Context, id table.ID, stem string) (*publication, error) {
 	if p, ok := s.seen.Get(id); ok && p.Stem == stem {
-		return p, pointer, nil
+		return p, nil
 	}
 	state, err := s.cfg.Store.Get(ctx, stem+metadataSuffix, 0, -1)
 	if errors.Is(err, store.ErrNotFound) {
-		return nil, pointer, nil // someone deleted it; all of it can be made again
+		return nil, nil // someone deleted it; all of it can be made again
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var stored struct {
 		Publication *publication `json:"turntable"` // as in storedMetadata
 	}
 	if err := json.Unmarshal(state, &stored); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", stem+metadataSuffix, err)
+		return nil, fmt.Errorf("%s: %w", stem+metadataSuffix, err)
 	}
-	if stored.Publication != nil {
-		s.seen.Add(id, stored.Publication, 1)
-	}
-	return stored.Publication, pointer, nil
+	return stored.Publication, nil
 }
 
 // publish publishes the head as the child of parent, unless another node first publishes

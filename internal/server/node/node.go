@@ -40,6 +40,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
+	"github.com/turntable-db/turntable/internal/write/alter"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/remove"
@@ -60,6 +61,7 @@ type Config struct {
 	Catalog    catalog.Config // where it is, and how to get in
 	Store      string
 	PackStores []string // three, or none
+	EngineRole string   // the ARN of the role whose keys engines are given, if any
 	Trust      *trust.Trust
 	Token      string // defaults to the one that Trust derives
 
@@ -264,16 +266,18 @@ func (n *Node) connect() (err error) {
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
+	notes := backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log}
 	exports := iceberg.New(iceberg.Config{
+		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
-		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()},
+		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.bucket.Vendor(c.EngineRole),
+		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Log: n.log,
-		Notes: backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log},
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Log: n.log,
 	})
 	return nil
 }
