@@ -73,7 +73,7 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 func TestNoEngineMayOverwriteOurParquetFiles(t *testing.T) {
 	policy := store.Access{Stray: table.StrayDeletes(table.EnginePrefixes(scans))}.Policy("b", "")
 	stem := table.NewIcebergKey(scans, 1, 1)
-	for _, key := range []string{stem + deletesSuffix, stem + dataSuffix, table.NewObjectKey(scans, table.DataFolder, 1, "parquet")} {
+	for _, key := range []string{table.NewDeleteFileKey(scans, 1, "0"), stem + dataSuffix, table.NewObjectKey(scans, table.DataFolder, 1, "parquet")} {
 		if policy.Allows(store.ActionPut, "b", key) {
 			t.Error(key)
 		}
