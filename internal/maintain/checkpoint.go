@@ -72,14 +72,14 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		switch of := base.Of(content); {
 		case changed:
 		case of.Removed.Erasing.Since == 0:
-			changed = m.erasureDue(of.Removed.Since(), snap.Epoch)
+			changed = m.periods(snap.ID).Due(of.Removed.Since(), snap.Epoch)
 		default:
 			// A round of erasure was left half done. Unless it can end now, there is nothing to commit,
 			// but files or lookup indexes to write.
 			if done.hidden[content], err = m.Archive.Hidden(ctx, of); err != nil {
 				return nil, err
 			}
-			changed, halfDone = rewritten(of, &done.hidden[content]) && !m.awaitsIndexes(of, snap.Epoch), true
+			changed, halfDone = rewritten(of, &done.hidden[content]) && !awaitsIndexes(of, m.periods(snap.ID), snap.Epoch), true
 		}
 	}
 	if !changed && halfDone {

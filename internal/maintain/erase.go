@@ -12,9 +12,12 @@ import (
 )
 
 // Erasure goes in rounds, which archive.Removed describes. A round begins in a checkpoint, once
-// the oldest removed row or dropped column has waited for eraseAfter. Compactions then write the
+// the oldest removed row or dropped column is due. Compactions then write the
 // files that hold their values anew, and the checkpoint that brings in the last of them ends it.
 // Garbage collection does the rest.
+//
+// The time that erasure may take is three periods. What is removed in one is left alone in the
+// next, so that a user can get it back, and is erased in the third.
 
 const (
 	// afterRound is the epochs that a replaced file may outlive its round: it is named up to 11
@@ -51,12 +54,10 @@ func (m *Maintainer) epochsToErase() table.Epoch {
 	return table.Epoch(max(m.EraseWithin/epoch, MinEraseEpochs))
 }
 
-// eraseAfter leaves two thirds of the time to the round itself, and to the one before it.
-func (m *Maintainer) eraseAfter() table.Epoch { return (m.epochsToErase() - afterRound) / 3 }
-
-// erasureDue takes an archive.RowList's Since.
-func (m *Maintainer) erasureDue(since, now table.Epoch) bool {
-	return since != 0 && now >= since+m.eraseAfter()
+// periods numbers the periods of a table's erasure. Each table's begin at other times, so that not all rewrite their files at once.
+func (m *Maintainer) periods(id table.ID) archive.Periods {
+	length := (m.epochsToErase() - afterRound) / 3
+	return archive.Periods{Length: length, Offset: table.Epoch(id) * 7919 % length}
 }
 
 // advanceErasure brings one content of a manifest up to date with the removals in the records that it has just
@@ -76,20 +77,21 @@ func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, a
 	for _, c := range applied {
 		h.Forget(c.without)
 	}
+	periods := m.periods(snap.ID)
 	removals, err := m.Rows.Removals(ctx, snap.ID, archived)
 	if err != nil {
 		return h, err
 	}
-	if err := m.Archive.AddRemovals(ctx, next, &h, removals, newKey); err != nil {
+	if err := m.Archive.AddRemovals(ctx, next, &h, removals, periods, newKey); err != nil {
 		return h, err
 	}
-	if r.Erasing.Since == 0 && m.erasureDue(r.Since(), snap.Epoch) {
-		if err := m.Archive.BeginErasure(ctx, next, &h); err != nil {
+	if r.Erasing.Since == 0 && periods.Due(r.Since(), snap.Epoch) {
+		if err := m.Archive.BeginErasure(ctx, next, &h, periods, snap.Epoch); err != nil {
 			return h, err
 		}
 	}
 	dropFiles(next, &h)
-	if r.Erasing.Since != 0 && rewritten(next, &h) && !m.awaitsIndexes(next, snap.Epoch) {
+	if r.Erasing.Since != 0 && rewritten(next, &h) && !awaitsIndexes(next, periods, snap.Epoch) {
 		next.DropIndexes(archive.Indexed.Stale)
 		if err := m.Archive.EndErasure(ctx, whole, content); err != nil {
 			return h, err

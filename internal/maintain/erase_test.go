@@ -164,6 +164,11 @@ func (a *aging) maintain() {
 	if slices.ContainsFunc(m.Removed.Deleted, func(l archive.RowList) bool { return l.Object != "" }) {
 		a.reached["deleted ids are in an object"]++
 	}
+	for _, r := range a.removed {
+		if r.Kind == table.Delete && r.Version <= m.Removed.Erased && a.snap.Epoch <= r.Epoch+a.m.periods(a.snap.ID).Length {
+			a.t.Fatalf("version %d, of epoch %d, cannot be undone in epoch %d", r.Version, r.Epoch, a.snap.Epoch)
+		}
+	}
 	if m.Trimmed > 0 {
 		a.reached["the history is trimmed"]++
 	}

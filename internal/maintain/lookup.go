@@ -134,10 +134,10 @@ func (m *Maintainer) startIndexing(ctx context.Context, t *tableState, done *out
 }
 
 // awaitsIndexes reports whether a round of erasure, whose files have all been written anew, should
-// wait for stale indexes to be copied without the old files' filters. After two thirds of its time
+// wait for stale indexes to be copied without the old files' filters. Once half its period is over
 // it drops them instead, and lookups are slower until their other files have been indexed again.
-func (m *Maintainer) awaitsIndexes(manifest *archive.Manifest, now table.Epoch) bool {
-	return now < manifest.Removed.Erasing.Since+2*m.eraseAfter() &&
+func awaitsIndexes(manifest *archive.Manifest, periods archive.Periods, now table.Epoch) bool {
+	return !periods.Due(manifest.Removed.Erasing.Since, now-min(now, periods.Length/2)) &&
 		slices.ContainsFunc(archive.LookupIndexes(manifest.Files), archive.Indexed.Stale)
 }
 

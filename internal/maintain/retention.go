@@ -41,8 +41,9 @@ func (m *Maintainer) tendRemovals(ctx context.Context, snap *table.Snapshot, own
 	}
 	t := m.table(snap.ID)
 	named, _ := table.EpochOf(root.Manifest)
-	stalled := m.erasureDue(root.Unerased, max(snap.Epoch, standbyExpiries)-standbyExpiries) && snap.Epoch >= named
-	if m.erasureDue(root.Unerased, snap.Epoch) && (owner || stalled) && !t.checkpointing && t.large.state == idle && t.small.state != running {
+	periods := m.periods(snap.ID)
+	stalled := periods.Due(root.Unerased, max(snap.Epoch, standbyExpiries)-standbyExpiries) && snap.Epoch >= named
+	if periods.Due(root.Unerased, snap.Epoch) && (owner || stalled) && !t.checkpointing && t.large.state == idle && t.small.state != running {
 		t.backlog.hurry(t.id, time.Now())
 	}
 

@@ -1,5 +1,6 @@
 """Engines must leave out just the rows that Turntable's own reads do, before and after they are erased."""
 
+import datetime
 import json
 import time
 import urllib.parse
@@ -37,15 +38,18 @@ def rows_at(table, version):
     return len(table.watcher.call("GET", f"/v1/tables/{table.name}/rows?columns=n&version={version}").splitlines())
 
 
-def count(engine, name):
+def count(engine, name, snapshot=None):
     """Some engines answer count(*) from a snapshot's totals, without opening a file."""
+    def at(clause):
+        return clause.format(snapshot) if snapshot else ""
+
     if isinstance(engine, engines.PyIceberg):
-        return engine.catalog.load_table(f"default.{name}").scan().count()
+        return engine.catalog.load_table(f"default.{name}").scan(snapshot_id=snapshot).count()
     if isinstance(engine, engines.Spark):
-        return engine.spark.sql(f"SELECT count(*) FROM {engine.catalog}.default.{name}").first()[0]
+        return engine.spark.sql(f"SELECT count(*) FROM {engine.catalog}.default.{name} {at('VERSION AS OF {}')}").first()[0]
     if isinstance(engine, engines.DuckDB):
-        return engine.db.sql(f"SELECT count(*) FROM turntable.default.{name}").fetchone()[0]
-    return engine.select(f"SELECT count() FROM {engine.database}.`default.{name}`")[0][0].as_py()
+        return engine.db.sql(f"SELECT count(*) FROM turntable.default.{name} {at('AT (VERSION => {})')}").fetchone()[0]
+    return engine.select(f"SELECT count() FROM {engine.database}.`default.{name}` {at('SETTINGS iceberg_snapshot_id = {}')}")[0][0].as_py()
 
 
 @pytest.mark.parametrize("engine", engines.ALL)
@@ -195,3 +199,29 @@ def test_an_engine_sees_neither_rejects_nor_their_removal(erasing, engine):
     step("DELETE", "rows?where=n.ge.0", None, [])
     write("bad", want=[])
     write("bad", 16, want=[16])
+
+
+@pytest.mark.parametrize("engine", engines.ALL)
+def test_no_snapshot_shows_a_deleted_row_beside_a_later_one(patient, engine):  # noqa: F811
+    table, engine = Table(patient), engine(patient.token_only(), patient.urls[0])
+    table.append(10)
+    snapshot_id(table)
+    delete(table, 0, 5)
+    table.append(5)
+    snapshots = table.node.load(table.name)["metadata"]["snapshots"]
+    assert [s["summary"]["operation"] for s in snapshots] == ["append", "append", "delete", "append"]
+    between, want = snapshots[1], list(range(5, 15))
+    with pytest.raises(Exception, match="only-incremental-reads|NoSuchKeyException"):
+        print(numbers(engine.read(table.name, version=between["snapshot-id"])))
+    with pytest.raises(Exception, match="only-incremental-reads|NoSuchKeyException"):
+        print(count(engine, table.name, between["snapshot-id"]))
+    for s in snapshots[2:]:
+        assert numbers(engine.read(table.name, version=s["snapshot-id"])) == want
+    try:
+        at = numbers(engine.read_at(table.name, datetime.datetime.fromtimestamp(between["timestamp-ms"] / 1000, datetime.UTC)))
+    except Exception as error:
+        assert "only-incremental-reads" in str(error)
+    else:
+        assert at == want
+    if isinstance(engine, engines.Spark):
+        assert numbers(engine.read_between(table.name, snapshots[0]["snapshot-id"], between["snapshot-id"])) == list(range(10, 15))

@@ -24,6 +24,14 @@ type Removal struct {
 	Recoverable bool
 }
 
+// Periods divides the epochs. One of Removed.Deleted has the removals of only one period.
+type Periods struct{ Length, Offset table.Epoch }
+
+func (p Periods) of(since table.Epoch) table.Epoch { return (since + p.Offset) / p.Length }
+
+// Due reports whether a whole period has passed since that of a RowList's Since.
+func (p Periods) Due(since, now table.Epoch) bool { return since != 0 && p.of(now) >= p.of(since)+2 }
+
 // Hidden is a manifest's Expired and Erasing while a checkpoint changes them.
 type Hidden struct{ Expired, Erasing table.RowSet }
 
@@ -65,8 +73,20 @@ func (a *Archive) SaveHidden(ctx context.Context, m *Manifest, was, h Hidden, ne
 }
 
 // AddRemovals adds the removals of newly archived versions, which must be in order.
-func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, removals []Removal, newKey func() string) error {
-	r := &m.Removed
+func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, removals []Removal, p Periods, newKey func() string) error {
+	for from, to := 0, 1; to <= len(removals); to++ {
+		if to < len(removals) && p.of(removals[to].Epoch+1) <= p.of(removals[from].Epoch+1) {
+			continue
+		}
+		if err := a.addPeriod(ctx, &m.Removed, h, removals[from:to], p, newKey); err != nil {
+			return err
+		}
+		from = to
+	}
+	return nil
+}
+
+func (a *Archive) addPeriod(ctx context.Context, r *Removed, h *Hidden, removals []Removal, p Periods, newKey func() string) error {
 	var (
 		list  RowList
 		added rowList
@@ -94,12 +114,15 @@ func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, remov
 	if list.Since == 0 {
 		return nil
 	}
-	// The new list takes in those before it that are not over twice its size. So there are few
+	if n := len(r.Deleted); n > 0 {
+		list.Since = max(list.Since, r.Deleted[n-1].Since) // A record's epoch may lag, and lists must fall due in order.
+	}
+	// The new list takes in those of its period that are not over twice its size. So there are few
 	// lists, and a row id is written few times, however many deletes wait for their erasure.
 	size := int64(added.weight())
 	for n := len(r.Deleted); n > 0; n-- {
 		last := &r.Deleted[n-1]
-		if last.Object != "" && (size <= maxInlineRowList || last.Size > 2*size) {
+		if p.of(last.Since) < p.of(list.Since) || last.Object != "" && (size <= maxInlineRowList || last.Size > 2*size) {
 			break
 		}
 		earlier, err := a.rowList(ctx, last)
@@ -108,7 +131,7 @@ func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, remov
 		}
 		added.versions, added.sets = slices.Concat(earlier.versions, added.versions), slices.Concat(earlier.sets, added.sets)
 		all.AddSet(earlier.all)
-		list.Since, size, r.Deleted = min(list.Since, last.Since), size+last.Size+int64(len(last.data)), r.Deleted[:n-1]
+		list.Since, size, r.Deleted = last.Since, size+last.Size+int64(len(last.data)), r.Deleted[:n-1]
 	}
 	added.all = all.Finish()
 	err := a.saveRowList(ctx, &list, &added, newKey)
@@ -116,19 +139,19 @@ func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, remov
 	return err
 }
 
-// BeginErasure starts a round with all the rows that have been removed so far, and all the columns that have been dropped.
-func (a *Archive) BeginErasure(ctx context.Context, m *Manifest, h *Hidden) error {
+// BeginErasure starts a round with the deleted rows that are due, all the expired ones, and all the columns that have been dropped.
+func (a *Archive) BeginErasure(ctx context.Context, m *Manifest, h *Hidden, p Periods, now table.Epoch) error {
 	r := &m.Removed
-	for i := range r.Deleted {
-		deleted, err := a.rowList(ctx, &r.Deleted[i])
+	r.Erasing.Since = r.Since()
+	for ; len(r.Deleted) > 0 && p.Due(r.Deleted[0].Since, now); r.Deleted = r.Deleted[1:] {
+		deleted, err := a.rowList(ctx, &r.Deleted[0])
 		if err != nil {
 			return err
 		}
-		h.Erasing, r.Erased = h.Erasing.Or(deleted.all), r.Deleted[i].Last
+		h.Erasing, r.Erased = h.Erasing.Or(deleted.all), r.Deleted[0].Last
 	}
 	h.Erasing, h.Expired = h.Erasing.Or(h.Expired), table.RowSet{}
-	r.Erasing.Since = r.Since()
-	r.Deleted, r.Expired.Since = nil, 0
+	r.Expired.Since = 0
 	r.ErasingColumns, r.ColumnsSince = m.droppedColumns(), 0
 	return nil
 }

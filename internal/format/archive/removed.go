@@ -17,10 +17,10 @@ import (
 //
 // A delete's rows go into Deleted, where earlier versions can still show them, and so do those of a
 // recoverable expiry. Any other expiry's go into Expired. When the oldest of either is due,
-// a round of erasure moves them all into Erasing.
+// a round of erasure moves all of Expired into Erasing, and the lists of Deleted that are due.
 // Every compaction leaves out the rows in Expired and Erasing, and no version shows them.
 type Removed struct {
-	Deleted          []RowList // oldest first; only the last may be without an object
+	Deleted          []RowList // oldest first; only the last of each period may be without an object
 	Expired, Erasing RowList
 
 	// Erased is the newest delete whose rows no version shows any more. ExpiredAt is the newest

@@ -52,7 +52,7 @@ func TestEachVersionOfALargeListHasItsOwnRows(t *testing.T) {
 		removals = append(removals, archive.Removal{Kind: table.Delete, Version: uint64(v + 1), Rows: b.Finish()})
 	}
 	a, m := archive.New(new(store.Memory)), new(archive.Manifest)
-	if err := a.AddRemovals(t.Context(), m, new(archive.Hidden), removals, func() string { return "ids" }); err != nil {
+	if err := a.AddRemovals(t.Context(), m, new(archive.Hidden), removals, archive.Periods{Length: 10}, func() string { return "ids" }); err != nil {
 		t.Fatal(err)
 	}
 	var want table.RowSet

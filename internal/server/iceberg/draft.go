@@ -81,8 +81,8 @@ func (d *draft) extend(ctx context.Context, after uint64, id int64) error {
 		return d.addAppend(id, added)
 	}
 	if len(added) > 0 {
-		// It shows the removed rows too, since incremental readers must get every append.
-		// Those that are erased already it cannot show.
+		// It has the removed rows too, since incremental readers must get every append.
+		// Those that are erased already it cannot have.
 		d.mayLack = manifest.Removed.MayLack(&archive.Removed{}, after, 0)
 		if err := d.addAppend(drawID(), added); err != nil {
 			return err
@@ -137,6 +137,7 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 
 func (d *draft) addAppend(id int64, files []table.DataFile) error {
 	s, entries := d.next(id, files)
+	s.Incremental = d.removing > 0
 	if len(files) == 0 {
 		s.Stem = d.Snapshots[len(d.Snapshots)-1].Stem
 	}

@@ -74,6 +74,9 @@ func (d *draft) addManifests(files []file) error {
 	if first.Base.Deletes.Files > 0 || newest.Base != nil && newest.Base.Removes {
 		manifests = append(manifests, d.server.deleteManifest(&first))
 	}
+	if newest.Incremental {
+		manifests = append(manifests, d.server.unreadable(&newest))
+	}
 	var parent *int64
 	if n := len(d.Snapshots); n > 1 {
 		parent = &d.Snapshots[n-2].ID

@@ -107,6 +107,9 @@ type snapshot struct {
 	Stem       string `json:"stem"` // of its manifest list, which is its parent's if it adds no file
 	Added      count  `json:"added,omitzero"`
 	Base       *base  `json:"base,omitempty"`
+	// Incremental marks the append before a base that removes rows. It has those rows beside the new
+	// ones, as the table may never have had, so only an incremental read may use it. See unreadable.
+	Incremental bool `json:"incremental,omitempty"`
 	// GapFrom, if it is not zero, is the time from which, until Time, the table was too
 	// unlike the snapshot before for time travel to show that one.
 	GapFrom int64 `json:"gap_from,omitempty"`
@@ -230,8 +233,10 @@ func summary(s *snapshot, oldest bool, total, dropped, deletes count) map[string
 			words[key] = strconv.FormatInt([]int64{c.Files, c.Rows, c.Bytes}[i], 10)
 		}
 	}
-	say(total.plus(count{Bytes: deletes.Bytes}), "total-data-files total-records total-files-size")
-	say(deletes, "total-delete-files total-position-deletes")
+	if !s.Incremental { // An engine may answer count(*) from the totals.
+		say(total.plus(count{Bytes: deletes.Bytes}), "total-data-files total-records total-files-size")
+		say(deletes, "total-delete-files total-position-deletes")
+	}
 	say(s.Added, "added-data-files added-records added-files-size")
 	if dropped.Files > 0 {
 		words["operation"] = "replace"

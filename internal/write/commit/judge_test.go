@@ -134,6 +134,18 @@ func TestACoarseRemovalThatNeverReturnsHoldsUpNoOtherForLong(t *testing.T) {
 	r.check(r.land().Versions[0].Record.Removed() == 1, "the other has not landed")
 }
 
+func TestARemovalBehindTwoCoarseOnesDoesNotTimeOut(t *testing.T) {
+	r := newRig(t, Shared)
+	r.store(scans, scansRoot, appended(table.Write{Rows: 1000}))
+	r.submit(r.removeRow(1, 1))
+	r.land()
+	first, second := r.coarse(1), r.coarse(1)
+	second.Write.Name.Key = "second"
+	r.submit(first, second, r.removeRow(2, 2))
+	r.wait(blockedDeadline - member.TickInterval)
+	r.check(r.land().Versions[0].Record.Removed() == 1, "it has not landed")
+}
+
 func TestARemovalThatLookedBeforeTheLastCheckpointIsOutdated(t *testing.T) {
 	r := newRig(t, Shared)
 	root := scansRoot

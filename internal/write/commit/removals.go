@@ -31,12 +31,13 @@ const reservation = blockedDeadline * 4 / 5
 
 // reserve reports whether a removal may go ahead. A coarse one keeps the others back. In its own swap they
 // could not tell which rows it takes, and a stream of small deletes would outdate it every time.
+// Its time counts from its arrival, so the waits of one that is queued behind several do not add up.
 func (x *removals) reserve(w *waiting, now time.Duration) bool {
 	if now < x.reservedUntil && x.reservedFor != w.Write.Name {
 		return false
 	}
 	if w.Change.Removal.Coarse {
-		x.reservedFor, x.reservedUntil = w.Write.Name, now+reservation
+		x.reservedFor, x.reservedUntil = w.Write.Name, max(w.arrived+reservation, now+1)
 	}
 	return true
 }

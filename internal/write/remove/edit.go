@@ -86,9 +86,12 @@ func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 		}
 	}
 	receipt, err = r.commitEdit(ctx, &edit, e)
+	if errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrNotFound) {
+		receipt, err = r.unlessLanded(&e, table.ErrStale)
+	}
 	switch {
-	case errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrNotFound):
-		return r.unlessLanded(&e, table.ErrStale)
+	case (errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrConflict)) && partsEpoch.ClosedAt(r.Writes.Epoch()):
+		return receipt, fmt.Errorf("%w: the commit took so long that a landing may have been forgotten", table.ErrOutcomeUnknown)
 	case err == nil && !receipt.Duplicate:
 		r.Share([]table.Copy{{Table: edit.Table, PartBytes: size}})
 	}

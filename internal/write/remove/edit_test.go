@@ -1,13 +1,18 @@
 package remove
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 // uncommitted is a cluster in which nothing has landed. A commit panics.
@@ -52,5 +57,76 @@ func TestAnEditThatIsRefusedNeverReachesTheHolder(t *testing.T) {
 		if !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
+	}
+}
+
+// stalled is a cluster in which table 1 takes no commit.
+type stalled struct {
+	uncommitted
+	Scanner
+	ends <-chan struct{}
+}
+
+func (s *stalled) Refresh(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
+	return found, nil
+}
+
+func (s *stalled) Commit(e commit.Entry) (table.Receipt, error) {
+	if e.Table == 1 {
+		<-s.ends
+	}
+	return table.Receipt{}, table.ErrNameReused
+}
+
+func authorized() (string, error) { return "", nil }
+
+func TestLargeRemovalsThatWaitHoldUpNoSmallOne(t *testing.T) {
+	var scattered table.RowSetBuilder
+	for id := range table.RowID(table.MaxRemovalBytes / 4) {
+		scattered.Add(id * 16)
+		scattered.Add(id*16 + 2)
+	}
+	many := scattered.Finish()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &stalled{ends: t.Context().Done()}
+		r := New(Config{Writes: cluster, Scanner: cluster, Store: new(store.Memory)})
+		for range 3 {
+			go r.Edit(t.Context(), Edit{Table: 1, Remove: many, Authorize: authorized})
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := r.Edit(ctx, Edit{Table: 2, Remove: table.RowRange(0, 1), Authorize: authorized}); !errors.Is(err, table.ErrNameReused) {
+			t.Errorf("it has not reached the holder: %v", err)
+		}
+	})
+}
+
+// forgetful is a cluster in which an update lands unheard, and its node then pauses until the name is forgotten.
+type forgetful struct {
+	uncommitted
+	Scanner
+}
+
+func (f *forgetful) Refresh(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
+	if f.epoch > 0 {
+		found.Rows = table.RowSet{}
+	}
+	return found, nil
+}
+
+func (f *forgetful) Commit(commit.Entry) (table.Receipt, error) {
+	f.epoch += table.NameEpochs
+	return table.Receipt{}, write.ErrOutdated
+}
+
+func TestAnUpdateWhoseNameMayBeForgottenIsToldOfNoConflict(t *testing.T) {
+	cluster := new(forgetful)
+	_, err := New(Config{Writes: cluster, Scanner: cluster, Store: new(store.Memory)}).Edit(t.Context(), Edit{
+		Table: 1, Remove: table.RowRange(0, 1), Authorize: authorized,
+		Add: func(yield func(rows.File, error) bool) { yield(rows.File{Bytes: []byte("rows"), Rows: 1}, nil) },
+	})
+	if !errors.Is(err, table.ErrOutcomeUnknown) || errors.Is(err, table.ErrConflict) {
+		t.Error(err)
 	}
 }

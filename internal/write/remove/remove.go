@@ -67,15 +67,19 @@ type Config struct {
 // Remover is safe for concurrent use. Its errors are those of package table.
 type Remover struct {
 	Config
-	// sending bounds the row ids on their way to holders, which share links with heartbeats.
-	sending *semaphore.Weighted
+	// These bound the row ids on their way to holders, which share links with heartbeats. A semaphore
+	// serves in order, so in a shared one a large removal that waits would hold up every table's small ones.
+	sendingSmall, sendingLarge *semaphore.Weighted
 	// unbounded is held by the one delete whose ids may take any amount of memory.
 	unbounded *semaphore.Weighted
 }
 
 // New returns a Remover.
 func New(c Config) *Remover {
-	return &Remover{Config: c, sending: semaphore.NewWeighted(table.MaxRemovalBytes + 64*table.MaxInlineRows), unbounded: semaphore.NewWeighted(1)}
+	return &Remover{
+		Config: c, unbounded: semaphore.NewWeighted(1),
+		sendingSmall: semaphore.NewWeighted(64 * table.MaxInlineRows), sendingLarge: semaphore.NewWeighted(table.MaxRemovalBytes),
+	}
 }
 
 const (
@@ -203,11 +207,14 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 	if e.Write.Name == (table.Name{}) {
 		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
 	}
-	weight := int64(min(found.Rows.Size(), table.MaxRemovalBytes) + table.PartsSize(e.Parts))
-	if err := r.sending.Acquire(ctx, weight); err != nil {
+	sending, weight := r.sendingSmall, int64(min(found.Rows.Size()+table.PartsSize(e.Parts), table.MaxRemovalBytes))
+	if weight > table.MaxInlineRows {
+		sending = r.sendingLarge
+	}
+	if err := sending.Acquire(ctx, weight); err != nil {
 		return table.Receipt{}, fmt.Errorf("%w: %w", table.ErrBusy, err)
 	}
-	defer r.sending.Release(weight)
+	defer sending.Release(weight)
 	e.Table, e.Generation = found.Table, found.Generation
 	asked := found.Rows.Len()
 	for attempt := 1; ; attempt++ {
