@@ -25,9 +25,9 @@ func (n *node) delete(t *testing.T, w *world, where ...string) {
 	must(t, err)
 }
 
-// With the default deadline, a round of erasure begins after about 5,200 epochs, and stops waiting
-// for indexes after twice as many.
-const untilRound = 6000
+// With the default deadline, this table's first round of erasure begins after about 7,700 epochs, and
+// waits for indexes for another 2,600.
+const untilRound = 8000
 
 // erasing returns a table from which a row of one file, and all of another file, are due to be
 // erased, and the indexes that have their hashes.
