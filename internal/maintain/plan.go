@@ -69,7 +69,8 @@ var DefaultLimits = Limits{
 
 // WithFileBytes returns l with another size at which compaction ends.
 func (l Limits) WithFileBytes(size int64) Limits {
-	l.FileBytes, l.PartBytes = size, min(l.PartBytes, size)
+	l.FileBytes = cmp.Or(size, l.FileBytes)
+	l.PartBytes = min(l.PartBytes, l.FileBytes)
 	return l
 }
 

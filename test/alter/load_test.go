@@ -86,6 +86,7 @@ func TestDropsAndRenamesUnderLoadAndFaults(t *testing.T) {
 	}
 	var findings history.Findings
 	checker, lives := history.NewChecker(&record, keyOf, &findings), make([]history.Life, len(reigns))
+	must(s.client.Table(ctx, "steady")) // If it were gone, nothing below would check its writes.
 	for _, table := range must(s.client.Tables(ctx)) {
 		table = must(s.client.Table(ctx, table.Name))
 		chain, read := s.readBack(table.Name)

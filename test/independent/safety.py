@@ -46,7 +46,7 @@ class Table:
             self.tries[event["body"]].append(event)
         self.acknowledged = Floor((e["end"], e["ack"]["version"]) for e in self.acks)
         self.seen = Floor((e["end"], e["version"]) for e in events if "version" in e)
-        self.rows_at = [0, *itertools.accumulate(sum(w["rows"] for w in v.get("writes") or ()) for v in self.chain)]
+        self.rows_at = [0, *itertools.accumulate(sum(w["rows"] for w in v.get("writes") or ()) - v.get("removed", 0) for v in self.chain)]
 
     def check(self):
         for check in (self.one_chain, self.landings, self.acknowledgments, self.names, self.reads, self.histories, self.counts):
@@ -60,8 +60,8 @@ class Table:
                 yield "chain", f"{self.name}: place {number} in the history holds {version}"
             if ticket < previous:
                 yield "tickets", f"{self.name}: ticket {previous} is followed by {version}"
-            if (version["kind"] == "append") != bool(version.get("writes")):
-                yield "chain", f"{self.name}: appends, and only they, have writes: {version}"
+            if (version["kind"] in ("append", "update")) != bool(version.get("writes")):
+                yield "chain", f"{self.name}: appends and updates, and only they, have writes: {version}"
 
     def landings(self):
         for body, times in Counter(run[0] for run in self.runs).items():

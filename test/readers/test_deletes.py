@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import re
 import time
 import urllib.parse
 
@@ -211,16 +212,17 @@ def test_no_snapshot_shows_a_deleted_row_beside_a_later_one(patient, engine):  #
     snapshots = table.node.load(table.name)["metadata"]["snapshots"]
     assert [s["summary"]["operation"] for s in snapshots] == ["append", "append", "delete", "append"]
     between, want = snapshots[1], list(range(5, 15))
-    with pytest.raises(Exception, match="only-incremental-reads|NoSuchKeyException"):
+    missing = "only-incremental-reads|NoSuchKeyException|response code: 404"  # Spark and ClickHouse do not name the file.
+    with pytest.raises(Exception, match=missing):
         print(numbers(engine.read(table.name, version=between["snapshot-id"])))
-    with pytest.raises(Exception, match="only-incremental-reads|NoSuchKeyException"):
+    with pytest.raises(Exception, match=missing):
         print(count(engine, table.name, between["snapshot-id"]))
     for s in snapshots[2:]:
         assert numbers(engine.read(table.name, version=s["snapshot-id"])) == want
     try:
         at = numbers(engine.read_at(table.name, datetime.datetime.fromtimestamp(between["timestamp-ms"] / 1000, datetime.UTC)))
     except Exception as error:
-        assert "only-incremental-reads" in str(error)
+        assert re.search(missing, str(error))
     else:
         assert at == want
     if isinstance(engine, engines.Spark):

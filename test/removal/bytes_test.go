@@ -10,6 +10,7 @@ import (
 
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/test/cluster"
 )
 
 // filesWith returns the files under the cluster's directory that have a value once they are
@@ -45,7 +46,7 @@ func (s *site) awaitGone(value string, began time.Time, within time.Duration) {
 		time.Sleep(within / 40)
 	}
 	if left := s.filesWith(value, func(name string, contents []byte) []byte {
-		return unpack(name, bytes.TrimRight(contents, "\x00")) // etcd's log is mostly unused room
+		return cluster.Unpack(name, bytes.TrimRight(contents, "\x00")) // etcd's log is mostly unused room
 	}); len(left) > 0 {
 		s.t.Errorf("the value is still encoded in %v", left)
 	}

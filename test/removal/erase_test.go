@@ -2,22 +2,17 @@ package removal
 
 import (
 	"bytes"
-	"compress/flate"
-	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/turntable-db/turntable/client"
@@ -39,34 +34,6 @@ func (s *site) awaitErased() {
 	})
 }
 
-var (
-	zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
-	base64Run = regexp.MustCompile(`"[A-Za-z0-9+/]{8,}=*"`)
-)
-
-// unpack returns an object's bytes and all that is encoded in them: zstd frames in packs, Parquet
-// and the history, deflated blocks in Avro, and base64 in JSON. It goes by no stored offset, so it
-// also decodes what nothing refers to.
-func unpack(key string, object []byte) []byte {
-	all := bytes.NewBuffer(slices.Clone(object))
-	frames := must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)))
-	defer frames.Close()
-	for at := range object {
-		// Each reader fails where its frame or block ends, or at once if none starts here.
-		if bytes.HasPrefix(object[at:], zstdMagic) && frames.Reset(bytes.NewReader(object[at:])) == nil {
-			io.Copy(all, frames)
-		}
-		if path.Ext(key) == ".avro" {
-			io.Copy(all, flate.NewReader(bytes.NewReader(object[at:])))
-		}
-	}
-	for _, text := range base64Run.FindAll(object, -1) {
-		decoded, _ := base64.StdEncoding.DecodeString(strings.Trim(string(text), `"`))
-		all.Write(decoded)
-	}
-	return all.Bytes()
-}
-
 // finder looks for a value in every object, catalog entry and log.
 type finder struct {
 	*site
@@ -84,7 +51,7 @@ func (f *finder) places() map[string]string {
 			if errors.Is(err, store.ErrNotFound) {
 				continue
 			}
-			f.seen[key] = bytes.Contains(unpack(key, must(object, err)), f.value)
+			f.seen[key] = bytes.Contains(cluster.Unpack(key, must(object, err)), f.value)
 		}
 		if kind := path.Base(path.Dir(key)) + path.Ext(key); f.seen[key] && strings.HasPrefix(key, table.PackPrefix) {
 			found["pack"] = key

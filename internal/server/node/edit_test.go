@@ -53,10 +53,13 @@ type editor struct {
 	meanwhile chan func()
 }
 
-func startEditor(t *testing.T, epoch time.Duration) *editor {
+func startEditor(t *testing.T, epoch time.Duration) *editor { return startErasing(t, epoch, 20_000) }
+
+func startErasing(t *testing.T, epoch time.Duration, eraseEpochs int) *editor {
 	t.Parallel()
 	s := &editor{t: t, dir: t.TempDir(), node: new(Node), meanwhile: make(chan func(), 1)}
-	s.Cluster = cluster.Start(t, up.Config{Nodes: 2, Dir: s.dir, Env: []string{"TURNTABLE_EPOCH_LENGTH=" + epoch.String()}})
+	within := time.Duration(eraseEpochs) * epoch
+	s.Cluster = cluster.Start(t, up.Config{Nodes: 2, Dir: s.dir, Env: []string{"TURNTABLE_EPOCH_LENGTH=" + epoch.String(), "TURNTABLE_ERASE_WITHIN=" + within.String()}})
 	info := s.Info()
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -66,7 +69,7 @@ func startEditor(t *testing.T, epoch time.Duration) *editor {
 		err := s.node.run(ctx, Config{
 			Name: "editor", Listen: "127.0.0.1:0", PeerListen: "127.0.0.1:0", Advertise: "127.0.0.1", Trust: s.Trust(),
 			Store: info.Store.Endpoint, Catalog: catalog.Config{Endpoints: info.Catalog.Endpoints, TLS: s.Trust().ClientTLS()},
-			Turns: commit.Shared, TurnLength: commit.DefaultTurnLength, EpochLength: epoch,
+			Turns: commit.Shared, TurnLength: commit.DefaultTurnLength, EpochLength: epoch, EraseWithin: within,
 		})
 		if err != nil {
 			t.Error(err)
@@ -81,7 +84,7 @@ func startEditor(t *testing.T, epoch time.Duration) *editor {
 		}
 		return errors.New("the node has not joined")
 	})
-	must(s.client.CreateTable(t.Context(), scans, []client.Column{{Name: "n", Type: "long"}, {Name: "note", Type: "string"}}))
+	must(s.client.CreateTable(t.Context(), scans, []client.Column{{Name: "n", Type: "long"}, {Name: "note", Type: "string"}, {Name: "at", Type: "timestamptz"}}))
 	s.table = s.snapshot()
 	return s
 }

@@ -76,9 +76,10 @@ type Remover struct {
 
 // New returns a Remover.
 func New(c Config) *Remover {
+	const room = 64 * table.MaxInlineRows
 	return &Remover{
 		Config: c, unbounded: semaphore.NewWeighted(1),
-		sendingSmall: semaphore.NewWeighted(64 * table.MaxInlineRows), sendingLarge: semaphore.NewWeighted(table.MaxRemovalBytes),
+		sendingSmall: semaphore.NewWeighted(room), sendingLarge: semaphore.NewWeighted(table.MaxRemovalBytes + room),
 	}
 }
 
