@@ -234,3 +234,9 @@
 | A delete of over a million scattered rows was refused, and so was a plain range with that many holes. | a new user | The holder gets only their range. `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` |
 | A delete that took over two minutes landed, but its answer was lost. The command gave up on one that took over 20 s. | a delete in a billion rows | `TestADeleteIsAnsweredHoweverLongItsSearchTakes`, `TestADeleteMayTakeLongerThanRetryFor` |
 | The first live copies and the column of ids took a node that read 90 million deleted ids to 604 MiB. | `TestReadersShareTheIDsOfDeletedRows` | Copies are made one at a time and hold no ids while they wait, and ids do not count toward a row group's size. |
+| The Iceberg `append` before a `delete` showed removed rows beside later ones, so both forms of an updated row. All four engines read it by its id. | an independent check | A query of it fails, and incremental reads still use it. `test_no_snapshot_shows_a_deleted_row_beside_a_later_one` |
+| A round of erasure that was due anyway took a mistake's rows at once. | an independent check | [They stay for a period at least](r3-5-mistakes.md#a-least-time-for-getting-rows-back). `TestRemovedRowsGoAndNoOthers` |
+| Two large removals that waited on one node held up every table's small deletes, expiries and engines' commits there. | an independent check | Small ones have room of their own. `TestLargeRemovalsThatWaitHoldUpNoSmallOne` |
+| The reservations of coarse removals added up, so a delete behind two got a 504. | an independent check | Each counts from its arrival. `TestARemovalBehindTwoCoarseOnesDoesNotTimeOut` |
+| An update that had landed unheard was told of a conflict, if its node then paused until its name was forgotten. | an independent check | The outcome is unknown. `TestAnUpdateWhoseNameMayBeForgottenIsToldOfNoConflict` |
+| A node without a size for data files, as the tests of edits start one, panicked in its first checkpoint. | updates under kills and pauses | Zero means the default. `TestNoSizeForFilesIsTheDefault` |

@@ -338,6 +338,11 @@ Each test was read against the one before it by someone who had not changed it, 
 | Three cases of `TestInference` expect `json` | The old errors are no longer wanted, and the new answers are as exact. **One had also pinned the line number of an error beyond the first batch.** A new case does that again. |
 | `TestEveryNodeJudgesAWriteByTheNewState` | **It was weaker, and is mended.** An earlier name is now taken, so the row had both names. But a node with the old columns refuses that row too. The test now demands the reason that only the new columns give. |
 | The draws of `TestEveryReadAgreesWithTheModel` | As strict. It has no regression seeds, since each bug that it found has a test of its own. The four [planted bugs](r2-1-model-based-test.md#the-test-of-the-whole) that it caught fail 7, 7, 23 and 6 of its 32 seeds, where they failed 8, 8, 23 and 3. A new one, in which `is.null` skips the files from before a column, fails 2. |
+| The judge of `TestDropsAndRenamesUnderLoadAndFaults` (cefae1d) | The load and faults are the same, each old demand has a new one, and it allows fewer statuses. **It was weaker in one way, and is mended:** had the table `steady` vanished from the list, none of its writes would have been checked. |
+| `TestRetentionTakesOnlyOldRows` erases within 120 epochs | As strict about which rows go. It can no longer demand that their file goes without erasure, since rows from before a rule must now stay. `TestATableAtSteadyLoadStaysLevel` still demands that of later rows. |
+| `TestARepeatIsADuplicateAfterItsVersionAndAColumnAreGone` sets its rule first | As strict. It still waits until the write's version has been trimmed, and demands the same answer. |
+| The clients of `TestSeedsWithEdits`: no `lastField` | The model was wrong. It expected a refusal for a field that neither its own entry nor `remove.Edit` sends. An engine's rows have no unknown fields, so an added column does them no harm. |
+| The same: a node that is not ready refuses an edit | The model was wrong. `remove.Edit` made that check from its first commit on. Without it seeds 27, 244 and 345 were run again: each drains a node, and gets an unknown outcome. The limits and seeds are the same. The system was changed beside it, rightly, to refuse parts once a drain has begun. **The model sends the question after a conflict as a new request,** so it does not show that a real one can get a 504 if a drain overtakes it, which is a true answer. It also excuses a conflict once the name is forgotten, which was [a bug](2-bugs-found.md#round-3). |
 
 ### Recovery after seeds 2176 and 9469
 

@@ -10,9 +10,22 @@ scattered rows was refused. Options without figures were ruled out by argument, 
 | All of them. | A table's size and history would follow `--erase-within`, not its rule. |
 | Those of a rule's first expiry. | A rule that takes nothing at first would hold the history back for no reason, and a large first expiry is several versions. |
 | Those that were too old when the rule was set. | Under `6m`, the rest go for good within six minutes. It also takes a second search. |
-| **Those that were in the table when the rule was set.** | Chosen. The rule records the next row id, so one search serves. Until they have all expired, the table is larger by up to a quarter of `--erase-within`. |
+| **Those that were in the table when the rule was set.** | Chosen. The rule records the next row id, so one search serves. Until they have all expired, the table is larger by up to half of `--erase-within`. |
 
-They go into the same list as deleted rows, so erasure needed no change. A round of erasure takes all that has been removed so far, so there is no least time for getting rows back.
+They go into the same list as deleted rows, so erasure treats them alike.
+
+## A least time for getting rows back
+
+At first a round of erasure took all that had been removed so far, so one that was due anyway could take a mistake's rows a second later.
+
+| option | why not, or why |
+| --- | --- |
+| Store each list's newest epoch, and take the lists that are old enough. | Lists are merged, so under steady deletes none ever would be. |
+| Let each round mark the lists for the next. | A new stored field, and rows that are overdue after an outage would wait once more. |
+| **Fixed periods. A list has one period's removals, and a round takes those of the period before last.** | Chosen. Nothing new is stored, and rounds are no more frequent. |
+
+The deadline was already three periods: one of waiting, one for the round before, and one for the row's own. Rounds now begin only where periods do, so the round before runs during the wait.
+The price is that rows stay one or two periods and not up to one, and that a round may take one period, where one and a half would have done.
 
 ## Deletes of any size
 

@@ -12,8 +12,9 @@ that it saw minutes ago, or both, and it may be far larger than a node's memory.
 | Finished data files | Their rows carry their version and ids, which are known only in the turn. |
 | **Parts: ordinary writes after the named one** | Chosen. Each has a name that follows from the commit's, so scans, checkpoints, the dedup index and restores needed no new case. The history folds them into one write. |
 
-Scans and `Record.Of` asked for a record's kind before they took its writes, and no longer do. The Iceberg publication needed no change:
-it already shows new rows in an `append` and removed ones in a `delete` after it.
+Scans and `Record.Of` asked for a record's kind before they took its writes, and no longer do. The Iceberg publication
+already showed new rows in an `append` and removed ones in a `delete` after it. But a query of that `append` got both forms of a row, and after a plain delete a state that never was.
+Position deletes of its own would double the cost of a load, and putting the `delete` first shows neither form. So it lists a manifest of deletes that does not exist, which only incremental reads never open.
 
 Parts are not packs. A pack must land within three epochs, a minute at worst, and a pack named after a later epoch would look to the
 rollback guard like a catalog that has gone back in time. So parts lie under their table's prefix, named 16 epochs ahead, and never

@@ -147,3 +147,9 @@ func TestFilesThatAreAboutToExpireAreNotCompacted(t *testing.T) {
 		t.Error("left undone without a rule")
 	}
 }
+
+func TestNoSizeForFilesIsTheDefault(t *testing.T) {
+	if l := DefaultLimits.WithFileBytes(0); l != DefaultLimits {
+		t.Errorf("a checkpoint would take nothing with %+v", l)
+	}
+}

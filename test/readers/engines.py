@@ -30,6 +30,10 @@ class PyIceberg:
             raise LookupError("no snapshot is that old")
         return loaded.scan(snapshot_id=snapshot.snapshot_id).to_arrow()
 
+    def read_between(self, table, after, through):
+        loaded = self.catalog.load_table(f"default.{table}")
+        return loaded.incremental_append_scan(from_snapshot_id_exclusive=after, to_snapshot_id_inclusive=through).to_arrow()
+
     def tables(self):
         return [name for _, name in self.catalog.list_tables("default")]
 

@@ -88,7 +88,7 @@ def test_an_engine_leaves_out_deleted_rows(erasing, engine):
 @pytest.mark.parametrize("engine", engines.ALL)
 def test_an_engine_reads_a_large_delete_file_and_then_a_live_copy(keeping, engine):
     name, node = f"many_{engine.__name__.lower()}", keeping.node(0)
-    engine = engine(keeping.read_only(), keeping.urls[0])
+    engine = engine(keeping.token_only(), keeping.urls[0])
     node.call("PUT", f"/v1/tables/{name}", json.dumps({"columns": [{"name": c, "type": "long"} for c in "nk"]}))
     node.call("POST", f"/v1/tables/{name}/rows", "".join(f'{{"n":{n},"k":{n * n % 101}}}\n' for n in range(100_000)),
               {"Content-Type": "application/x-ndjson"})
@@ -225,5 +225,5 @@ def test_no_snapshot_shows_a_deleted_row_beside_a_later_one(patient, engine):  #
         assert re.search(missing, str(error))
     else:
         assert at == want
-    if isinstance(engine, engines.Spark):
+    if hasattr(engine, "read_between"):
         assert numbers(engine.read_between(table.name, snapshots[0]["snapshot-id"], between["snapshot-id"])) == list(range(10, 15))
