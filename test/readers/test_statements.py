@@ -337,7 +337,7 @@ def test_maintenance_by_an_engine_deletes_nothing_of_ours(site):
 def objects_of(cluster, node, table):
     prefix = node.load(table)["metadata"]["location"].removeprefix("s3://")
     folders = (pyarrow.fs.FileSelector(f"{prefix}/{folder}/", recursive=True) for folder in ("data", "iceberg"))
-    return {f.path for folder in folders for f in local.file_system(cluster.store).get_file_info(folder)}
+    return {f.path for folder in folders for f in local.file_system(cluster.store).get_file_info(folder) if f.is_file}
 
 
 def test_a_lost_reply_lands_the_commit_once(site, writer):
