@@ -357,3 +357,13 @@ the two scripts themselves, which their seeds no longer need to draw.
 A second reader found this stricter than the test before it, whose 15 s between acknowledgments remain beside the new clocks. **It is still weaker than the original,** for the reason above:
 a write behind a full tail has no limit of its own. The back-off is also excused broadly, for any write with no attempt under way within 4.5 s of a full tail, whether or not that write was refused.
 `TestSeeds` keeps the plain 15 s, at the quicker pace.
+
+## Three changes that came with dirty data and engines' commits
+
+Each was read by an engineer who did not make it.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| e204777 | The paused engine's proxy holds DuckDB's repeat of a commit too. | Stricter. Before, the repeat landed while its view was still good, so the refusal that the test is about was never reached. |
+| 588d84e | The aged tables' clock goes to epoch 8,000, not 6,000, before a round of erasure is expected. | It follows a deliberate change: removed rows now stay for a whole period. The deadline is 20,160 epochs, and the tests of it are unchanged. |
+| 1ac8e2a | A row with two names of one column must be refused for that reason on every node. | As strict as the original, whose old name is no longer an error. |
