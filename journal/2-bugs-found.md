@@ -240,3 +240,9 @@
 | DuckDB and PyIceberg could not insert 130,000 rows of 200 longs, since their pages did not fit in memory. | the same check | The table's properties ask for small pages. `test_many_rows_of_many_columns` |
 | With its cache on, as it is by default, Spark failed every UPDATE of a busy table once one had failed, and one failed every 21 epochs: 71 of 122. | the same check | A pin waits for a client that is one view behind, and keeps each view for a whole period. `test_a_long_session_recovers_from_a_conflict`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestAPinKeepsEachViewForAWholePeriod` |
 | A commit that an alteration overtook got 503, which Java takes for an unknown outcome. | the same check, by reading | It gets 409. `TestACommitThatAnAlterationOvertakesIsKnownToHaveFailed` |
+| The Iceberg `append` before a `delete` showed removed rows beside later ones, so both forms of an updated row. All four engines read it by its id. | an independent check | A query of it fails, and incremental reads still use it. `test_no_snapshot_shows_a_deleted_row_beside_a_later_one` |
+| A round of erasure that was due anyway took a mistake's rows at once. | an independent check | [They stay for a period at least](r3-5-mistakes.md#a-least-time-for-getting-rows-back). `TestRemovedRowsGoAndNoOthers` |
+| Two large removals that waited on one node held up every table's small deletes, expiries and engines' commits there. | an independent check | Small ones have room of their own. `TestLargeRemovalsThatWaitHoldUpNoSmallOne` |
+| The reservations of coarse removals added up, so a delete behind two got a 504. | an independent check | Each counts from its arrival. `TestARemovalBehindTwoCoarseOnesDoesNotTimeOut` |
+| An update that had landed unheard was told of a conflict, if its node then paused until its name was forgotten. | an independent check | The outcome is unknown. `TestAnUpdateWhoseNameMayBeForgottenIsToldOfNoConflict` |
+| A node without a size for data files, as the tests of edits start one, panicked in its first checkpoint. | updates under kills and pauses | Zero means the default. `TestNoSizeForFilesIsTheDefault` |
