@@ -238,7 +238,7 @@
 | A manifest of 4 KB, from any `write` token, took all of a node's memory: its Avro types doubled by their names. Others ran past their deadline, or took 1.3 GiB for their schema. | an independent check of engines' commits | Only schemas whose work is in proportion to their bytes are read. `TestCommitsThatAreRefused` |
 | A Parquet footer of 8 MB took 1.7 GiB. Time was checked only every 2,000 rows, each of which could be a page of 100 MB. Positions in files that claimed endless rows had no useful bound. | the same check | `TestAFootersListsAreBoundedTogether`, `TestReadingStopsAtTheRowAfterItsTimeIsUp`, `TestCommitsThatAreRefused` |
 | DuckDB and PyIceberg could not insert 130,000 rows of 200 longs, since their pages did not fit in memory. | the same check | The table's properties ask for small pages. `test_many_rows_of_many_columns` |
-| With its cache on, as it is by default, Spark failed every UPDATE of a busy table once one had failed, and one failed every 21 epochs: 71 of 122. | the same check | A pin waits for a client that is one view behind, and keeps each view for a whole period. `test_a_long_session_recovers_from_a_conflict`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestAPinKeepsEachViewForAWholePeriod` |
+| With its cache on, as it is by default, Spark failed every UPDATE of a busy table once one had failed, and one failed every 21 epochs: 71 of 122. | the same check | A pin waits for a client that is one view behind, and keeps each view for a whole period. `test_a_long_session_recovers_from_a_failed_commit`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestAPinKeepsEachViewForAWholePeriod` |
 | A commit that an alteration overtook got 503, which Java takes for an unknown outcome. | the same check, by reading | It gets 409. `TestACommitThatAnAlterationOvertakesIsKnownToHaveFailed` |
 | The Iceberg `append` before a `delete` showed removed rows beside later ones, so both forms of an updated row. All four engines read it by its id. | an independent check | A query of it fails, and incremental reads still use it. `test_no_snapshot_shows_a_deleted_row_beside_a_later_one` |
 | A round of erasure that was due anyway took a mistake's rows at once. | an independent check | [They stay for a period at least](r3-5-mistakes.md#a-least-time-for-getting-rows-back). `TestRemovedRowsGoAndNoOthers` |

@@ -367,15 +367,17 @@ def test_a_long_session_sees_its_own_commits(site):
     assert rows_in(node, table)[1] == (1, 0, 4)
 
 
-def test_a_long_session_recovers_from_a_conflict(site):
-    table, node = new_table(site)
-    with Proxy(site.urls[0], before=lambda: node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.1")) as proxy:
-        spark = writers.Spark(site, proxy.url, cached=True)
-        for i in range(3):  # The second still reads the table that Spark has kept.
-            append(node, table, [(100 + i, 0, 0)])
-            with contextlib.suppress(Exception):
-                spark.update(table, "n <= 2", 100)
-    assert rows_in(node, table)[:2] == [(0, 0, 100), (2, 0, 102)]
+def test_a_long_session_recovers_from_a_failed_commit(site):
+    table, node = new_table(site, TEN, [*writers.COLUMNS[:2], {"name": "v", "type": "double"}])
+    spark = writers.Spark(site, site.urls[0], cached=True)
+    with pytest.raises(Exception, match="finite number"):
+        spark.run(f"INSERT INTO {spark.name(table)} VALUES (10, 0, double('NaN'))")
+    append(node, table, [(11, 0, 0)])
+    with contextlib.suppress(Exception):  # It reads the table that Spark has kept, though the pin has moved on.
+        spark.update(table, "n = 1", 100)
+    append(node, table, [(12, 0, 0)])
+    spark.update(table, "n = 2", 100)
+    assert rows_in(node, table, "n.eq.2") == [(2, 0, 102)]
 
 
 def test_many_rows_of_many_columns(site, writer):
