@@ -187,10 +187,11 @@ func TestAQueueToBeReadIsRefusedOnceItIsLongButNeverWholly(t *testing.T) {
 	if o := m.run(sec, flood(8)); len(o.refused) > 0 {
 		t.Errorf("a standing queue: %+v", o)
 	}
-	m.unread = 5 * sec
-	// It still keeps floodQueue writes in progress, which take 50 ms each.
-	if o := m.run(sec, flood(8)); o.refused["f"] != 8000-20*floodQueue {
-		t.Errorf("a long queue: %+v", o)
+	for _, m.unread = range []time.Duration{3 * sec, 5 * sec} {
+		// It still keeps floodQueue writes in progress, which take 50 ms each.
+		if o := m.run(sec, flood(8)); o.refused["f"] != 8000-20*floodQueue {
+			t.Errorf("a queue of %v: %+v", m.unread, o)
+		}
 	}
 	m.run(sec, flood(0))
 	for range 2 * floodQueue {
