@@ -256,16 +256,19 @@ func finishing(t *testing.T, rate int) (g Gate, now time.Time) {
 }
 
 func TestGateTakesABurstButNoStandingQueue(t *testing.T) {
-	g, now := finishing(t, 1)
-	burst := fill(t, &g, now, 100)
-	if len(burst) != maxWrites {
-		t.Fatalf("took %d of a burst, want %d", len(burst), maxWrites)
-	}
-	for _, w := range burst[192-10:] {
-		g.Release(now, w, false)
-	}
-	if more := fill(t, &g, now.Add(250*ms), 100); len(more) != 10 {
-		t.Fatalf("after the burst's time it took %d more, want 10", len(more))
+	used, now := finishing(t, 1)
+	for name, g := range map[string]*Gate{"new": new(NewGate(0)), "used": &used} {
+		burst := fill(t, g, now, 100)
+		if len(burst) != maxWrites {
+			t.Fatalf("a %s gate took %d of a burst, want %d", name, len(burst), maxWrites)
+		}
+		// One that lands shows a new gate that the store is not slow. If all did, the node would rightly count as fast.
+		for i, w := range burst[192-10:] {
+			g.Release(now, w, name == "new" && i == 0)
+		}
+		if more := fill(t, g, now.Add(250*ms), 100); len(more) != 10 {
+			t.Fatalf("after the burst's time a %s gate took %d more, want 10", name, len(more))
+		}
 	}
 }
 
