@@ -104,7 +104,9 @@ func widthFor(width int, used float64) int {
 }
 
 // Run tunes the whole process until ctx ends. Without it Busy does nothing.
-func Run(ctx context.Context) {
+func Run(ctx context.Context) { run(ctx, cpuTime) }
+
+func run(ctx context.Context, cpuTime func() time.Duration) {
 	var heap collector
 	var strain, appetite float64
 	ticker := time.NewTicker(lookEvery)

@@ -1,10 +1,42 @@
 package tuning
 
 import (
+	"context"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 )
+
+// start tunes the process until the test ends.
+func start(t *testing.T, run func(context.Context)) {
+	var running sync.WaitGroup
+	running.Go(func() { run(t.Context()) })
+	t.Cleanup(running.Wait)
+}
+
+// The process is told that it uses every core that it has. A real load would not get them on a busy machine.
+func TestAProcessThatFillsItsCoresGetsAllOfThem(t *testing.T) {
+	given := Cores
+	Cores, state.width = 32, leastWidth
+	setNarrow(true)
+	t.Cleanup(func() {
+		Cores, state.width = given, given
+		setNarrow(false)
+	})
+	used, looked := time.Duration(0), time.Now()
+	start(t, func(ctx context.Context) {
+		run(ctx, func() time.Duration {
+			used, looked = used+time.Since(looked)*time.Duration(runtime.GOMAXPROCS(0)), time.Now()
+			return used
+		})
+	})
+	for deadline := time.Now().Add(time.Minute); runtime.GOMAXPROCS(0) != Cores; time.Sleep(lookEvery) {
+		if time.Now().After(deadline) {
+			t.Fatalf("busy on %d cores of %d", runtime.GOMAXPROCS(0), Cores)
+		}
+	}
+}
 
 func TestAnIdleProcessNarrowsAndLongWorkWidensIt(t *testing.T) {
 	awaitNarrow := func() {
@@ -15,7 +47,7 @@ func TestAnIdleProcessNarrowsAndLongWorkWidensIt(t *testing.T) {
 			}
 		}
 	}
-	go Run(t.Context())
+	start(t, Run)
 	awaitNarrow()
 	done := Busy()
 	for range 3 {
