@@ -23,8 +23,9 @@ const (
 	BufferSize = 8 << 10
 	// keptBuffers is how many plain connections may keep theirs between requests.
 	keptBuffers = 4096
-	// A byte that has been read may be kept by TLS, in a parser's growing buffer, and in what the parser made of it.
-	byteCost = 4
+	// A byte may be kept in a growing buffer of TLS, and once more by a parser. So it is charged when it is read, and
+	// again when it is passed on. An ordinary write's token is in a TLS record with its body, and that may take several reads.
+	byteCost = 2
 	// handshakeCost is the memory of a handshake that has been answered and awaits the client.
 	handshakeCost = 24 << 10
 	// No handshake or head of a request costs more. Later bytes are a refused body, which is not kept.
@@ -195,6 +196,7 @@ func (s *source) Read(p []byte) (n int, err error) {
 	} else {
 		n, err = s.Conn.Read(p)
 	}
+	s.wire.add(n * byteCost)
 	if s.OnRead != nil {
 		s.OnRead(p[:n])
 	}

@@ -106,7 +106,7 @@ func TestClientsInTheMiddleOfATLSRecordAreNotPushedOut(t *testing.T) {
 	write := rawWrite(testToken, oneRow+strings.Repeat(" ", 16_000))
 	write += strings.Repeat("\n", 16<<10-len(write))
 	conns := map[*tls.Conn]*lastByteHeld{}
-	for range 1000 {
+	for range 2500 {
 		raw, err := net.Dial("tcp", address)
 		if err != nil {
 			t.Fatal(err)
