@@ -170,7 +170,7 @@ func (s *Service) call(request commit.Effect) commit.Event {
 		s.metrics.swapped(e.Swap, refusal, err, began)
 		return commit.Swapped{Swap: e.Swap, Refusal: refusal, Head: head, Unknown: err != nil}
 	case commit.TrialSwap:
-		return commit.TrialDone{Failed: s.config.Catalog.TrialSwap(s.ctx) != nil}
+		return commit.TrialDone{TrialSwap: e, Failed: s.config.Catalog.TrialSwap(s.ctx) != nil}
 	case commit.Load:
 		snapshot, err := s.config.Catalog.Load(s.ctx, e.Group, e.Tables, e.Whole)
 		loaded := commit.Loaded{Load: e, GroupSnapshot: snapshot, Failed: err != nil}

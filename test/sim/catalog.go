@@ -285,12 +285,12 @@ func (c *catalog) load(by *incarnation, e commit.Load) {
 	})
 }
 
-func (c *catalog) trialSwap(by *incarnation) {
+func (c *catalog) trialSwap(by *incarnation, e commit.TrialSwap) {
 	c.counts[TrialSwaps]++
-	fail := func() { by.step(commit.TrialDone{Failed: true}) }
+	fail := func() { by.step(commit.TrialDone{TrialSwap: e, Failed: true}) }
 	c.call(by.process, callTimeout, by.process.host.losesSwaps(), fail, func(r *request) func() {
 		r.writes = true
-		return func() { by.step(commit.TrialDone{}) }
+		return func() { by.step(commit.TrialDone{TrialSwap: e}) }
 	})
 }
 

@@ -306,7 +306,7 @@ func (p *process) call(c *incarnation, request commit.Effect) {
 		c.swaps[e.Group] = e.Swap
 		p.catalog.swap(c, e.Swap)
 	case commit.TrialSwap:
-		p.catalog.trialSwap(c)
+		p.catalog.trialSwap(c, e)
 	case commit.LoadNames:
 		p.store.loadNames(c, e)
 	case commit.Lookup:

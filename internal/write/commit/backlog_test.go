@@ -53,9 +53,9 @@ func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 		old := table.Record{Version: 1, Kind: table.Append, Writes: make([]table.Write, tail)}
 
 		trial := holder.Step(now, Message{From: 2, Kind: Forward, Entries: []Entry{entry}})
-		effectOf[TrialSwap](t, trial)
+		sent := effectOf[TrialSwap](t, trial)
 		load := effectOf[Load](t, trial)
-		pass(holder, pass(writer, holder.Step(now, TrialDone{})))
+		pass(holder, pass(writer, holder.Step(now, TrialDone{TrialSwap: sent})))
 		snapshot := table.Snapshot{Head: old.Head(), Root: scansRoot, Tail: []table.Record{old}}
 		effectOf[Swap](t, holder.Step(now, loadedWith(load, table.GroupHead{Sequence: 1}, snapshot)))
 		pass(writer, holder.Step(now, Swapped{Swap: flying(holder)}))

@@ -63,7 +63,10 @@ type (
 		Head    table.GroupHead // as a refused swap found it
 	}
 	// TrialDone answers TrialSwap.
-	TrialDone struct{ Failed bool }
+	TrialDone struct {
+		TrialSwap
+		Failed bool
+	}
 )
 
 func (Tick) event()           {}
@@ -110,7 +113,7 @@ type (
 	// Swap sends a swap to the catalog.
 	Swap struct{ *table.Swap }
 	// TrialSwap sends a swap that can only be refused; see trial.go.
-	TrialSwap struct{}
+	TrialSwap struct{ Asked time.Duration }
 	// Answer ends some of the attempts that were submitted.
 	Answer struct{ Results []Result }
 )

@@ -95,7 +95,7 @@ func replyTo(effect Effect) Event {
 	case Lookup:
 		return LookedUp{Lookup: e}
 	case TrialSwap:
-		return TrialDone{}
+		return TrialDone{TrialSwap: e}
 	case Swap:
 		return Swapped{Swap: e.Swap}
 	}

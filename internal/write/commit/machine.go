@@ -132,7 +132,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	case Swapped:
 		m.groups[e.Swap.Group].onSwapped(e)
 	case TrialDone:
-		m.trial.onDone(e.Failed)
+		m.trial.onDone(e)
 		m.each((*group).advance)
 	case Loaded:
 		m.groups[e.Load.Group].copies.onLoaded(&e)

@@ -73,7 +73,7 @@ func (r *rig) do(events ...Event) {
 func (r *rig) reply(effect Effect) Event {
 	switch e := effect.(type) {
 	case TrialSwap:
-		return TrialDone{}
+		return TrialDone{TrialSwap: e}
 	case LoadNames:
 		return NamesLoaded{Table: e.Table, Root: e.Root, Names: r.names}
 	case Message:
@@ -93,6 +93,11 @@ func (r *rig) reply(effect Effect) Event {
 		return loaded
 	}
 	return nil
+}
+
+// trialDone answers the latest trial swap.
+func (r *rig) trialDone(failed bool) {
+	r.do(TrialDone{TrialSwap{cmp.Or(r.trial.asked, r.trial.passed)}, failed})
 }
 
 func (r *rig) wait(d time.Duration) {

@@ -11,25 +11,13 @@ import "time"
 // provenFor is how long the answer to a swap entitles a node to claim.
 const provenFor = time.Second
 
-// call is the state of a trial swap, which is sent until it gets an answer.
-type call uint8
-
-const (
-	// notSent: no copy of it awaits an answer.
-	notSent call = iota
-	// inFlight: an answer is on its way. If it is late another copy is sent, or one lost request would get a node evicted.
-	inFlight
-	// timedOut: a copy of it may yet arrive. The next tick sends another.
-	timedOut
-)
-
-// trial is this node's evidence that its swaps get answers. One serves all groups.
+// trial is this node's evidence that its swaps get answers. One serves all groups. A trial swap is sent
+// again until some copy is answered, or else one lost request would get a node evicted.
 type trial struct {
 	*env
-	state       call
-	asked       time.Duration // when the first copy was sent, or 0
+	asked       time.Duration // when the first copy was sent, or 0 if none awaits an answer
 	passed      time.Duration // the same for the last trial that was answered
-	sent        time.Duration // when the last copy was
+	due         time.Duration // when the next copy is
 	provenUntil time.Duration
 }
 
@@ -43,33 +31,33 @@ func (t *trial) proven() bool {
 }
 
 func (t *trial) begin() {
-	if t.state == notSent {
+	if t.asked == 0 {
 		t.asked = t.now
 		t.send()
 	}
 }
 
 func (t *trial) send() {
-	t.state, t.sent = inFlight, t.now
-	t.emit(TrialSwap{})
+	t.due = t.now + resendAfter
+	t.emit(TrialSwap{t.asked})
 }
 
 // prove takes the answer to any swap.
 func (t *trial) prove() { t.provenUntil = t.now + provenFor }
 
-func (t *trial) onDone(failed bool) {
+func (t *trial) onDone(e TrialDone) {
 	switch {
-	case t.state == notSent: // Another copy was answered first.
-	case failed:
-		t.state = timedOut
+	case e.Asked != t.asked: // Another copy was answered first. This one is too old to have overtaken a later swap.
+	case e.Failed:
+		t.due = t.now
 	default:
-		t.state, t.passed, t.asked = notSent, t.asked, 0
+		t.passed, t.asked = t.asked, 0
 		t.prove()
 	}
 }
 
 func (t *trial) tick() {
-	if t.state == timedOut || t.state == inFlight && t.since(max(t.sent, t.provenUntil)) >= resendAfter {
+	if t.asked != 0 && t.now >= t.due {
 		t.send()
 	}
 }

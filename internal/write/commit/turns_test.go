@@ -39,7 +39,7 @@ func TestATakeoverIsOffIfAnotherNodeWasFirst(t *testing.T) {
 	r.claimBy(1, 0, 2)
 	r.wait(time.Second)
 	r.check(r.Health().CatalogWait == time.Second, "a hung trial is not reported")
-	r.do(TrialDone{})
+	r.trialDone(false)
 	r.check(len(r.sent(Claim)) == 0, "it takes the turn from the new holder")
 }
 
@@ -160,7 +160,7 @@ func TestOneNodeTakesOneTurnFromAHolderThatRenewsTooMany(t *testing.T) {
 			}
 		}
 		if len(take[TrialSwap](r)) > 0 {
-			r.do(TrialDone{})
+			r.trialDone(false)
 		}
 		r.check(len(r.sent(Claim)) == 2*want, fmt.Sprint("wrong claims against incarnation ", holder))
 	}
@@ -230,7 +230,7 @@ func TestATrialThatFailsIsSentAgain(t *testing.T) {
 	r := newRig(t, Shared)
 	r.holds = is[TrialSwap]
 	r.submit(r.write(scans))
-	r.do(TrialDone{Failed: true})
+	r.trialDone(true)
 	r.wait(member.TickInterval)
 	r.check(len(take[TrialSwap](r)) == 2 && len(r.sent(Claim)) == 0, "a node whose swaps hang gets the turn")
 }
@@ -270,8 +270,37 @@ func TestALateTrialIsSentAgain(t *testing.T) {
 	r.submit(r.write(scans))
 	r.wait(resendAfter)
 	r.check(len(take[TrialSwap](r)) == 2, "one lost request keeps the node looking hung until it times out")
-	r.do(TrialDone{})
-	r.do(TrialDone{Failed: true})
+	r.trialDone(false)
+	r.trialDone(true)
 	r.wait(resendAfter)
 	r.check(len(r.sent(Claim)) > 0, "the first answer does not count")
+}
+
+func TestALostTrialIsSentAgainWhileSwapsAreAnswered(t *testing.T) {
+	r := newHolder(t)
+	r.holds = is[TrialSwap]
+	r.submit(r.write(scans))
+	r.wait(2 * member.TickInterval)
+	r.check(len(take[TrialSwap](r)) == 1, "a late swap starts no trial")
+	r.holds = is[Answer]
+	for range resendAfter / member.TickInterval {
+		r.land()
+		r.submit(r.write(scans))
+		r.wait(member.TickInterval)
+	}
+	r.check(r.Health().HungFor == 0, "a holder whose swaps are all answered reports that they hang")
+}
+
+func TestAnAnswerToAnEarlierTrialShowsNothingAboutALaterSwap(t *testing.T) {
+	r := newRig(t, Shared)
+	r.holds = is[TrialSwap]
+	r.submit(r.write(scans))
+	r.wait(resendAfter)
+	copies := take[TrialSwap](r)
+	r.do(r.reply(copies[0]))
+	r.submit(r.write(scans))
+	r.wait(2 * member.TickInterval)
+	r.do(r.reply(copies[1]))
+	r.wait(time.Second)
+	r.check(len(take[Swap](r)) == 1, "a catalog that is slow for all gets the swap twice")
 }

@@ -82,6 +82,7 @@ func TestASessionHearsOfEpochs(t *testing.T) {
 
 func TestADrainWaitsForAllThatDependsOnTheNode(t *testing.T) {
 	takeTurn := commit.Message{From: 2, To: 1, Kind: commit.Forward, HolderGone: true}
+	proven := Returned{1, commit.TrialDone{TrialSwap: commit.TrialSwap{Asked: newPair().clock}}}
 	isolated := statusOf(1, 1, 2)
 	isolated.Status.Isolated = true
 	for name, c := range map[string]struct {
@@ -92,8 +93,8 @@ func TestADrainWaitsForAllThatDependsOnTheNode(t *testing.T) {
 		"an upload":                {[]Event{&Attempt{Rows: []byte("rows")}}, false},
 		"a commit":                 {[]Event{change()}, false},
 		"a fenced session":         {[]Event{change(), statusOf(3, 2, 3)}, false},
-		"a turn":                   {[]Event{takeTurn, Returned{1, commit.TrialDone{}}}, false},
-		"a turn that no one takes": {[]Event{takeTurn, Returned{1, commit.TrialDone{}}, isolated}, true},
+		"a turn":                   {[]Event{takeTurn, proven}, false},
+		"a turn that no one takes": {[]Event{takeTurn, proven, isolated}, true},
 	} {
 		l := newPair()
 		for _, event := range append(c.events, Drain{}) {
