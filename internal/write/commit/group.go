@@ -164,7 +164,10 @@ func (g *group) tick() {
 		g.queue.cancel(id)
 	}
 	g.chase()
-	g.queue.tick(g.now)
+	g.queue.cancelUpTo(g.now - writeDeadline) // Their origins have given up by now.
+	for _, q := range g.queue.order {
+		g.queue.wake(q.id)
+	}
 	g.tickBacklog()
 	g.relieve()
 	g.copies.tick(g.turns.Claims() > 0)

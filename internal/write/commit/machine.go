@@ -136,8 +136,8 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		m.each((*group).advance)
 	case Loaded:
 		m.groups[e.Load.Group].copies.onLoaded(&e)
-		if len(e.Tables) > 0 { // Another holder may have landed what their writes wait for.
-			m.groups[e.Load.Group].queue.tick(m.now)
+		for i := range e.Tables { // Another holder may have landed what their writes wait for.
+			m.groups[e.Load.Group].queue.wake(e.Tables[i].ID)
 		}
 		m.groups[e.Load.Group].advance()
 	case NamesLoaded:

@@ -125,16 +125,17 @@ func (q *queue) tidy() {
 	})
 }
 
-// tick drops the entries whose origins have given up on them by now, and has the parked ones judged
-// again. No swap does that, so that what they cost does not grow with the rate of swaps.
-func (q *queue) tick(now time.Duration) {
-	q.cancelUpTo(now - writeDeadline)
-	for _, t := range q.order {
-		woken := slices.DeleteFunc(t.parked, func(w *waiting) bool { return w.state != parked })
-		for _, w := range woken {
-			w.state = ready
-		}
-		t.ready, t.parked, t.early = append(woken, t.ready...), nil, nil
-		t.ready = slices.DeleteFunc(t.ready, func(w *waiting) bool { return w.state != ready })
+// wake has a table's parked entries judged again. Only a tick or a load of that table does so, and
+// so what they cost does not grow with the rate of swaps, or with other tables' loads.
+func (q *queue) wake(id table.ID) {
+	t := q.tables[id]
+	if t == nil {
+		return
 	}
+	woken := slices.DeleteFunc(t.parked, func(w *waiting) bool { return w.state != parked })
+	for _, w := range woken {
+		w.state = ready
+	}
+	t.ready, t.parked, t.early = append(woken, t.ready...), nil, nil
+	t.ready = slices.DeleteFunc(t.ready, func(w *waiting) bool { return w.state != ready })
 }

@@ -304,3 +304,17 @@ func TestAnAnswerToAnEarlierTrialShowsNothingAboutALaterSwap(t *testing.T) {
 	r.wait(time.Second)
 	r.check(len(take[Swap](r)) == 1, "a catalog that is slow for all gets the swap twice")
 }
+
+func TestALoadWakesOnlyItsOwnTablesParkedWrites(t *testing.T) {
+	r := newHolder(t)
+	r.submit(r.write(scans, atRow(100)))
+	r.submit(r.write(2 * scans))
+	r.land()
+	r.holds = is[Load]
+	r.submit(r.write(3 * scans))
+	load := effectOf[Load](t, r.log[len(r.log)-1:])
+	r.submit(r.write(2 * scans)) // With its swap in flight, nothing that is woken can be parked again unseen.
+	r.check(len(r.groups[0].queue.tables[scans].parked) == 1, "it is not parked")
+	r.do(r.reply(load))
+	r.check(len(r.groups[0].queue.tables[scans].parked) == 1, "each load of any table has all parked writes judged again")
+}
