@@ -38,10 +38,11 @@ type write struct {
 	table    *history
 	name     table.Name
 	change   table.Change
-	epoch    table.Epoch // when it was first sent
-	after    uint64      // the table's version then
-	retried  bool        // it is sent until it is acknowledged, not just once
-	pending  int         // attempts without an answer
+	epoch    table.Epoch    // when it was first sent
+	after    uint64         // the table's version then
+	retried  bool           // it is sent until it is acknowledged, not just once
+	pending  int            // attempts without an answer
+	outcome  commit.Outcome // of the last that had one
 	landed   *attempt
 	before   *write // must land first
 	landedAt time.Duration
@@ -340,7 +341,7 @@ func (c *clients) answer(t *attempt, r commit.Result) {
 	}
 	r = c.Bug.onAnswer(r)
 	c.watch.onAnswer(t, r)
-	t.outcome = r.Outcome
+	t.outcome, w.outcome = r.Outcome, r.Outcome
 	w.pending--
 	p.release(t, r.Outcome == commit.Landed || r.Outcome == commit.Duplicate)
 	at := slices.Index(p.attempts, t)

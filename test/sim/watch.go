@@ -426,9 +426,10 @@ func (w *world) awaitEachWrite() {
 			open, progress = w.clients.open, w.now
 		}
 		var stopped, longest time.Duration
+		held := map[*write]bool{}
 		for _, write := range w.clients.writes {
-			if write.retried && w.watch.heldUp(write) {
-				stopped = member.TickInterval
+			if write.retried && w.watch.heldUp(write, held) {
+				stopped, held[write] = member.TickInterval, write.landed == nil
 			} else if write.retried {
 				longest = max(longest, waited[write])
 				waited[write] += member.TickInterval
@@ -441,12 +442,13 @@ func (w *world) awaitEachWrite() {
 	}
 }
 
-// heldUp reports whether a write waits for the one before it, for a checkpoint, or for its client's
-// back-off after a full tail. The cluster can hurry none of those.
-func (w *watch) heldUp(write *write) bool {
+// heldUp reports whether only the model can move a write on: its client backs off after a full tail
+// has refused it, or the tail is full and no checkpoint is on its way. A write of a stream is held up
+// while the one before it is, so the cluster has the promised time for the whole stream and not for each.
+func (w *watch) heldUp(write *write, held map[*write]bool) bool {
 	t := write.table
-	return write.before != nil && write.before.landed == nil || w.tailReaches(t, 4) ||
-		write.pending == 0 && t.long != 0 && w.now-t.long <= patience*3/2
+	return write.pending == 0 && write.outcome == commit.Backlogged || held[write.before] ||
+		w.tailReaches(t, 4) && (t.changing == nil || t.changing.pending == 0)
 }
 
 // await looks ten times a second.
