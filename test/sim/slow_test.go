@@ -49,6 +49,17 @@ func TestASlowNodeLosesItsRolesThoughAllAreShortOfCPU(t *testing.T) {
 	}
 }
 
+// Where all wait for a CPU, round trips scatter. Few runs then go wrong, so this takes many short ones.
+func TestScatteredRoundTripsDoNotHideASlowNode(t *testing.T) {
+	t.Parallel()
+	onEveryCore(max(*seeds/10, 200), func(n uint64) {
+		script := cloud + "nodes 5; load 20; wait 3s; let victim uploader; starve all 20ms; move victim 40ms; wait 4s; expect victim slow"
+		if _, err := Run(script, options(*firstSeed+n)); err != nil {
+			t.Errorf("seed %d: %v", *firstSeed+n, err)
+		}
+	})
+}
+
 // Nodes that were started together are neighbours in the ring, and may well be in one zone.
 func TestManySlowNodesLoseTheirRoles(t *testing.T) {
 	for _, c := range []struct{ nodes, slow int }{{3, 2}, {7, 3}, {9, 6}, {48, 16}, {24, 12}} {

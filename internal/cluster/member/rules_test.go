@@ -494,6 +494,15 @@ func TestSlowness(t *testing.T) {
 			r.run(3 * sec)
 			r.expect(r.status.Slow, "it is slow")
 		},
+		"scattered": func(r *rig) {
+			move(r, 2*ms)
+			r.run(2 * sec)
+			move(r, 60*ms)
+			for r.pace.Peer == 2*ms {
+				r.run(TickInterval)
+			}
+			r.expect(r.pace.Peer < 30*ms, "one tick's round trips move its figure only part of the way")
+		},
 		"near-the-limit": func(r *rig) {
 			move(r, 24*ms)
 			r.run(3 * sec)

@@ -21,7 +21,7 @@ const (
 
 // Pace is how quickly a node gets things done. A round trip is the quicker of the last two, or 0 if there has been none lately.
 type Pace struct {
-	Peer    time.Duration // the round trip to its nearest peer
+	Peer    time.Duration // the round trip to its nearest peer, averaged over a few ticks
 	Catalog time.Duration // that of its heartbeats
 	Wrote   bool          // its latest heartbeat was a write, which waits for the catalog's disks
 	// Lag is how late its ticks have lately been, which shows how short of CPU it is.
@@ -40,12 +40,17 @@ func (m *Machine) isSlow() bool { return m.now < m.slowUntil }
 func (m *Machine) measure(late time.Duration) {
 	// An average, because one pause says little about the next moment.
 	m.pace.Lag += (min(late, longGap) - m.pace.Lag) / 4
-	m.pace.Peer = 0
+	var nearest time.Duration
 	for _, p := range m.peers {
-		if took := min(p.took, p.tookBefore); m.hears(p) && (m.pace.Peer == 0 || took < m.pace.Peer) {
-			m.pace.Peer = took
+		if took := min(p.took, p.tookBefore); m.hears(p) && (nearest == 0 || took < nearest) {
+			nearest = took
 		}
 	}
+	// On a busy machine round trips scatter, and one node's worst must not be held against another's best.
+	if m.pace.Peer == 0 || nearest == 0 {
+		m.pace.Peer = nearest
+	}
+	m.pace.Peer += (nearest - m.pace.Peer) / 3
 	if m.now-m.catalog.answered > freshFor {
 		m.pace.Catalog = 0
 	}
@@ -91,7 +96,8 @@ func (m *Machine) judgePace() {
 // enough that a third of them are clearly quicker, since they can carry the roles: they may be one zone of three.
 func (m *Machine) slowerThanPeers(own time.Duration, of func(Pace) time.Duration) bool {
 	// Waiting for a CPU does not count. It may come with the role, and would then follow it from node to node.
-	own -= m.pace.Lag/2 + starvation(m.pace.Lag)
+	// What a peer waits too is in both round trips, and needs no allowance.
+	own -= starvation(m.pace.Lag)
 	if m.isSlow() {
 		own += slowMargin / 2 // A node near the limit must not cross it again and again.
 	}
@@ -99,7 +105,7 @@ func (m *Machine) slowerThanPeers(own time.Duration, of func(Pace) time.Duration
 	for p := range m.sample {
 		switch theirs := of(p.pace); {
 		case theirs == 0 || !m.hears(p):
-		case own > theirs*3/2+slowMargin:
+		case own-max(m.pace.Lag-p.pace.Lag, 0)/2 > theirs*3/2+slowMargin:
 			quicker++
 		default:
 			others++
