@@ -5,18 +5,20 @@ import os
 import pathlib
 
 import chdb.session
+import polars
 import pyarrow
 import pyiceberg.catalog
 import pyspark.sql
 
 import local
 
+os.environ["POLARS_ICEBERG_PLANNER"] = "pyiceberg"
+
 
 class PyIceberg:
-    def __init__(self, cluster, url):
+    def __init__(self, cluster, url, base="iceberg"):
         self.catalog = pyiceberg.catalog.load_catalog(
-            "turntable", type="rest", uri=f"{url}/iceberg", token=cluster.token, **local.s3_keys(cluster.store),
-            **{"s3.region": local.REGION})
+            "turntable", type="rest", uri=f"{url}/{base}", token=cluster.token, **local.s3_keys(cluster.store))
 
     def read(self, table, where="true", version=None):
         return self.catalog.load_table(f"default.{table}").scan(where, snapshot_id=version).to_arrow()
@@ -35,9 +37,17 @@ class PyIceberg:
         self.catalog.load_table(f"default.{table}").append(pyarrow.table({"n": [1]}))
 
 
+class Polars(PyIceberg):
+    """PyIceberg plans its scans, and Polars reads the files."""
+
+    def read(self, table, where="true", version=None):
+        rows = polars.scan_iceberg(self.catalog.load_table(f"default.{table}"), snapshot_id=version, reader_override="native")
+        return rows.filter(polars.sql_expr(where)).collect().to_arrow()
+
+
 class DuckDB:
-    def __init__(self, cluster, url):
-        self.db = local.attach_duckdb(cluster, url)
+    def __init__(self, cluster, url, base="iceberg"):
+        self.db = local.attach_duckdb(cluster, url, base)
 
     def read(self, table, where="true", version=None):
         at = f"AT (VERSION => {version})" if version else ""
@@ -56,14 +66,16 @@ class DuckDB:
 class Spark:
     catalogs = (f"turntable{i}" for i in itertools.count())  # All instances share one session.
 
-    def __init__(self, cluster, url):
+    def __init__(self, cluster, url, base="iceberg", cached=False):
         os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
         jars = pathlib.Path(os.environ["ICEBERG_JARS"]).glob("*.jar")
         self.catalog = next(self.catalogs)
-        settings = {"type": "rest", "uri": f"{url}/iceberg", "rest.auth.type": "oauth2", "token": cluster.token,
-                    "cache-enabled": "false", **local.s3_keys(cluster.store)}
+        settings = {"type": "rest", "uri": f"{url}/{base}", "rest.auth.type": "oauth2", "token": cluster.token,
+                    "cache-enabled": str(cached).lower(), **local.s3_keys(cluster.store)}
         self.spark = pyspark.sql.SparkSession.builder.master("local[2]").config(map={
             "spark.driver.extraClassPath": os.pathsep.join(str(jar.resolve()) for jar in jars),
+            "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
+            "spark.sql.shuffle.partitions": "2",
             "spark.ui.enabled": "false",
             "spark.ui.showConsoleProgress": "false",
             "spark.sql.session.timeZone": "UTC",
@@ -104,11 +116,11 @@ class ClickHouse:
     def __init__(self, cluster, url):
         self.session, self.database, store = chdb.session.Session(), next(self.databases), cluster.store
         self.session.query("SET allow_database_iceberg = 1, session_timezone = 'UTC'")
+        keys = f", '{store['access_key']}', '{store['secret_key']}'" if "access_key" in store else ""
         self.session.query(f"""
-            CREATE DATABASE {self.database}
-            ENGINE = DataLakeCatalog('{url}/iceberg', '{store["access_key"]}', '{store["secret_key"]}')
+            CREATE DATABASE {self.database} ENGINE = DataLakeCatalog('{url}/iceberg'{keys})
             SETTINGS catalog_type = 'rest', warehouse = 'turntable', auth_header = 'Authorization: Bearer {cluster.token}',
-                     storage_endpoint = '{store["endpoint"]}/{store["bucket"]}', vended_credentials = false""")
+                     storage_endpoint = '{store["endpoint"]}/{store["bucket"]}', vended_credentials = {not keys}""")
 
     def select(self, query):
         self.session.query("SELECT 1")  # chdb puts the output of a query that failed before that of the next.

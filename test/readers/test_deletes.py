@@ -8,7 +8,7 @@ import pytest
 
 import engines
 import local
-from test_history import now, numbers, patient, snapshot_id, spark_on  # noqa: F401
+from test_history import now, numbers, patient, running, snapshot_id, spark_on  # noqa: F401
 from test_readers import Table, wait_until
 
 
@@ -20,6 +20,12 @@ def erasing(tmp_path_factory):
         with local.up(tmp_path_factory.mktemp("erasing"), 0) as cluster:
             patch.undo()
             yield cluster
+
+
+@pytest.fixture(scope="module")
+def keeping(tmp_path_factory):
+    """A cluster that makes checkpoints soon, and erases nothing for hours."""
+    yield from running(tmp_path_factory.mktemp("keeping"), 1)
 
 
 def delete(table, first, end):
@@ -44,7 +50,7 @@ def count(engine, name):
 
 @pytest.mark.parametrize("engine", engines.ALL)
 def test_an_engine_leaves_out_deleted_rows(erasing, engine):
-    table, engine, gone = Table(erasing), engine(erasing.read_only(), erasing.urls[0]), set()
+    table, engine, gone = Table(erasing), engine(erasing.token_only(), erasing.urls[0]), set()
 
     def check():
         want = [n for n in range(len(table.rows)) if n not in gone]
@@ -74,6 +80,31 @@ def test_an_engine_leaves_out_deleted_rows(erasing, engine):
     check()
 
 
+@pytest.mark.parametrize("engine", engines.ALL)
+def test_an_engine_reads_a_large_delete_file_and_then_a_live_copy(keeping, engine):
+    name, node = f"many_{engine.__name__.lower()}", keeping.node(0)
+    engine = engine(keeping.read_only(), keeping.urls[0])
+    node.call("PUT", f"/v1/tables/{name}", json.dumps({"columns": [{"name": c, "type": "long"} for c in "nk"]}))
+    node.call("POST", f"/v1/tables/{name}/rows", "".join(f'{{"n":{n},"k":{n * n % 101}}}\n' for n in range(100_000)),
+              {"Content-Type": "application/x-ndjson"})
+
+    def shown():
+        summary = node.load(name)["metadata"]["snapshots"][-1]["summary"]
+        return int(summary["total-records"]), int(summary["total-position-deletes"])
+
+    def delete_and_check(below, copied):
+        node.call("DELETE", f"/v1/tables/{name}/rows?where=k.lt.{below}")
+        want = [n for n in range(100_000) if n * n % 101 >= below]
+        if copied:
+            wait_until(lambda: shown() == (len(want), 0), "engines are shown a copy")
+        assert numbers(engine.read(name)) == want
+        assert copied or shown()[1] > 0
+
+    delete_and_check(6, False)
+    delete_and_check(30, True)
+    delete_and_check(32, False)  # by positions in the copy
+
+
 def test_incremental_reads_get_every_append_and_streams_stop_at_a_delete(patient, tmp_path):  # noqa: F811
     table, spark = Table(patient), spark_on(patient)
     table.append(10)
@@ -101,7 +132,7 @@ def test_a_new_stream_never_starts_with_deleted_rows(patient, tmp_path):  # noqa
 
 @pytest.mark.parametrize("engine", engines.ALL)
 def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows(patient, engine):  # noqa: F811
-    table, engine = Table(patient), engine(patient.read_only(), patient.urls[0])
+    table, vended, engine = Table(patient), engine(patient.token_only(), patient.urls[0]), engine(patient.with_engine_keys(), patient.urls[0])
     table.append(10)
     time.sleep(0.1)
     full = now()
@@ -110,6 +141,8 @@ def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_
     assert numbers(engine.read(table.name)) == [] and count(engine, table.name) == 0
     with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time|NoSuchKeyException"):  # Spark does not name the file.
         engine.read_at(table.name, full)
+    with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time|NoSuchKeyException|code: 404"):  # Nor does ClickHouse, with vended keys.
+        vended.read_at(table.name, full)
     table.append(2)
     assert numbers(engine.read(table.name)) == [10, 11]
 
@@ -140,7 +173,7 @@ def test_a_changelog_has_the_appends_and_fails_at_a_delete(patient, first, end):
 
 @pytest.mark.parametrize("engine", engines.ALL)
 def test_an_engine_sees_neither_rejects_nor_their_removal(erasing, engine):
-    node, name, engine = erasing.node(0), f"rejects_{engine.__name__.lower()}", engine(erasing.read_only(), erasing.urls[0])
+    node, name, engine = erasing.node(0), f"rejects_{engine.__name__.lower()}", engine(erasing.token_only(), erasing.urls[0])
     node.create(name, [{"name": "n", "type": "long", "required": True}])
 
     def step(method, path, body, want):

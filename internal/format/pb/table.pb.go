@@ -208,6 +208,7 @@ type Root struct {
 	Retention     *Retention             `protobuf:"bytes,12,opt,name=retention,proto3" json:"retention,omitempty"`
 	Unerased      uint64                 `protobuf:"varint,13,opt,name=unerased,proto3" json:"unerased,omitempty"`
 	Intake        *Intake                `protobuf:"bytes,40,opt,name=intake,proto3" json:"intake,omitempty"`
+	Annotations   *Annotations           `protobuf:"bytes,75,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +320,13 @@ func (x *Root) GetIntake() *Intake {
 	return nil
 }
 
+func (x *Root) GetAnnotations() *Annotations {
+	if x != nil {
+		return x.Annotations
+	}
+	return nil
+}
+
 type Intake struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rescue        int32                  `protobuf:"varint,1,opt,name=rescue,proto3" json:"rescue,omitempty"`
@@ -379,6 +387,58 @@ func (x *Intake) GetDropped() []string {
 	return nil
 }
 
+type Annotations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Properties    map[string]string      `protobuf:"bytes,1,rep,name=properties,proto3" json:"properties,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Comments      map[int32]string       `protobuf:"bytes,2,rep,name=comments,proto3" json:"comments,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Annotations) Reset() {
+	*x = Annotations{}
+	mi := &file_table_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Annotations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Annotations) ProtoMessage() {}
+
+func (x *Annotations) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Annotations.ProtoReflect.Descriptor instead.
+func (*Annotations) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Annotations) GetProperties() map[string]string {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
+func (x *Annotations) GetComments() map[int32]string {
+	if x != nil {
+		return x.Comments
+	}
+	return nil
+}
+
 type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Field         int32                  `protobuf:"varint,1,opt,name=field,proto3" json:"field,omitempty"`
@@ -391,7 +451,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +463,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +476,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{5}
+	return file_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Retention) GetField() int32 {
@@ -468,7 +528,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +540,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +553,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{6}
+	return file_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Removal) GetRows() []byte {
@@ -604,7 +664,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +676,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +689,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7}
+	return file_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -742,6 +802,7 @@ type Change struct {
 	//	*Change_UndropTable
 	//	*Change_EraseTable
 	//	*Change_SetRescue
+	//	*Change_EditTable
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	By            string        `protobuf:"bytes,45,opt,name=by,proto3" json:"by,omitempty"`
@@ -751,7 +812,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +824,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +837,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8}
+	return file_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -912,6 +973,15 @@ func (x *Change) GetSetRescue() *Change_Alteration {
 	return nil
 }
 
+func (x *Change) GetEditTable() *Change_Edit {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_EditTable); ok {
+			return x.EditTable
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -986,6 +1056,10 @@ type Change_SetRescue struct {
 	SetRescue *Change_Alteration `protobuf:"bytes,40,opt,name=set_rescue,json=setRescue,proto3,oneof"`
 }
 
+type Change_EditTable struct {
+	EditTable *Change_Edit `protobuf:"bytes,75,opt,name=edit_table,json=editTable,proto3,oneof"`
+}
+
 func (*Change_AddColumn) isChange_Kind() {}
 
 func (*Change_Checkpoint_) isChange_Kind() {}
@@ -1014,6 +1088,8 @@ func (*Change_EraseTable) isChange_Kind() {}
 
 func (*Change_SetRescue) isChange_Kind() {}
 
+func (*Change_EditTable) isChange_Kind() {}
+
 type Record struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Version         uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1034,7 +1110,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1122,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1135,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9}
+	return file_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1160,7 +1236,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1248,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1261,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8, 0}
+	return file_table_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -1230,6 +1306,74 @@ func (x *Change_Alteration) GetEpoch() uint64 {
 	return 0
 }
 
+type Change_Edit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         []*Change              `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	Annotations   *Annotations           `protobuf:"bytes,2,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	Former        *Annotations           `protobuf:"bytes,3,opt,name=former,proto3" json:"former,omitempty"`
+	Table         string                 `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"` // its name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_Edit) Reset() {
+	*x = Change_Edit{}
+	mi := &file_table_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_Edit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_Edit) ProtoMessage() {}
+
+func (x *Change_Edit) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
+func (*Change_Edit) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *Change_Edit) GetSteps() []*Change {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetAnnotations() *Annotations {
+	if x != nil {
+		return x.Annotations
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetFormer() *Annotations {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
 type Change_Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Base          string                 `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
@@ -1242,7 +1386,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1398,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1411,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8, 1}
+	return file_table_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -1313,7 +1457,7 @@ const file_table_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x1a\n" +
-	"\brequired\x18\x04 \x01(\bR\brequired\"\xe9\x02\n" +
+	"\brequired\x18\x04 \x01(\bR\brequired\"\xa3\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -1328,11 +1472,23 @@ const file_table_proto_rawDesc = "" +
 	"\x06erased\x18\b \x01(\bR\x06erased\x122\n" +
 	"\tretention\x18\f \x01(\v2\x14.turntable.RetentionR\tretention\x12\x1a\n" +
 	"\bunerased\x18\r \x01(\x04R\bunerased\x12)\n" +
-	"\x06intake\x18( \x01(\v2\x11.turntable.IntakeR\x06intake\"g\n" +
+	"\x06intake\x18( \x01(\v2\x11.turntable.IntakeR\x06intake\x128\n" +
+	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\"g\n" +
 	"\x06Intake\x12\x16\n" +
 	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
 	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
-	"\adropped\x18\x03 \x03(\tR\adropped\"q\n" +
+	"\adropped\x18\x03 \x03(\tR\adropped\"\x93\x02\n" +
+	"\vAnnotations\x12F\n" +
+	"\n" +
+	"properties\x18\x01 \x03(\v2&.turntable.Annotations.PropertiesEntryR\n" +
+	"properties\x12@\n" +
+	"\bcomments\x18\x02 \x03(\v2$.turntable.Annotations.CommentsEntryR\bcomments\x1a=\n" +
+	"\x0fPropertiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rCommentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"q\n" +
 	"\tRetention\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\x05R\x05field\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x19\n" +
@@ -1367,7 +1523,7 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xba\t\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xa5\v\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1389,7 +1545,9 @@ const file_table_proto_rawDesc = "" +
 	"\verase_table\x18\t \x01(\v2\x1c.turntable.Change.AlterationH\x00R\n" +
 	"eraseTable\x12=\n" +
 	"\n" +
-	"set_rescue\x18( \x01(\v2\x1c.turntable.Change.AlterationH\x00R\tsetRescue\x12\x1e\n" +
+	"set_rescue\x18( \x01(\v2\x1c.turntable.Change.AlterationH\x00R\tsetRescue\x127\n" +
+	"\n" +
+	"edit_table\x18K \x01(\v2\x16.turntable.Change.EditH\x00R\teditTable\x12\x1e\n" +
 	"\n" +
 	"generation\x18\n" +
 	" \x01(\x04R\n" +
@@ -1402,7 +1560,12 @@ const file_table_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x19\n" +
 	"\bold_name\x18\x04 \x01(\tR\aoldName\x12\x17\n" +
 	"\afree_at\x18\x05 \x01(\x03R\x06freeAt\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x1ar\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x1a\xaf\x01\n" +
+	"\x04Edit\x12'\n" +
+	"\x05steps\x18\x01 \x03(\v2\x11.turntable.ChangeR\x05steps\x128\n" +
+	"\vannotations\x18\x02 \x01(\v2\x16.turntable.AnnotationsR\vannotations\x12.\n" +
+	"\x06former\x18\x03 \x01(\v2\x16.turntable.AnnotationsR\x06former\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\tR\x05table\x1ar\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\tR\x04base\x12\x1a\n" +
@@ -1438,52 +1601,63 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
 	(*Column)(nil),            // 2: turntable.Column
 	(*Root)(nil),              // 3: turntable.Root
 	(*Intake)(nil),            // 4: turntable.Intake
-	(*Retention)(nil),         // 5: turntable.Retention
-	(*Removal)(nil),           // 6: turntable.Removal
-	(*Write)(nil),             // 7: turntable.Write
-	(*Change)(nil),            // 8: turntable.Change
-	(*Record)(nil),            // 9: turntable.Record
-	(*Change_Alteration)(nil), // 10: turntable.Change.Alteration
-	(*Change_Checkpoint)(nil), // 11: turntable.Change.Checkpoint
+	(*Annotations)(nil),       // 5: turntable.Annotations
+	(*Retention)(nil),         // 6: turntable.Retention
+	(*Removal)(nil),           // 7: turntable.Removal
+	(*Write)(nil),             // 8: turntable.Write
+	(*Change)(nil),            // 9: turntable.Change
+	(*Record)(nil),            // 10: turntable.Record
+	nil,                       // 11: turntable.Annotations.PropertiesEntry
+	nil,                       // 12: turntable.Annotations.CommentsEntry
+	(*Change_Alteration)(nil), // 13: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 14: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 15: turntable.Change.Checkpoint
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
 	2,  // 1: turntable.Root.columns:type_name -> turntable.Column
-	5,  // 2: turntable.Root.retention:type_name -> turntable.Retention
+	6,  // 2: turntable.Root.retention:type_name -> turntable.Retention
 	4,  // 3: turntable.Root.intake:type_name -> turntable.Intake
-	2,  // 4: turntable.Intake.renamed:type_name -> turntable.Column
-	5,  // 5: turntable.Removal.rule:type_name -> turntable.Retention
-	2,  // 6: turntable.Change.add_column:type_name -> turntable.Column
-	11, // 7: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	6,  // 8: turntable.Change.delete:type_name -> turntable.Removal
-	6,  // 9: turntable.Change.expire:type_name -> turntable.Removal
-	5,  // 10: turntable.Change.set_retention:type_name -> turntable.Retention
-	6,  // 11: turntable.Change.update:type_name -> turntable.Removal
-	10, // 12: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	10, // 13: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	10, // 14: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	10, // 15: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	10, // 16: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	10, // 17: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	10, // 18: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	10, // 19: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	0,  // 20: turntable.Record.ticket:type_name -> turntable.Ticket
-	7,  // 21: turntable.Record.writes:type_name -> turntable.Write
-	8,  // 22: turntable.Record.change:type_name -> turntable.Change
-	2,  // 23: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 24: turntable.Change.Alteration.was:type_name -> turntable.Column
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	5,  // 4: turntable.Root.annotations:type_name -> turntable.Annotations
+	2,  // 5: turntable.Intake.renamed:type_name -> turntable.Column
+	11, // 6: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	12, // 7: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	6,  // 8: turntable.Removal.rule:type_name -> turntable.Retention
+	2,  // 9: turntable.Change.add_column:type_name -> turntable.Column
+	15, // 10: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	7,  // 11: turntable.Change.delete:type_name -> turntable.Removal
+	7,  // 12: turntable.Change.expire:type_name -> turntable.Removal
+	6,  // 13: turntable.Change.set_retention:type_name -> turntable.Retention
+	7,  // 14: turntable.Change.update:type_name -> turntable.Removal
+	13, // 15: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	13, // 16: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	13, // 17: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	13, // 18: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	13, // 19: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	13, // 20: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	13, // 21: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	13, // 22: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	14, // 23: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	0,  // 24: turntable.Record.ticket:type_name -> turntable.Ticket
+	8,  // 25: turntable.Record.writes:type_name -> turntable.Write
+	9,  // 26: turntable.Record.change:type_name -> turntable.Change
+	2,  // 27: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 28: turntable.Change.Alteration.was:type_name -> turntable.Column
+	9,  // 29: turntable.Change.Edit.steps:type_name -> turntable.Change
+	5,  // 30: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	5,  // 31: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -1491,7 +1665,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[8].OneofWrappers = []any{
+	file_table_proto_msgTypes[9].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -1506,6 +1680,7 @@ func file_table_proto_init() {
 		(*Change_UndropTable)(nil),
 		(*Change_EraseTable)(nil),
 		(*Change_SetRescue)(nil),
+		(*Change_EditTable)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1513,7 +1688,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,10 +14,6 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// VersionFieldID is table.VersionColumn's field id. It is an unassigned one of those that Iceberg
-// reserves for metadata columns, because ClickHouse refuses any other id that the table lacks.
-const VersionFieldID = 2_147_483_500
-
 // pageRows is the most rows in a page, and so the least that a lookup must decode.
 const pageRows = 8192
 
@@ -125,7 +121,9 @@ func newWriter(w io.Writer, s table.Schema, repetitive []int, options ...parquet
 	var root record
 	for i, c := range s {
 		node := parquet.Encoded(leaf(c.Type), &parquet.Plain)
-		if slices.Contains(repetitive, i) {
+		if isLineage(c.ID) {
+			node = parquet.Encoded(leaf(c.Type), &parquet.DeltaBinaryPacked)
+		} else if slices.Contains(repetitive, i) {
 			node = parquet.Encoded(leaf(c.Type), &parquet.RLEDictionary)
 		}
 		if !c.Required {
@@ -201,10 +199,32 @@ func (e *groupEncoder) encode(b *Batch, repetitive ...int) ([]byte, *format.File
 	return e.output.Bytes(), meta, err
 }
 
-// toValues fills dst with the rows from lo on. A parquet.Value is slow to return or to copy,
-// so each type has a loop that makes them in place.
+// toValues fills dst with the rows from lo on.
 func (v *Vector) toValues(dst []parquet.Value, lo int, required bool) {
+	if required {
+		v.makeValues(dst, lo)
+		return
+	}
+	clear(dst) // to nulls
 	nulls := v.nulls[lo:][:len(dst)]
+	for end := 0; end < len(dst); {
+		for end < len(dst) && nulls[end] {
+			end++
+		}
+		start := end
+		for end < len(dst) && !nulls[end] {
+			end++
+		}
+		v.makeValues(dst[start:end], lo+start)
+		for i := start; i < end; i++ {
+			dst[i] = dst[i].Level(0, 1, 0) // a column's writer looks only at the definition level
+		}
+	}
+}
+
+// makeValues takes rows that are not null. A parquet.Value is slow to return or to copy,
+// so each type has a loop that makes them in place.
+func (v *Vector) makeValues(dst []parquet.Value, lo int) {
 	switch kind, width := storage(v.Type); {
 	case kind == parquet.ByteArray:
 		for i := range dst {
@@ -212,9 +232,7 @@ func (v *Vector) toValues(dst []parquet.Value, lo int, required bool) {
 		}
 	case hasBytes(v.Type):
 		for i := range dst {
-			if !nulls[i] {
-				dst[i] = fixedValue(v.Bytes(lo+i), kind, width)
-			}
+			dst[i] = fixedValue(v.Bytes(lo+i), kind, width)
 		}
 	case kind == parquet.Boolean:
 		for i := range dst {
@@ -235,16 +253,6 @@ func (v *Vector) toValues(dst []parquet.Value, lo int, required bool) {
 	default:
 		for i := range dst {
 			dst[i] = parquet.Int64Value(v.Int(lo + i))
-		}
-	}
-	if required {
-		return
-	}
-	for i, null := range nulls {
-		if null {
-			dst[i] = parquet.NullValue()
-		} else {
-			dst[i] = dst[i].Level(0, 1, 0) // a column's writer looks only at the definition level
 		}
 	}
 }

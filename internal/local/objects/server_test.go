@@ -97,6 +97,8 @@ func TestNoKeyNoEntry(t *testing.T) {
 		exchange{request: "DELETE /turntable/k", keys: reader, want: "403"},
 		exchange{request: "POST /turntable?delete", keys: reader, body: "<Delete><Object><Key>k</Key></Object></Delete>", want: "403"},
 		exchange{request: "POST /turntable/k?uploads", keys: reader, want: "403"},
+		exchange{request: "GET /turntable/k", keys: objectstest.EngineKeys, want: "403"},
+		exchange{request: "GET /turntable?list-type=2", keys: reader, want: "200 .*<Key>k<"},
 		exchange{request: "GET /turntable/k", keys: reader, want: "200 good$"},
 	)
 }

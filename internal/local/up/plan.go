@@ -231,6 +231,7 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 	}
 	info.Store.AccessKey, info.Store.SecretKey = tr.StoreKeys()
 	info.Store.ReadAccessKey, info.Store.ReadSecretKey = tr.StoreReadKeys()
+	info.Store.EngineAccessKey, info.Store.EngineSecretKey = tr.StoreEngineKeys()
 	for _, address := range c.catalogAddresses() {
 		info.Catalog.Endpoints = append(info.Catalog.Endpoints, "https://"+address)
 	}

@@ -1,5 +1,5 @@
-// Package iceberg shows Turntable's tables to outside engines, as a read-only Apache
-// Iceberg REST catalog.
+// Package iceberg shows Turntable's tables to outside engines, as an Apache Iceberg REST catalog.
+// Its base URI /iceberg is read-only. /iceberg/rw also takes commits, which start in commit.go, and new tables (create.go).
 //
 // Nothing Iceberg-shaped is written when a version lands. Instead a load *publishes* the
 // head: it gives the rows since the last load Parquet objects of their own, writes Iceberg
@@ -27,6 +27,8 @@ import (
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/admission"
+	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
 // Catalog is what this package needs of Turntable's catalog. Reads are linearizable.
@@ -35,6 +37,10 @@ type Catalog interface {
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Names(ctx context.Context) ([]string, error)
 	Namespaces(ctx context.Context) ([]string, error)
+	Namespace(ctx context.Context, name string) (properties map[string]string, err error)
+	ChangeNamespace(ctx context.Context, name string, change func(map[string]string) (map[string]string, error)) error
+	CreateRoot(ctx context.Context, root table.Root) (table.ID, error)
+	LastID(ctx context.Context) (table.ID, table.Epoch, error)
 	Setting(ctx context.Context, key string) ([]byte, error)
 	SwapSetting(ctx context.Context, key string, old, value []byte) (bool, error)
 }
@@ -60,21 +66,28 @@ type Removals interface {
 	RowIDs(ctx context.Context, f *table.DataFile) (table.RowSet, error)
 }
 
-// Bucket tells readers where the store is. It holds no keys: readers bring their own.
+// Bucket tells readers where the store is.
 type Bucket struct {
 	Location string // s3://bucket or s3://bucket/prefix
 	Endpoint string // the server, without the bucket
 	Region   string
 }
 
+func (b Bucket) settings() map[string]string {
+	return map[string]string{"s3.endpoint": b.Endpoint, "s3.path-style-access": "true", "client.region": b.Region}
+}
+
 // Config is what a Server is made from.
 type Config struct {
-	Catalog   Catalog
-	Store     store.Store
-	Bucket    Bucket
-	Compactor Compactor
-	Archive   Archive
-	Removals  Removals
+	Catalog    Catalog
+	Alterer    alter.Alterer
+	Store      store.Store
+	Bucket     Bucket
+	Vendor     Vendor // may be nil
+	Compactor  Compactor
+	Archive    Archive
+	Removals   Removals
+	Statements Statements
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
 	PutRate func() float64
 	Log     *slog.Logger
@@ -99,12 +112,15 @@ type Server struct {
 	lines      sync.Map                           // table.ID → a semaphore: one publisher at a time
 	publishing *limit.Limit
 	puts       *rate.Limiter
+
+	commits, largeCommits *limit.Limit
 }
 
 // New returns a Server. It does no I/O.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, publishing: limit.New(maxPublishing, 0, nil), puts: rate.NewLimiter(rate.Inf, savedPuts)}
 	s.seen = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications}) // each counts as one
+	s.commits, s.largeCommits = admission.Places("commits", maxCommits), limit.New(1, 0, nil)
 	s.mux = s.routes()
 	return s
 }
