@@ -498,10 +498,10 @@ func TestSlowness(t *testing.T) {
 			move(r, 2*ms)
 			r.run(2 * sec)
 			move(r, 60*ms)
-			for r.pace.Peer == 2*ms {
+			for r.m.pace.Peer == 2*ms {
 				r.run(TickInterval)
 			}
-			r.expect(r.pace.Peer < 30*ms, "one tick's round trips move its figure only part of the way")
+			r.expect(r.m.pace.Peer < 30*ms, "one tick's round trips move its figure only part of the way")
 		},
 		"near-the-limit": func(r *rig) {
 			move(r, 24*ms)
