@@ -373,14 +373,22 @@ def checkpoints(s, node):
     return sum(v["kind"] == "checkpoint" for v in flood_history(s.client, node))
 
 
+def write_without_store(s, node):
+    """Sends a new write, which must be answered in time, and returns its status."""
+    body = f"storeless-{node}-{s.record.now() * 1000:.0f}"
+    answer = s.client.write(node, Write("hot", body, 2, body))
+    in_time = answer["status"] in (200, 503) and answer["end"] - answer["start"] <= STORELESS_REFUSES_WITHIN
+    s.record.require(in_time, "answers", f"{node} takes or refuses a write in time without the store: {answer}")
+    return answer["status"]
+
+
 def all_lose_store(s):
     """With no node left that could upload, the very next write is refused, whichever node takes it."""
     nodes = s.cluster.names()
     for verdict in (RESET, DROP):
         for victim in (find_uploader(s), origin(s)):
             s.cluster.cut(nodes, ["store"], verdict)
-            body = f"storeless-{victim}-{s.record.now() * 1000:.0f}"
-            status = s.client.write(victim, Write("hot", body, 2, body))["status"]
+            status = write_without_store(s, victim)
             s.record.require(status == 503, "answers", f"{victim} refuses writes without the store: {status}")
             s.cluster.heal()
             s.recover()
@@ -390,12 +398,11 @@ def refuses_without_store(s, victim, verdict):
     """Cuts a node off from the store, and returns when that was. Its peers may upload for it until it notices."""
     s.cluster.cut([victim], ["store"], verdict)
     start = s.record.now()
-    time.sleep(STORELESS_REFUSES_WITHIN)
+    write_without_store(s, victim)
+    time.sleep(max(0, start + STORELESS_REFUSES_WITHIN - s.record.now()))
     for _ in range(3):
-        sent = s.record.now()
-        body = f"storeless-{victim}-{sent * 1000:.0f}"
-        answer = s.client.write(victim, Write("hot", body, 2, body))
-        s.record.require(answer["status"] == 503, "answers", f"{victim} refuses writes {sent - start:.1f} s without the store: {answer}")
+        sent, status = s.record.now(), write_without_store(s, victim)
+        s.record.require(status == 503, "answers", f"{victim} refuses writes {sent - start:.1f} s without the store: {status}")
         time.sleep(1)
     return start
 
@@ -784,6 +791,18 @@ def delegated_writes_outlive_all_copies(s):
         s.recover()
 
 
+def next_write_is_refused_or_stored(s):
+    """If a node that alone has lost the store takes its very next write, that survives the death of all nodes at once."""
+    for verdict, find in itertools.product((RESET, DROP), (origin, find_uploader, Stage.holder)):
+        node, nodes = find(s), s.cluster.names()
+        s.cluster.cut([node], ["store"], verdict)
+        write_without_store(s, node)
+        s.cluster.kill(*nodes)
+        s.cluster.heal()
+        s.cluster.start(*nodes)
+        s.recover()
+
+
 def late_packets(s):
     """Files on their way to the uploader, its packs and its answers arrive epochs late, or after their sender died."""
     for dies in (False, True):
@@ -998,7 +1017,7 @@ SCENARIOS = {
     "creeping-five": Scenario(5, (creeping_isolation,)),
     "roaming": Scenario(5, (roaming_cut,)),
     "classic-roaming": Scenario(5, (roaming_cut,), "classic"),
-    "storeless": Scenario(3, (all_lose_store, owner_without_store, lost_store_and_restart), cloud=True),
+    "storeless": Scenario(3, (all_lose_store, next_write_is_refused_or_stored, owner_without_store, lost_store_and_restart), cloud=True),
     "one-storeless": Scenario(3, (delegated_writes_outlive_all_copies, one_loses_store, holder_without_store, lost_store_and_restart), cloud=True),
     "flood": Scenario(3, (valid_flood,), cloud=True),
     "filling-flood": Scenario(3, (filling_flood,), cloud=True),
