@@ -888,6 +888,12 @@ def several_uploaders(s):
     flood(s.client, 16, 50, harms, noise=22_000)
 
 
+def turns_are_dealt(s):
+    """Each of the four groups has a holder of its own. Until then a first write to a group may rightly move the uploads."""
+    held = [s.client.metric(node, "turntable_held_turns") for node in s.cluster.names()]
+    return held.count(1) == 4
+
+
 def slow_roles(s):
     """What is sent to one node arrives late, and so does what it sends to the catalog."""
     links, catalog = SlowLinks(), s.cluster.parts["catalog-1"]["url"].removeprefix("https://")
@@ -900,6 +906,7 @@ def slow_roles(s):
         argv[argv.index("--catalog") + 1] = f"https://{host}:2379"
     s.crash(*s.cluster.names(), seconds=0, how=signal.SIGTERM)
     for find, late in ((find_uploader, 0.04), (Stage.holder, 0.06), (Stage.holder, 0.2)):
+        s.record.require(wait_until(lambda: turns_are_dealt(s), 30), "slow-node", "four nodes hold one turn each")
         with evicting_no_one(s):
             victim = find(s)
             s.record.fault(f"{victim} is {late} s late")
