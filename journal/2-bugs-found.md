@@ -201,7 +201,7 @@
 | Files of a few long values took small workspaces and returned them to the pool of large ones, where they piled up: 243 MiB after 30 files. | the same | A workspace goes back only to its own pool. `TestWorkspacesThatNoFileWillTakeAreNotKept` |
 | Stalled followers beside a full cache of summaries took a node to 1,039 MiB, a quarter of it garbage. | `TestStalledFollowers`, with ballast for the cache | A large heap gets less room for garbage. `TestGarbageDoesNotTakeAFullNodePastOneGiB` |
 | On a machine with four times as much work as cores, a node that was 40 ms late kept its roles, and one 60 ms late kept them for 7 s. The allowance for a lack of CPU, and the peers' longer round trips, hid the delay. A node that was late for 1.8 s in every 2.5 s was never slow either. | the independent check's `slow-roles`, in one run of four | [A finer comparison](r3-2-slow-and-hung.md#a-slow-node-on-a-busy-machine): `TestSlowness`, `TestASlowNodeLosesItsRolesThoughAllAreShortOfCPU`. |
-| On three cores with 24 busy loops, a slow uploader was left in time, but two other nodes each delegated about half of their uploads. | `slow-roles`, in one run | **Not fixed.** The cause is not known. |
+| On three cores with 24 busy loops, a slow uploader was left in time, but two other nodes each delegated about half of their uploads. | `slow-roles`, in one run | [The check was wrong](2-changed-tests.md#what-was-still-weaker-after-that). A first write to the fourth group gave the new uploader a turn, and it rightly passed the uploads on. |
 | An HTTP/1.0 read that was cut off by a shutdown or a kill ended with an orderly close, and so looked whole. | an independent check | The socket is set to reset until the answer is whole. `TestAnAnswerThatEndsByClosingIsResetUnlessItIsWhole` |
 | A follower that had sent a body, or any byte after its request, outlived its client. A request also outlived a connection that the node had closed. | an independent check | `TestAFollowerEndsWithItsConnectionWhateverElseItSent`, `TestARequestEndsWhenTheNodeClosesItsConnection` |
 | A stranger who asked for `/metrics` on 3,000 connections cost a node its quorum, and depots got 503. | an independent check | Such answers take turns, and so does each pipelined request. `TestAStrangerAsksForMetricsOverAndOver`, `TestARequestThatHasBeenReadAlreadyWaitsItsTurnToo` |
@@ -221,7 +221,11 @@
 | After an outage each late repeat cost its holder a GET, and the backlog took 90 s to clear. | a loss of power at 10× on separate machines | Buckets of the dedup index are cached. `TestManyRepeatsShareTheirRequests` |
 | A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |
 | In classic turns, a stream's write that waited for its predecessor was not judged again when its table was loaded, so a stream spread over many nodes took two ticks a write. | the simulator, seed 6019 with deletes and alterations | `TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded` |
-| In classic turns, nodes whose trial swap was lost just before a fault ended were evicted after it and sat out a probation, so an ordered producer needed over 15 s to catch up. | the simulator, seed 2020 of `TestSeedsWithDeletesAndAlterations` | A late trial is sent again, unless a swap has lately been answered: without that condition (c8e042d) a slow catalog got swaps twice. `TestALateTrialIsSentAgain` |
+| In classic turns, nodes whose trial swap was lost just before a fault ended were evicted after it and sat out a probation, so an ordered producer needed over 15 s to catch up. | the simulator, seed 2020 of `TestSeedsWithDeletesAndAlterations` | A late trial is sent again. `TestALateTrialIsSentAgain` |
+| The answer to a trial's late copy counted for the next trial, so a slow catalog got swaps twice. No copy was sent while swaps were answered, which hid that, but then one lost trial had a working holder report for 2 s that its swaps hung. | an independent check | An answer says which trial it is to. `TestAnAnswerToAnEarlierTrialShowsNothingAboutALaterSwap`, `TestALostTrialIsSentAgainWhileSwapsAreAnswered` |
+| Each load of any table had all of the group's parked writes judged again. | an independent check | `TestALoadWakesOnlyItsOwnTablesParkedWrites` |
+| Where all nodes were short of CPU, one that was 40 ms away sometimes kept its roles for over 5 s. | the simulator, seed 589 of `TestASlowNodeLosesItsRolesThoughAllAreShortOfCPU` | [A lag that the peers share gets no allowance](r3-2-slow-and-hung.md#a-slow-node-on-a-busy-machine). `TestScatteredRoundTripsDoNotHideASlowNode` |
+| Of 2,500 clients that were each in the middle of a full TLS record, some were closed. | `TestClientsInTheMiddleOfATLSRecordAreNotPushedOut` | Half a record is charged only for what TLS keeps of it. |
 | Tables could take half of a small catalog's quota, and etcd's compaction doubles that, so writes were refused. | CI | They take a quarter. `TestCreatingAndDroppingCannotFillTheCatalog` now checks the file's size too. |
 | Under a short retention rule, files were compacted just before they expired. The result was thrown away, and the table took a third more room for a while. | CI, `TestATableAtSteadyLoadStaysLevel` | `TestFilesThatAreAboutToExpireAreNotCompacted` |
 | A node that was short of CPU evicted six healthy peers, one at a time, each for a broken link. It forgot a dispute as soon as its victim was back. | 20 minutes at 10× on separate machines | After wins against two different peers it wins no more, until no one has left for ten minutes. `TestCuts/third-link-after-both-losers-are-back` |

@@ -1,6 +1,25 @@
 # Changed tests
 
-When a fault test fails, the system is fixed, not the test. So each change to one is checked by someone who did not make it.
+When a fault test fails, the system is fixed, not the test. So each change to one gets an independent check.
+
+## What is true now
+
+These tests still demand less than they once did. Every other that is called weaker below has been restored, or has a replacement that is as strict.
+
+| test | what it no longer demands | why |
+| --- | --- | --- |
+| The independent check's `storeless` | That a node which alone has lost the store refuses its very next write. | A peer uploads it, so a 200 is true. It must be answered in 5 s, and survive the death of all nodes. From 5 s on only 503 will do. |
+| Recovery at the model's slack pace | That the 15 s include the model's own waits. | No cluster can pass hundreds of writes through a tail of nine in that time. All other time counts. |
+| `TestGateTakesABurstButNoStandingQueue` | A refusal after 250 ms from a gate that has seen no write land, or that has seen thousands land at once. | The first may be a slow store, and gets 2.75 s. The second is a fast node. One landed write gives the first figures. |
+| Half a TLS record | That it costs nothing. | Its memory had no bound. 2,500 clients may be in the middle of a full one. |
+| `TestAnAbandonedFileIsNotSent` | That one write can be withdrawn from its upload. | The feature is gone. Rows that are uploaded in vain are never committed. |
+| `TestOverloadEvictsNoOne` | That `/metrics` answers within 2 s under overload. | It did so only by chance, and no promise needs it. |
+| `TestCostsAreCountedFromTheEndOfTheWarmUp` | That sampling does not start late. | It is a test of the benchmark, and its bound depended on the machine. |
+| The Kafka door's invalid batches | That a real producer goes on after one, and the order after a batch of too many values. | Bad records no longer fail a batch. The simulator and hand-made requests still go on after a failure. |
+| CI as a whole | That deadlines hold on a starved machine. | Fewer clusters run at once. No test's own load or limit changed. |
+
+## The first check
+
 This covers every change, after a file's first commit and up to 6c82f29, to `test/{faults,storefaults,upkeep,operating,sim,cluster}`,
 `internal/history`, `internal/bench` and upkeep's seeded test. Edits made before a first commit can't be seen, except where the journal tells of them.
 
@@ -44,7 +63,7 @@ These kept their bodies when the project took the field's words.
 
 ## Since 6c82f29
 
-A second check, by someone who wrote none of these, covers the tests, the scripts, the Makefile and `.ci` up to 237962a.
+A second independent check covers the tests, the scripts, the Makefile and `.ci` up to 237962a.
 
 **Two runs of the whole suite under the race detector failed**, on stalls, on a machine with far more work than cores. Two changes followed. `TestOverloadEvictsNoOne`
 failed even alone, so the system was changed for it (c3b2a03) and the test was not. For the other failures only the number of clusters that run at once was changed (4afca28).
@@ -73,12 +92,12 @@ The stricter scripts passed at their first run, under 20 seeds each. This check'
 
 ## The independent checker's own corrections
 
-Two in `a7eaebf`, read by someone who did not write them. A probe of a node that no longer exists is recorded as unsent instead of crashing the checker, and the
+Two in `a7eaebf` had an independent check. A probe of a node that no longer exists is recorded as unsent instead of crashing the checker, and the
 flooded table's history, which is judged by a check of its own, is left out of the general record. Neither changes a limit, a timing or a workload.
 
 ## Since pooling
 
-Each was read by someone who did not make it.
+Each had an independent check.
 
 | commit | change | verdict |
 | --- | --- | --- |
@@ -88,7 +107,7 @@ Each was read by someone who did not make it.
 
 ## Group turns and the one uploader
 
-The simulator was ported by someone who did not write the new protocol. [A later section](#an-independent-check-of-the-changes-above) has the verdicts of a reader who did not make these changes.
+The simulator was ported independently of the new protocol. [A later section](#an-independent-check-of-the-changes-above) has the verdicts of a reader who did not make these changes.
 
 | test | change | why it is as strict |
 | --- | --- | --- |
@@ -157,7 +176,7 @@ a large PUT, packs that ignore the budget, no report of going over it, and no st
 
 ## An independent check of the changes above
 
-Someone who wrote neither the code nor the tests compared each change, from "Group turns and the one uploader" to "The partitioned dedup index",
+An independent check compared each change, from "Group turns and the one uploader" to "The partitioned dedup index",
 with `3bdab03`. Those that are not in these two tables are as strict as before, for the reasons given with them. Of the tests of package ingest, only those marked
 as weaker or as not replaced were compared line by line.
 
@@ -208,7 +227,7 @@ No other test function of `3bdab03` was gone at `7360909`.
 
 ## An independent check after the work on stalls and overload
 
-Someone who made none of these changes compared each with the test before it.
+An independent check compared each with the test before it.
 
 | test | verdict | what was done |
 | --- | --- | --- |
@@ -250,7 +269,7 @@ That check made these changes itself. [The last section](#an-independent-check-o
 
 ## An independent check of the last changes
 
-Someone who wrote none of the code or the tests read each change against the test before it, at `a2a4251`. No bug was planted, and no test was changed, so what is weaker stays so.
+An independent check read each change against the test before it, at `a2a4251`. No bug was planted, and no test was changed, so what is weaker stays so.
 
 These are weaker:
 
@@ -281,7 +300,7 @@ These are as strict as before, or stricter:
 
 ## Round 3
 
-Each test was read against the one before it by someone who had not changed it, and [bugs were planted](r3-2-planted-bugs.md) where in doubt.
+An independent check read each test against the one before it, and [bugs were planted](r3-2-planted-bugs.md) where in doubt.
 
 | test | verdict |
 | --- | --- |
@@ -352,3 +371,16 @@ the two scripts themselves, which their seeds no longer need to draw.
 A second reader found this stricter than the test before it, whose 15 s between acknowledgments remain beside the new clocks. **It is still weaker than the original,** for the reason above:
 a write behind a full tail has no limit of its own. The back-off is also excused broadly, for any write with no attempt under way within 4.5 s of a full tail, whether or not that write was refused.
 `TestSeeds` keeps the plain 15 s, at the quicker pace.
+
+### What was still weaker after that
+
+| test | what was done |
+| --- | --- |
+| Recovery after seeds 2176 and 9469 | A write's clock now stops only while the model alone can move it on: that very write was refused for a full tail and its client backs off, or the tail is full and no checkpoint is on its way. A write of a stream stops only with the one before it, so a whole stream has 15 s, and the time that the cluster takes over checkpoints counts. |
+| The independent check's `storeless` | The first test took a 200 for a lie, which it was while each node uploaded for itself. To refuse that write now, a node would have to ask the store for every write. So the write is sent again, as origin, uploader and holder and under both kinds of cut, and all nodes are killed straight after its answer. Every 503 is now due within 5 s, where it had no limit. |
+| The independent check's `slow-roles` | It was wrong. It demands one uploader for 5 s, but that is the node with fewest turns, and the workload first writes to the fourth group about 12 s after the restart. On a busy machine this fell into the 5 s, so the new uploader got that turn and passed the uploads on, once. Each case now begins when four nodes hold one turn each, which is a new demand. The delays and limits are the same. |
+| `TestGateTakesABurstButNoStandingQueue` | It runs on a new gate again, with the first figures, and also on a used one. The port had released its writes as failed, so a new gate learnt nothing from them. Now one of them lands. |
+| `TestAQueueToBeReadIsRefusedOnceItIsLongButNeverWholly` | It pins the 3 s from above too, and fails with 3.001 s. |
+| `TestClientsInTheMiddleOfATLSRecordAreNotPushedOut` | It has 2,500 clients. That failed, and the system was changed: a byte is charged twice its size in TLS, and twice more once it is passed on. |
+| The number of cores | `TestAProcessThatFillsItsCoresGetsAllOfThem` takes a running process from one core to 32. Only its use of the CPU is made up. |
+| The model: `DISSENTERS=1 EVICTIONS=1` | The third part holds without `CUT_OFF`, in 191 million states. That takes 38 GB, so `make model-deep` runs it with hash compaction, beside the exhaustive search with `CUT_OFF`. |

@@ -34,6 +34,18 @@ Now a round trip is the quicker of the last two, the factor is 1.5, and the allo
 | An allowance of the whole lag | Where all wait up to 20 ms, an uploader 40 ms away keeps its role for over 5 s under 12 seeds of 60. |
 | **Half the lag** | Chosen. No such holder is called slow under 40 seeds. A node 40 ms away is still left too late in 1 run of 80; before, it was in 20 of 20. |
 
+That remainder came from counting the allowance twice: a lag that the peers share is in their round trips too. Now only the lag above a peer's is allowed for,
+and a node's figure is averaged over three ticks. In the first three columns one node is 40 ms away, and is not yet slow after 4 s.
+
+| runs that go wrong, of 1,000 | 5 nodes that wait up to 20 ms | 3 such nodes | 5 that wait up to 30 ms | none is far, but one of 3 that wait up to 40 ms is called slow (of 2,000) |
+| --- | --- | --- | --- | --- |
+| before | 9 | 235 | 378 | 0 |
+| averaging alone | 3 | 223 | 395 | not run |
+| the smaller allowance alone | 0 | 50 | 30 | 3 |
+| **both** | 0 | 38 | 21 | 0 |
+
+So near the limit the verdict can still be late. A holder that alone waits up to 40 or 50 ms is wrongly called slow in about one run of 1,000, as before.
+
 ## Hung swaps
 
 A holder whose swap has waited a tick sends a trial swap, and reports that trial's wait as it does a heartbeat's. The quick verdict on a node without the catalog then applies: 805 ms in `TestStalls`, in place of 2,457.

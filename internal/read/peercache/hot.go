@@ -12,7 +12,8 @@ import (
 
 // A small machine can maintain one very busy table, and falls behind with two. An owner sees all
 // of a table's writes, so it keeps telling every node which of its tables are hot, and all then
-// give those different owners. A lost message only makes nodes disagree until the next.
+// give those different owners. A node that has missed a message, or has just joined, disagrees until
+// the next, or until the table has cooled. That costs only time.
 
 const (
 	heatEvery = time.Second
