@@ -61,6 +61,8 @@ type connection struct {
 	*producer
 	process *process
 	order.Stream
+	// socket keeps batches in order, as TCP does, although a process that wakes takes its steps in any.
+	socket []*arrival
 	// The first of unread is being prepared. The first of untold is waited for.
 	unread, untold []*arrival
 }
@@ -115,8 +117,9 @@ func (p *producer) pump() {
 	for c := p.conn; c.process != nil && !p.draining && p.inFlight < maxInFlight && p.sent < len(p.waiting); {
 		a := &arrival{of: p.waiting[p.sent], first: p.waiting[p.sent].first, came: p.now}
 		p.sent, p.inFlight = p.sent+1, p.inFlight+1
+		c.socket = append(c.socket, a)
 		c.process.do(func() {
-			c.unread = append(c.unread, a)
+			c.unread, c.socket = append(c.unread, c.socket[0]), c.socket[1:]
 			if len(c.unread) == 1 {
 				p.after(0, func() { c.process.do(c.read) })
 			}
