@@ -27,11 +27,17 @@ func (c *clients) edits(perSecond int) {
 	})
 }
 
+// maxParts is how many parts a node may be storing and still take an edit. A real one works on four
+// commits at once, and stores one part of each at a time. More here lets more of them race.
+const maxParts = 64
+
 // uploadPart stores an edit's next part, and goes on with the attempt. The lead of the parts' epoch
 // is short, so that it often closes before the swap.
 func (p *process) uploadPart(t *attempt) {
 	epoch := min(p.watch.partsEpoch(t), p.epoch+table.Epoch(t.digest%2))
+	p.parts++
 	p.store.put(p, epoch, nil, func(key string) {
+		p.parts--
 		if key == "" {
 			p.clients.answer(t, commit.Result{Outcome: commit.NotWritten})
 			return

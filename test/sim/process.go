@@ -58,6 +58,7 @@ type process struct {
 	timerAt      time.Duration
 	late         time.Duration // how long the tick that is due waits for a CPU
 	requests     uint64        // PUTs so far
+	parts        int           // of edits, being stored
 	incarnations []*incarnation
 	attempts     []*attempt // taken, and not yet answered
 
@@ -172,7 +173,7 @@ func (p *process) ready() bool { return p.writes.Ready() == nil }
 
 // take starts on a client's request. Maintenance stores what a change brings in on its own, without packs.
 func (p *process) take(t *attempt) {
-	if t.write.parts > 0 && t.parts == nil && !p.ready() {
+	if t.write.parts > 0 && t.parts == nil && (!p.ready() || p.parts >= maxParts) {
 		p.clients.answer(t, commit.Result{Outcome: commit.NotWritten})
 		return
 	}
