@@ -388,7 +388,7 @@ a write behind a full tail has no limit of its own. The back-off is also excused
 | `TestAQueueToBeReadIsRefusedOnceItIsLongButNeverWholly` | It pins the 3 s from above too, and fails with 3.001 s. |
 | `TestClientsInTheMiddleOfATLSRecordAreNotPushedOut` | It has 2,500 clients. That failed, and the system was changed: a byte is charged twice its size in TLS, and twice more once it is passed on. |
 | The number of cores | `TestAProcessThatFillsItsCoresGetsAllOfThem` takes a running process from one core to 32. Only its use of the CPU is made up. |
-| The model: `DISSENTERS=1 EVICTIONS=1` | The third part holds without `CUT_OFF`, in 191 million states. That takes 38 GB, so `make model-deep` runs it with hash compaction, beside the exhaustive search with `CUT_OFF`. |
+| The model: `DISSENTERS=1 EVICTIONS=1` | The third part holds without `CUT_OFF`, in an exhaustive search of 202 million states. That takes 38 GB, so it is `make model-whole`, and `make model-deep` keeps the smaller search. Hash compaction would take 8 GB, but missed 5% of the states. |
 | The simulator: a Kafka connection's batches stay in order | The model was wrong. Under seed 763 a node that woke from a pause read one connection's batches out of order, which TCP does not allow, and one landed twice. No check changed. |
 | The simulator: a node takes no edit while it stores 64 parts | The model was wrong. Under seed 3431 a node woke with hundreds of edits, and went over the budget within 70 ms, before any count could be reported. A real node works on four at once. No check changed. |
 ## Three changes that came with dirty data and engines' commits
