@@ -400,3 +400,14 @@ Each was read by an engineer who did not make it.
 | e204777 | The paused engine's proxy holds DuckDB's repeat of a commit too. | Stricter. Before, the repeat landed while its view was still good, so the refusal that the test is about was never reached. |
 | 588d84e | The aged tables' clock goes to epoch 8,000, not 6,000, before a round of erasure is expected. | It follows a deliberate change: removed rows now stay for a whole period. The deadline is 20,160 epochs, and the tests of it are unchanged. |
 | 1ac8e2a | A row with two names of one column must be refused for that reason on every node. | As strict as the original, whose old name is no longer an error. |
+
+## Six replacements, checked
+
+An engineer who made none of them read each one.
+
+| commit | verdict |
+| --- | --- |
+| 0518571, e9dcf46, 06108aa | Each is stricter than what it replaces. What they still do not demand is in the table at the top. |
+| 8da2c42 | The test was wrong: it called a documented move of the uploader flapping. It now waits for its precondition, fails without it, and has the same limits. |
+| ecf62e8 | The simulator was wrong, since TCP keeps a connection's order. No check or draw changed. |
+| 777f68f | This changes the workload of a sweep that had failed. The old one had a node store hundreds of edits at once, which no real node can: it works on four. The new one allows 64, so it still covers all that can happen. |
