@@ -250,3 +250,4 @@
 | The reservations of coarse removals added up, so a delete behind two got a 504. | an independent check | Each counts from its arrival. `TestARemovalBehindTwoCoarseOnesDoesNotTimeOut` |
 | An update that had landed unheard was told of a conflict, if its node then paused until its name was forgotten. | an independent check | The outcome is unknown. `TestAnUpdateWhoseNameMayBeForgottenIsToldOfNoConflict` |
 | A node without a size for data files, as the tests of edits start one, panicked in its first checkpoint. | updates under kills and pauses | Zero means the default. `TestNoSizeForFilesIsTheDefault` |
+| Of two overwrites at once, each could delete rows that the other had written, since a row that came back equal counted as untouched. | an independent check | Only the files of a delete's rewrite can hold survivors. Two tests' expected histories changed with that. `test_of_two_overwrites_at_once_one_is_refused` |

@@ -164,7 +164,17 @@ def test_equal_rows_survive_a_rewrite_once_each(site):
     engine.load(table).overwrite(engine.arrow([(1, 0, 1)] * 5), "n = 1")
     engine.load(table).overwrite(engine.arrow([(1, 0, 1)] * 4), "n = 1")
     assert rows_in(node, table) == [(1, 0, 1)] * 4
-    assert commits_in(node, table) == [("delete", 0, 2), ("append", 2, 0), ("delete", 0, 1)]
+    assert commits_in(node, table) == [("delete", 0, 2), ("update", 5, 3), ("update", 4, 5)]
+
+
+def test_of_two_overwrites_at_once_one_is_refused(site):
+    table, node = new_table(site, [(1, 0, 1), (2, 0, 2)])
+    engine = writers.PyIceberg(site, site.urls[0])
+    first, second = engine.load(table), engine.load(table)
+    first.overwrite(engine.arrow([(1, 0, 1)]))
+    with pytest.raises(Exception, match="run the statement again"):
+        second.overwrite(engine.arrow([(2, 0, 2), (3, 0, 3)]))
+    assert rows_in(node, table) == [(1, 0, 1)]
 
 
 def test_positions_in_a_live_copy_lead_to_the_right_rows(site):
@@ -229,7 +239,7 @@ def test_spark_overwrites_and_truncates(site):
     spark.run(f"INSERT OVERWRITE {spark.name(table)} VALUES (1, 0, 1), (20, 0, 20)")
     assert rows_in(node, table) == [(1, 0, 1), (20, 0, 20)]
     spark.run(f"TRUNCATE TABLE {spark.name(table)}")
-    assert commits_in(node, table) == [("update", 1, 9), ("delete", 0, 2)]
+    assert commits_in(node, table) == [("update", 2, 10), ("delete", 0, 2)]
 
 
 def test_a_pin_works_on_any_node_and_dies_with_its_token(site):

@@ -146,6 +146,11 @@ func (s *Server) parentOf(ctx context.Context, t *table.Snapshot, st statement) 
 	c := rebase.Commit{
 		Store: s.cfg.Statements.Store, IDs: s.cfg.Statements.IDs, Bucket: s.url(""), Table: t.ID,
 		Staging: table.StagingPrefixOf(t.ID, callerOf(ctx).Name), List: st.Snapshots[len(st.Snapshots)-1].ManifestList,
+		Rewrites: map[int64]bool{},
+	}
+	for _, v := range st.Snapshots {
+		// Java's library names itself. It writes position deletes as it is told, so what it overwrites with is the statement's own.
+		c.Rewrites[v.ID] = v.Summary["operation"] == "overwrite" && v.Summary["iceberg-version"] == ""
 	}
 	parent := cmp.Or(st.Snapshots[0].Parent, new(int64(-1)))
 	inStaging, ok := strings.CutPrefix(c.List, c.Bucket+c.Staging)

@@ -2,6 +2,7 @@ package rebase
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,9 @@ const (
 // statistics too, and has no bounds.
 type entry struct {
 	Status int `avro:"status"`
-	File   struct {
+	// Snapshot is the one that added the file. In the manifest it is null if that is the manifest's own.
+	Snapshot *int64 `avro:"snapshot_id"`
+	File     struct {
 		Content int    `avro:"content"`
 		URL     string `avro:"file_path"`
 		Format  string `avro:"file_format"`
@@ -47,12 +50,13 @@ type entry struct {
 }
 
 type listEntry struct {
-	URL string `avro:"manifest_path"`
+	URL      string `avro:"manifest_path"`
+	Snapshot int64  `avro:"added_snapshot_id"`
 }
 
 // readSnapshot returns the live entries of the engine's own manifests. keepsOurs is asked about each in its list.
 func (c *Change) readSnapshot(ctx context.Context, keepsOurs func(url string) bool) (live []entry, _ error) {
-	var manifests []string
+	var manifests []listEntry
 	err := readAvro(ctx, c, c.List, func(e listEntry) error {
 		if keepsOurs(e.URL) {
 			return nil
@@ -60,18 +64,19 @@ func (c *Change) readSnapshot(ctx context.Context, keepsOurs func(url string) bo
 		if len(manifests) == maxManifests {
 			return table.Invalidf("a commit may add %d manifests", maxManifests)
 		}
-		manifests = append(manifests, e.URL)
+		manifests = append(manifests, e)
 		_, err := c.stagedKey(e.URL, false)
 		return err
 	})
 	entries, size := 0, 0
 	for i := 0; i < len(manifests) && err == nil; i++ {
-		err = readAvro(ctx, c, manifests[i], func(e entry) error {
+		err = readAvro(ctx, c, manifests[i].URL, func(e entry) error {
 			entries, size = entries+1, size+len(e.File.URL)+len(e.File.Format)
 			if entries > maxEntries || size > maxURLBytes {
 				return table.Invalidf("the commit's manifests list too many files")
 			}
 			if e.Status != deletedStatus {
+				e.Snapshot = cmp.Or(e.Snapshot, &manifests[i].Snapshot)
 				live = append(live, e)
 			}
 			return nil

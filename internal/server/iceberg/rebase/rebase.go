@@ -53,12 +53,15 @@ type Commit struct {
 
 	Parent string // the key of our manifest list, or empty if the table has no snapshot
 	List   string // the URL of the engine's
+	// Rewrites has those of the engine's snapshots whose new files may hold rows that have only survived a delete.
+	Rewrites map[int64]bool
 }
 
 // file is a data file or a file of position deletes.
 type file struct {
 	key        string
 	deletes    bool
+	rewrite    bool // it is from one of Commit.Rewrites
 	rows, size int64
 	// Our position deletes concern only the data files with URLs from first to last.
 	first, last string
@@ -114,7 +117,7 @@ func (c *Change) sort(entries []entry) error {
 			continue
 		}
 		key, err := c.stagedKey(url, e.File.Content == positionsContent)
-		f := file{key: key, rows: e.File.Rows, size: e.File.Size, deletes: e.File.Content == positionsContent}
+		f := file{key: key, rows: e.File.Rows, size: e.File.Size, deletes: e.File.Content == positionsContent, rewrite: c.Rewrites[*e.Snapshot]}
 		switch {
 		case err != nil:
 			return err

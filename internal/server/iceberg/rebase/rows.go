@@ -245,7 +245,7 @@ func (c *Change) batches(ctx context.Context, root *table.Root, deleted position
 		for i := 0; i < len(c.added) && err == nil; i++ {
 			skip := deleted[c.added[i].key]
 			err = c.read(ctx, c.added[i], root.Schema, root.LastField, func(position table.RowID, row []interchange.Value) error {
-				if skip.Has(position) || survives != nil && survives(row) {
+				if skip.Has(position) || survives != nil && c.added[i].rewrite && survives(row) {
 					return nil
 				}
 				if err := interchange.AddRow(b, root.Schema, row); err != nil {

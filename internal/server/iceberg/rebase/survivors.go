@@ -18,6 +18,9 @@ import (
 // survive. Committed as it stands, that would give those rows new ids, show them to followers a second
 // time, and conflict with every other change to them. So an added row that equals a dropped one cancels
 // it. Equal rows cancel one for one, and no statement can tell which of them stays.
+//
+// A row that the statement itself supplies cancels nothing. It would be left to the mercy of another
+// statement's delete, and of two overwrites at once each could take the rows that the other had written.
 
 const (
 	// maxRewrite bounds the rows that are compared, each of which takes about 60 bytes meanwhile.
@@ -31,7 +34,7 @@ var errRewriteTooLarge = table.Invalidf("a commit that replaces whole files may 
 
 // rewritten returns the dropped data files, if some of their rows may be in the added ones.
 func (c *Change) rewritten() []file {
-	if len(c.added) == 0 {
+	if !slices.ContainsFunc(c.added, func(f file) bool { return f.rewrite }) {
 		return nil
 	}
 	files := slices.SortedFunc(maps.Values(c.dropped), func(a, b file) int { return strings.Compare(a.key, b.key) })
