@@ -149,7 +149,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Engines' definitions](r3-6-definitions.md): a table that is born dropped, several changes in one version, and what DuckDB takes for granted.
 - [Engines' statements](r3-6-statements.md): a location that names the view, pins that move, bounds on foreign files, and DuckDB's delete files.
 - [Store keys for engines](r3-6-store-keys.md): one mechanism for Amazon and the bundled store, a staging folder for each token, and what each engine needs in a load.
-- [Ten, thirty and a hundred times the load on separate machines](r3-4-separate-machines.md): hot tables that shared an owner, repeats after a loss of power, and four groups as the ceiling. [Earlier runs](r2-separate-machines.md).
+- [Ten, thirty and a hundred times the load on separate machines](r3-4-separate-machines.md): hot tables that shared an owner, repeats after a loss of power, four groups as the ceiling, and the drift at ten times. [Earlier runs](r2-separate-machines.md).
 - [Lineage columns, delete files, and two slow paths](r3-6-lineage.md): ids in every file, delete files found by their contents, live copies, sparse rows, and a lookup with a new owner.
 - [Mistakes that can be mended, and deletes of any size](r3-5-mistakes.md): which expired rows stay, a delete that the holder knows only by its range, and why a producer's index can't stay level.
 - [One version that adds and removes rows](r3-6-edits.md): parts that are ordinary writes, a conflict that only the origin declares, and an insert of 1 GiB.

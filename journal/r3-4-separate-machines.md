@@ -44,7 +44,37 @@ and its machine had lost two cores to other tenants. Once the queue was long, go
 
 The trial changed only `table.Groups`. All 810 million rows were counted, no write was refused, and no node used more than 2.5 of its 8 cores. The catalog's leader used 2.4 of 4.
 What was left of the tail also showed in a plain commit, whose p99 was 730 ms, so it is probably the store's or the generators'.
-**We have not made that change.** It is part of the stored format, it should make more swaps at 1×, where we did not measure it, and `placement` would then spare no member of 48 for turns and uploads.
+The number is now the operator's choice, `--groups`.
+
+A second run with 16 groups, on `6d63176` and busier hosts, **fell behind**. The hottest table's holder had about 37,000 writes a second, on a machine that lost two of its eight cores.
+Its swaps took 91 ms where the others' took 23 to 30, and it made 8 a second. Its goroutine was half busy, and a sixth of that went on going through its queue on every tick.
+It still had the turn when we looked, after 75 s, since waiting for a CPU does not make a node unfit. Passing the turn on when a queue only grows is the next thing to try; 32 groups would take only a tenth off that holder.
+We stopped the run when its load ended, so its rows were not checked.
+
+On the same machines 60× held its rate, with a p99 of 413 ms. We then ran 40×, but lost the generators' reports, so it counts for nothing. The nodes' own coarse histograms put its p99 at 240 to 290 ms.
+
+## The drift at 10×
+
+The first run of 20 minutes (`4ac4067` and two fixes) had a p99 of 267 ms. Its middle second rose from 117 to 145 ms after eight minutes, and one minute had 307.
+We ran it again on `6d63176`, and recorded every node's stages and every machine's CPU each 30 s. The middle second again rose, from 115 ms to about 140, but there was no bad minute, and p99 was 138.
+
+| suspect | what the record shows |
+| --- | --- |
+| the dedup index | A holder made 9 to 14 GETs a second from the second minute to the seventh, when the rise had begun. |
+| the heap | No node passed 407 MiB, and the mean node's CPU went only from 0.21 to 0.24 of a core. |
+| deleting packs | It begins after four minutes, and takes half a core of SeaweedFS's filer. An upload's mean went from 40 ms to 42. |
+| SeaweedFS's vacuum | It began in the 16th minute. In some half minutes after that an upload's mean was 44 to 46 ms, and its p99 up to 35 ms longer. |
+| **the catalog's machines** | A commit's mean went from 21 ms to between 24 and 32. The time between a holder's swaps went from 11 ms to between 12 and 17, and followed the steal time of the leader's machine, with a correlation of 0.84 over 40 samples. |
+
+With no steal it was still about 12 ms late in the run, so 1 ms a swap may be etcd's own, or the host's caches. A second cluster with pack stores ran at the same time on other machines, and its commits stayed at 20 to 23 ms.
+So we found nothing of ours to fix. The first run's bad minute remains unexplained: it fell in the 18th minute, so the vacuum may have caused it.
+
+Two changes to uploads were tried, and neither was kept.
+
+| change | for | against |
+| --- | --- | --- |
+| Spend the bytes for copies on the slowest packs, by shortening the wait before a copy while bytes are spare | In the model, an upload's p99 at 10× went from 78 ms to 71. | With S3's latency it went from 80 to 91 at 1×. |
+| Let uploaders join below 6 MiB/s in place of 4. The rush of a cold start leaves 10× split further than it needs, for good. | Nodes whose uploader had half of the load waited 39 ms on average, and those whose had a quarter 44. | With pack stores, in the minute when only two uploaders were left, one managed 53 packs a second of 71, and the tail was longer. |
 
 ## Wrong guesses
 
@@ -52,6 +82,8 @@ What was left of the tail also showed in a plain commit, whose p99 was 730 ms, s
   At 30×, twice the packs and twice the bytes for copies gave a p50 of 75 ms in place of 86, and a p99 of 163 over a minute, as the usual settings do in a quiet minute. We kept none of it.
 - **That SeaweedFS is quick enough to add the latency to.** Across tunnels a PUT of 400 KB takes it 20 ms. With 25 ms on top of that, 10× had a p99 of 140 to 200 ms in most 5 s spans, and 30× one of 704 ms over five minutes.
 - **That half-idle generators are enough.** After a hiccup of 300 ms a generator opens thousands of TLS connections, and needs 2 s to recover. Some of these spikes showed in only one or two of six generators.
+- **That one eight-core generator can go from idle to 12×.** It was late by up to 1.2 s while it opened connections. p99 was 684 ms without TLS and 4.2 s with it, and 2.4 and 2.9 s for `e278847`. The figures are from three.
+- **That the benchmark had hung.** After 20 minutes it spent six more deleting its plain commits' 240,000 objects from SeaweedFS, silently and with 13 GB in use. That spoilt the next run from the same machine.
 - **That every shard can read every row back.** At 30× that is 95 GB for each.
 
 ## Lost packets
@@ -61,6 +93,6 @@ We did not try quick acknowledgments, for the same reason. The nodes' end of lin
 
 ## One bad machine
 
-In the 20 minutes at 10×, one machine lost over a quarter of a core to other tenants. It evicted six healthy nodes, one at a time, each because "its link to one member is broken".
+In the first 20 minutes at 10×, one machine lost over a quarter of a core to other tenants. It evicted six healthy nodes, one at a time, each because "its link to one member is broken".
 That member was itself. The node that keeps losing links should be the one to go, and now is, after its second win.
 We allow two because a healthy holder may well meet one bad peer, and a node that may not win waits 2.6 s and then leaves.
