@@ -275,3 +275,34 @@ func TestALateTrialIsSentAgain(t *testing.T) {
 	r.wait(resendAfter)
 	r.check(len(r.sent(Claim)) > 0, "the first answer does not count")
 }
+
+func TestASuccessorHasABusyTablesNamesBeforeTheHolderDies(t *testing.T) {
+	r := newRig(t, Shared)
+	r.store(scans, archivedRoot(1), appended())
+	r.claimBy(3, scans.Group(table.DefaultGroups), 1)
+	for range 2 {
+		r.wait(member.TickInterval)
+		r.submit(r.write(scans))
+	}
+	r.check(len(take[LoadNames](r)) == 1, "it has not loaded the names")
+
+	r.log = nil
+	r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2}})
+	r.check(len(take[LoadNames](r)) == 0, "it loads the names again")
+	r.check(len(r.land().Versions[0].Record.Writes) == 2, "its first swap lacks a write")
+}
+
+func TestOnlyTheSuccessorLoadsAheadAndOnceInATick(t *testing.T) {
+	for unfit, want := range map[table.Incarnation]int{1: 1, 2: 0} {
+		r := newRig(t, Shared)
+		r.claimBy(3, scans.Group(table.DefaultGroups), 1)
+		r.do(FitnessChanged{Unfit: []table.Incarnation{unfit}})
+		r.wait(member.TickInterval)
+		for _, e := range r.writes(5) {
+			r.submit(e)
+		}
+		if got := len(take[Load](r)); got != want {
+			t.Errorf("with %d unfit it sent %d loads, want %d", unfit, got, want)
+		}
+	}
+}
