@@ -83,7 +83,10 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 			put(viewKey, table.Marshal(p.Next.Proto())),
 			put(viewIDKey, number(p.Next.ID)),
 		},
-		Failure: []*pb.RequestOp{get(viewKey)},
+		Failure: []*pb.RequestOp{get(viewKey), get(groupsKey)},
+	}
+	if c.config.Groups != 0 { // A restore may have changed them while this node was frozen or cut off.
+		req.Compare = append(req.Compare, is(groupsKey, number(uint64(c.config.Groups))))
 	}
 	if len(p.Removed) > 0 {
 		// One operation however many leave. Those who stay write theirs again when asked.
@@ -96,6 +99,10 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 	resp, err := c.txn(ctx, callTimeout, req)
 	if err != nil || resp.Succeeded {
 		return p.Next, err == nil, err
+	}
+	if err := c.checkGroups(valueOf(resp, 1)); err != nil {
+		c.Bar(err)
+		return member.View{}, false, err
 	}
 	view, err := decodeView(valueOf(resp, 0))
 	return view, false, err

@@ -118,16 +118,20 @@ func putIdentity(cluster string, groups int) []*pb.RequestOp {
 
 // checkIdentity takes the values that putIdentity stored.
 func (c *Client) checkIdentity(cluster, format, groups []byte) error {
-	switch {
-	case cluster == nil:
-	case table.Format(numberAtEnd(format)) <= table.FormatTagged:
+	if cluster != nil && table.Format(numberAtEnd(format)) <= table.FormatTagged {
 		return fmt.Errorf("the catalog %w", table.ErrOldFormat)
-	case c.config.Groups != 0 && numberAtEnd(groups) != uint64(c.config.Groups):
-		// Two nodes would take the turns of different groups for one table, and could fork its history.
-		return fmt.Errorf("the cluster divides its tables into %d groups and this node into %d (--groups), so %w",
-			numberAtEnd(groups), c.config.Groups, table.ErrUnsupportedFormat)
 	}
-	return nil
+	return c.checkGroups(groups)
+}
+
+// checkGroups refuses another number than the stored one. Two nodes would otherwise take the turns of
+// different groups for one table, and could fork its history.
+func (c *Client) checkGroups(stored []byte) error {
+	if stored == nil || c.config.Groups == 0 || numberAtEnd(stored) == uint64(c.config.Groups) {
+		return nil
+	}
+	return fmt.Errorf("the cluster divides its tables into %d groups and this node into %d (--groups), so %w",
+		numberAtEnd(stored), c.config.Groups, table.ErrUnsupportedFormat)
 }
 
 // Christen gives the catalog a cluster's id and pack stores unless it has an id, even while other calls are barred.
