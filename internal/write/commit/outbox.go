@@ -179,14 +179,6 @@ func (o *outbox) overdue() (due []*attempt) {
 	return due
 }
 
-// wait returns for how long the oldest attempt has waited.
-func (o *outbox) wait() time.Duration {
-	if o.open == 0 {
-		return 0
-	}
-	return o.since(o.attempts[0].began)
-}
-
 // early counts the writes of streams that are blocked.
 func (o *outbox) early() (n int) {
 	for _, a := range o.attempts {

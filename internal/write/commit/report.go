@@ -20,7 +20,7 @@ type Health struct {
 func (m *Machine) Health() Health {
 	h := Health{Tick: member.Tick{CatalogWait: m.age(m.trial.asked), HungFor: m.age(m.trial.asked)}}
 	m.each(func(g *group) {
-		h.OpenClaims += g.turns.Open()
+		h.OpenClaims += len(g.turns.Deferred()) + min(len(g.turns.Missing()), 1)
 		h.Unanswered += g.outbox.open
 		h.Early += g.outbox.early()
 		h.CatalogWait = max(h.CatalogWait, g.catalogWait())
@@ -30,7 +30,7 @@ func (m *Machine) Health() Health {
 		if m.Mode == Shared && g.turns.last() && !m.roles.fit(m.Self) {
 			h.Keeping++
 		}
-		if g.outbox.to != m.Self && g.outbox.wait() >= member.TickInterval {
+		if g.outbox.to != m.Self && g.outbox.open > 0 && m.since(g.outbox.attempts[0].began) >= member.TickInterval {
 			h.Awaited = append(h.Awaited, g.outbox.to)
 		}
 		switch {

@@ -11,25 +11,14 @@ import "time"
 // provenFor is how long the answer to a swap entitles a node to claim.
 const provenFor = time.Second
 
-// call is the state of a trial swap, which is sent until it gets an answer.
-type call uint8
-
-const (
-	// notSent: no copy of it awaits an answer.
-	notSent call = iota
-	// inFlight: an answer is on its way. If it is late another copy is sent, or one lost request would get a node evicted.
-	inFlight
-	// timedOut: a copy of it may yet arrive. The next tick sends another.
-	timedOut
-)
-
-// trial is this node's evidence that its swaps get answers. One serves all groups.
+// trial is this node's evidence that its swaps get answers. One serves all groups. A trial swap is sent again
+// until some copy gets an answer, or else one lost request would get a node evicted.
 type trial struct {
 	*env
-	state       call
-	asked       time.Duration // when the first copy was sent, or 0
+	open        bool          // no copy of the last one has been answered
+	asked       time.Duration // when its first copy was sent, or 0
 	passed      time.Duration // the same for the last trial that was answered
-	sent        time.Duration // when the last copy was
+	sent        time.Duration // when the last copy was, or 0 if one has failed since
 	provenUntil time.Duration
 }
 
@@ -43,14 +32,14 @@ func (t *trial) proven() bool {
 }
 
 func (t *trial) begin() {
-	if t.state == notSent {
-		t.asked = t.now
+	if !t.open {
+		t.open, t.asked = true, t.now
 		t.send()
 	}
 }
 
 func (t *trial) send() {
-	t.state, t.sent = inFlight, t.now
+	t.sent = t.now
 	t.emit(TrialSwap{})
 }
 
@@ -59,17 +48,17 @@ func (t *trial) prove() { t.provenUntil = t.now + provenFor }
 
 func (t *trial) onDone(failed bool) {
 	switch {
-	case t.state == notSent: // Another copy was answered first.
+	case !t.open: // Another copy was answered first.
 	case failed:
-		t.state = timedOut
+		t.sent = 0
 	default:
-		t.state, t.passed, t.asked = notSent, t.asked, 0
+		t.open, t.passed, t.asked = false, t.asked, 0
 		t.prove()
 	}
 }
 
 func (t *trial) tick() {
-	if t.state == timedOut || t.state == inFlight && t.since(max(t.sent, t.provenUntil)) >= resendAfter {
+	if t.open && (t.sent == 0 || t.since(max(t.sent, t.provenUntil)) >= resendAfter) {
 		t.send()
 	}
 }

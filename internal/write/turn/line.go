@@ -189,17 +189,6 @@ func (l *Line) Missing() []table.Incarnation {
 	return nil
 }
 
-// Open returns how many claims are waiting or deferred here.
-func (l *Line) Open() int {
-	n := len(l.deferred)
-	for _, c := range l.own {
-		if len(c.missing) > 0 {
-			n++
-		}
-	}
-	return n
-}
-
 // assert stops the node at the cause of a bug, before it can turn into a wrong answer.
 func assert(holds bool, invariant string) {
 	if !holds {
