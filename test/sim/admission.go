@@ -26,6 +26,10 @@ func (p *process) admit(t *attempt) bool {
 	charge := &admission.Write{Hold: limit.Hold{Client: limit.Client{Table: t.write.table.name}}}
 	err := a.gate.Screen(p.clock(), 0, charge.Client)
 	// A refusal is charged for a moment too.
+	if err != nil {
+		p.after(400*time.Millisecond, func() { a.gate.Forgive(charge.Client) })
+		a.refusedAt = p.now
+	}
 	if writes, bytes := a.gate.Held(); writes != a.writes || writes == 0 && bytes != 0 && p.now-a.refusedAt > time.Second {
 		p.violate(Admits, "%s has %d writes in progress, and its account has %d with %d bytes", p.host.name, a.writes, writes, bytes)
 	}
@@ -37,7 +41,6 @@ func (p *process) admit(t *attempt) bool {
 			p.violate(Admits, "%s has only %d writes in progress, and says: %v", p.host.name, a.writes, err)
 		}
 		p.counts[Busy]++
-		a.refusedAt = p.now
 		return false
 	}
 	a.gate.Begin(p.clock(), charge)

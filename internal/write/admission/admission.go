@@ -69,24 +69,34 @@ func Places(what string, most int64) *limit.Limit {
 func (a *Account) Arriving() *limit.Limit { return a.arriving }
 
 // Screen says whether to take on a client's next write. A door calls it once for each, as soon as
-// it knows the client, since that is when refusing is cheapest.
+// it knows the client, since that is when refusing is cheapest. A refusal comes only once the write has waited
+// for queueTime in all, or a client that retries at once would take the CPU that it was refused.
 func (a *Account) Screen(c limit.Client) error {
 	now, unread := time.Now(), a.Listener.Wait()
 	a.mu.Lock()
-	defer a.mu.Unlock()
 	before := a.gate.pace.allowed()
 	err := a.gate.Screen(now, unread, c)
 	if after := a.gate.pace.allowed(); after != before {
 		a.paced.SetSize(after, 0)
 	}
+	a.mu.Unlock()
+	if err != nil {
+		time.AfterFunc(queueTime, func() { a.locked(func() { a.gate.Forgive(c) }) })
+		time.Sleep(queueTime - unread)
+	}
 	return err
 }
 
-// Admit charges w with this many bytes in all. It may be called again, and must be followed by Release.
-func (a *Account) Admit(w *Write, bytes int64) error {
+func (a *Account) locked(do func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.gate.Admit(w, bytes)
+	do()
+}
+
+// Admit charges w with this many bytes in all. It may be called again, and must be followed by Release.
+func (a *Account) Admit(w *Write, bytes int64) (err error) {
+	a.locked(func() { err = a.gate.Admit(w, bytes) })
+	return err
 }
 
 // Begin is called once, when w has its full size. If its client dominates the node, it waits for its turn.
@@ -104,32 +114,31 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 	return err
 }
 
-// Release ends a write, which has landed or not. It may be repeated.
+// Release ends a write, which has landed or not. It may be repeated. A paced write that fails takes as long as a
+// refusal, since its client's allowance would otherwise let it fail far more often than anyone can write.
 func (a *Account) Release(w *Write, landed bool) {
 	if w.bytes == 0 {
 		return
 	}
 	if w.endTurn != nil {
+		if !landed {
+			time.Sleep(queueTime - time.Since(w.began))
+		}
 		w.endTurn()
 	}
 	now := time.Now()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.gate.Release(now, w, landed)
+	a.locked(func() { a.gate.Release(now, w, landed) })
 }
 
 // Observe is that of Gate.
 func (a *Account) Observe(early int, throttled bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.gate.Observe(early, throttled)
+	a.locked(func() { a.gate.Observe(early, throttled) })
 }
 
 // InProgress returns how many writes have been admitted and not yet released.
-func (a *Account) InProgress() int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.gate.writes
+func (a *Account) InProgress() (writes int) {
+	a.locked(func() { writes = a.gate.writes })
+	return writes
 }
 
 // Parse waits until a body of size bytes, with up to this many values, may be decoded. Its cost goes by

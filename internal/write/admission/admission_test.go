@@ -25,6 +25,7 @@ type model struct {
 	Gate
 	now      time.Time
 	admitted []*Write // the writes in progress
+	refused  []*Write // those that Screen has refused and not yet forgiven
 
 	capacity int           // writes a millisecond
 	latency  time.Duration // the least that one takes
@@ -56,8 +57,15 @@ func (m *model) run(length time.Duration, clients func() []string) outcome {
 			}
 			m.credit = 0
 		}
+		for ; len(m.refused) > 0 && m.now.Sub(m.refused[0].began) > queueTime; m.refused = m.refused[1:] {
+			m.Forgive(m.refused[0].Client)
+		}
 		for _, client := range clients() {
+			before := m.room.Total()
 			if w := offer(&m.Gate, m.now, m.unread, client, 100); w == nil {
+				if m.room.Total() > before {
+					m.refused = append(m.refused, &Write{Hold: writeOf(client).Hold, began: m.now})
+				}
 				o.refused[client[:1]]++
 			} else {
 				m.admitted = append(m.admitted, w)

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -35,23 +34,16 @@ type Gate struct {
 	early  int
 	queue  queue
 	pace   pace
-
-	// A refused write is charged for queueTime, as if it had been queued. Otherwise a flood that is
-	// being refused would soon hold less than its neighbours.
-	refusals []refusal
-}
-
-type refusal struct {
-	limit.Client
-	at time.Time
 }
 
 // Write is one write's entry in the account. A door sets only its Client.
 type Write struct {
 	limit.Hold
-	bytes   int64
-	began   time.Time
-	endTurn func() // set if it is paced
+	// HeldBack says that its client had used up its allowance, so it must not compete for the others' packs.
+	HeldBack bool
+	bytes    int64
+	began    time.Time
+	endTurn  func() // set if it is paced
 }
 
 // NewGate takes how much longer than usual writes are meant to take.
@@ -60,6 +52,7 @@ func NewGate(slack time.Duration) Gate {
 }
 
 // Screen says whether to take on a client's next write. unread is how long requests are waiting to be read.
+// A refusal is charged until Forgive. Otherwise a flood that is being refused would soon hold less than its neighbours.
 func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error {
 	if g.queue.advance(now, g.writes) {
 		g.pace.advance(now, unread)
@@ -67,21 +60,18 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 	g.pace.notice(now, c)
 	behind := g.queue.offer(now, g.writes-g.early)
 	noCPU := unread >= longWait && g.writes >= minQueue/4
-	for len(g.refusals) > 0 && (now.Sub(g.refusals[0].at) > queueTime || len(g.refusals) >= maxBytes/leastCharge) {
-		g.room.Add(g.refusals[0].Client, -leastCharge)
-		g.refusals = g.refusals[1:]
-	}
 	if !behind && !noCPU || !g.room.Large(c, leastCharge) {
 		return nil
 	}
-	c.Table = strings.Clone(c.Table) // which may be part of a long request
 	g.room.Add(c, leastCharge)
-	g.refusals = append(g.refusals, refusal{c, now})
 	if behind {
 		return errBehind
 	}
 	return errNoCPU
 }
+
+// Forgive ends the charge for one refusal.
+func (g *Gate) Forgive(c limit.Client) { g.room.Add(c, -leastCharge) }
 
 // Admit charges w with this many bytes in all.
 func (g *Gate) Admit(w *Write, bytes int64) error {
@@ -102,6 +92,7 @@ func (g *Gate) Patience(now time.Time, w *Write) time.Duration {
 	if !g.pace.dominates(now, &g.room.Ledger, w.Client) {
 		return 0
 	}
+	w.HeldBack = g.pace.held >= g.pace.allowed()-w.bytes
 	return min(queueTime*time.Duration(w.bytes/leastCharge)+g.queue.grace(), placeWait+g.queue.slack)
 }
 
