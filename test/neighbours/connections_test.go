@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -79,19 +78,12 @@ func TestManyKafkaConnections(t *testing.T) {
 	})
 }
 
-// connectEachTime makes the depots open a new connection for each write.
-func (s *street) connectEachTime() {
-	for _, depot := range s.depots {
-		depot.Client.Transport.(*http.Transport).DisableKeepAlives = true
-	}
-}
-
 // Both doors count against one bound, so together they leave the node descriptors of its own.
 func TestOneTokenTakesEveryConnectionOfBothDoors(t *testing.T) {
 	each := min(socket.DescriptorLimit()-2000, 36_000) / 2 // The node has the same limit, and keeps more from clients.
 	s := start(t, up.Config{})
 	s.create("idle", 2)
-	s.connectEachTime()
+	s.connectEachTime = true
 	var full atomic.Bool
 	s.beside("closed", func() {
 		hold := func(conn net.Conn) {
@@ -121,7 +113,7 @@ func TestHandshakesThatAreNeverFinished(t *testing.T) {
 func TestHandshakesFromAnotherAddressWhileDepotsNeedTheirOwn(t *testing.T) {
 	s := start(t, up.Config{TLS: true})
 	s.from = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
-	s.connectEachTime()
+	s.connectEachTime = true
 	s.besideHandshakes()
 }
 

@@ -17,7 +17,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,13 @@ import (
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
-func TestMain(m *testing.M) { cluster.Main(m) }
+func TestMain(m *testing.M) {
+	if os.Getenv(asDepots) != "" {
+		serveDepots()
+		return
+	}
+	cluster.Main(m)
+}
 
 var (
 	timed  = flag.Bool("timed", false, "fail if the depots' p99 more than doubles")
@@ -48,6 +53,10 @@ type street struct {
 	*cluster.Cluster
 	t      *testing.T
 	depots []*cluster.Caller
+	// ask has the depots' process write for a while.
+	ask func(order) result
+	// connectEachTime makes the depots open a new connection for each write.
+	connectEachTime bool
 	// neighbour may do anything, with a token of its own.
 	neighbour *cluster.Caller
 	// from is where its own sockets are dialled from. If it is nil, that is the depots' address.
@@ -67,7 +76,7 @@ func start(t *testing.T, config up.Config) *street {
 	config.StoreLatency, config.CatalogLatency, config.PeerLatency = 25*time.Millisecond, 5*time.Millisecond, time.Millisecond
 	// Nodes of four cores, so that a large machine does not hide a shortage.
 	config.NodeEnv = append(config.NodeEnv, "GOMAXPROCS=4")
-	s := &street{Cluster: cluster.Start(t, config), t: t, got: map[string]int{}}
+	s := &street{Cluster: cluster.Start(t, config), t: t, ask: startDepots(t), got: map[string]int{}}
 	s.neighbour = s.caller(s.Info().Token)
 	for i := range depots {
 		name := fmt.Sprint("depot", i)
@@ -78,10 +87,14 @@ func start(t *testing.T, config up.Config) *street {
 	return s
 }
 
-func (s *street) caller(token string) *cluster.Caller {
-	c := &cluster.Caller{Token: token, Client: &http.Client{Timeout: time.Minute, Transport: &http.Transport{
+func newClient() *http.Client {
+	return &http.Client{Timeout: time.Minute, Transport: &http.Transport{
 		MaxIdleConnsPerHost: 8192, TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
-	}}}
+	}}
+}
+
+func (s *street) caller(token string) *cluster.Caller {
+	c := &cluster.Caller{Token: token, Client: newClient()}
 	for _, name := range nodes {
 		c.URLs = append(c.URLs, s.Part(name).URL)
 	}
@@ -164,34 +177,6 @@ func (s *street) send(method, path, body string, headers ...string) {
 	defer response.Body.Close()
 	s.note(response.StatusCode)
 	_, _ = io.Copy(io.Discard, response.Body)
-}
-
-// measure has the depots write for a while, and returns their p99. Each wait counts from when the write was due.
-func (s *street) measure(phase string, length time.Duration) time.Duration {
-	plain := strings.Repeat(`{"c0":"parcel 1234567890","c1":"scanned at the gate"}`+"\n", 20)
-	bodies := map[string]string{"identity": plain, "gzip": gzipped(plain)}
-	waits := make([]time.Duration, depots*length/depotGap)
-	var writes sync.WaitGroup
-	var refused atomic.Int64
-	began := time.Now()
-	for i := range waits {
-		due := began.Add(time.Duration(i) * depotGap / depots)
-		time.Sleep(time.Until(due))
-		writes.Go(func() {
-			encoding := []string{"gzip", "identity", "identity", "identity"}[i%4]
-			a := s.depots[i%depots].Call(http.MethodPost, rowsOf(fmt.Sprint("depot", i%depots)), bodies[encoding],
-				"Content-Encoding", encoding, "Idempotency-Key", fmt.Sprint(phase, i))
-			if waits[i] = time.Since(due); a.Status != http.StatusOK && refused.Add(1) == 1 {
-				s.t.Errorf("%s, a depot got %v", phase, a)
-			}
-		})
-	}
-	writes.Wait()
-	if n := refused.Load(); n > 0 {
-		s.t.Errorf("%s, %d of the depots' %d writes failed", phase, n, len(waits))
-	}
-	slices.Sort(waits)
-	return waits[len(waits)*99/100].Round(time.Millisecond)
 }
 
 // sum adds up a series over the nodes. It is 0 where a node does not have it yet.
