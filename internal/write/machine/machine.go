@@ -22,11 +22,16 @@ import (
 // DrainWait is how long a node that drains should wait for its work to end.
 const DrainWait = 6 * time.Second
 
+// A node that has missed sleptEpochs was probably frozen, and its sockets may hold a repeat that was sent in time, but
+// whose name is forgotten by now. It refuses such writes for wakingTime, which is enough to read all of those.
+const sleptEpochs, wakingTime = 4, time.Second
+
 var (
 	errDraining  = fmt.Errorf("%w: it is shutting down", table.ErrUnavailable)
 	errNoMember  = fmt.Errorf("%w: it is not a member of the cluster, and joins once it reaches the catalog and every member", table.ErrUnavailable)
 	errIsolated  = fmt.Errorf("%w: it cannot reach most of its peers", table.ErrUnavailable)
 	errNoCatalog = fmt.Errorf("%w: it cannot reach the catalog", table.ErrUnavailable)
+	errWaking    = fmt.Errorf("%w: it has just woken from a long pause", table.ErrUnavailable)
 	errNotStored = fmt.Errorf("%w: neither it nor its peers could upload the rows to the store", table.ErrUnavailable)
 	errThrottled = fmt.Errorf("%w: the store is telling it to slow down", table.ErrBusy)
 )
@@ -44,6 +49,7 @@ type Machine struct {
 	config   Config
 	status   member.Status
 	epoch    table.Epoch
+	awake    time.Duration // when wakingTime ends
 	draining bool
 
 	uploads   *upload.Machine
@@ -112,6 +118,9 @@ func (m *Machine) observe(event Event) {
 	case member.Changed:
 		m.onStatus(e.Status)
 	case commit.EpochSeen:
+		if m.epoch != 0 && e.Epoch >= m.epoch+sleptEpochs {
+			m.awake = m.now.Monotonic + wakingTime
+		}
 		m.epoch = max(m.epoch, e.Epoch)
 		m.stepSessions(e)
 	case Throttled:
@@ -213,6 +222,8 @@ func (m *Machine) submit(a *Attempt) {
 		m.commit([]*Attempt{a})
 	case m.refusal != nil:
 		m.fail(a, m.refusal)
+	case m.now.Monotonic < m.awake && a.Write.Name.Kind.Expires():
+		m.fail(a, errWaking)
 	case m.current.Backlogged(a.Table):
 		a.Result.Outcome = commit.Backlogged
 		m.emit(a)
