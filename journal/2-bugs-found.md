@@ -206,3 +206,6 @@
 | Tables could take half of a small catalog's quota, and etcd's compaction doubles that, so writes were refused. | CI | They take a quarter. `TestCreatingAndDroppingCannotFillTheCatalog` now checks the file's size too. |
 | Under a short retention rule, files were compacted just before they expired. The result was thrown away, and the table took a third more room for a while. | CI, `TestATableAtSteadyLoadStaysLevel` | `TestFilesThatAreAboutToExpireAreNotCompacted` |
 | A node that was short of CPU evicted six healthy peers, one at a time, each for a broken link. It forgot a dispute as soon as its victim was back. | 20 minutes at 10× on separate machines | After wins against two different peers it wins no more, until no one has left for ten minutes. `TestCuts/third-link-after-both-losers-are-back` |
+| A node that was frozen during a restore to another number of groups joined again with its old number. | a second reading | `TestNodesThatSleptThroughAChangeOfGroupsAreRefused` |
+| A repeat lay unread in a frozen node until its key was forgotten, and then landed again. | the simulator, seed 2922 of `TestSeedsWithOtherNumbersOfGroups` | A node that has missed four epochs refuses keyed writes for a second. That relies on its reading them in that time. `TestAfterALongFreezeANodeRefusesKeyedWritesForASecond` |
+| **Open:** when every node's starvation jumps from 200 to 500 ms, one is now and then evicted as silent. | the simulator, `16-a-starved-cluster-stays`: seed 27, and before the successor's loads came back, seed 823 of 5,000 | not fixed |

@@ -145,4 +145,5 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An attack on the doors and the account](r3-4-attack.md): unread answers, strangers who ask for metrics, unknown tables, and what still slows others.
 - [Planted bugs](r3-2-planted-bugs.md): which rules of the write path had no test, which were deleted, and how the patches are applied.
 - [Lost swaps, many slow nodes and ten thousand tables](r3-2-stalls.md): when a swap is sent twice, whom a node compares itself with, and a quadratic read.
+- [The number of groups](r3-4-groups.md): what sixteen cost at the usual load, and a frozen node that kept its old number.
 - [Ten, thirty and a hundred times the load on separate machines](r3-4-separate-machines.md): hot tables that shared an owner, repeats after a loss of power, and four groups as the ceiling. [Earlier runs](r2-separate-machines.md).

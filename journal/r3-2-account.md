@@ -49,6 +49,29 @@ Each figure is **one run of 5 s that includes the neighbour's start, on a shared
 No depot's write failed in these runs of the new build, and no node passed 420 MiB. **The target of double is missed in over half of the cases.** In the last one the account lets
 one body through on each node, but hedging then sends it dozens of times, and in earlier runs 6 to 82 of the depots' writes got 503.
 
+## On a quiet machine
+
+The depots shared a process with the neighbour, which added up to 100 ms to their p99. Timed from a process of their own, bad rows and a flood of one table still tripled it, for two reasons.
+Refusals and bad rows were answered at once, 46,000 times a second. And a flood used up the bytes that hedge uploads, so the depots met the store's own tail.
+
+Now a refusal, or a paced write that fails, takes 400 ms. A write that has to wait for its client's allowance goes in its node's bulk packs, and the least allowance is 48 writes in place of 192.
+Each figure is one run's p99 in ms, which alone is 50 to 57. The first and last rows alternated.
+
+| | a flood of one table | its writes a second | bad rows |
+| --- | --- | --- | --- |
+| before | 146, 122, 152 | 13,000–19,000 | 158, 150, 153 |
+| refusals wait | 124 | 14,500 | 130 |
+| and the others may wait 1.2 times as long, not 1.5 | 123 | 11,600 | 174 |
+| and the least allowance is 48 | 102 | 4,500 | 96 |
+| and their usual wait never rises beside a flood | 86 | 3,700 | 97 |
+| refusals and failures wait, 48, 1.5 times, and every paced write is bulk | 109, 99 | 24,000 | 60, 65 |
+| **the same, but only a write that is held back is bulk** | **114, 124, 119** | 11,000–14,000 | **59, 64, 74** |
+
+The fourth and fifth rows take three quarters of a hot table's rate. In the sixth, two busy tokens that slow no one would both lose their hedging, which we reasoned and did not measure. So **a flood of one table still misses the target**, at 2.2 to 2.4 times.
+
+Fifteen more of our own cases ran once, for 4 s. Nine were within double. These were not: followers with filters of their own (3.4), a flood with large writes to other tables (3.1), bodies that never end
+(2.6; about 2.0 over 10 s), a flood with many tokens (2.4), unread Iceberg loads (2.3) and tables that do not exist (2.2). No depot was refused, and no node passed 810 MiB.
+
 ## What failed on the way
 
 - We dropped the store's throttling as a signal, guessing that it was not needed. Waits in a flood then reached 16 s, and `TestAFloodOfAThrottledStoreGets429AndThenEnds` failed. It is back.

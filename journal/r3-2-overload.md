@@ -39,6 +39,15 @@ turntable bench --cloud --node-cores 1 --warmup 3s --duration 22s --plain-rate 0
 | Reading the newest request first | By our estimate the 5,300 clients a second who then time out on each node would take 40% of its CPU. |
 | Pacing maintenance's bytes on a store that throttles | It is one more controller. It is what that case needs. |
 
+Since then [refusals wait](r3-2-account.md#on-a-quiet-machine). In three alternating runs of four clusters side by side, that changed no rate beyond the noise. A third of the CPU recovered sooner, and one flooded table later.
+
+| | 48,000 offered | with 1 s of patience | on a third of the CPU | 48,000 to one table |
+| --- | --- | --- | --- | --- |
+| before | 12,840 (5); 14,540 (2); 14,910 (2) | 4,600 (3); 7,353 (3); 6,740 (2) | 1,849 (6); 2,624; 2,513 (both over 7) | 14,590 (1); 18,120 (3); 18,750 (3) |
+| after | 15,050 (2); 13,260 (3); 13,160 (2) | 8,534 (2); 6,145 (2); 5,953 (3) | 2,416 (3); 2,548 (1); 2,167 (4) | 18,020 (over 7); 16,900 (3); 16,320 (over 7) |
+
+So impatient clients kept under 60% of the patient ones' rate here. We have not found why the one table's recovery was late, and one of those two runs had no refusal at all.
+
 ## Admission in the simulator
 
 Simulated nodes now screen, admit and release each write through the shipped `Gate`. A run fails if the account differs from the simulator's own count, or if a node with fewer than 192

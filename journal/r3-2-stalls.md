@@ -73,4 +73,11 @@ In three traced kills the large swap then landed 24 to 30 ms after the view. It 
 **Three kills of 18 still missed the 250 ms, and we have not shown that they are as quick as at `e278847`.** Only the first row is from a fairly quiet machine. A quiet table's first write still waits for its manifest.
 
 On a quiet machine [kills without a prefetch](../docs/benchmarks.md#stalls) stay under 200 ms, about 30 ms later than at `e278847`. So we kept only the load during the trial, which costs nothing.
-Loading ahead was removed again until its cost to every cluster's catalog and bill has been measured in alternating runs.
+Loading ahead was removed until its cost had been measured. On a quiet machine, in three alternating runs of two clusters side by side, **it restores the stalls, so it is back**:
+
+| 48 nodes | `e278847` | without it | with it |
+| --- | --- | --- | --- |
+| kills, range and median in ms | 99–220, 133 | 103–218, 150 | 92–222, 115 |
+| drains | 78–172, 89 | 99–156, 135 | 75–104, 84 |
+| without faults: the catalog's calls a second, and its CPU a write | | 533–544; 0.495–0.505 ms | 567–573; 0.504–0.512 ms |
+| the bill | | $3,808–3,824 | $3,824–3,832 |

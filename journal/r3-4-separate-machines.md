@@ -44,7 +44,7 @@ and its machine had lost two cores to other tenants. Once the queue was long, go
 
 The trial changed only `table.Groups`. All 810 million rows were counted, no write was refused, and no node used more than 2.5 of its 8 cores. The catalog's leader used 2.4 of 4.
 What was left of the tail also showed in a plain commit, whose p99 was 730 ms, so it is probably the store's or the generators'.
-**We have not made that change.** It is part of the stored format, it should make more swaps at 1×, where we did not measure it, and `placement` would then spare no member of 48 for turns and uploads.
+The number is [now a flag](r3-4-groups.md).
 
 ## Wrong guesses
 

@@ -136,3 +136,29 @@ func TestALargeClientThatSlowsNoOneIsNotHeldBack(t *testing.T) {
 		}
 	})
 }
+
+// Each of them retries at once, whether it was refused or its rows were bad.
+func TestAFloodThatFailsIsAnsweredSlowly(t *testing.T) {
+	inTown(t, func(ctx context.Context, w *town) {
+		const clients = 1000
+		w.depots(3 * sec)
+		var answers atomic.Int64
+		for range clients {
+			w.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(ms) {
+					write := writeOf("bad/bad")
+					if w.Screen(write.Client) == nil && w.Admit(write, 10) == nil && w.Begin(ctx, write) == nil {
+						time.Sleep(20 * ms)
+					}
+					w.Release(write, false)
+					answers.Add(1)
+				}
+			})
+		}
+		w.depots(5 * sec)
+		answers.Store(0)
+		if w.depots(4 * sec); answers.Load() > 15*clients {
+			w.t.Errorf("each client got %d answers in 4 s", answers.Load()/clients)
+		}
+	})
+}

@@ -191,3 +191,29 @@ func TestAThrottledUploadIsTriedForLonger(t *testing.T) {
 	}
 	check(t, len(l.answered) == 0, "the uploader has not been told")
 }
+
+func TestAfterALongFreezeANodeRefusesKeyedWritesForASecond(t *testing.T) {
+	l := newLone()
+	refuses := func() bool {
+		a := &Attempt{Rows: []byte("rows"), Entry: commit.Entry{Table: 1, Change: table.Change{Kind: table.Append}}}
+		a.Write.Name = table.Name{Kind: table.ByKey, Key: "k"}
+		l.step(a)
+		return errors.Is(a.Err, errWaking)
+	}
+	l.step(commit.EpochSeen{Epoch: 2})
+	check(t, !refuses(), "the next epoch is no sign of a freeze")
+	l.step(commit.EpochSeen{Epoch: 40})
+	check(t, refuses(), "a repeat from before the freeze could land again")
+	l.wait(time.Second)
+	check(t, !refuses(), "it goes on refusing")
+}
+
+func TestAWriteThatIsHeldBackIsNotSentToTheSharedUploader(t *testing.T) {
+	for bulk, want := range map[bool]int{false: 1, true: 0} {
+		l := newLone()
+		l.step(statusOf(2, 1, 2))
+		l.log = nil
+		l.step(&Attempt{Rows: []byte("rows"), Bulk: bulk, Entry: commit.Entry{Table: 1}})
+		check(t, len(logged[upload.Send](l)) == want, "only a write that is not bulk goes to the oldest member")
+	}
+}
