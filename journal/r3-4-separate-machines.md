@@ -44,7 +44,7 @@ and its machine had lost two cores to other tenants. Once the queue was long, go
 
 The trial changed only `table.Groups`. All 810 million rows were counted, no write was refused, and no node used more than 2.5 of its 8 cores. The catalog's leader used 2.4 of 4.
 What was left of the tail also showed in a plain commit, whose p99 was 730 ms, so it is probably the store's or the generators'.
-The number is now the operator's choice, `--groups`.
+The number is now [the operator's choice](r3-4-groups.md), `--groups`.
 
 A second run with 16 groups, on `6d63176` and busier hosts, **fell behind**. The hottest table's holder had about 37,000 writes a second, on a machine that lost two of its eight cores.
 Its swaps took 91 ms where the others' took 23 to 30, and it made 8 a second. Its goroutine was half busy, and a sixth of that went on going through its queue on every tick.
