@@ -1,10 +1,10 @@
 package write
 
 import (
-	"bytes"
 	"context"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -127,10 +127,18 @@ func (s *Service) share(attempts []*machine.Attempt) {
 	s.config.Share(copies)
 }
 
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (s *Service) putPack(p upload.Put) {
 	body := p.Parts[0]
 	if len(p.Parts) > 1 {
-		body = bytes.Join(p.Parts, nil)
+		buffer := buffers.Get().(*[]byte)
+		defer buffers.Put(buffer)
+		*buffer = (*buffer)[:0]
+		for _, part := range p.Parts {
+			*buffer = append(*buffer, part...)
+		}
+		body = *buffer
 	}
 	s.metrics.packs.Inc()
 	key := s.packKey(p.Epoch)

@@ -98,8 +98,10 @@ func (m *Machine) catalogAllowance(p *peer) time.Duration {
 }
 
 // starvation allows for a peer that is short of CPU before any of its pongs has been slow, and for
-// this node's being so, since it then reads the pongs late.
-func (m *Machine) starvation(p *peer) time.Duration { return starvation(max(p.pace.Lag, m.pace.Lag)) }
+// this node's being so, since it then reads the pongs late. Its last tick counts too, as an average lags behind a rise.
+func (m *Machine) starvation(p *peer) time.Duration {
+	return starvation(max(p.pace.Lag, m.pace.Lag, min(m.tick.Late, longGap)))
+}
 
 func (m *Machine) slowest(p *peer) time.Duration {
 	if m.now-p.slowestAt > slowestKept {

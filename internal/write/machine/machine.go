@@ -22,8 +22,9 @@ import (
 // DrainWait is how long a node that drains should wait for its work to end.
 const DrainWait = 6 * time.Second
 
-// A node that has missed sleptEpochs was probably frozen, and its sockets may hold a repeat that was sent in time, but
-// whose name is forgotten by now. It refuses such writes for wakingTime, which is enough to read all of those.
+// If a node was frozen while sleptEpochs passed, its sockets may hold a repeat that was sent in time, but whose
+// name is forgotten by now. It refuses such writes for wakingTime, which is enough to read all of those.
+// Missed epochs alone are no sign of a freeze, since they can be made very short.
 const sleptEpochs, wakingTime = 4, time.Second
 
 var (
@@ -49,6 +50,7 @@ type Machine struct {
 	config   Config
 	status   member.Status
 	epoch    table.Epoch
+	froze    bool          // there has been a gap between events since the last epoch was seen
 	awake    time.Duration // when wakingTime ends
 	draining bool
 
@@ -85,6 +87,7 @@ func New(c Config) *Machine {
 // Step applies one event. The effects are valid until the next call.
 func (m *Machine) Step(now commit.Now, event Event) []Effect {
 	clear(m.effects)
+	m.froze = m.froze || m.epoch != 0 && now.Monotonic-m.now.Monotonic > wakingTime
 	m.now, m.effects = now, m.effects[:0]
 	switch e := event.(type) {
 	case *Attempt:
@@ -118,10 +121,10 @@ func (m *Machine) observe(event Event) {
 	case member.Changed:
 		m.onStatus(e.Status)
 	case commit.EpochSeen:
-		if m.epoch != 0 && e.Epoch >= m.epoch+sleptEpochs {
+		if m.froze && e.Epoch >= m.epoch+sleptEpochs {
 			m.awake = m.now.Monotonic + wakingTime
 		}
-		m.epoch = max(m.epoch, e.Epoch)
+		m.epoch, m.froze = max(m.epoch, e.Epoch), m.froze && e.Epoch <= m.epoch
 		m.stepSessions(e)
 	case Throttled:
 		m.store.onThrottled(m.now.Monotonic)

@@ -203,6 +203,9 @@ func TestAfterALongFreezeANodeRefusesKeyedWritesForASecond(t *testing.T) {
 	}
 	l.step(commit.EpochSeen{Epoch: 2})
 	check(t, !refuses(), "the next epoch is no sign of a freeze")
+	l.step(commit.EpochSeen{Epoch: 9})
+	check(t, !refuses(), "short epochs are no sign of one either")
+	l.clock += time.Minute
 	l.step(commit.EpochSeen{Epoch: 40})
 	check(t, refuses(), "a repeat from before the freeze could land again")
 	l.wait(time.Second)
