@@ -67,7 +67,7 @@ Each figure is one run's p99 in ms, which alone is 50 to 57. The first and last 
 | refusals and failures wait, 48, 1.5 times, and every paced write is bulk | 109, 99 | 24,000 | 60, 65 |
 | **the same, but only a write that is held back is bulk** | **114, 124, 119** | 11,000–14,000 | **59, 64, 74** |
 
-The fourth and fifth rows take three quarters of a hot table's rate. In the sixth, two busy tokens that slow no one would both lose their hedging, which we reasoned and did not measure. So **a flood of one table still misses the target**, at 2.2 to 2.4 times.
+All the variants are in aff5e68, behind switches. The fourth and fifth rows take three quarters of a hot table's rate. In the sixth, two busy tokens that slow no one would both lose their hedging, which we reasoned and did not measure. So **a flood of one table still misses the target**, at 2.2 to 2.4 times.
 
 Fifteen more of our own cases ran once, for 4 s. Nine were within double. These were not: followers with filters of their own (3.4), a flood with large writes to other tables (3.1), bodies that never end
 (2.6; about 2.0 over 10 s), a flood with many tokens (2.4), unread Iceberg loads (2.3) and tables that do not exist (2.2). No depot was refused, and no node passed 810 MiB.
