@@ -168,6 +168,7 @@ type Write struct {
 	// ResumesBefore is commit.Entry's. The door must know that the write is in no table, and that at
 	// some time after the version before this one, it was the oldest that its sender still waited for.
 	ResumesBefore uint64
+Bulk bool
 }
 
 // Prepare finds the table with a canonical name, and has parse make rows for its columns.
@@ -186,7 +187,7 @@ func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Sch
 // After table.ErrStale the door may prepare the write again, but must not append it to another table.
 // With table.ErrSuperseded, the receipt has the version in which the write's stream ends.
 func (s *Service) Append(w Write) (table.Receipt, error) {
-	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
+	a := &machine.Attempt{Bulk: w.Bulk, Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
 		ResumesBefore: w.ResumesBefore,
 		Write:         table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},

@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -28,7 +29,26 @@ import (
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
-func TestMain(m *testing.M) { cluster.Main(m) }
+func TestMain(m *testing.M) {
+	if os.Getenv("DEPOTS") != "" {
+		s := &street{t: &testing.T{}}
+		var list []cluster.Caller
+		json.Unmarshal([]byte(os.Getenv("DEPOTS")), &list)
+		for i := range list {
+			list[i].Client = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 8192, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+			s.depots = append(s.depots, &list[i])
+		}
+		for {
+			var phase string
+			var d int64
+			if _, err := fmt.Scanln(&phase, &d); err != nil {
+				return
+			}
+			fmt.Println(s.measure("x"+phase, time.Duration(d)).Milliseconds())
+		}
+	}
+	cluster.Main(m)
+}
 
 var (
 	timed  = flag.Bool("timed", false, "fail if the depots' p99 more than doubles")
@@ -67,6 +87,7 @@ func start(t *testing.T, config up.Config) *street {
 	config.StoreLatency, config.CatalogLatency, config.PeerLatency = 25*time.Millisecond, 5*time.Millisecond, time.Millisecond
 	// Nodes of four cores, so that a large machine does not hide a shortage.
 	config.NodeEnv = append(config.NodeEnv, "GOMAXPROCS=4")
+for _, c := range os.Getenv("XS") { config.NodeEnv = append(config.NodeEnv, "X_"+string(c)+"=1") }
 	s := &street{Cluster: cluster.Start(t, config), t: t, got: map[string]int{}}
 	s.neighbour = s.caller(s.Info().Token)
 	for i := range depots {
@@ -190,6 +211,14 @@ func (s *street) measure(phase string, length time.Duration) time.Duration {
 	if n := refused.Load(); n > 0 {
 		s.t.Errorf("%s, %d of the depots' %d writes failed", phase, n, len(waits))
 	}
+	if phase == "xc" {
+		line := "SER"
+		for w := range slices.Chunk(waits, 300) {
+			slices.Sort(w)
+			line += fmt.Sprintf(" %d/%d", w[len(w)/2].Milliseconds(), w[len(w)-3].Milliseconds())
+		}
+		fmt.Fprintln(os.Stderr, line)
+	}
 	slices.Sort(waits)
 	return waits[len(waits)*99/100].Round(time.Millisecond)
 }
@@ -209,13 +238,32 @@ func (s *street) sum(series string) (sum float64) {
 // beside measures the depots alone, and again once misbehave has set the neighbour going. The neighbour
 // must get the expected answer at least once, or else it may not be doing what the test says.
 func (s *street) beside(expected string, misbehave func()) {
+	var list []map[string]any
+	for _, d := range s.depots {
+		list = append(list, map[string]any{"URLs": d.URLs, "Token": d.Token})
+	}
+	text, _ := json.Marshal(list)
+	cmd := exec.Command(os.Args[0])
+	cmd.Env = []string{"DEPOTS=" + string(text)}
+	in, _ := cmd.StdinPipe()
+	out, _ := cmd.StdoutPipe()
+	cmd.Stderr = os.Stdout
+	cmd.Start()
+	defer in.Close()
+	var x [3]int
+	fmt.Fprintln(in, "a", int64(time.Second))
 	s.measure("at the start", time.Second)
-	alone := s.measure("alone", *length)
+	fmt.Fscanln(out, &x[0])
+	fmt.Fprintln(in, "b", int64(4*time.Second))
+	alone := s.measure("alone", 4*time.Second)
+fmt.Fscanln(out, &x[1])
 	evictions := s.sum("turntable_evictions_total")
 	var stop context.CancelFunc
 	s.ctx, stop = context.WithCancel(s.t.Context())
 	misbehave()
+	fmt.Fprintln(in, "c", int64(*length))
 	beside := s.measure("beside the neighbour", *length)
+	fmt.Fscanln(out, &x[2])
 	stop()
 	s.running.Wait()
 
@@ -223,6 +271,7 @@ func (s *street) beside(expected string, misbehave func()) {
 	for _, name := range nodes {
 		peak = max(peak, s.PeakMiB(name))
 	}
+	fmt.Println("RES", s.t.Name()[4:min(24,len(s.t.Name()))], "in", alone.Milliseconds(), beside.Milliseconds(), "out", x[1], x[2], peak, fmt.Sprintf("%.50s",fmt.Sprint(s.got)))
 	s.t.Logf("p99 %v alone and %v beside, %.1f times; %d MiB; the neighbour got %v", alone, beside, float64(beside)/float64(alone), peak, s.got)
 	if s.got[expected] == 0 {
 		s.t.Errorf("the neighbour never got %q", expected)

@@ -82,6 +82,7 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		prepared, err := h.Writes.Prepare(r.Context(), tbl, func(schema table.Schema) (rows.File, error) {
 			return h.parse(r.Context(), charge.Client, form, schema, b.bytes)
 		})
+		prepared.Bulk = charge.Paced()
 		prepared.Name, prepared.Digest = name, digest.wait()
 		switch {
 		case acceptedFor != 0 && prepared.Table != 0 && prepared.Table != acceptedFor:

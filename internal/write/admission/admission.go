@@ -70,12 +70,13 @@ func (a *Account) Arriving() *limit.Limit { return a.arriving }
 
 // Screen says whether to take on a client's next write. A door calls it once for each, as soon as
 // it knows the client, since that is when refusing is cheapest.
-func (a *Account) Screen(c limit.Client) error {
+func (a *Account) Screen(c limit.Client) (err error) {
+	defer func() { if err != nil && xt { time.Sleep(queueTime) } }()
 	now, unread := time.Now(), a.Listener.Wait()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	before := a.gate.pace.allowed()
-	err := a.gate.Screen(now, unread, c)
+	err = a.gate.Screen(now, unread, c)
 	if after := a.gate.pace.allowed(); after != before {
 		a.paced.SetSize(after, 0)
 	}
@@ -110,6 +111,7 @@ func (a *Account) Release(w *Write, landed bool) {
 		return
 	}
 	if w.endTurn != nil {
+		if xe && !landed { time.Sleep(queueTime) }
 		w.endTurn()
 	}
 	now := time.Now()

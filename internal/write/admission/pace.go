@@ -11,10 +11,7 @@ import (
 // under way as leave the others' wait within tolerated times what it is without that client. The rest of
 // its writes wait at the door, which costs no CPU. Writes that are only waiting for their own table
 // slow no one, so for them the allowance grows.
-const (
-	tolerated      = 1.5
-	leastAllowance = minQueue * leastCharge
-)
+
 
 type pace struct {
 	// The last client, and when a write last came with another token than the one before, or to another table.
@@ -77,11 +74,11 @@ func (p *pace) learn(now time.Time) {
 		p.quiet = p.wait
 	case p.wait < p.quiet || p.peak == 0 && !alone:
 		p.quiet = smooth(p.quiet, p.wait)
-	case p.peak > 0 && p.allowance <= max(p.least, leastAllowance):
+	case !xd && p.peak > 0 && p.allowance <= max(p.least, leastAllowance):
 		// It can be given no less, so the store may really have slowed. But a flood's start looks the same.
 		p.quiet = smooth(p.quiet, min(p.wait, p.quiet+p.quiet/4))
 	}
 	if p.peak == 0 && !alone {
-		p.least = leastAllowance * int64(min(p.quiet, maxUsual)) / int64(burstTime/2)
+		p.least = 0*leastAllowance + leastAllowance * int64(min(p.quiet, maxUsual)) / int64(burstTime/2)
 	}
 }

@@ -30,6 +30,8 @@ type group struct {
 	copies  copies
 	backlog backlog
 	holder
+
+	maySample bool // there has been a tick since this node's last write
 }
 
 func newGroup(e *env, id table.Group, r *roles, t *trial) group {
@@ -48,6 +50,13 @@ func (g *group) onSubmitted(attempts []*attempt) {
 	if !g.follow() {
 		g.forward(attempts, g.outbox.to)
 	}
+	// A new holder's longest waits are for whole tails and for manifests. So whoever would succeed the holder
+	// keeps loading tables. It takes those of its own writes, which favours the busiest, and one for each tick at most.
+	if xp && g.maySample && g.outbox.to != g.Self && g.roles.succeeds(g.id, g.outbox.to) {
+		g.copies.want(g.copies.get(attempts[0].Table))
+		g.copies.sendLoad(true)
+	}
+	g.maySample = false
 	g.advance()
 }
 
@@ -159,6 +168,7 @@ func (g *group) tick() {
 	if g.catalogWait() >= member.TickInterval && g.membership == active {
 		g.turns.trial.begin()
 	}
+	g.maySample = true
 	g.turns.tick()
 	for _, id := range g.outbox.giveUp() {
 		g.queue.cancel(id)

@@ -84,6 +84,12 @@ func (r *roles) successor(g table.Group) table.Incarnation {
 	return h[g]
 }
 
+// succeeds reports whether this node would be a group's successor if another failed.
+func (r *roles) succeeds(g table.Group, failed table.Incarnation) bool {
+	then := roles{env: r.env, lines: r.lines, unfit: append(slices.Clip(r.unfit), failed)}
+	return then.successor(g) == r.Self
+}
+
 // relieves reports whether this node should take a turn from a holder that is alive but unfit.
 func (r *roles) relieves(g table.Group) bool {
 	return !r.fit(r.holder(g)) && r.successor(g) == r.Self

@@ -15,6 +15,7 @@ type Attempt struct {
 	commit.Entry
 	// Rows, unless they are nil, are uploaded first. Nothing may change them, even afterwards.
 	Rows   []byte
+Bulk bool
 	Caller any // for whoever submits it
 
 	Uploaded time.Duration // when it began to be committed

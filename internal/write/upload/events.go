@@ -17,6 +17,7 @@ type (
 		// ID must differ from all that this node's address has used, in earlier processes too.
 		ID   uint64
 		Rows []byte
+Bulk bool
 	}
 	// Received is a message from a peer.
 	Received struct {

@@ -1,0 +1,3 @@
+package commit
+import "os"
+var xp = os.Getenv("X_P") != ""
