@@ -72,7 +72,7 @@ func (t testTokens) Identify(token string) (auth.Identity, error) {
 
 // newFake has one empty table, scans.
 func newFake() (*fake, Config) {
-	f := &fake{Account: admission.New(admission.Config{}), store: new(store.Memory), tables: map[string]*table.Snapshot{}, budget: 64 << 20}
+	f := &fake{Account: admission.New(0, 0), store: new(store.Memory), tables: map[string]*table.Snapshot{}, budget: 64 << 20}
 	f.tables["scans"] = &table.Snapshot{ID: 1, Root: table.NewRoot("scans", testSchema)}
 	f.schemas = write.NewSchemas(context.Background(), f)
 	history := archive.New(f.store)

@@ -59,7 +59,7 @@ func (*fake) FormerTables(context.Context, *write.Write, table.Epoch) ([]table.I
 
 func newServer(f *fake) *Server {
 	return New(Config{
-		Writes: f, Account: admission.New(admission.Config{}), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
+		Writes: f, Account: admission.New(0, 0), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
 		Door: door.New(door.Config{}), Watchlist: &door.Watchlist{Auth: auth.AdminToken("token")},
 		Brokers: func() []member.Member { return []member.Member{{Incarnation: 1, Kafka: "host:1"}} },
 	})

@@ -205,7 +205,7 @@ func (n *Node) connect() (err error) {
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
 	}
-	n.account = admission.New(admission.Config{MaxBody: c.MaxBody, Slack: uploads.SlowestGap()})
+	n.account = admission.New(c.MaxBody, uploads.SlowestGap())
 	n.door = door.New(door.Config{TLS: c.TLS, Listener: n.account.Listener})
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()

@@ -28,12 +28,6 @@ const (
 	placeWait = 3 * time.Second
 )
 
-// Config is what an Account is made from.
-type Config struct {
-	MaxBody int64
-	Slack   time.Duration // how much longer than usual writes are meant to take
-}
-
 // Account is safe for concurrent use.
 type Account struct {
 	Listener  *Listener // for the doors
@@ -46,14 +40,14 @@ type Account struct {
 	gate Gate
 }
 
-// New returns an empty account.
-func New(c Config) *Account {
+// New returns an empty account. slack is how much longer than usual writes are meant to take.
+func New(maxBody int64, slack time.Duration) *Account {
 	return &Account{
-		arriving:  limit.New(2*max(maxBytes, 2*c.MaxBody), 0, busy("its room for unfinished requests is full, and this token has the largest share")),
+		arriving:  limit.New(2*max(maxBytes, 2*maxBody), 0, busy("its room for unfinished requests is full, and this token has the largest share")),
 		expanding: Places("compressed, Arrow or mostly null bodies", 2),
 		cores:     Places("large bodies", int64(max(tuning.Cores-1, 1))), // One core is left for small writes.
 		paced:     limit.New(leastAllowance, 0, busy("this client's writes are slowing those of others")),
-		Listener:  NewListener(), gate: NewGate(c.Slack),
+		Listener:  NewListener(), gate: NewGate(slack),
 	}
 }
 

@@ -353,7 +353,7 @@ func TestTheClientsRememberedAreBounded(t *testing.T) {
 
 // BenchmarkWrite is all that the account does for one write, with 30,000 tokens on 400 tables.
 func BenchmarkWrite(b *testing.B) {
-	a := New(Config{})
+	a := New(0, 0)
 	writes := make([]*Write, 30000)
 	for i := range writes {
 		writes[i] = writeOf(strings.Repeat("t", 60) + strconv.Itoa(i) + "/table" + strconv.Itoa(i%400))

@@ -84,7 +84,7 @@ func (w *town) crowd(ctx context.Context, clients int, client func(int) string, 
 func inTown(t *testing.T, test func(ctx context.Context, w *town)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		w := &town{Account: New(Config{}), link: link{latency: 50 * ms, rate: 40e6}, t: t}
+		w := &town{Account: New(0, 0), link: link{latency: 50 * ms, rate: 40e6}, t: t}
 		test(ctx, w)
 		stop()
 		w.Wait()
