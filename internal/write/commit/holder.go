@@ -79,10 +79,9 @@ func (g *group) serve() {
 	}
 	g.gathered = 0
 	g.turns.outbid(g.copies.head.Ticket)
-	ticket, held := g.turns.Held()
-	d := g.choose(held && g.membership == active && g.badView != g.view.ID)
+	d := g.choose(g.turns.holding() && g.membership == active && g.badView != g.view.ID)
 	if len(d.versions) > 0 {
-		g.flight = &flight{Swap: d.swap(ticket), versions: d.versions, asked: g.now, stamp: g.copies.nextStamp()}
+		g.flight = &flight{Swap: d.swap(g.turns.Held()), versions: d.versions, asked: g.now, stamp: g.copies.nextStamp()}
 		g.copies.swapping = true
 		g.turns.BeginSwap()
 		for _, v := range d.versions {
@@ -97,20 +96,16 @@ func (g *group) serve() {
 
 // choose answers the queued entries that must not land, which takes no turn: in a classic line the
 // next one may be far off. If this node may swap, it also returns the draft of that swap.
-func (g *group) choose(maySwap bool) (d draft) {
-	var results []Result
-	unchecked := false
-	for _, naming := range [...]bool{g.namingDue, !g.namingDue} {
-		d = draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: naming, names: g.names}
+func (g *group) choose(maySwap bool) draft {
+	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: g.names}
+	d.fill()
+	if len(d.versions) == 0 && d.passedOver { // It is still empty, so it can be of the other sort.
+		d.naming, d.passedOver = !d.naming, false
 		d.fill()
-		results, unchecked = append(results, d.results...), unchecked || d.unchecked
-		if len(d.versions) > 0 || !d.passedOver {
-			break
-		}
 	}
-	d.unchecked, g.namingDue = unchecked, !d.naming && d.passedOver
+	g.namingDue = !d.naming && d.passedOver
 	g.queue.tidy()
-	g.conclude(results)
+	g.conclude(d.results)
 	return d
 }
 

@@ -17,9 +17,7 @@ type index struct {
 	older     table.OlderNames
 	olderRoot table.Root
 
-	// removals has those above since, the version after which this index began.
 	removals removals
-	since    uint64
 }
 
 type landedName struct {
@@ -37,7 +35,7 @@ type archived struct {
 
 // indexOf returns the index of a snapshot whose tail is whole.
 func indexOf(s *table.Snapshot) *index {
-	x, names := &index{from: s.Root.Through, since: s.Root.Through}, 0
+	x, names := &index{from: s.Root.Through, removals: removals{dropped: s.Root.Through}}, 0
 	for i := range s.Tail {
 		names += len(s.Tail[i].Writes)
 	}
@@ -75,13 +73,13 @@ func (x *index) remember(r *table.Record) {
 	}
 }
 
-// ruleOut notes in a if the summary shows that the archive lacks a name. It reports whether
-// a then says all that the archive can.
-func (x *index) ruleOut(name table.Name, a *archived) bool {
+// ruleOut notes in a if the summary shows that the archive lacks a name. It returns the landing
+// that a then has, and whether that is all that the archive can say.
+func (x *index) ruleOut(name table.Name, a *archived) (landing table.Landing, known bool) {
 	if a.notUpTo < x.olderRoot.Through && a.found.Version == 0 && !x.older.MayHold(name) {
 		a.notUpTo = x.olderRoot.Through
 	}
-	return a.notUpTo >= x.olderRoot.Through || a.found.Version != 0
+	return a.found, a.notUpTo >= x.olderRoot.Through || a.found.Version != 0
 }
 
 // find returns a name's landing, whose Version is 0 if there is none. If known is false, the
@@ -91,8 +89,7 @@ func (x *index) find(name table.Name, a *archived) (landing table.Landing, known
 	if landing, ok := x.recent[name]; ok {
 		return landing, true
 	}
-	known = x.ruleOut(name, a)
-	return a.found, known
+	return x.ruleOut(name, a)
 }
 
 // adoptOlder takes a newer set of archived names, and forgets the recent ones that it covers.

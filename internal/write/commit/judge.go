@@ -173,7 +173,7 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	taken, known := j.index.removals.taken(asked.Rows, asked.Seen)
 	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update || asked.Coarse
 	switch {
-	case !asked.Rows.IsEmpty() && (!known || asked.Seen < j.index.since) || whole && !taken.IsEmpty():
+	case !asked.Rows.IsEmpty() && !known || whole && !taken.IsEmpty():
 		return refuse(Outdated)
 	case whole && !pending.IsEmpty():
 		return ruling{action: block} // The removal ahead of it may yet fail to land.

@@ -19,7 +19,7 @@ const maxRemovalsKept = 4 * table.MaxRemovalBytes
 type removals struct {
 	list  []landedRemoval // oldest first
 	bytes int
-	// dropped is the newest removal that has left the list.
+	// The list has every removal above dropped, which is the newest that has left it, or else the version at which it began.
 	dropped uint64
 	// No removal but the one with this name is admitted, until it lands or the time has come.
 	reservedFor   table.Name

@@ -58,8 +58,7 @@ type Turn struct {
 // Turn describes one group.
 func (m *Machine) Turn(id table.Group) Turn {
 	g := &m.groups[id]
-	t := Turn{Group: id, Last: g.turns.Last(), Deferred: slices.Clone(g.turns.Deferred()), Queued: map[table.ID]int{}}
-	t.Held, _ = g.turns.Held()
+	t := Turn{Group: id, Held: g.turns.Held(), Last: g.turns.Last(), Deferred: slices.Clone(g.turns.Deferred()), Queued: map[table.ID]int{}}
 	for _, q := range g.queue.order {
 		t.Queued[q.id] = q.size
 	}

@@ -60,6 +60,5 @@ func (x *index) findEnd(name table.Name, a *archived) (landing table.Landing, kn
 	if a.notUpTo < x.olderRoot.Through {
 		*a = archived{} // the stream may have gone on since
 	}
-	known = x.ruleOut(name, a)
-	return a.found, known
+	return x.ruleOut(name, a)
 }

@@ -24,10 +24,7 @@ type turns struct {
 
 func (t *turns) tell(sends []turn.Send) { t.unsent = append(t.unsent, sends...) }
 
-func (t *turns) holding() bool {
-	_, held := t.Held()
-	return held
-}
+func (t *turns) holding() bool { return !t.Held().IsZero() }
 
 // last reports whether this node is at the end of the line.
 func (t *turns) last() bool { return t.Last().Incarnation == t.Self }
@@ -74,7 +71,7 @@ func (t *turns) release() {
 
 // outbid claims again if the group has seen a higher ticket than the one held, as after a restart.
 func (t *turns) outbid(used table.Ticket) {
-	for held, ok := t.Held(); ok && held.Less(used); held, ok = t.Held() {
+	for t.holding() && t.Held().Less(used) {
 		t.Observe(used)
 		t.release()
 		if t.Claims() == 0 {

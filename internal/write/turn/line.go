@@ -112,8 +112,7 @@ func (l *Line) Resend() []Send {
 
 // BeginSwap defers every claim, whatever its ticket, until EndSwap.
 func (l *Line) BeginSwap() {
-	_, held := l.Held()
-	assert(held && !l.swapping, "a node swaps only in its turn, and one swap at a time")
+	assert(!l.Held().IsZero() && !l.swapping, "a node swaps only in its turn, and one swap at a time")
 	l.swapping = true
 }
 
@@ -126,8 +125,7 @@ func (l *Line) EndSwap() []Send {
 
 // Release gives up the turn. It must be held, with no swap in flight.
 func (l *Line) Release() []Send {
-	_, held := l.Held()
-	assert(held && !l.swapping, "only a holder with no swap in flight releases")
+	assert(!l.Held().IsZero() && !l.swapping, "only a holder with no swap in flight releases")
 	l.own = slices.Delete(l.own, 0, 1)
 	return l.settle()
 }
@@ -161,12 +159,12 @@ func (c claim) ask(out []Send, peers []table.Incarnation) []Send {
 	return out
 }
 
-// Held returns the ticket under which this node holds the turn, if it does.
-func (l *Line) Held() (table.Ticket, bool) {
+// Held returns the ticket under which this node holds the turn, or else the zero ticket.
+func (l *Line) Held() table.Ticket {
 	if len(l.own) == 0 || len(l.own[0].missing) > 0 {
-		return table.Ticket{}, false
+		return table.Ticket{}
 	}
-	return l.own[0].ticket, true
+	return l.own[0].ticket
 }
 
 // Last returns the highest ticket claimed. Its owner is at the end of the line.

@@ -55,7 +55,7 @@ func (n *network) others(self table.Incarnation) []table.Incarnation {
 
 func (n *network) holders() (held string) {
 	for _, p := range n.members {
-		if ticket, ok := n.lines[p].Held(); ok {
+		if ticket := n.lines[p].Held(); !ticket.IsZero() {
 			held += ticket.String()
 		}
 	}
