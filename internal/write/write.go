@@ -162,7 +162,6 @@ type Write struct {
 	Generation uint64
 	LastField  table.FieldID // see commit.Entry
 	rows.File
-	Bulk bool // see upload.Submit
 	// Name is made up by the node if it is zero. Digest is the table.Digest of the body.
 	Name   table.Name
 	Digest uint64
@@ -187,7 +186,7 @@ func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Roo
 // After table.ErrStale the door may prepare the write again, but must not append it to another table.
 // With table.ErrSuperseded, the receipt has the version in which the write's stream ends.
 func (s *Service) Append(w Write) (table.Receipt, error) {
-	a := &machine.Attempt{Rows: w.Bytes, Bulk: w.Bulk, Entry: commit.Entry{
+	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
 		ResumesBefore: w.ResumesBefore,
 		Write:         table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},

@@ -76,7 +76,7 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		prepared, err := h.Writes.Prepare(r.Context(), tbl, func(root table.Root) (rows.File, error) {
 			return h.parse(r.Context(), charge.Client, form, &root, b.bytes)
 		})
-		prepared.Name, prepared.Digest, prepared.Bulk = name, digest.wait(), charge.HeldBack
+		prepared.Name, prepared.Digest = name, digest.wait()
 		switch {
 		case acceptedFor != 0 && prepared.Table != 0 && prepared.Table != acceptedFor:
 			return table.ErrStale

@@ -121,7 +121,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	if err != nil {
 		return err
 	}
-	w.Name, w.Bulk = writeName, charge.HeldBack
+	w.Name = writeName
 	if records.ProducerID >= 0 && !c.route(b, records.ProducerID, &w) {
 		close(b.done)
 		return nil

@@ -39,11 +39,9 @@ type Gate struct {
 // Write is one write's entry in the account. A door sets only its Client.
 type Write struct {
 	limit.Hold
-	// HeldBack says that its client had used up its allowance, so it must not compete for the others' packs.
-	HeldBack bool
-	bytes    int64
-	began    time.Time
-	endTurn  func() // set if it is paced
+	bytes   int64
+	began   time.Time
+	endTurn func() // set if it is paced
 }
 
 // NewGate takes how much longer than usual writes are meant to take.
@@ -92,7 +90,6 @@ func (g *Gate) Patience(now time.Time, w *Write) time.Duration {
 	if !g.pace.dominates(now, &g.room.Ledger, w.Client) {
 		return 0
 	}
-	w.HeldBack = g.pace.held >= g.pace.allowed()-w.bytes
 	return min(queueTime*time.Duration(w.bytes/leastCharge)+g.queue.grace(), placeWait+g.queue.slack)
 }
 

@@ -13,7 +13,7 @@ import (
 // slow no one, so for them the allowance grows.
 const (
 	tolerated      = 1.5
-	leastAllowance = minQueue / 4 * leastCharge
+	leastAllowance = minQueue * leastCharge
 )
 
 type pace struct {
@@ -82,6 +82,6 @@ func (p *pace) learn(now time.Time) {
 		p.quiet = smooth(p.quiet, min(p.wait, p.quiet+p.quiet/4))
 	}
 	if p.peak == 0 && !alone {
-		p.least = minQueue * leastCharge * int64(min(p.quiet, maxUsual)) / int64(burstTime/2)
+		p.least = leastAllowance * int64(min(p.quiet, maxUsual)) / int64(burstTime/2)
 	}
 }

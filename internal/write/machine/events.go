@@ -15,8 +15,7 @@ type Attempt struct {
 	commit.Entry
 	// Rows, unless they are nil, are uploaded first. Nothing may change them, even afterwards.
 	Rows   []byte
-	Bulk   bool // see upload.Submit
-	Caller any  // for whoever submits it
+	Caller any // for whoever submits it
 
 	Uploaded time.Duration // when it began to be committed
 	// Err, unless it is nil, says why the attempt never got that far. Otherwise Result is its answer.

@@ -233,7 +233,7 @@ func (m *Machine) submit(a *Attempt) {
 	default:
 		m.lastID++
 		m.uploading[m.lastID], a.Epoch = a, m.epoch
-		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Bulk: a.Bulk})
+		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows})
 	}
 }
 

@@ -211,13 +211,3 @@ func TestAfterALongFreezeANodeRefusesKeyedWritesForASecond(t *testing.T) {
 	l.wait(time.Second)
 	check(t, !refuses(), "it goes on refusing")
 }
-
-func TestAWriteThatIsHeldBackIsNotSentToTheSharedUploader(t *testing.T) {
-	for bulk, want := range map[bool]int{false: 1, true: 0} {
-		l := newLone()
-		l.step(statusOf(2, 1, 2))
-		l.log = nil
-		l.step(&Attempt{Rows: []byte("rows"), Bulk: bulk, Entry: commit.Entry{Table: 1}})
-		check(t, len(logged[upload.Send](l)) == want, "only a write that is not bulk goes to the oldest member")
-	}
-}

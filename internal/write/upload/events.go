@@ -17,7 +17,6 @@ type (
 		// ID must differ from all that this node's address has used, in earlier processes too.
 		ID   uint64
 		Rows []byte
-		Bulk bool // whatever its size, it takes none of the bytes that hedge the others
 	}
 	// Received is a message from a peer.
 	Received struct {

@@ -91,9 +91,9 @@ func (w *write) atWork() (n int) {
 
 func (o *origin) submit(e Submit) {
 	assert(o.byID[e.ID] == nil, "an id is used once")
-	w := &write{id: e.ID, rows: e.Rows, bulk: e.Bulk}
+	w := &write{id: e.ID, rows: e.Rows}
 	if size, room := len(e.Rows), batchBytes*o.thrift(); size > smallRows {
-		w.bulk = w.bulk || o.weight+size > room
+		w.bulk = o.weight+size > room
 		w.weight = min(size, room/2)
 		o.weight += w.weight
 	}
