@@ -54,8 +54,8 @@ one body through on each node, but hedging then sends it dozens of times, and in
 The depots shared a process with the neighbour, which added up to 100 ms to their p99. Timed from a process of their own, bad rows and a flood of one table still tripled it, for two reasons.
 Refusals and bad rows were answered at once, 46,000 times a second. And a flood used up the bytes that hedge uploads, so the depots met the store's own tail.
 
-Now a refusal, or a paced write that fails, takes 400 ms. A write that has to wait for its client's allowance goes in its node's bulk packs, and the least allowance is 48 writes in place of 192.
-Each figure is one run's p99 in ms, which alone is 50 to 57. The first and last rows alternated.
+Now a refusal, or a paced write that fails, takes 400 ms.
+Each figure is one run's p99 in ms, which alone is 50 to 57. The first row and the last but one alternated.
 
 | | a flood of one table | its writes a second | bad rows |
 | --- | --- | --- | --- |
@@ -65,11 +65,14 @@ Each figure is one run's p99 in ms, which alone is 50 to 57. The first and last 
 | and the least allowance is 48 | 102 | 4,500 | 96 |
 | and their usual wait never rises beside a flood | 86 | 3,700 | 97 |
 | refusals and failures wait, 48, 1.5 times, and every paced write is bulk | 109, 99 | 24,000 | 60, 65 |
-| **the same, but only a write that is held back is bulk** | **114, 124, 119** | 11,000–14,000 | **59, 64, 74** |
+| the same, but only a write that is held back is bulk (88503fa) | 114, 124, 119 | 11,000–14,000 | 59, 64, 74 |
+| **refusals and failures wait, and nothing else** | **132** | 15,000 | **65** |
 
-All the variants are in aff5e68, behind switches. The fourth and fifth rows take three quarters of a hot table's rate. In the sixth, two busy tokens that slow no one would both lose their hedging, which we reasoned and did not measure. So **a flood of one table still misses the target**, at 2.2 to 2.4 times.
+All the variants are in aff5e68, behind switches. The fourth and fifth rows take three quarters of a hot table's rate. In the sixth, two busy tokens that slow no one would both lose their hedging, which we reasoned and did not measure.
+We first chose the seventh, and `TestSwapsAndAHandoverGoOnWhileAPutHangs` failed: a client's small write went into bulk packs, and waited there behind its large one, whose PUT hung. So that rule went again, and
+**a flood of one table still misses the target**, at 2.5 times.
 
-Fifteen more of our own cases ran once, for 4 s. Nine were within double. These were not: followers with filters of their own (3.4), a flood with large writes to other tables (3.1), bodies that never end
+Fifteen more of our own cases ran once on 88503fa, for 4 s. Nine were within double. These were not: followers with filters of their own (3.4), a flood with large writes to other tables (3.1), bodies that never end
 (2.6; about 2.0 over 10 s), a flood with many tokens (2.4), unread Iceberg loads (2.3) and tables that do not exist (2.2). No depot was refused, and no node passed 810 MiB.
 
 ## What failed on the way
