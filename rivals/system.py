@@ -5,6 +5,7 @@ import glob
 import itertools
 import os
 import pathlib
+import select
 import shutil
 import socket
 import subprocess
@@ -31,7 +32,7 @@ SCHEMA = pa.schema([
 SQL_COLUMNS = "parcel text, scanned_at timestamptz, depot int, event text, postcode text, weight_kg float8, order_id bigint, fragile bool"
 
 
-def until(condition, seconds=120):
+def until(condition, seconds=60):
     """Returns the condition's first true value. Until the time is up, an error counts as false."""
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
@@ -155,17 +156,17 @@ class System:
 
 
 class Batched(System):
-    """One batching server and an idle standby. Each runs the subclass's module, which calls serve()."""
+    """One batching server and an idle standby. Each runs a command that commits batches, as serve() does."""
 
     protocol = "batcher"
 
-    def start_batcher(self, name, port, *arguments):
-        self.run(name, [DRIVER, "batch", f"127.0.0.1:{port}", sys.executable, "-m", type(self).__module__, *arguments])
+    def start_batcher(self, name, port, *command):
+        self.run(name, [DRIVER, "batch", f"127.0.0.1:{port}", *command])
 
-    def start_batchers(self, *arguments):
+    def start_batchers(self, *command):
         self.addresses = [next(self.ports), next(self.ports)]
         for name, port in zip(("batcher", "standby"), self.addresses):
-            self.start_batcher(name, port, *arguments)
+            self.start_batcher(name, port, *command)
         for port in self.addresses:
             listening(port)
 
@@ -173,9 +174,13 @@ class Batched(System):
         self.destroy("batcher")
 
 
-def serve(commit, gap=0):
+def serve(commit, gap=0, idle=lambda: None):
     """Is the back half of a batching server, which starts a commit every gap seconds at most. See driver/batch.go."""
-    while os.write(1, b"?") and (size := sys.stdin.buffer.readline()):
+    while os.write(1, b"?"):
+        while not select.select([sys.stdin], [], [], 1)[0]:
+            idle()
+        if not (size := sys.stdin.buffer.readline()):
+            return
         start = time.monotonic()
         commit(sys.stdin.buffer.read(int(size)))
         os.write(1, b".")

@@ -65,12 +65,12 @@ func overHTTP(transport http.RoundTripper, address func(write) string) sender {
 }
 
 // toKafka sends a record for each row, as the Iceberg sink needs. The producers are idempotent and wait for all
-// replicas. Depots share them, so that Kafka gets larger batches than 30,000 separate producers would give it.
+// replicas. There are many, because a broker takes one request of a connection at a time, replication included.
 func toKafka(brokers []string) (_ sender, err error) {
-	var producers [6]*kgo.Client
+	var producers [48]*kgo.Client
 	for i := range producers {
 		producers[i], err = kgo.NewClient(kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic("scans"),
-			kgo.ProducerLinger(2*time.Millisecond), kgo.ProducerBatchCompression(kgo.Lz4Compression()), kgo.MaxBufferedRecords(1<<20),
+			kgo.ProducerLinger(0), kgo.ProducerBatchCompression(kgo.Lz4Compression()), kgo.MaxBufferedRecords(1<<20),
 			kgo.MetadataMinAge(250*time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return retryGap }))
 		if err != nil {
 			return nil, err

@@ -24,7 +24,7 @@ class ClickHouse(Batched):
         self.start_server()
 
     def start_server(self):
-        self.start_batcher("batcher", self.addresses[0], self.directory / "batcher", self.query_port)
+        self.start_batcher("batcher", self.addresses[0], sys.executable, "-m", __name__, self.directory / "batcher", self.query_port)
         listening(self.addresses[0])
 
     def lose_machine(self):

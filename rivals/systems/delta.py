@@ -20,7 +20,7 @@ class Delta(Batched):
 
     def start(self):
         deltalake.DeltaTable.create(URI, SCHEMA, storage_options=options(self.store_port))
-        self.start_batchers(self.store_port)
+        self.start_batchers(sys.executable, "-m", __name__, self.store_port)
 
     def reader(self):
         db = super().reader()
@@ -35,4 +35,5 @@ if __name__ == "__main__":
     table = deltalake.DeltaTable(URI, storage_options=options(sys.argv[1]))
     # The hook that removes old logs would list them after every commit.
     hooks = deltalake.PostCommitHookProperties(cleanup_expired_logs=False)
-    serve(lambda rows: deltalake.write_deltalake(table, parse(rows), mode="append", post_commithook_properties=hooks))
+    serve(lambda rows: deltalake.write_deltalake(table, parse(rows), mode="append", post_commithook_properties=hooks),
+          idle=table.update_incremental)  # so that the standby has little to read when it takes over

@@ -17,7 +17,7 @@ class DuckLake(Batched):
     def start(self):
         self.start_catalog()
         self.reader().execute(f"CREATE TABLE lake.scans ({SQL_COLUMNS})")
-        self.start_batchers(self.store_port, self.catalog_port)
+        self.start_batchers(sys.executable, "-m", __name__, self.store_port, self.catalog_port)
 
     def reader(self):
         return attach(self.store_port, self.catalog_port)

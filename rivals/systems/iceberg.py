@@ -1,44 +1,40 @@
-"""A batching server in front of PyIceberg, whose catalog is Postgres."""
+"""A batching server in front of Iceberg's Java library, whose catalog is Postgres."""
 
-import sys
+import os
+import pathlib
 
 from pyiceberg.catalog.sql import SqlCatalog
 
 import local
-from system import SCHEMA, Batched, System, parse, serve, store_at
+from system import ACCESS_KEY, SCHEMA, SECRET_KEY, Batched, System
 
-# Without merging, a reader would fetch one more manifest for every commit.
-PROPERTIES = {"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": "20"}
-
-
-def catalog(store_port, catalog_port):
-    store = store_at(store_port)
-    return SqlCatalog("iceberg", **local.s3_keys(store), **{
-        "uri": f"postgresql+psycopg2://postgres@127.0.0.1:{catalog_port}/postgres", "warehouse": "s3://turntable/iceberg",
-        "s3.endpoint": store["endpoint"], "s3.region": local.REGION, "py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO",
-    })
+JAVA = ["java", "-Dorg.slf4j.simpleLogger.showDateTime=true", "-Xms2g", "-Xmx6g", "-XX:MaxGCPauseMillis=20", "-cp", f"{os.environ['RIVALS_JARS']}/*"]
 
 
 class IcebergTable(System):
     extensions = ("avro", "iceberg")
 
     def create_table(self):
+        """Returns the properties by which Java finds the catalog."""
         self.start_catalog()
-        tables = catalog(self.store_port, self.catalog_port)
-        tables.create_namespace("freight")
-        tables.create_table("freight.scans", SCHEMA, properties=PROPERTIES)
-        self.catalog = tables.engine.connect().execution_options(isolation_level="AUTOCOMMIT")
+        database = f"127.0.0.1:{self.catalog_port}/postgres?user=postgres"
+        store = {"warehouse": "s3://turntable/iceberg", "s3.endpoint": f"http://127.0.0.1:{self.store_port}", "client.region": local.REGION,
+                 "s3.access-key-id": ACCESS_KEY, "s3.secret-access-key": SECRET_KEY}
+        catalog = SqlCatalog("iceberg", uri=f"postgresql+psycopg2://{database}", **store, **{"py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO"})
+        catalog.create_namespace("freight")
+        # Unless manifests are merged often, a reader fetches up to a hundred of them.
+        catalog.create_table("freight.scans", SCHEMA, properties={"write.parquet.compression-codec": "zstd", "commit.manifest.min-count-to-merge": "20"})
+        self.catalog = catalog.engine.connect().execution_options(isolation_level="AUTOCOMMIT")
+        return store | {"catalog-impl": "org.apache.iceberg.jdbc.JdbcCatalog", "uri": f"jdbc:postgresql://{database}",
+                        "io-impl": "org.apache.iceberg.aws.s3.S3FileIO", "s3.path-style-access": "true", "io.manifest.cache-enabled": "true"}
 
     def table(self, _db):
         return f"iceberg_scan('{self.catalog.exec_driver_sql('SELECT metadata_location FROM iceberg_tables').scalar()}')"
 
 
 class Iceberg(IcebergTable, Batched):
+    warm_up = 8
+
     def start(self):
-        self.create_table()
-        self.start_batchers(self.store_port, self.catalog_port)
-
-
-if __name__ == "__main__":
-    table = catalog(*sys.argv[1:]).load_table("freight.scans")
-    serve(lambda rows: table.append(parse(rows)))
+        properties = [f"{key}={value}" for key, value in self.create_table().items()]
+        self.start_batchers(*JAVA, pathlib.Path(__file__).with_name("IcebergCommitter.java"), *properties)

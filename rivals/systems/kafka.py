@@ -1,17 +1,14 @@
 """Three machines, each with a Kafka broker, a controller and a Connect worker that runs Iceberg's sink."""
 
-import os
 import re
 import subprocess
 
 import requests
 
-import local
-from system import ACCESS_KEY, SECRET_KEY, until
-from systems.iceberg import IcebergTable
+from system import until
+from systems.iceberg import JAVA, IcebergTable
 
 PARTITIONS = 12
-JAVA = ["java", "-Xms2g", "-Xmx6g", "-XX:MaxGCPauseMillis=20", "-cp", f"{os.environ.get('RIVALS_JARS')}/*"]
 BROKER = {
     "process.roles": "broker,controller", "controller.listener.names": "CONTROLLER", "inter.broker.listener.name": "REPLICAS",
     "listener.security.protocol.map": "CLIENTS:PLAINTEXT,REPLICAS:PLAINTEXT,CONTROLLER:PLAINTEXT",
@@ -27,21 +24,19 @@ WORKER = SESSION | {f"consumer.{key}": value for key, value in SESSION.items()} 
     "offset.storage.partitions": 1, "status.storage.partitions": 1, "scheduled.rebalance.max.delay.ms": 0, "plugin.discovery": "service_load",
     "key.converter": "org.apache.kafka.connect.storage.StringConverter", "value.converter": "org.apache.kafka.connect.json.JsonConverter",
     "value.converter.schemas.enable": "false", "consumer.max.poll.records": 5000,
+    "offset.flush.interval.ms": 100,  # An idle task looks for the sink's commit requests only this often. The default is a minute.
 }
 SINK = {f"iceberg.kafka.{key}": value for key, value in SESSION.items()} | {
     "connector.class": "org.apache.iceberg.connect.IcebergSinkConnector", "tasks.max": PARTITIONS, "topics": "scans", "iceberg.tables": "freight.scans",
     "iceberg.control.commit.interval-ms": 1000, "iceberg.control.commit.timeout-ms": 5000,  # The defaults are five minutes, and 30 s.
-    "iceberg.catalog.catalog-impl": "org.apache.iceberg.jdbc.JdbcCatalog", "iceberg.catalog.warehouse": "s3://turntable/iceberg",
-    "iceberg.catalog.io-impl": "org.apache.iceberg.aws.s3.S3FileIO", "iceberg.catalog.client.region": local.REGION,
-    "iceberg.catalog.s3.access-key-id": ACCESS_KEY, "iceberg.catalog.s3.secret-access-key": SECRET_KEY, "iceberg.catalog.s3.path-style-access": "true",
 }
 
 
 class Kafka(IcebergTable):
-    protocol, warm_up, lag = "kafka", 12, 90
+    protocol, warm_up, lag = "kafka", 12, 60
 
     def start(self):
-        self.addresses, replicas, controllers, self.workers = ([next(self.ports) for _ in range(3)] for _ in range(4))
+        self.addresses, replicas, controllers, workers = ([next(self.ports) for _ in range(3)] for _ in range(4))
         far_replicas, far_controllers = [self.far(p) for p in replicas], [self.far(p) for p in controllers]
         listeners = "CLIENTS://127.0.0.1:{},REPLICAS://127.0.0.1:{},CONTROLLER://127.0.0.1:{}".format
         brokers = [self.configure(f"broker-{i}", BROKER | {
@@ -54,20 +49,18 @@ class Kafka(IcebergTable):
             formatting.wait()
         for i, path in enumerate(brokers):
             self.run(f"broker-{i}", [*JAVA, "kafka.Kafka", path])
-        self.create_table()
+        catalog = {f"iceberg.catalog.{key}": value for key, value in self.create_table().items()}
         for i in range(3):
             until(lambda: "Kafka Server started" in self.log(f"broker-{i}"))
         servers = ",".join(f"127.0.0.1:{port}" for port in self.addresses)
-        for i, port in enumerate(self.workers):
+        for i, port in enumerate(workers):
             path = self.configure(f"worker-{i}", WORKER | {"bootstrap.servers": servers, "listeners": f"http://127.0.0.1:{port}"})
             self.run(f"worker-{i}", [*JAVA, "org.apache.kafka.connect.cli.ConnectDistributed", path])
-        for port in self.workers:
+        for port in workers:
             until(lambda: requests.get(f"http://127.0.0.1:{port}/health").ok)
-        self.sink = f"http://127.0.0.1:{self.workers[0]}/connectors/sink"
-        requests.put(f"{self.sink}/config", json=SINK | {
-            "iceberg.catalog.uri": f"jdbc:postgresql://127.0.0.1:{self.catalog_port}/postgres?user=postgres",
-            "iceberg.catalog.s3.endpoint": f"http://127.0.0.1:{self.store_port}"}).raise_for_status()
-        until(lambda: [task["state"] for task in requests.get(f"{self.sink}/status").json()["tasks"]] == ["RUNNING"] * PARTITIONS)
+        sink = f"http://127.0.0.1:{workers[0]}/connectors/sink"
+        requests.put(f"{sink}/config", json=SINK | catalog).raise_for_status()
+        until(lambda: [task["state"] for task in requests.get(f"{sink}/status").json()["tasks"]] == ["RUNNING"] * PARTITIONS)
 
     def configure(self, name, settings):
         path = self.directory / f"{name}.properties"

@@ -8,7 +8,7 @@ import subprocess
 import requests
 
 import local
-from system import ACCESS_KEY, HOP, SCHEMA, SECRET_KEY, System, until
+from system import ACCESS_KEY, DRIVER, HOP, SCHEMA, SECRET_KEY, System, until
 
 TYPES = ["string", "timestamptz", "int", "string", "string", "double", "long", "boolean"]
 
@@ -17,17 +17,19 @@ class Turntable(System):
     protocol, extensions = "turntable", ("avro", "iceberg")
 
     def start(self):
-        env = os.environ | {"TURNTABLE_SECRET": secrets.token_hex(26), "AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
+        self.secret = secrets.token_hex(26)
+        env = os.environ | {"TURNTABLE_SECRET": self.secret, "AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
         self.token = subprocess.check_output([local.BINARY, "token", "first"], env=env, text=True).strip()
         self.driver_env = {"TURNTABLE_TOKEN": self.token}
         members = [f"127.0.0.1:{next(self.ports)}" for _ in range(6)][::2]  # A member takes the next port too.
+        self.catalog = [f"https://{member}" for member in members]
         for i, member in enumerate(members):
             self.run(f"catalog-{i}", [local.BINARY, "catalog", "--listen", member, "--members", ",".join(members), "--dir", f"catalog-{i}"], env=env)
         self.addresses = [next(self.ports) for _ in range(3)]
         for port in self.addresses:
             self.run(f"node-{port}", [
                 local.BINARY, "node", "--name", f"node-{port}", "--listen", f"127.0.0.1:{port}", "--advertise", "127.0.0.1",
-                "--peer-listen", f"127.0.0.1:{next(self.ports)}", "--catalog", ",".join(f"https://{m}" for m in members),
+                "--peer-listen", f"127.0.0.1:{next(self.ports)}", "--catalog", ",".join(self.catalog),
                 "--store", f"http://127.0.0.1:{self.store_port}", "--catalog-latency", HOP, "--peer-latency", HOP], env=env)
         columns = [{"name": name, "type": kind} for name, kind in zip(SCHEMA.names, TYPES)]
         for port in self.addresses:
@@ -39,8 +41,8 @@ class Turntable(System):
     def lose_machine(self):
         """The worst machine has both the node that holds the table's turn and the catalog's leader."""
         holder = next(p for p in self.addresses if re.search(r"^turntable_held_turns [1-9]", self.call("GET", p, "/metrics").text, re.M))
-        leader = "catalog-0"
-        self.destroy(f"node-{holder}", leader)
+        leader = subprocess.check_output([DRIVER, "leader", self.secret, *self.catalog], text=True)
+        self.destroy(f"node-{holder}", f"catalog-{leader}")
 
     def reader(self):
         db, port = super().reader(), next(p for p in self.addresses if f"node-{p}" in self.processes)
