@@ -23,6 +23,7 @@ SYSTEMS = {
 RATE = 3000  # the Harrowgate load, in writes a second
 MULTIPLES = [2, 4, 6, 8, 12, 16, 24, 32]
 LIMIT_MS = 250
+NEVER_MS = 60_000  # the wait that the driver gives a write which was not sent or not acknowledged
 # A row as the driver spells it, which spares the check from parsing it.
 LINE = """concat('{"parcel":"', parcel, '","scanned_at":"', strftime(make_timestamp(epoch_us(scanned_at)), '%Y-%m-%dT%H:%M:%S.%fZ'),
     '","depot":', depot, ',"event":"', event, '","postcode":', coalesce('"' || postcode || '"', 'null'),
@@ -110,30 +111,31 @@ def measure(system, args, figures):
     trials.load(args.rate, system.warm_up, watch=True)
 
     usual = trials.load(args.rate, args.seconds, watch=True)
-    figures["ack p50/p99"] = f"{usual['p50']:.1f}/{usual['p99']:.1f}"
-    figures["seen p50/p99"] = f"{percentile(usual['seen'], 0.5):.0f}/{percentile(usual['seen'], 0.99):.0f}"
+    figures["ack p50/p99 ms"] = f"{usual['p50']:.1f}/{usual['p99']:.1f}"
+    figures["seen p50/p99 ms"] = f"{percentile(usual['seen'], 0.5):.0f}/{percentile(usual['seen'], 0.99):.0f}"
     figures["cores"], figures["PUT/s"] = f"{usual['cores']:.2f}", f"{usual['puts']:.0f}"
 
     limit = LIMIT_MS if usual["p99"] <= LIMIT_MS else 2 * usual["p99"]
+    figures["highest"], figures["p99 (driver late) at each load"] = "1x", ""
     for multiple in (m for m in MULTIPLES if m <= args.up_to):
-        step = trials.load(args.rate * multiple, args.seconds / 3, backlog=3 * limit / 1000)
+        step = trials.load(args.rate * multiple, args.seconds / 3, backlog=4 * limit / 1000)
         behind = trials.catch_up()
-        print(f"{multiple}x: p50 {step['p50']:.0f}, p99 {step['p99']:.0f}, driver late {step['late']:.0f} ms, "
-              f"{step['cores']:.1f} cores, caught up in {behind:.1f} s", file=sys.stderr)
+        p99 = "-" if step["p99"] >= NEVER_MS else f"{step['p99']:.0f}"
+        figures["p99 (driver late) at each load"] += f"{multiple}x {p99} ({step['late']:.0f}) "
         if step["p99"] <= limit:
-            figures["highest (p99, behind)"] = f"{multiple}x ({step['p99']:.0f}, {behind:.0f}s)"
-        figures["late"] = f"{step['late']:.0f}"
+            figures["highest"] = f"{multiple}x on {step['cores']:.1f} cores" + (f", table {behind:.0f} s behind" if system.lag else "")
         if step["p50"] > limit:  # One slow moment can spoil a p99, so only this ends the climb.
             break
     verdict = trials.check()
     figures["lost/doubled/wrong"] = "{lost}/{doubled}/{wrong}".format(**verdict)
 
+    system.settle()
     death = concurrent.futures.ThreadPoolExecutor().submit(lambda: time.sleep(3) or system.lose_machine())
     fault = trials.load(args.rate, args.seconds * 2 / 3, watch=True)
     death.result()
-    figures["death: ack/seen"] = f"{fault['max']:.0f}/{max(fault['seen']):.0f}"
+    figures["a death: longest ack/seen"] = f"{fault['max']:.0f}/{max(fault['seen']):.0f}"
     verdict = trials.check()
-    figures["then lost/doubled/wrong of"] = "{lost}/{doubled}/{wrong} of {acknowledged}".format(**verdict)
+    figures["lost/doubled/wrong after it"] = "{lost}/{doubled}/{wrong} of {acknowledged}".format(**verdict)
 
 
 def main():

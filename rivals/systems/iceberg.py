@@ -8,7 +8,8 @@ from pyiceberg.catalog.sql import SqlCatalog
 import local
 from system import ACCESS_KEY, SCHEMA, SECRET_KEY, Batched, System
 
-JAVA = ["java", "-Dorg.slf4j.simpleLogger.showDateTime=true", "-Xms2g", "-Xmx6g", "-XX:MaxGCPauseMillis=20", "-cp", f"{os.environ['RIVALS_JARS']}/*"]
+JAVA = ["java", "-Dorg.slf4j.simpleLogger.showDateTime=true", "-Xms2g", "-Xmx6g", "-XX:MaxGCPauseMillis=20",
+        "-XX:-UseDynamicNumberOfCompilerThreads", "-cp", f"{os.environ['RIVALS_JARS']}/*"]
 
 
 class IcebergTable(System):

@@ -33,7 +33,7 @@ SINK = {f"iceberg.kafka.{key}": value for key, value in SESSION.items()} | {
 
 
 class Kafka(IcebergTable):
-    protocol, warm_up, lag = "kafka", 12, 60
+    protocol, warm_up, lag = "kafka", 15, 60
 
     def start(self):
         self.addresses, replicas, controllers, workers = ([next(self.ports) for _ in range(3)] for _ in range(4))

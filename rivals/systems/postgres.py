@@ -1,9 +1,9 @@
 """Postgres alone, and with two standbys of which a commit waits for one."""
 
-from system import SQL_COLUMNS, System, sql
+from system import SQL_COLUMNS, System, sql, until
 
 SETTINGS = {
-    "max_connections": 600, "shared_buffers": "4GB", "wal_buffers": "64MB", "max_wal_size": "16GB", "wal_keep_size": "16GB",
+    "max_connections": 600, "shared_buffers": "4GB", "wal_buffers": "64MB", "max_wal_size": "8GB", "wal_keep_size": "4GB",
     "hot_standby_feedback": "on", "wal_retrieve_retry_interval": "100ms", "jit": "off", "random_page_cost": 1.1,
 }
 
@@ -48,6 +48,11 @@ class ReplicatedPostgres(Postgres):
         for port in self.addresses[1:]:
             self.postgres(f"standby-{port}", port, standby_of=self.hops[primary], **SETTINGS)
         sql(primary, "SELECT pg_reload_conf()")
+
+    def settle(self):
+        [[written]] = sql(self.addresses[0], "SELECT pg_current_wal_flush_lsn()")
+        for port in self.addresses[1:]:
+            until(lambda: sql(port, f"SELECT pg_last_wal_replay_lsn() >= '{written}'")[0][0])
 
     def lose_machine(self):
         """Fails over at once, and so leaves out the time that Patroni or the like takes to notice."""
