@@ -23,7 +23,7 @@ SYSTEMS = {
 RATE = 3000  # the Harrowgate load, in writes a second
 MULTIPLES = [2, 4, 6, 8, 12, 16, 24, 32]
 LIMIT_MS = 250
-NEVER_MS = 60_000  # the wait that the driver gives a write which was not sent or not acknowledged
+NEVER_MS = 30_000  # the wait that the driver gives a write which was not sent or not acknowledged
 # A row as the driver spells it, which spares the check from parsing it.
 LINE = """concat('{"parcel":"', parcel, '","scanned_at":"', strftime(make_timestamp(epoch_us(scanned_at)), '%Y-%m-%dT%H:%M:%S.%fZ'),
     '","depot":', depot, ',"event":"', event, '","postcode":', coalesce('"' || postcode || '"', 'null'),

@@ -3,18 +3,29 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
+	"net/rpc"
 	"os"
 	"os/exec"
+
+	"golang.org/x/sys/unix"
 )
 
-// onlyHTTP2 spares the batcher a connection for each of the tens of thousands of writes that wait for a commit.
-func onlyHTTP2() *http.Protocols {
-	var p http.Protocols
-	p.SetUnencryptedHTTP2(true)
-	return &p
+// Queue holds the writes for the next commit. It is served by net/rpc because tens of thousands of writes
+// wait at once, and with a request of HTTP/2 for each, the driver fell behind before the table format did.
+type Queue chan waiting
+
+type waiting struct {
+	body      []byte
+	committed chan struct{}
+}
+
+// Append returns once the rows are committed.
+func (q Queue) Append(body []byte, _ *bool) error {
+	w := waiting{body, make(chan struct{})}
+	q <- w
+	<-w.committed
+	return nil
 }
 
 // batch is the front half of a batching server. The back half is a command that has a table format's library:
@@ -28,6 +39,8 @@ func batch(listen string, command []string) error {
 	if err := errors.Join(inErr, outErr, committer.Start()); err != nil {
 		return err
 	}
+	const setPipeSize = 1031 // Linux's F_SETPIPE_SZ. The usual 64 KiB would make handing a large batch over slow.
+	_, _ = unix.FcntlInt(in.(*os.File).Fd(), setPipeSize, 1<<20)
 	awaitByte := func() error {
 		_, err := out.Read(make([]byte, 1))
 		return err
@@ -39,21 +52,11 @@ func batch(listen string, command []string) error {
 	if err != nil {
 		return err
 	}
-	type waiting struct {
-		body      []byte
-		committed chan struct{}
+	queue := make(Queue, 200_000)
+	if err := rpc.Register(queue); err != nil {
+		return err
 	}
-	queue := make(chan waiting, 200_000)
-	server := &http.Server{Protocols: onlyHTTP2(), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 2000}}
-	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		w := waiting{make([]byte, r.ContentLength), make(chan struct{})}
-		if _, err := io.ReadFull(r.Body, w.body); err != nil {
-			panic(http.ErrAbortHandler)
-		}
-		queue <- w
-		<-w.committed
-	})
-	go func() { _ = server.Serve(listener) }()
+	go rpc.Accept(listener)
 
 	var rows []byte
 	for {

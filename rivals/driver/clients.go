@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/rpc"
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -30,11 +32,9 @@ type sender func(context.Context, write) error
 func connect(protocol string, addresses []string) (sender, error) {
 	switch protocol {
 	case "turntable":
-		transport := &http.Transport{MaxConnsPerHost: 5000, MaxIdleConnsPerHost: 5000}
-		return overHTTP(transport, func(w write) string { return addresses[(int(w.Node)+w.attempt)%len(addresses)] }), nil
-	case "batcher": // The second address is the standby's.
-		transport := &http.Transport{Protocols: onlyHTTP2()}
-		return overHTTP(transport, func(w write) string { return addresses[w.attempt%len(addresses)] }), nil
+		return toTurntable(addresses), nil
+	case "batcher":
+		return toBatcher(addresses), nil
 	case "kafka":
 		return toKafka(addresses)
 	case "postgres":
@@ -43,15 +43,20 @@ func connect(protocol string, addresses []string) (sender, error) {
 	return nil, fmt.Errorf("unknown protocol %q", protocol)
 }
 
-func overHTTP(transport http.RoundTripper, address func(write) string) sender {
+func toTurntable(nodes []string) sender {
+	var transports [16]http.Transport // several, so that their locks do not limit the driver
+	for i := range transports {
+		transports[i].MaxConnsPerHost, transports[i].MaxIdleConnsPerHost = 300, 300
+	}
 	token := "Bearer " + os.Getenv("TURNTABLE_TOKEN")
 	return func(ctx context.Context, w write) error {
-		r, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address(w)+"/v1/tables/scans/rows", bytes.NewReader(w.body))
+		node := nodes[(int(w.Node)+w.attempt)%len(nodes)]
+		r, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node+"/v1/tables/scans/rows", bytes.NewReader(w.body))
 		if err != nil {
 			return err
 		}
 		r.Header = http.Header{"Authorization": {token}, "Content-Type": {"application/x-ndjson"}, "Idempotency-Key": {w.key}}
-		response, err := transport.RoundTrip(r)
+		response, err := transports[int(w.Depot)%len(transports)].RoundTrip(r)
 		if err != nil {
 			return err
 		}
@@ -59,6 +64,35 @@ func overHTTP(transport http.RoundTripper, address func(write) string) sender {
 		answer, err := io.ReadAll(response.Body)
 		if response.StatusCode >= 300 {
 			return fmt.Errorf("%s: %s", response.Status, answer)
+		}
+		return err
+	}
+}
+
+// toBatcher turns to the standby, which is the second server, whenever the first fails.
+func toBatcher(servers []string) sender {
+	var connections [16][2]struct {
+		sync.Mutex
+		client *rpc.Client
+	}
+	return func(_ context.Context, w write) (err error) {
+		server := w.attempt % len(servers)
+		c := &connections[int(w.Depot)%len(connections)][server]
+		c.Lock()
+		if c.client == nil {
+			c.client, err = rpc.Dial("tcp", servers[server])
+		}
+		client := c.client
+		c.Unlock()
+		if err != nil {
+			return err
+		}
+		if err = client.Call("Queue.Append", w.body, new(bool)); err != nil {
+			c.Lock()
+			defer c.Unlock()
+			if c.client == client {
+				_, c.client = client.Close(), nil
+			}
 		}
 		return err
 	}

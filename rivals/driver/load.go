@@ -8,7 +8,6 @@ import (
 	"io"
 	"log"
 	"os"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,7 @@ import (
 )
 
 const (
-	giveUp        = time.Minute // a write that is never acknowledged counts as having waited this long
+	giveUp        = 30 * time.Second // a write that is never acknowledged counts as having waited this long
 	probeGap      = 100 * time.Millisecond
 	retryGap      = 50 * time.Millisecond
 	quickAttempts = 3
@@ -53,7 +52,6 @@ func drive(protocol string, addresses []string) error {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(400)
 	in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	var trials []*trial
 	for {

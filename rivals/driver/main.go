@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"runtime"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -21,6 +22,8 @@ import (
 )
 
 func main() {
+	// These programs keep little and allocate much. Untouched memory makes the collector run less often.
+	defer runtime.KeepAlive(make([]byte, 1<<30))
 	commands := map[string]func(first string, rest []string) error{
 		"load": drive, "batch": batch, "delay": addDelay, "count": countPuts, "leader": printLeader,
 	}
