@@ -76,7 +76,7 @@
 | Ten clients with bodies of 4 and 16 MiB took both nodes of a cluster past 1 GiB, to 1,109 and 1,254 MiB. With 16 cores or more, checkpoints merged 128 MiB at once, and a merge takes about five times its input. | an independent check, on real processes | They merge 48 MiB at once on any machine, and the same load peaked at 839 and 872 MiB. That has a price, and little margin. One node that was sent 140 MiB a second for 20 s peaked at 965 MiB where it had taken 1,643, but its tails grew to about 200 versions where they had stayed near 30. Merging 80 MiB at once kept up, and took over 1 GiB even with a ceiling on the heap. `TestMoreCoresDoNotMakeCheckpointsTakeMoreMemory` |
 | With 600 tables of 990 long-named columns, a few writes to 40 narrow ones took each node to 520 MiB. The schema cache read every table's root in one request, and so did a listing of Iceberg tables, while maintenance held every schema in each epoch. | the same | Roots are read in pages until the cache is full, the listing reads only names, and heads come without columns: 224 MiB. `TestTheSchemaCacheReadsNoMoreThanItKeeps`, `TestAllTablesCanBeSeenWithoutAllTheirColumns`. **Not fixed:** the schema is still part of the root, so each poll reads it and each checkpoint writes it. The catalog took 1.3 GiB. |
 | A drained node left the cluster and then never exited. It waited for a checkpoint whose commit had no answer yet, after it had stopped the ticks that would have ended it. | the same, in two of three storms of restarts with short epochs | Every attempt ends with the service, as unknown. `TestAChangeEndsWhenTheServiceDoes` |
-| With 4 million mostly empty rows of 1,000 columns in the tail, Iceberg loads ran out of their minute. While a client kept retrying, the table's own checkpoint failed too, at 8 s epochs on a busy machine. Probably it queued behind the loads' copies for longer than its lead. | an independent check, on real processes | **Not fixed.** Both are errors, not wrong answers. Checkpoints could go before copies in the queue for wide merges. |
+| With 4 million mostly empty rows of 1,000 columns in the tail, Iceberg loads ran out of their minute. While a client kept retrying, the table's own checkpoint failed too, at 8 s epochs on a busy machine. Probably it queued behind the loads' copies for longer than its lead. | an independent check, on real processes | [Fixed in round 3](r3-6-lineage.md#a-load-of-sparse-rows): the copies are made once, and not for each retry. |
 | With a catalog that was never prompt for 4 s, a holder cut off from it was never evicted. | an independent check | Trouble is judged against the judge's own successes, however slow. `23-sluggish-catalog-holder-cut-off`, `23-stuttering-catalog-holder-cut-off` |
 | Nodes whose swaps hung took the turn one after another. | an independent check | Trial swaps. `23-half-the-nodes-hang-on-swaps` |
 | When swaps were slow, a steady stream of checkpoints and new columns kept a table's writes waiting for over 15 s. | simulator, seed 25120, once it drew slow catalogs | Writes go first after each change. `bug-changes-starve-a-tables-writes` |
@@ -112,6 +112,13 @@
 
 | bug | layer that found it | fix |
 | --- | --- | --- |
+| The error of a diverted item of a JSON array quoted the good rows after it, whose values so outlived their erasure. A refused array had no example on the status page. | an independent check with messy data | A bad item is read again alone. `TestABadItemOfAnArrayIsQuotedWithoutItsNeighbours` |
+| One node whose clock ran ahead deleted every token that it took for expired, and did not revoke such a token when asked. | the same check, by reading | Deleting goes by the slowest member's clock, and revoking by none. `TestAClockThatRunsAheadDestroysNoTokenAndStillRevokes`, `TestTheSlowestClockNeedsAPeersAnswer` |
+| With `divert=True`, the Python client stored a frame's JSON text as a JSON string. Half a surrogate pair in one dict failed all of them. | the same check | Such a frame is refused, and the half is sent as an escape. `test_divert_changes_no_json_value_and_keeps_half_a_surrogate_pair` |
+| An interrupted load of Parquet could not be finished once a rescued date, time or decimal had been given its column. | the same check | Its bytes no longer change with that. They still do if a `float` or a decimal is widened, and the error says so. `testLoadAfterARescuedFieldGetsItsColumn` |
+| `load` left out a GeoJSON collection's own members, such as its `crs`, without a word. | the same check | It names them. `testLoadOfNestedEvents` |
+| With `--bad-rows divert`, one line that was not UTF-8 stopped the load of a CSV file into a new table, and a line with too few fields made a number column a string. | the same check | `TestRowsThatWillBeDivertedSayNothingOfTheColumns` |
+| Rows that set the rescue column had their values in their reason, so each took a line of its own on the status page. | the same check | `TestRowsThatSetTheRescueColumnAreBadForOneReason` |
 | After a column was renamed, writes under its old name were refused, or with `unknown=ignore` lost its values without a word. | a trial with real data | Writes may go on using earlier names. `TestRescueAndEarlierNames`, `TestEveryReadAgreesWithTheModel` |
 | `load`, and the Python client's large frames, failed with a token that is bound to a producer. | a trial as a new user | `Turntable-Series`, and `OPTIONS` for the columns. `TestCommands/a_depot's_token`, `test_a_depots_token` |
 | A node's default peer port was the first Kafka port of `up`. | a trial as a new user | It takes the ports of `up`'s next node. `TestANodeWithDefaultPortsJoinsUp` |
@@ -194,7 +201,7 @@
 | Files of a few long values took small workspaces and returned them to the pool of large ones, where they piled up: 243 MiB after 30 files. | the same | A workspace goes back only to its own pool. `TestWorkspacesThatNoFileWillTakeAreNotKept` |
 | Stalled followers beside a full cache of summaries took a node to 1,039 MiB, a quarter of it garbage. | `TestStalledFollowers`, with ballast for the cache | A large heap gets less room for garbage. `TestGarbageDoesNotTakeAFullNodePastOneGiB` |
 | On a machine with four times as much work as cores, a node that was 40 ms late kept its roles, and one 60 ms late kept them for 7 s. The allowance for a lack of CPU, and the peers' longer round trips, hid the delay. A node that was late for 1.8 s in every 2.5 s was never slow either. | the independent check's `slow-roles`, in one run of four | [A finer comparison](r3-2-slow-and-hung.md#a-slow-node-on-a-busy-machine): `TestSlowness`, `TestASlowNodeLosesItsRolesThoughAllAreShortOfCPU`. |
-| On three cores with 24 busy loops, a slow uploader was left in time, but two other nodes each delegated about half of their uploads. | `slow-roles`, in one run | **Not fixed.** The cause is not known. |
+| On three cores with 24 busy loops, a slow uploader was left in time, but two other nodes each delegated about half of their uploads. | `slow-roles`, in one run | [The check was wrong](2-changed-tests.md#what-was-still-weaker-after-that). A first write to the fourth group gave the new uploader a turn, and it rightly passed the uploads on. |
 | An HTTP/1.0 read that was cut off by a shutdown or a kill ended with an orderly close, and so looked whole. | an independent check | The socket is set to reset until the answer is whole. `TestAnAnswerThatEndsByClosingIsResetUnlessItIsWhole` |
 | A follower that had sent a body, or any byte after its request, outlived its client. A request also outlived a connection that the node had closed. | an independent check | `TestAFollowerEndsWithItsConnectionWhateverElseItSent`, `TestARequestEndsWhenTheNodeClosesItsConnection` |
 | A stranger who asked for `/metrics` on 3,000 connections cost a node its quorum, and depots got 503. | an independent check | Such answers take turns, and so does each pipelined request. `TestAStrangerAsksForMetricsOverAndOver`, `TestARequestThatHasBeenReadAlreadyWaitsItsTurnToo` |
@@ -206,13 +213,41 @@
 | Reading all tables' schemas took etcd quadratic time, because it counts a whole range for each page. | by reading, after the benchmark with 10,000 tables | Each page asks for a range of 64 ids. See [the figures](r3-2-stalls.md#ten-thousand-tables). |
 | Two nodes that each thought they were last in a line corrected each other's list of backlogged tables, to everyone, and the messages multiplied without end. | the simulator, seed 3244 with deletes, which ran out of memory | Such a message causes no other. `TestWordOfABacklogIsNotAnswered` |
 | Two of the hottest tables could draw one owner, which fell behind with both until they were refused. | 30× on separate machines | Owners announce their hot tables, which then get different owners. `TestTwoHotTablesDoNotKeepOneOwner` |
+| The bundled store's read-only keys also opened packs, the dedup index and the keys of deletes. | reading the code, for vended keys | The keys for engines read only data files and Iceberg metadata. `TestEnginesKeysReachNothingElse` |
+| A thousand open uploads kept the bundled store from dropping a later, abandoned one. | reading the code, once engines could upload | It looks at all of them. `TestManyOpenUploadsHideNoAbandonedOne` |
+| An object with a character in its key that XML cannot carry was listed wrongly, and so could not be collected. | the same | Listings are URL-encoded. `TestAKeyThatXMLCannotCarryIsListedAndDeleted` |
+| On SeaweedFS, whose STS answers 503 for good, every load that asked for keys would have got 503. | `TestSeaweedFSVendsNoKeysAndTellsTheAgeOfStagedFiles` | Without a role, any answer that is not the bundled store's means that there are no keys. |
+| Time travel into a gap failed with 403, since its missing file lay outside what engines' keys may read. | `test_deletes.py`, with vended keys | It is named under `iceberg/`. |
 | After an outage each late repeat cost its holder a GET, and the backlog took 90 s to clear. | a loss of power at 10× on separate machines | Buckets of the dedup index are cached. `TestManyRepeatsShareTheirRequests` |
 | A flood of reads held up a node's look at the healthy pack stores, so it took them for away and refused writes. | the loss of a zone at 10× on separate machines | Reads of packs are bounded before they reach a store's client. `TestAFloodOfReadsLeavesRoomInEachStoresClient` |
 | In classic turns, a stream's write that waited for its predecessor was not judged again when its table was loaded, so a stream spread over many nodes took two ticks a write. | the simulator, seed 6019 with deletes and alterations | `TestAParkedWriteIsJudgedAgainAsSoonAsItsTableIsLoaded` |
-| In classic turns, nodes whose trial swap was lost just before a fault ended were evicted after it and sat out a probation, so an ordered producer needed over 15 s to catch up. | the simulator, seed 2020 of `TestSeedsWithDeletesAndAlterations` | A late trial is sent again, unless a swap has lately been answered: without that condition (c8e042d) a slow catalog got swaps twice. `TestALateTrialIsSentAgain` |
+| In classic turns, nodes whose trial swap was lost just before a fault ended were evicted after it and sat out a probation, so an ordered producer needed over 15 s to catch up. | the simulator, seed 2020 of `TestSeedsWithDeletesAndAlterations` | A late trial is sent again. `TestALateTrialIsSentAgain` |
+| The answer to a trial's late copy counted for the next trial, so a slow catalog got swaps twice. No copy was sent while swaps were answered, which hid that, but then one lost trial had a working holder report for 2 s that its swaps hung. | an independent check | An answer says which trial it is to. `TestAnAnswerToAnEarlierTrialShowsNothingAboutALaterSwap`, `TestALostTrialIsSentAgainWhileSwapsAreAnswered` |
+| Each load of any table had all of the group's parked writes judged again. | an independent check | `TestALoadWakesOnlyItsOwnTablesParkedWrites` |
+| Where all nodes were short of CPU, one that was 40 ms away sometimes kept its roles for over 5 s. | the simulator, seed 589 of `TestASlowNodeLosesItsRolesThoughAllAreShortOfCPU` | [A lag that the peers share gets no allowance](r3-2-slow-and-hung.md#a-slow-node-on-a-busy-machine). `TestScatteredRoundTripsDoNotHideASlowNode` |
+| Of 2,500 clients that were each in the middle of a full TLS record, some were closed. | `TestClientsInTheMiddleOfATLSRecordAreNotPushedOut` | Half a record is charged only for what TLS keeps of it. |
 | Tables could take half of a small catalog's quota, and etcd's compaction doubles that, so writes were refused. | CI | They take a quarter. `TestCreatingAndDroppingCannotFillTheCatalog` now checks the file's size too. |
 | Under a short retention rule, files were compacted just before they expired. The result was thrown away, and the table took a third more room for a while. | CI, `TestATableAtSteadyLoadStaysLevel` | `TestFilesThatAreAboutToExpireAreNotCompacted` |
 | A node that was short of CPU evicted six healthy peers, one at a time, each for a broken link. It forgot a dispute as soon as its victim was back. | 20 minutes at 10× on separate machines | After wins against two different peers it wins no more, until no one has left for ten minutes. `TestCuts/third-link-after-both-losers-are-back` |
+| DuckDB's DELETE and UPDATE got 403 from the store, since it writes its delete files beside our data files. Once it could write them but not delete them, its clean-up hid a 409. | `test_statements.py`, before any release | [Such files may be written and deleted](r3-6-statements.md#a-wrong-guess). `test_two_updates_of_one_row_conflict_and_two_deletes_do_not` |
+| DuckDB crashed on `CREATE TABLE`, because a staged table's schema had another id than 0. | `test_definitions.py`, before any release | `test_a_table_and_its_namespace_from_creation_to_drop` |
+| DuckDB's `DROP COLUMN` after `ADD COLUMN` named the earlier schema without any requirement. It was refused, and taking it could have dropped someone else's column. | `test_definitions.py`, before any release | Writers see only the current schema. `test_a_change_back_to_an_earlier_schema` |
+| After a large delete every Iceberg base wrote all delete files again, and engines stayed slow until the rows were erased. | an independent check | [Unchanged delete files are reused, and files with many deleted rows get live copies](r3-6-lineage.md). `TestABaseWritesOnlyTheDeleteFilesThatHaveChanged`, `TestEnginesGetACopyOfAFileWithManyDeletedRows` |
+| An Iceberg load whose copies took over a minute could never succeed, since each retry began them again. One that a checkpoint overtook failed too. | an independent check, with 4 million sparse rows | A publication outlives its request, and begins again if its packs have gone. `TestALoadThatIsGivenUpStillPublishes`, `TestALoadGoesOnWhenACheckpointHasTakenItsPacks` |
+| With a new owner, a lookup fetched the tail from the store only after all else, and from few packs at a time. | `TestLatencies` | It is fetched from the start. `TestALongTailFromTheStoreAddsNoWaitToALookup`. A tail in 1,000 packs [still misses 500 ms](r3-6-lineage.md#a-lookup-when-the-owner-is-new). |
 | A new retention rule hid its rows from every version within an epoch, so a mistaken one was final. | a new user | They stay until erasure. `TestTheRowsOfAMistakenRuleComeBack` |
 | A delete of over a million scattered rows was refused, and so was a plain range with that many holes. | a new user | The holder gets only their range. `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` |
 | A delete that took over two minutes landed, but its answer was lost. The command gave up on one that took over 20 s. | a delete in a billion rows | `TestADeleteIsAnsweredHoweverLongItsSearchTakes`, `TestADeleteMayTakeLongerThanRetryFor` |
+| The first live copies and the column of ids took a node that read 90 million deleted ids to 604 MiB. | `TestReadersShareTheIDsOfDeletedRows` | Copies are made one at a time and hold no ids while they wait, and ids do not count toward a row group's size. |
+| A manifest of 4 KB, from any `write` token, took all of a node's memory: its Avro types doubled by their names. Others ran past their deadline, or took 1.3 GiB for their schema. | an independent check of engines' commits | Only schemas whose work is in proportion to their bytes are read. `TestCommitsThatAreRefused` |
+| A Parquet footer of 8 MB took 1.7 GiB. Time was checked only every 2,000 rows, each of which could be a page of 100 MB. Positions in files that claimed endless rows had no useful bound. | the same check | `TestAFootersListsAreBoundedTogether`, `TestReadingStopsAtTheRowAfterItsTimeIsUp`, `TestCommitsThatAreRefused` |
+| DuckDB and PyIceberg could not insert 130,000 rows of 200 longs, since their pages did not fit in memory. | the same check | The table's properties ask for small pages. `test_many_rows_of_many_columns` |
+| With its cache on, as it is by default, Spark failed every UPDATE of a busy table once one had failed, and one failed every 21 epochs: 71 of 122. | the same check | A pin waits for a client that is one view behind, and keeps each view for a whole period. `test_a_long_session_recovers_from_a_failed_commit`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestAPinKeepsEachViewForAWholePeriod` |
+| A commit that an alteration overtook got 503, which Java takes for an unknown outcome. | the same check, by reading | It gets 409. `TestACommitThatAnAlterationOvertakesIsKnownToHaveFailed` |
+| The Iceberg `append` before a `delete` showed removed rows beside later ones, so both forms of an updated row. All four engines read it by its id. | an independent check | A query of it fails, and incremental reads still use it. `test_no_snapshot_shows_a_deleted_row_beside_a_later_one` |
+| A round of erasure that was due anyway took a mistake's rows at once. | an independent check | [They stay for a period at least](r3-5-mistakes.md#a-least-time-for-getting-rows-back). `TestRemovedRowsGoAndNoOthers` |
+| Two large removals that waited on one node held up every table's small deletes, expiries and engines' commits there. | an independent check | Small ones have room of their own. `TestLargeRemovalsThatWaitHoldUpNoSmallOne` |
+| The reservations of coarse removals added up, so a delete behind two got a 504. | an independent check | Each counts from its arrival. `TestARemovalBehindTwoCoarseOnesDoesNotTimeOut` |
+| An update that had landed unheard was told of a conflict, if its node then paused until its name was forgotten. | an independent check | The outcome is unknown. `TestAnUpdateWhoseNameMayBeForgottenIsToldOfNoConflict` |
+| A node without a size for data files, as the tests of edits start one, panicked in its first checkpoint. | updates under kills and pauses | Zero means the default. `TestNoSizeForFilesIsTheDefault` |
+| Of two overwrites at once, each could delete rows that the other had written, since a row that came back equal counted as untouched. | an independent check | Only the files of a delete's rewrite can hold survivors. Two tests' expected histories changed with that. `test_of_two_overwrites_at_once_one_is_refused` |

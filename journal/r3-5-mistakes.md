@@ -10,9 +10,22 @@ scattered rows was refused. Options without figures were ruled out by argument, 
 | All of them. | A table's size and history would follow `--erase-within`, not its rule. |
 | Those of a rule's first expiry. | A rule that takes nothing at first would hold the history back for no reason, and a large first expiry is several versions. |
 | Those that were too old when the rule was set. | Under `6m`, the rest go for good within six minutes. It also takes a second search. |
-| **Those that were in the table when the rule was set.** | Chosen. The rule records the next row id, so one search serves. Until they have all expired, the table is larger by up to a quarter of `--erase-within`. |
+| **Those that were in the table when the rule was set.** | Chosen. The rule records the next row id, so one search serves. Until they have all expired, the table is larger by up to half of `--erase-within`. |
 
-They go into the same list as deleted rows, so erasure needed no change. A round of erasure takes all that has been removed so far, so there is no least time for getting rows back.
+They go into the same list as deleted rows, so erasure treats them alike.
+
+## A least time for getting rows back
+
+At first a round of erasure took all that had been removed so far, so one that was due anyway could take a mistake's rows a second later.
+
+| option | why not, or why |
+| --- | --- |
+| Store each list's newest epoch, and take the lists that are old enough. | Lists are merged, so under steady deletes none ever would be. |
+| Let each round mark the lists for the next. | A new stored field, and rows that are overdue after an outage would wait once more. |
+| **Fixed periods. A list has one period's removals, and a round takes those of the period before last.** | Chosen. Nothing new is stored, and rounds are no more frequent. |
+
+The deadline was already three periods: one of waiting, one for the round before, and one for the row's own. Rounds now begin only where periods do, so the round before runs during the wait.
+The price is that rows stay one or two periods and not up to one, and that a round may take one period, where one and a half would have done.
 
 ## Deletes of any size
 
@@ -28,7 +41,7 @@ The limit came from the message to the holder, which subtracts the rows that oth
 Alone, that starves behind a stream of small deletes. So the holder keeps the table's other removals back from the first try until the next, for at most 8 s. Only progress depends on that time.
 Under `--turns classic` each node is its own holder, so there it does not help. Each node runs one such delete at a time, which bounds its memory by the table and not by the number of clients.
 
-On one node of a shared machine, four deletes at once of every other row peaked at 444 MiB for 240 million rows, and at PEAK MiB for a billion. It still grows with the table, since readers and
+On one node of a shared machine, four deletes at once of every other row peaked at 444 MiB for 240 million rows, and at 1,001 MiB for a billion. It still grows with the table, since readers and
 checkpoints hold whole sets too. The run with a billion found that the answer was lost after two minutes, and that the clients gave up far sooner.
 
 ## Lists
@@ -48,4 +61,6 @@ We changed neither. The second is the one to take if the promise may be narrowed
 
 ## Writers beside deletes and retention
 
-`turntable bench --retention 20s` runs that load and checks it. One pair of runs on a shared machine, beside a large test, gave a p99 of 58 ms without and 68 ms with. That settles nothing.
+`turntable bench --retention 20s` runs that load and checks it. All figures are the p99 over all tables, on three nodes at cloud latency, on a machine that others kept busy.
+Run one after the other, two pairs gave 58 and 59 ms without it, and 68 and 67 ms with it, but the generator itself was twice as late in the slower runs.
+Run side by side, so that they shared the noise, two pairs gave 92 and 72 ms without it, and 96 and 72 ms with it. It still needs a quiet machine.

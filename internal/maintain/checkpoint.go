@@ -15,7 +15,7 @@ import (
 
 // The folders under a table's prefix.
 const (
-	dataFolder     = "data"
+	dataFolder     = table.DataFolder
 	indexFolder    = "index"     // compacted runs, which can all be rebuilt from the history
 	historyFolder  = "history"   // compacted segments of the history
 	removedFolder  = "removed"   // long lists of the ids of removed rows
@@ -38,6 +38,7 @@ type outcome struct {
 	snap     table.Snapshot // as read before, without its tail
 	manifest *archive.Manifest
 	hidden   [len(table.Contents)]archive.Hidden // the manifest's
+	copies   []*compaction                       // the live copies that it is due for
 	behind   bool                                // the tail was too long for one checkpoint
 }
 
@@ -71,14 +72,14 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		switch of := base.Of(content); {
 		case changed:
 		case of.Removed.Erasing.Since == 0:
-			changed = m.erasureDue(of.Removed.Since(), snap.Epoch)
+			changed = m.periods(snap.ID).Due(of.Removed.Since(), snap.Epoch)
 		default:
 			// A round of erasure was left half done. Unless it can end now, there is nothing to commit,
 			// but files or lookup indexes to write.
 			if done.hidden[content], err = m.Archive.Hidden(ctx, of); err != nil {
 				return nil, err
 			}
-			changed, halfDone = rewritten(of, &done.hidden[content]) && !m.awaitsIndexes(of, snap.Epoch), true
+			changed, halfDone = rewritten(of, &done.hidden[content]) && !awaitsIndexes(of, m.periods(snap.ID), snap.Epoch), true
 		}
 	}
 	if !changed && halfDone {
@@ -125,6 +126,10 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	m.note("trim", id, m.Catalog.Trim(ctx, id, next.Through))
 
 	done.manifest, done.behind = next, taken < len(snap.Tail)
+	if len(results) > 0 || next.Removed.Rows() != base.Removed.Rows() {
+		done.copies, err = m.liveCopies(ctx, next)
+		m.note("compaction", id, err)
+	}
 	return done, nil
 }
 

@@ -2,6 +2,7 @@ package table
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"path"
 	"strconv"
@@ -118,10 +119,71 @@ const icebergFolder = "iceberg"
 // PublicationSetting is the catalog's setting that points at what was last published of a table.
 func PublicationSetting(id ID) string { return fmt.Sprint("iceberg/", id) }
 
+// IcebergPrefix is where a table's publications are.
+func IcebergPrefix(id ID) string { return Prefix(id) + icebergFolder + "/" }
+
 // NewIcebergKey starts the name of an object that publishes a version to outside engines.
 // Its epoch is in decimal, because ClickHouse refuses a metadata file whose name starts otherwise.
 func NewIcebergKey(id ID, e Epoch, version uint64) string {
-	return fmt.Sprintf("%s%s/%d-%d-%s", Prefix(id), icebergFolder, e, version, strings.ToLower(rand.Text()[:16]))
+	return fmt.Sprintf("%s%d-%d-%s", IcebergPrefix(id), e, version, strings.ToLower(rand.Text()[:16]))
+}
+
+// DataFolder holds a table's data files.
+const DataFolder = "data"
+
+// EnginePrefixes returns all that outside engines read of a table. The rest of its Prefix has what
+// the API does not show to readers, such as the names of writes and the keys of deletes.
+func EnginePrefixes(id ID) []string { return enginePrefixes(Prefix(id)) }
+
+// AllEnginePrefixes is EnginePrefixes with a * in place of the id.
+func AllEnginePrefixes() []string { return enginePrefixes(TablesPrefix + "*/") }
+
+func enginePrefixes(table string) []string {
+	return []string{table + DataFolder + "/", table + icebergFolder + "/"}
+}
+
+// StagingPrefix is where outside engines may write. A commit copies their rows into
+// our own files, so no table refers to anything here, and garbage collection takes all of it by age.
+const StagingPrefix = "staging/"
+
+// StagingPrefixOf returns where the holder of one token, by its name, stages files for one table. Less
+// its last slash, it is the table's location for an engine that writes. Tokens are kept apart, or one
+// that may only append could replace the files of another's DELETE just before they are committed.
+func StagingPrefixOf(id ID, tokenName string) string {
+	digest := sha256.Sum256([]byte(tokenName))
+	return fmt.Sprintf("%s%d/%x/", StagingPrefix, id, digest[:12])
+}
+
+// StrayDeletesSuffix ends the name of a file of position deletes from DuckDB, and of none of our objects. DuckDB
+// puts those beside the data file that they concern, whatever it is told. So they are the one kind of file
+// that an engine may stage under a table's EnginePrefixes.
+const StrayDeletesSuffix = "-deletes.parquet"
+
+// StrayDeletes returns the patterns of those files under some EnginePrefixes, with a * for any text.
+func StrayDeletes(prefixes []string) (patterns []string) {
+	for _, prefix := range prefixes {
+		patterns = append(patterns, prefix+"*"+StrayDeletesSuffix)
+	}
+	return patterns
+}
+
+// deletesFolder holds the position deletes that are published. Later publications may use them too.
+const deletesFolder = icebergFolder + "/deletes"
+
+// NewDeleteFileKey names a position delete file whose contents have the given digest.
+func NewDeleteFileKey(id ID, e Epoch, digest string) string {
+	return NewObjectKey(id, deletesFolder, e, digest+".parquet")
+}
+
+// DeleteFileDigest returns the digest in a key from NewDeleteFileKey.
+func DeleteFileDigest(key string) string {
+	return strings.TrimPrefix(path.Ext(strings.TrimSuffix(key, ".parquet")), ".")
+}
+
+// DeleteFilesFrom returns how to list the position delete files that are named after epoch e or a later one.
+func DeleteFilesFrom(id ID, e Epoch) (prefix, after string) {
+	prefix = Prefix(id) + deletesFolder + "/"
+	return prefix, fmt.Sprintf("%s%08x", prefix, uint64(e))
 }
 
 // EpochOf returns the epoch in the name of a pack, or of a key from NewObjectKey or NewIcebergKey.
@@ -137,5 +199,5 @@ func EpochOf(key string) (Epoch, bool) {
 		}
 	}
 	e, err := strconv.ParseUint(digits, base, 64)
-	return Epoch(e), err == nil
+	return Epoch(e), err == nil && !strings.HasSuffix(key, StrayDeletesSuffix)
 }

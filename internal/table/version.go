@@ -73,6 +73,8 @@ const (
 	SetRescue // an alteration too
 	// Update removes rows and adds others. It lands only if all that it removes are still there.
 	Update
+	// EditTable is an alteration too: see edit.go.
+	EditTable
 )
 
 func (k Kind) String() string {
@@ -95,6 +97,8 @@ func (k Kind) String() string {
 		return "set_rescue"
 	case Update:
 		return "update"
+	case EditTable:
+		return "edit_table"
 	}
 	return "unknown"
 }
@@ -140,6 +144,7 @@ type Change struct {
 
 	Removal   *Removal  // Delete, Expire, Update
 	Retention Retention // SetRetention
+	Edit      *Edit     // EditTable
 }
 
 // Head sums up a table's newest version. It is not stored: the catalog always keeps that
@@ -193,8 +198,9 @@ type Root struct {
 	Through  uint64
 	// Unerased, unless it is 0, says that the archive still has values of rows that were removed
 	// in the epoch before it, or later. It spares maintenance a look at every manifest.
-	Unerased  Epoch
-	Retention Retention
+	Unerased    Epoch
+	Retention   Retention
+	Annotations Annotations
 }
 
 // NewRoot returns the root of a new table, whose columns it numbers from 1.
@@ -206,10 +212,10 @@ func NewRoot(name string, columns Schema) Root {
 	return r
 }
 
-// Size is at least how many bytes its columns and their earlier names take when it is stored.
+// Size is at least how many bytes its columns, their earlier names and its annotations take when it is stored.
 func (r *Root) Size() int {
 	const bytesPerColumn = 80 // besides its name
-	n := r.Intake.renamedBytes() + r.Intake.droppedBytes()
+	n := r.Intake.renamedBytes() + r.Intake.droppedBytes() + r.Annotations.Size()
 	for i := range r.Schema {
 		n += bytesPerColumn + len(r.Schema[i].Name)
 	}
@@ -223,7 +229,7 @@ func (r Root) Apply(c Change) (Root, error) {
 	}
 	r.Intake = r.Intake.After(&c)
 	switch c.Kind {
-	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, SetRescue:
+	case RenameColumn, WidenColumn, DropColumn, RenameTable, DropTable, UndropTable, EraseTable, SetRescue, EditTable:
 		return r.alter(c)
 	case AddColumn:
 		name := folded(c.Column.Name)
@@ -232,6 +238,9 @@ func (r Root) Apply(c Change) (Root, error) {
 		}
 		if c.Column.Required {
 			return r, Invalidf("column %q must be optional: older rows have no value for it", c.Column.Name)
+		}
+		if c.Column.ID != 0 && c.Column.ID != r.LastField+1 {
+			return r, ErrStale // An engine has chosen the id, and its files must not fill another column.
 		}
 		r.LastField++
 		c.Column.ID = r.LastField

@@ -17,10 +17,10 @@ import (
 //
 // A delete's rows go into Deleted, where earlier versions can still show them, and so do those of a
 // recoverable expiry. Any other expiry's go into Expired. When the oldest of either is due,
-// a round of erasure moves them all into Erasing.
+// a round of erasure moves all of Expired into Erasing, and the lists of Deleted that are due.
 // Every compaction leaves out the rows in Expired and Erasing, and no version shows them.
 type Removed struct {
-	Deleted          []RowList // oldest first; only the last may be without an object
+	Deleted          []RowList // oldest first; only the last of each period may be without an object
 	Expired, Erasing RowList
 
 	// Erased is the newest delete whose rows no version shows any more. ExpiredAt is the newest
@@ -150,6 +150,18 @@ func (a *Archive) RemovedAt(ctx context.Context, m *Manifest, version uint64) (t
 		return nil, fmt.Errorf("reading the ids of removed rows: %w", err)
 	}
 	return slices.DeleteFunc(slices.Concat(sets...), table.RowSet.IsEmpty), nil
+}
+
+// Deleted returns the removed rows that earlier versions still show. No row is in two of the sets.
+func (a *Archive) Deleted(ctx context.Context, m *Manifest) (sets table.RowSets, _ error) {
+	for i := range m.Removed.Deleted {
+		all, err := a.allOf(ctx, &m.Removed.Deleted[i])
+		if err != nil {
+			return nil, err
+		}
+		sets = append(sets, all...)
+	}
+	return sets, nil
 }
 
 // share gives all readers the same copy of some part of a list. One without an object is too small to matter.

@@ -29,13 +29,13 @@ const (
 )
 
 type account struct {
-	keys     aws.Credentials
-	mayWrite bool
-	signer   *v4.Signer // keeps the day's derived key
+	keys   aws.Credentials
+	policy *store.Policy // nil allows everything
+	signer *v4.Signer    // keeps the day's derived key
 }
 
-func newAccount(k Keys, mayWrite bool) *account {
-	return &account{aws.Credentials{AccessKeyID: k.Access, SecretAccessKey: k.Secret}, mayWrite, newSigner()}
+func newAccount(k Keys, policy *store.Policy) *account {
+	return &account{aws.Credentials{AccessKeyID: k.Access, SecretAccessKey: k.Secret}, policy, newSigner()}
 }
 
 func newSigner() *v4.Signer {
@@ -44,20 +44,21 @@ func newSigner() *v4.Signer {
 
 // signature is what a request says about how it was signed.
 type signature struct {
-	access, region string
-	headers        []string
-	value          string
-	payloadHash    string
-	time           time.Time
+	access, region, service string
+	headers                 []string
+	value                   string
+	payloadHash             string
+	time                    time.Time
 }
 
-func parseSignature(header http.Header) (s signature, ok bool) {
+func parseSignature(r *http.Request) (s signature, ok bool) {
+	header := r.Header
 	fields, ok := strings.CutPrefix(header.Get("Authorization"), "AWS4-HMAC-SHA256 ")
 	for field := range strings.SplitSeq(fields, ",") {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
 		case "Credential":
 			if scope := strings.Split(value, "/"); len(scope) == 5 {
-				s.access, s.region = scope[0], scope[2]
+				s.access, s.region, s.service = scope[0], scope[2], scope[3]
 			}
 		case "SignedHeaders":
 			s.headers = strings.Split(value, ";")
@@ -67,13 +68,17 @@ func parseSignature(header http.Header) (s signature, ok bool) {
 	}
 	var err error
 	s.time, err = time.Parse("20060102T150405Z", header.Get("X-Amz-Date"))
-	s.payloadHash = header.Get(payloadHashHeader)
+	if s.service == stsService {
+		s.payloadHash = hashSTSRequest(r)
+	} else {
+		s.service, s.payloadHash = "s3", header.Get(payloadHashHeader)
+	}
 	return s, ok && err == nil && s.value != "" && s.payloadHash != ""
 }
 
 // authenticate checks the request's signature, and sets c.body to check the rest as it is read.
 func (s *Server) authenticate(c *call) error {
-	claimed, ok := parseSignature(c.r.Header)
+	claimed, ok := parseSignature(c.r)
 	if !ok {
 		return errUnsigned
 	}
@@ -86,7 +91,10 @@ func (s *Server) authenticate(c *call) error {
 	}
 	a := s.accounts[claimed.access]
 	if a == nil {
-		return errUnknownKey
+		var err error
+		if a, err = s.sessionAccount(claimed.access, c.r.Header.Get(sessionHeader)); err != nil {
+			return err
+		}
 	}
 	want, err := a.sign(c.r, claimed)
 	switch {
@@ -94,12 +102,30 @@ func (s *Server) authenticate(c *call) error {
 		return errSignature
 	case time.Since(claimed.time).Abs() > maxSkew:
 		return errSkew
-	case c.r.Method == http.MethodGet || c.r.Method == http.MethodHead:
+	}
+	c.policy = a.policy
+	if c.r.Method == http.MethodGet || c.r.Method == http.MethodHead {
 		return nil
-	case !a.mayWrite:
-		return errReadOnly
 	}
 	return c.openBody(a, claimed)
+}
+
+// may reports whether the call's keys allow an action on a key.
+func (c *call) may(action, key string) bool {
+	return c.policy == nil || c.policy.Allows(action, store.DefaultBucket, key)
+}
+
+// action returns what a call that names an object does to it.
+func (c *call) action() string {
+	switch {
+	case c.r.Method == http.MethodGet || c.r.Method == http.MethodHead:
+		return store.ActionGet
+	case c.r.Method != http.MethodDelete:
+		return store.ActionPut
+	case c.query.Has("uploadId"):
+		return store.ActionAbort
+	}
+	return store.ActionDelete
 }
 
 // sign returns the signature that the request should have, by having Amazon's own code sign
@@ -125,10 +151,10 @@ func (a *account) sign(r *http.Request, claimed signature) (string, error) {
 	switch {
 	case again.ContentLength == 0 && slices.Contains(claimed.headers, "content-length"):
 		err = a.signEmpty(again, claimed)
-	case claimed.region == store.DefaultRegion:
-		err = a.signer.SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, "s3", claimed.region, claimed.time)
+	case claimed.region == store.DefaultRegion && claimed.service != stsService:
+		err = a.signer.SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, claimed.service, claimed.region, claimed.time)
 	default: // A signer's cache grows with every region that it is given.
-		err = newSigner().SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, "s3", claimed.region, claimed.time)
+		err = newSigner().SignHTTP(r.Context(), a.keys, again, claimed.payloadHash, claimed.service, claimed.region, claimed.time)
 	}
 	_, value, _ := strings.Cut(again.Header.Get("Authorization"), "Signature=")
 	return value, err
@@ -146,7 +172,7 @@ func (a *account) signEmpty(r *http.Request, claimed signature) (err error) {
 	}
 	signer := sigv4.New(func(o *sigv4options.SignerOptions) { o.HeaderRules, o.DisableDoublePathEscape = everyHeader{}, true })
 	return signer.SignRequest(&sigv4.SignRequestInput{
-		Request: r, PayloadHash: payloadHash, Service: "s3", Region: claimed.region, Time: claimed.time,
+		Request: r, PayloadHash: payloadHash, Service: claimed.service, Region: claimed.region, Time: claimed.time,
 		Credentials: credentials.Credentials{AccessKeyID: a.keys.AccessKeyID, SecretAccessKey: a.keys.SecretAccessKey},
 	})
 }

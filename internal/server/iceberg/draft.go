@@ -30,7 +30,7 @@ type draft struct {
 func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *publication, id int64) (*draft, error) {
 	d := &draft{server: s, snap: snap, objects: map[string][]byte{}, publication: &publication{
 		Stem: newStem(snap), Table: snap.ID, Version: snap.Head.Version, Time: snap.Head.Time,
-		Schema: columnsOf(snap.Root.Schema), LastField: snap.Root.LastField, Generation: snap.Root.Generation,
+		Schema: columnsOf(&snap.Root), Properties: snap.Root.Annotations.Properties, LastField: snap.Root.LastField, Generation: snap.Root.Generation,
 		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0),
 	}}
 	var after table.Head // as far as the listed snapshots reach
@@ -81,8 +81,8 @@ func (d *draft) extend(ctx context.Context, after uint64, id int64) error {
 		return d.addAppend(id, added)
 	}
 	if len(added) > 0 {
-		// It shows the removed rows too, since incremental readers must get every append.
-		// Those that are erased already it cannot show.
+		// It has the removed rows too, since incremental readers must get every append.
+		// Those that are erased already it cannot have.
 		d.mayLack = manifest.Removed.MayLack(&archive.Removed{}, after, 0)
 		if err := d.addAppend(drawID(), added); err != nil {
 			return err
@@ -124,7 +124,7 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 	}
 	s, entries := d.next(id, files)
 	s.Base = &base{Epoch: d.snap.Epoch, Removes: d.removing > 0}
-	if err := d.addDeletes(&s, holed); err != nil {
+	if err := d.addDeletes(ctx, &s, holed); err != nil {
 		return err
 	}
 	d.removing, d.mayLack = 0, false
@@ -137,6 +137,7 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 
 func (d *draft) addAppend(id int64, files []table.DataFile) error {
 	s, entries := d.next(id, files)
+	s.Incremental = d.removing > 0
 	if len(files) == 0 {
 		s.Stem = d.Snapshots[len(d.Snapshots)-1].Stem
 	}

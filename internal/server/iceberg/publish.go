@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -16,14 +17,16 @@ import (
 
 const noTail = math.MaxUint64 // as the version to read a tail after
 
+// publishTimeout bounds the making of one publication.
+const publishTimeout = 5 * time.Minute
+
+// maxRedrafts bounds how often a publication begins again because its inputs have been replaced.
+const maxRedrafts = 3
+
 func pointerKey(id table.ID) string { return table.PublicationSetting(id) }
 
-// load returns a publication that shows every write acknowledged before the call.
-func (s *Server) load(ctx context.Context, name string) (*publication, error) {
-	asked, err := s.cfg.Catalog.Read(ctx, name, noTail)
-	if err != nil {
-		return nil, err
-	}
+// load returns a publication that shows at least the version of a table that a read of the catalog has found.
+func (s *Server) load(ctx context.Context, asked table.Snapshot) (*publication, error) {
 	asked.Root = table.Root{} // Thousands of loads may wait below, and must not each keep a wide table's columns.
 	if p, _, err := s.current(ctx, asked.ID, asked.Epoch); err != nil || p.serves(asked.Head.Version, asked.Epoch) {
 		return p, err
@@ -46,18 +49,29 @@ func (s *Server) load(ctx context.Context, name string) (*publication, error) {
 		return nil, err
 	}
 	defer release()
-	// Under a budget, whatever loads spend is taken from the writers' packs. So loads wait for their
-	// part of it, and another node may have published meanwhile.
 	if s.cfg.PutRate != nil {
-		s.puts.SetLimit(rate.Limit(s.cfg.PutRate()))
-		if err := s.puts.Wait(ctx); err != nil {
+		if err := s.awaitPut(ctx); err != nil {
 			return nil, err
 		}
+		// Another node may have published meanwhile.
 		if parent, pointer, err = s.current(ctx, asked.ID, asked.Epoch); err != nil || parent.serves(asked.Head.Version, asked.Epoch) {
 			return parent, err
 		}
 	}
+	// Copying a large tail may take longer than a request or its client will wait. If that ended the
+	// work, each retry would begin it again, and none would ever be answered.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), publishTimeout)
+	defer cancel()
 	return s.publish(ctx, asked.ID, asked.Head.Version, parent, pointer)
+}
+
+// awaitPut makes loads wait for their part of a budget, since whatever they spend is taken from the writers' packs.
+func (s *Server) awaitPut(ctx context.Context) error {
+	if s.cfg.PutRate == nil {
+		return nil
+	}
+	s.puts.SetLimit(rate.Limit(s.cfg.PutRate()))
+	return s.puts.Wait(ctx)
 }
 
 // current returns the table's pointer in the catalog, and the publication that it names,
@@ -68,25 +82,31 @@ func (s *Server) current(ctx context.Context, id table.ID, now table.Epoch) (*pu
 	if err != nil || !servable(now).admitsKey(stem) {
 		return nil, pointer, err
 	}
+	p, err := s.fetch(ctx, id, stem)
+	if p != nil {
+		s.seen.Add(id, p, 1)
+	}
+	return p, pointer, err
+}
+
+// fetch returns a publication, or nil if it is no longer in the store.
+func (s *Server) fetch(ctx context.Context, id table.ID, stem string) (*publication, error) {
 	if p, ok := s.seen.Get(id); ok && p.Stem == stem {
-		return p, pointer, nil
+		return p, nil
 	}
 	state, err := s.cfg.Store.Get(ctx, stem+metadataSuffix, 0, -1)
 	if errors.Is(err, store.ErrNotFound) {
-		return nil, pointer, nil // someone deleted it; all of it can be made again
+		return nil, nil // someone deleted it; all of it can be made again
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var stored struct {
 		Publication *publication `json:"turntable"` // as in storedMetadata
 	}
 	if err := json.Unmarshal(state, &stored); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", stem+metadataSuffix, err)
+		return nil, fmt.Errorf("%s: %w", stem+metadataSuffix, err)
 	}
-	if stored.Publication != nil {
-		s.seen.Add(id, stored.Publication, 1)
-	}
-	return stored.Publication, pointer, nil
+	return stored.Publication, nil
 }
 
 // publish publishes the head as the child of parent, unless another node first publishes
@@ -96,13 +116,17 @@ func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent
 ) (*publication, error) {
 	// A round is lost only to a node that read the head before this load began, and each
 	// of those wins once, so the rounds are bounded by the number of nodes.
-	for {
+	for redrafts := 0; ; {
 		// Read after the pointer, so the head is at or past the parent's version.
 		snap, err := s.cfg.Catalog.ReadID(ctx, id, 0)
 		if err != nil {
 			return nil, err
 		}
 		d, err := s.draft(ctx, &snap, parent, idFor(snap.Head.Version, pointer))
+		if errors.Is(err, store.ErrNotFound) && redrafts < maxRedrafts {
+			redrafts++ // A checkpoint has overtaken a long copy, and the packs have been deleted.
+			continue
+		}
 		if err == nil {
 			err = d.upload(ctx)
 			for range len(d.objects) + len(d.uploads) {

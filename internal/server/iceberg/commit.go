@@ -1,0 +1,234 @@
+package iceberg
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// commitRequest is the specification's CommitTableRequest. iceberg-go's own is in a package
+// that would bring its whole query engine into the binary.
+type commitRequest struct {
+	Identifier   *identifier   `json:"identifier"`
+	Requirements []requirement `json:"requirements"`
+	Updates      []update      `json:"updates"`
+}
+
+// requirement has the fields of every type of requirement.
+type requirement struct {
+	Type            string `json:"type"`
+	UUID            string `json:"uuid"`
+	Ref             string `json:"ref"`
+	SnapshotID      *int64 `json:"snapshot-id"`
+	CurrentSchemaID int    `json:"current-schema-id"`
+	LastFieldID     int    `json:"last-assigned-field-id"`
+}
+
+// update has the fields of every action that is not refused outright.
+type update struct {
+	Action string `json:"action"`
+
+	Snapshot   *snapshotMetadata `json:"snapshot"`
+	RefName    string            `json:"ref-name"`
+	Type       string            `json:"type"`
+	SnapshotID int64             `json:"snapshot-id"`
+	refRetention
+
+	Schema        schemaRequest     `json:"schema"`
+	SchemaID      int               `json:"schema-id"`
+	Properties    map[string]string `json:"updates"`
+	Removals      []string          `json:"removals"`
+	Spec          layout            `json:"spec"`
+	SpecID        int               `json:"spec-id"`
+	SortOrder     layout            `json:"sort-order"`
+	SortOrderID   int               `json:"sort-order-id"`
+	UUID          string            `json:"uuid"`
+	FormatVersion int               `json:"format-version"`
+	Location      string            `json:"location"`
+}
+
+type refRetention struct {
+	MaxRefAge      int64 `json:"max-ref-age-ms"`
+	MaxSnapshotAge int64 `json:"max-snapshot-age-ms"`
+	MinSnapshots   int   `json:"min-snapshots-to-keep"`
+}
+
+// statement is the part of a commit that changes rows.
+type statement struct {
+	// Snapshots are those that the engine has added, in order. The last is to become the head of the branch main.
+	Snapshots []snapshotMetadata
+	// Requirements are all of the commit's. Those about the table's identity and columns held in the
+	// table.Snapshot that comes with the statement. That about the branch main has not been checked.
+	Requirements []requirement
+}
+
+const (
+	mainBranch = "main"
+
+	addSnapshot, setSnapshotRef = "add-snapshot", "set-snapshot-ref"
+	assertCreate, assertSchema  = "assert-create", "assert-current-schema-id"
+)
+
+func (c *commitRequest) requires(kind string) bool {
+	return slices.ContainsFunc(c.Requirements, func(q requirement) bool { return q.Type == kind })
+}
+
+// maxCommas allows for several schemas of the widest table. An element of a list may take a hundred times
+// more memory than its text, so a bound on bytes is not enough.
+const maxCommas = 30_000
+
+// decode reads the body of a request that changes something. The door has received it, and bounded its bytes.
+func decode(r *http.Request, v any) error {
+	if err := callerOf(r.Context()).Authorize(auth.Write, ""); err != nil {
+		return err
+	}
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		return err
+	} else if bytes.Count(body, []byte{','}) > maxCommas {
+		return table.Invalidf("the body has more than %d values: do less in one request", maxCommas)
+	}
+	if err := json.Unmarshal(body, v); err != nil {
+		return table.Invalidf("the body is not as Iceberg's REST specification describes it: %v", err)
+	}
+	return nil
+}
+
+func (s *Server) commitTable(r *http.Request) (any, error) {
+	var c commitRequest
+	if err := decode(r, &c); err != nil {
+		return nil, err
+	}
+	return s.commit(r, &c)
+}
+
+// commitTransaction takes a transaction on one table, which is how DuckDB sends every commit.
+func (s *Server) commitTransaction(r *http.Request) (any, error) {
+	var request struct {
+		Changes []commitRequest `json:"table-changes"`
+	}
+	if err := decode(r, &request); err != nil || len(request.Changes) == 0 {
+		return nil, err
+	}
+	if len(request.Changes) > 1 {
+		return nil, unsupported("transactions that change more than one table")
+	}
+	c := &request.Changes[0]
+	if c.Identifier == nil {
+		return nil, table.Invalidf("each of a transaction's changes needs an identifier")
+	}
+	c.Identifier.address(r)
+	_, err := s.commit(r, c)
+	return nil, err
+}
+
+// commit applies c to the table in r's path, and returns the specification's CommitTableResponse.
+func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
+	name, err := tableName(r)
+	if err != nil {
+		return nil, err
+	}
+	if err := callerOf(r.Context()).Authorize(auth.Write, name); err != nil {
+		return nil, err
+	}
+	rows, err := c.statement()
+	if err != nil {
+		return nil, err
+	}
+	if c.requires(assertCreate) {
+		return s.commitCreation(r, c, rows)
+	}
+	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
+	if err != nil {
+		return nil, err
+	}
+	again, err := s.unpin(r, &t, rows)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { again(err) }()
+	plan := func(t *table.Snapshot) (table.Change, error) { return s.plan(r, t, c) }
+	change, err := plan(&t)
+	switch hasRows := len(rows.Snapshots) > 0; {
+	case err != nil && hasRows:
+		err = s.unlessLanded(r.Context(), &t, rows, err)
+	case err != nil:
+	case change.Kind != 0 && hasRows:
+		err = unsupported("altering a table and changing its rows in one commit: do one after the other")
+	case hasRows:
+		err = s.commitStatement(r, &t, rows)
+	case change.Kind == 0:
+		return s.describe(r, t, name)
+	default:
+		t, err = s.alter(r, plan)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.changed(r, t)
+}
+
+// statement returns the part of c that changes rows.
+func (c *commitRequest) statement() (rows statement, _ error) {
+	rows.Requirements = c.Requirements
+	var head *int64
+	for _, u := range c.Updates {
+		switch u.Action {
+		case addSnapshot:
+			if u.Snapshot == nil {
+				return rows, table.Invalidf("add-snapshot needs a snapshot")
+			}
+			rows.Snapshots = append(rows.Snapshots, *u.Snapshot)
+		case setSnapshotRef:
+			if u.RefName != mainBranch || u.Type != "branch" {
+				return rows, unsupported("branches or tags, such as %q: a table has only the branch main", u.RefName)
+			}
+			if u.refRetention != (refRetention{}) {
+				return rows, unsupported("a branch's own rules for keeping snapshots")
+			}
+			head = &u.SnapshotID
+		}
+	}
+	n := len(rows.Snapshots)
+	if n > 0 && head == nil {
+		return rows, unsupported("snapshots that are staged without becoming the head of the branch main")
+	}
+	if head != nil && (n == 0 || rows.Snapshots[n-1].ID != *head) {
+		return rows, unsupported("moving the branch main to an earlier snapshot")
+	}
+	return rows, nil
+}
+
+// check refuses a commit that was made for another table than t, or for other columns.
+func (s *Server) check(requirements []requirement, t *table.Snapshot) error {
+	for _, q := range requirements {
+		switch q.Type {
+		case "assert-table-uuid":
+			if q.UUID != s.uuidOf(t.ID).String() {
+				return conflict("Requirement failed: UUID does not match: the table has been replaced by another of its name")
+			}
+		case assertSchema:
+			if q.CurrentSchemaID != schemaID(t.Root.LastField, t.Root.Generation) {
+				return conflict("Requirement failed: current schema changed: the table has been altered")
+			}
+		case "assert-last-assigned-field-id":
+			if q.LastFieldID != int(t.Root.LastField) {
+				return conflict("Requirement failed: last assigned field id changed: a column has been added")
+			}
+		case assertCreate:
+			// The table gets its name only if that is free.
+		case "assert-ref-snapshot-id":
+			// Appends and compaction move the branch all the time, so a statement is rebased instead.
+		case "assert-default-spec-id", "assert-last-assigned-partition-id", "assert-default-sort-order-id":
+			// These never change.
+		default:
+			return unsupported("the requirement %q", q.Type)
+		}
+	}
+	return nil
+}
