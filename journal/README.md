@@ -154,3 +154,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Mistakes that can be mended, and deletes of any size](r3-5-mistakes.md): which expired rows stay, a delete that the holder knows only by its range, and why a producer's index can't stay level.
 - [One version that adds and removes rows](r3-6-edits.md): parts that are ordinary writes, a conflict that only the origin declares, and an insert of 1 GiB.
 - [The type json, the rescue column and earlier names](r3-5-dirty-rows.md): why a stale node misplaces no value, a bound that refuses, and what a clean write costs.
+- [Comparing with what a user would build](r3-7-rivals.md): Kafka, Postgres, ClickHouse and batchers, how each was tuned, and the figures of the first comparison.

@@ -22,7 +22,6 @@ SYSTEMS = {
 }
 RATE = 3000  # the Harrowgate load, in writes a second
 MULTIPLES = [2, 4, 6, 8, 12, 16, 24, 32]
-LIMIT_MS = 250
 NEVER_MS = 30_000  # the wait that the driver gives a write which was not sent or not acknowledged
 # A row as the driver spells it, which spares the check from parsing it.
 LINE = """concat('{"parcel":"', parcel, '","scanned_at":"', strftime(make_timestamp(epoch_us(scanned_at)), '%Y-%m-%dT%H:%M:%S.%fZ'),
@@ -115,8 +114,8 @@ def measure(system, args, figures):
     figures["seen p50/p99 ms"] = f"{percentile(usual['seen'], 0.5):.0f}/{percentile(usual['seen'], 0.99):.0f}"
     figures["cores"], figures["PUT/s"] = f"{usual['cores']:.2f}", f"{usual['puts']:.0f}"
 
-    limit = LIMIT_MS if usual["p99"] <= LIMIT_MS else 2 * usual["p99"]
-    figures["highest"], figures["p99 (driver late) at each load"] = "1x", ""
+    limit = system.limit_ms
+    figures["highest"], figures["p99 (driver late) at each load"] = "1x" if usual["p99"] <= limit else "under 1x", ""
     for multiple in (m for m in MULTIPLES if m <= args.up_to):
         step = trials.load(args.rate * multiple, args.seconds / 3, backlog=4 * limit / 1000)
         behind = trials.catch_up()
@@ -141,7 +140,7 @@ def measure(system, args, figures):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
-    parser.add_argument("--seconds", type=float, default=15, help="of the usual load. A higher load gets a third of it, and a death two thirds")
+    parser.add_argument("--seconds", type=float, default=12, help="of the usual load. A higher load gets a third of it, and a death two thirds")
     parser.add_argument("--rate", type=float, default=RATE, help="the usual load, in writes a second")
     parser.add_argument("--up-to", type=int, default=MULTIPLES[-1], help="the highest multiple of that to try")
     parser.add_argument("--base-port", type=int, default=27400, help="50 ports from here are used")

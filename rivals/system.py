@@ -73,6 +73,7 @@ class System:
     protocol = None  # in which the driver speaks to the addresses
     extensions = ()  # that DuckDB needs
     warm_up = 3  # seconds
+    limit_ms = 250  # the p99 that counts as taking a load; longer for a system that misses this at any load
     lag = 0  # the most seconds that an acknowledged row may take to appear before it counts as lost
 
     def __init__(self, directory, base_port):

@@ -21,7 +21,7 @@ type waiting struct {
 }
 
 // Append returns once the rows are committed.
-func (q Queue) Append(body []byte, _ *bool) error {
+func (q Queue) Append(body []byte, _ *bool) error { //nolint:unparam // net/rpc needs the result.
 	w := waiting{body, make(chan struct{})}
 	q <- w
 	<-w.committed

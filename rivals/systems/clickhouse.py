@@ -4,6 +4,7 @@ chdb is ClickHouse's own engine, but has neither its server nor its queue of ins
 """
 
 import http.server
+import os
 import sys
 import threading
 
@@ -56,7 +57,11 @@ def main(directory, query_port):
             self.wfile.write(answer)
 
     def insert(rows):
-        writer.query("INSERT INTO scans SETTINGS date_time_input_format = 'best_effort' FORMAT JSONEachRow\n" + rows.decode())
+        # From a file the rows are parsed in parallel, which halves the time of a large insert.
+        with open(os.memfd_create("rows"), "wb", buffering=0) as file:
+            file.write(rows)
+            writer.query(f"""INSERT INTO scans FROM INFILE '/proc/self/fd/{file.fileno()}'
+                SETTINGS date_time_input_format = 'best_effort', min_chunk_bytes_for_parallel_parsing = 500000 FORMAT JSONEachRow""")
 
     threading.Thread(target=http.server.HTTPServer(("127.0.0.1", int(query_port)), Queries).serve_forever, daemon=True).start()
     serve(insert, FLUSH_GAP)

@@ -16,7 +16,7 @@ def options(store_port):
 
 
 class Delta(Batched):
-    extensions = ("delta",)
+    extensions, limit_ms = ("delta",), 2000
 
     def start(self):
         deltalake.DeltaTable.create(URI, SCHEMA, storage_options=options(self.store_port))

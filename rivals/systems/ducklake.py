@@ -14,6 +14,8 @@ def attach(store_port, catalog_port):
 
 
 class DuckLake(Batched):
+    limit_ms = 2000
+
     def start(self):
         self.start_catalog()
         self.reader().execute(f"CREATE TABLE lake.scans ({SQL_COLUMNS})")

@@ -23,8 +23,8 @@ class IcebergTable(System):
                  "s3.access-key-id": ACCESS_KEY, "s3.secret-access-key": SECRET_KEY}
         catalog = SqlCatalog("iceberg", uri=f"postgresql+psycopg2://{database}", **store, **{"py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO"})
         catalog.create_namespace("freight")
-        # Unless manifests are merged often, a reader fetches up to a hundred of them.
-        catalog.create_table("freight.scans", SCHEMA, properties={"write.parquet.compression-codec": "zstd", "commit.manifest.min-count-to-merge": "20"})
+        # A merge reads its manifests one by one while writes wait, so small ones are best. The default is 100.
+        catalog.create_table("freight.scans", SCHEMA, properties={"write.parquet.compression-codec": "zstd", "commit.manifest.min-count-to-merge": "5"})
         self.catalog = catalog.engine.connect().execution_options(isolation_level="AUTOCOMMIT")
         return store | {"catalog-impl": "org.apache.iceberg.jdbc.JdbcCatalog", "uri": f"jdbc:postgresql://{database}",
                         "io-impl": "org.apache.iceberg.aws.s3.S3FileIO", "s3.path-style-access": "true", "io.manifest.cache-enabled": "true"}
@@ -34,7 +34,7 @@ class IcebergTable(System):
 
 
 class Iceberg(IcebergTable, Batched):
-    warm_up = 8
+    warm_up, limit_ms = 8, 2000
 
     def start(self):
         properties = [f"{key}={value}" for key, value in self.create_table().items()]
