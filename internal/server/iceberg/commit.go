@@ -62,9 +62,6 @@ type refRetention struct {
 type statement struct {
 	// Snapshots are those that the engine has added, in order. The last is to become the head of the branch main.
 	Snapshots []snapshotMetadata
-	// Requirements are all of the commit's. Those about the table's identity and columns held in the
-	// table.Snapshot that comes with the statement. That about the branch main has not been checked.
-	Requirements []requirement
 }
 
 const (
@@ -175,7 +172,6 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 
 // statement returns the part of c that changes rows.
 func (c *commitRequest) statement() (rows statement, _ error) {
-	rows.Requirements = c.Requirements
 	var head *int64
 	for _, u := range c.Updates {
 		switch u.Action {
