@@ -411,3 +411,8 @@ An engineer who made none of them read each one.
 | 8da2c42 | The test was wrong: it called a documented move of the uploader flapping. It now waits for its precondition, fails without it, and has the same limits. |
 | ecf62e8 | The simulator was wrong, since TCP keeps a connection's order. No check or draw changed. |
 | 777f68f | This changes the workload of a sweep that had failed. The old one had a node store hundreds of edits at once, which no real node can: it works on four. The new one allows 64, so it still covers all that can happen. |
+
+## One test gone, and one skip
+
+- `TestAWriteThatIsHeldBackIsNotSentToTheSharedUploader` went with [its rule](r3-2-account.md), which a fault test showed to be wrong.
+- `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` is skipped under the race detector, where it took 174 s. CI runs it without the detector.

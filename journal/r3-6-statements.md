@@ -57,3 +57,17 @@ Against Iceberg 1.11's reference REST catalog, with merge-on-read, snapshot isol
 | Turntable, 2 or 10 appends a second | 8 | 8 | 8 |
 
 So retries carry an ordinary catalog further than we expected, as long as the appender pauses. The 24 statements took 142 s in the second row, and 5 s in the third.
+
+## Two overwrites at once
+
+At first any added row that equalled a dropped one cancelled it. An independent check then overwrote the rows 1 and 2 with 1, and at the same time with 2 and 3. Both commits landed, and only 3 was left.
+The options that lost were ruled out by argument, and not built.
+
+| option | why not, or why |
+| --- | --- |
+| Say so in the documents. | An acknowledged row was lost. |
+| Refuse a commit whose survivors have been removed meanwhile. | PyIceberg's deletes would conflict with each other. |
+| Cancel nothing. | The survivors of PyIceberg's deletes would land a second time. |
+| **Cancel only with the files of an `overwrite` snapshot that is not from Java's library.** | Chosen. Java writes position deletes as it is told, and PyIceberg puts a statement's own rows into an `append`. |
+
+That goes by how the engines behave. Another engine that overwrites in one snapshot, and does not name Java's library in its summary, would have the old fault.
