@@ -21,13 +21,16 @@ const (
 	FormatTagged Format = 2 + iota
 	// FormatShortRoots stores a root without its columns when they stay, and the number of groups.
 	FormatShortRoots
+	// FormatGuarded has the evidence by which late requests, old disks and restores are noticed.
+	// docs/upgrading.md lists what it adds.
+	FormatGuarded
 )
 
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatShortRoots
 
 // NewestFormat returns the highest that this build can run at.
-func NewestFormat() Format { return FormatShortRoots + rehearsedFormats }
+func NewestFormat() Format { return FormatGuarded + rehearsedFormats }
 
 // Allows reports whether a cluster at format f may use what came with feature.
 func (f Format) Allows(feature Format) bool { return f >= feature }
