@@ -12,14 +12,18 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 )
 
-// deleteBatch is the most keys that S3 takes in one request.
-const deleteBatch = 1000
+const (
+	// deleteBatch is the most keys that S3 takes in one request.
+	deleteBatch = 1000
+	// deleteBatchBytes bounds those keys, which engines may have chosen. XML makes up to five bytes of
+	// one, and stores bound a request's body, some at 2 MiB.
+	deleteBatchBytes = 256 << 10
+)
 
 // Other stores list and delete a key at a time, and take seconds over a thousand.
 const (
@@ -54,6 +58,9 @@ type requirement struct {
 
 // Put implements Store. The signature covers the body, so the store refuses one damaged on the way.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {
+	if segments := "/" + key + "/"; strings.Contains(segments, "/../") || strings.Contains(segments, "/./") {
+		return fmt.Errorf("%.300q is not put, because a store or a proxy could resolve it to another key", key)
+	}
 	_, err := s.do(ctx, request{
 		method: http.MethodPut, key: s.prefix + key, body: body,
 		header: http.Header{ChecksumHeader: {Checksum(crc32.Checksum(body, castagnoli))}},
@@ -168,7 +175,7 @@ func fitsXML(key string) bool {
 
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, keys []string) error {
-	for batch := range slices.Chunk(keys, deleteBatch) {
+	for batch := range deleteBatches(keys) {
 		type object struct{ Key string }
 		ask := struct {
 			XMLName xml.Name `xml:"Delete"`
@@ -199,6 +206,21 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 		}
 	}
 	return nil
+}
+
+func deleteBatches(keys []string) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		for len(keys) > 0 {
+			n := 0
+			for size := 0; n < min(len(keys), deleteBatch) && size < deleteBatchBytes; n++ {
+				size += len(keys[n])
+			}
+			if !yield(keys[:n]) {
+				return
+			}
+			keys = keys[n:]
+		}
+	}
 }
 
 // checkDeleted looks for the failures that S3 reports key by key, under a status of 200.

@@ -185,7 +185,10 @@ func listTables(ctx context.Context, s store.Store) (map[table.ID]map[string]boo
 		if objects[id] == nil {
 			objects[id] = map[string]bool{}
 		}
-		objects[id][o.Key] = true
+		// Publications are made anew. Earlier builds let clients name objects among them, which could pass for any of ours.
+		if !strings.HasPrefix(o.Key, table.IcebergPrefix(id)) {
+			objects[id][o.Key] = true
+		}
 	}
 	return objects, nil
 }

@@ -79,11 +79,11 @@ func mayPin(r *http.Request, name string) bool {
 	return forWriter(r) && callerOf(r.Context()).Authorize(auth.Write, name) == nil
 }
 
-// pinOf returns the request's pin, if it has one for t.
+// pinOf returns the request's pin, if it has one for t. Anyone can make one up, and its view ends up in keys.
 func pinOf(r *http.Request, t *table.Snapshot) (p pin, ok bool) {
 	_, text, _ := strings.Cut(r.Header.Get("Authorization"), pinMark)
 	_, err := fmt.Sscanf(text, pinFormat, &p.table, &p.issued, &p.id, &p.view)
-	return p, err == nil && p.table == t.ID && p.issued <= t.Epoch && mayPin(r, TableName(r))
+	return p, err == nil && viewName.MatchString(p.view) && p.table == t.ID && p.issued <= t.Epoch && mayPin(r, TableName(r))
 }
 
 // newPin returns a token for r's client with which it gets the view p again.
@@ -116,7 +116,8 @@ func (s *Server) stateOf(ctx context.Context, p pin, t *table.Snapshot) (pinStat
 	if !found && err == nil && start > p.issued {
 		_, err = s.lastMove(ctx, prefix(start-pinEpochs), &state)
 	}
-	if t.Epoch >= state.since+pinEpochs {
+	// Keys that may stage position deletes can also put something that reads as a move.
+	if t.Epoch >= state.since+pinEpochs || !viewName.MatchString(state.view) {
 		state.view = released
 	}
 	return state, err

@@ -1,0 +1,25 @@
+package iceberg
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func TestNoTextOfAForgedPinGetsIntoAKey(t *testing.T) {
+	for _, forged := range []string{"/x.manifest", "/../../../dropped-tables/2.erased", "1-1-aaaaaaaaaaaaaaaa/changes/x.9"} {
+		e := newEngine(t)
+		view := e.load(writersPath)
+		e.token = e.token[:strings.LastIndex(e.token, "~")+1] + forged
+		view.Metadata.CurrentSnapshotID = new(int64(99)) // A commit that is refused for this reason gets its pin back.
+		if got := e.commit(view, anAppend); !strings.Contains(got, "earlier snapshot") {
+			t.Fatal(got)
+		}
+		for o := range e.store.List(t.Context(), table.TablesPrefix, "") {
+			if strings.Contains(o.Key, forged) {
+				t.Errorf("the node has put %s", o.Key)
+			}
+		}
+	}
+}
