@@ -16,10 +16,14 @@ import (
 // The Arrow library trusts the counts in a stream's metadata: one changed byte makes it
 // ask for hundreds of gigabytes, or recurse for ever, and Go can recover from neither. So
 // the metadata is walked here first. A read out of bounds panics, which FromArrow recovers from.
+//
+// Any number of offsets may lead to the same bytes, and the library copies or decodes them for each. So
+// what they lead to is added up, and must be in proportion to the stream.
 
 // Slots and tags, from Arrow's Message.fbs and Schema.fbs.
 const (
 	messageKind, messageHeader, messageBodyLength   = 1, 2, 3
+	messageMetadata                                 = 4
 	schemaFields, schemaMetadata                    = 1, 2
 	fieldName, fieldKind, fieldType, fieldChildren  = 0, 2, 3, 5
 	fieldDictionary, fieldMetadata                  = 4, 6
@@ -41,7 +45,7 @@ const maxSchemaText = 4 << 20
 // checkArrowStream returns no error if the library can be let loose on the stream, and
 // then also how many rows its batches claim.
 func checkArrowStream(stream []byte) (rows int64, err error) {
-	check := arrowCheck{dictionaryViews: map[int64]int{}}
+	check := arrowCheck{dictionaryViews: map[int64]int{}, metadataLeft: maxSchemaText + 2*len(stream)}
 	err = check.stream(stream)
 	return check.rows, err
 }
@@ -87,20 +91,30 @@ type arrowCheck struct {
 	rows            int64
 	views           int
 	dictionaryViews map[int64]int
+	hasSchema       bool
+	metadataLeft    int // for the custom metadata of all messages
 }
 
 func (c *arrowCheck) message(message flatTable) error {
+	metadata, body := message.metadataSize(messageMetadata), message.int64At(messageBodyLength)
+	if c.metadataLeft -= metadata; metadata > maxSchemaText || c.metadataLeft < 0 {
+		return errors.New("its custom metadata is too large")
+	}
 	switch header := message.child(messageHeader); message.byteAt(messageKind) {
 	case schemaMessage:
+		if c.hasSchema {
+			return errors.New("it has a second schema")
+		}
+		c.hasSchema = true
 		return c.schema(header)
 	case dictionaryMessage:
 		if header.byteAt(dictionaryIsDelta) != 0 {
 			return errors.New("dictionary deltas are not supported")
 		}
-		return checkBatch(header.child(dictionaryData), c.dictionaryViews[header.int64At(dictionaryID)])
+		return checkBatch(header.child(dictionaryData), c.dictionaryViews[header.int64At(dictionaryID)], body)
 	case batchMessage:
 		c.rows += min(max(header.int64At(batchLength), 0), math.MaxInt32)
-		return checkBatch(header, c.views)
+		return checkBatch(header, c.views, body)
 	}
 	return errors.New("a message is of an unknown kind")
 }
@@ -135,8 +149,15 @@ func (c *arrowCheck) schema(schema flatTable) error {
 	return nil
 }
 
-func checkBatch(batch flatTable, views int) error {
-	_, buffers := batch.vector(batchBuffers, 16)
+func checkBatch(batch flatTable, views int, body int64) error {
+	first, buffers := batch.vector(batchBuffers, 16)
+	for i, left := 0, uint64(body); i < buffers; i++ {
+		length := binary.LittleEndian.Uint64(batch.Bytes[first+16*i+8:])
+		if length > left {
+			return errors.New("a batch's buffers are larger than its body")
+		}
+		left -= length
+	}
 	start, count := batch.vector(batchVariadicCounts, 8)
 	if count < views {
 		return errors.New("a batch lacks buffer counts")
