@@ -209,14 +209,17 @@ func (v *Vector) addFrom(src *Vector, i int) {
 }
 
 // compare orders v's row i against a constant, which is a vector of one row. Neither may be null.
-func (v *Vector) compare(i int, constant *Vector) int {
+func (v *Vector) compare(i int, constant *Vector) int { return v.compareRows(i, constant, 0) }
+
+// compareRows is compare for row j of any vector of the same type.
+func (v *Vector) compareRows(i int, other *Vector, j int) int {
 	switch {
 	case isFloat(v.Type):
-		return cmp.Compare(v.Float(i), constant.Float(0))
+		return cmp.Compare(v.Float(i), other.Float(j))
 	case !hasBytes(v.Type):
-		return cmp.Compare(v.nums[i], constant.nums[0])
+		return cmp.Compare(v.nums[i], other.nums[j])
 	}
-	a, b := v.Bytes(i), constant.Bytes(0)
+	a, b := v.Bytes(i), other.Bytes(j)
 	if v.Type.Primitive == table.Decimal && a[0] != b[0] {
 		return cmp.Compare(int8(a[0]), int8(b[0]))
 	}

@@ -38,7 +38,7 @@ type condition struct {
 	op     operator
 	// values are the constants, in order. The comparison must hold for any one of them. Only
 	// "in" can have several, and a test for null has none.
-	values []*Vector
+	values *Vector
 	// If there are keys, only rows with one of them can match.
 	keys []uint64
 }
@@ -111,18 +111,30 @@ func (c *condition) setValues(column table.Column, literals [][]byte) error {
 	} else if t.Primitive == table.Decimal {
 		t.Precision = maxPrecision
 	}
-	for _, literal := range literals {
-		value := newVector(t)
-		if !value.acceptText(literal) {
+	given, order := newVector(t), make([]int, len(literals))
+	for i, literal := range literals {
+		if !given.acceptText(literal) {
 			return badValue(column, excerpt(literal))
 		}
-		c.values = append(c.values, value)
+		order[i] = i
 		if c.op == equal && isKey(t) && column.Name != table.VersionColumn {
-			c.keys = append(c.keys, value.key(column.ID, 0))
+			c.keys = append(c.keys, given.key(column.ID, i))
 		}
 	}
-	slices.SortFunc(c.values, func(a, b *Vector) int { return a.compare(0, b) })
+	slices.SortFunc(order, func(a, b int) int { return given.compareRows(a, given, b) })
+	c.values = newVector(t)
+	for _, i := range order {
+		c.values.addFrom(given, i)
+	}
 	return nil
+}
+
+// count returns how many constants c has.
+func (c *condition) count() int {
+	if c.values == nil {
+		return 0
+	}
+	return c.values.Len()
 }
 
 // holdsForNull also tells whether c holds for rows that lack its column.
@@ -132,15 +144,15 @@ func (c *condition) holds(v *Vector, i int) bool {
 	switch {
 	case v.nulls[i]:
 		return c.holdsForNull()
-	case len(c.values) == 0:
+	case c.count() == 0:
 		return c.op == present
 	}
-	return c.op&outcome(v.compare(i, c.nearest(v, i))) != 0
+	return c.op&outcome(v.compareRows(i, c.values, c.nearest(v, i))) != 0
 }
 
-// nearest returns the least of c's values that is not below v's row i, or else the greatest.
-func (c *condition) nearest(v *Vector, i int) *Vector {
-	return c.values[sort.Search(len(c.values)-1, func(n int) bool { return v.compare(i, c.values[n]) <= 0 })]
+// nearest returns the place of the least of c's values that is not below v's row i, or else the greatest.
+func (c *condition) nearest(v *Vector, i int) int {
+	return sort.Search(c.values.Len()-1, func(n int) bool { return v.compareRows(i, c.values, n) <= 0 })
 }
 
 // mayHold is false only if none of the rows that stats describes satisfies c.
@@ -148,7 +160,7 @@ func (c *condition) mayHold(t table.Type, stats table.ColumnStats, rows int64) b
 	switch {
 	case c.holdsForNull():
 		return stats.Nulls > 0
-	case len(c.values) == 0:
+	case c.count() == 0:
 		return c.op == present && stats.Nulls < rows
 	}
 	lower, upper := boundOf(t, stats.Lower), boundOf(t, stats.Upper)
@@ -156,7 +168,7 @@ func (c *condition) mayHold(t table.Type, stats table.ColumnStats, rows int64) b
 		return stats.Nulls < rows
 	}
 	value := c.nearest(lower, 0)
-	for o := lower.compare(0, value); o <= upper.compare(0, value); o++ {
+	for o := lower.compareRows(0, c.values, value); o <= upper.compareRows(0, c.values, value); o++ {
 		if c.op&outcome(o) != 0 {
 			return true
 		}

@@ -93,6 +93,17 @@ func (s *Selection) ids() int      { return len(s.source) - 1 }
 // Schema returns the columns that were asked for.
 func (s *Selection) Schema() table.Schema { return slices.Clip(s.output[:s.asked]) }
 
+// ConditionBytes returns the memory of the conditions, which may be ten times that of their text.
+func (s *Selection) ConditionBytes() (size int64) {
+	const fixed = 256 // a condition and its Vector
+	for _, c := range s.conditions {
+		if size += fixed + 8*int64(cap(c.keys)); c.values != nil {
+			size += int64(c.values.held())
+		}
+	}
+	return size
+}
+
 // NeedsFile is false only if no row of a data file can match.
 func (s *Selection) NeedsFile(f *table.DataFile) bool {
 	return !slices.ContainsFunc(s.conditions, func(c condition) bool {
@@ -112,7 +123,7 @@ func (s *Selection) MatchesFile(f *table.DataFile) bool {
 		i := slices.IndexFunc(f.Columns, func(s table.ColumnStats) bool { return s.Field == column.ID })
 		// The bounds of the other types may be rounded, or ordered otherwise than their values.
 		p := column.Type.Primitive
-		if i < 0 || len(c.values) != 1 || f.Columns[i].Nulls > 0 || p != table.Timestamptz && p != table.Timestamp && p != table.Date {
+		if i < 0 || c.count() != 1 || f.Columns[i].Nulls > 0 || p != table.Timestamptz && p != table.Timestamp && p != table.Date {
 			return true
 		}
 		c.op ^= present
@@ -326,7 +337,7 @@ func (r *Reader) versionConditions(g *Group) (conditions []condition) {
 	add := func(op operator, version uint64) {
 		value := newVector(table.Type{Primitive: table.Long})
 		value.addInt(int64(version))
-		conditions = append(conditions, condition{column: r.versions(), op: op, values: []*Vector{value}})
+		conditions = append(conditions, condition{column: r.versions(), op: op, values: value})
 	}
 	if g.First <= r.after {
 		add(greater, r.after)

@@ -11,6 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 )
 
 const (
@@ -31,7 +32,8 @@ var errTooLarge = errors.New("the new rows are too large to keep")
 
 // feed is the newest rows of one query, as text.
 type feed struct {
-	query *scan.Prepared
+	query  *scan.Prepared
+	memory limit.Hold // of the query
 	// ctx ends when the feed does, with the reason as its cause.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -10,6 +10,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/interchange"
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -89,7 +90,7 @@ func (f *follower) start(ctx context.Context, r Request) error {
 		return err
 	}
 	// It joins first, so that the feed has what lands while the first answer is being sent.
-	if f.feed, err = f.hub.join(result.Prepare(r.Query), result.Version, began); err != nil {
+	if f.feed, err = f.hub.join(limit.ClientOf(ctx), result.Prepare(r.Query), result.Version, began); err != nil {
 		return err
 	}
 	if err := f.out.Start(result.Version, result.Generation); err != nil {

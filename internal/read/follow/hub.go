@@ -35,9 +35,8 @@ const (
 	followerBytes  = 64 << 10
 	requestCopies  = 3
 	followerWait   = 3 * time.Second
-	// feedsBytes bounds the memory of the feeds' queries, which goes by their tables' columns.
-	feedsBytes  = 32 << 20
-	columnBytes = 256
+	// feedsBytes bounds the memory of the feeds' queries. Each is charged to the client that started it.
+	feedsBytes = 32 << 20
 
 	// maxCatchingUp is how many of the places for reads the followers that fell behind may have.
 	maxCatchingUp = 8
@@ -69,11 +68,11 @@ type Config struct {
 
 // Hub serves all the followers of one node. It does nothing while there are none.
 type Hub struct {
-	config                Config
-	memory, catchUps      *limit.Limit
-	advancing, feedMemory *semaphore.Weighted
-	followers             prometheus.Gauge
-	encoded, caughtUp     prometheus.Counter
+	config                       Config
+	memory, catchUps, feedMemory *limit.Limit
+	advancing                    *semaphore.Weighted
+	followers                    prometheus.Gauge
+	encoded, caughtUp            prometheus.Counter
 
 	// mu also guards every followedTable, feed and update.
 	mu      sync.Mutex
@@ -95,12 +94,13 @@ type followedTable struct {
 func New(c Config) *Hub {
 	h := &Hub{
 		config: c, tables: map[table.ID]*followedTable{},
-		memory:    limit.New(followersBytes, followerWait, errTooMany).SetSize(followersBytes, followersBytes/16),
-		catchUps:  limit.New(maxCatchingUp, 0, nil),
-		advancing: semaphore.NewWeighted(maxAdvancing), feedMemory: semaphore.NewWeighted(feedsBytes),
-		followers: promauto.With(c.Registerer).NewGauge(prometheus.GaugeOpts{Name: "turntable_followers", Help: "Open reads with follow=true."}),
-		encoded:   metric.Counter(c.Registerer, "turntable_follow_encoded_bytes_total", "New rows as text, made once for all followers that ask for the same."),
-		caughtUp:  metric.Counter(c.Registerer, "turntable_follow_catch_ups_total", "Times that a follower fell behind, and read by itself."),
+		memory:     limit.New(followersBytes, followerWait, errTooMany).SetSize(followersBytes, followersBytes/16),
+		catchUps:   limit.New(maxCatchingUp, 0, nil),
+		advancing:  semaphore.NewWeighted(maxAdvancing),
+		feedMemory: limit.New(feedsBytes, 0, errTooMany).SetSize(feedsBytes, feedsBytes/8),
+		followers:  promauto.With(c.Registerer).NewGauge(prometheus.GaugeOpts{Name: "turntable_followers", Help: "Open reads with follow=true."}),
+		encoded:    metric.Counter(c.Registerer, "turntable_follow_encoded_bytes_total", "New rows as text, made once for all followers that ask for the same."),
+		caughtUp:   metric.Counter(c.Registerer, "turntable_follow_catch_ups_total", "Times that a follower fell behind, and read by itself."),
 	}
 	promauto.With(c.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "turntable_follow_bytes", Help: "Memory that holds new rows for followers."}, func() float64 {
 		h.mu.Lock()
@@ -112,7 +112,7 @@ func New(c Config) *Hub {
 
 // join returns the feed for a query. If there is none, it starts one after version.
 // began is when the catalog was asked for that.
-func (h *Hub) join(query *scan.Prepared, version uint64, began time.Time) (*feed, error) {
+func (h *Hub) join(client limit.Client, query *scan.Prepared, version uint64, began time.Time) (*feed, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.tables[query.Table]
@@ -121,10 +121,10 @@ func (h *Hub) join(query *scan.Prepared, version uint64, began time.Time) (*feed
 	}
 	f := t.feeds[query.Key]
 	if f == nil {
-		if !h.feedMemory.TryAcquire(columnBytes * int64(query.Width)) {
-			return nil, errTooMany
+		f = &feed{query: query, memory: limit.Hold{Client: client}, version: version, waiting: map[*follower]struct{}{}}
+		if err := h.feedMemory.Resize(&f.memory, query.Bytes); err != nil {
+			return nil, err
 		}
-		f = &feed{query: query, version: version, waiting: map[*follower]struct{}{}}
 		f.ctx, f.cancel = context.WithCancelCause(context.Background())
 		h.tables[query.Table], t.feeds[query.Key] = t, f
 	}
@@ -148,7 +148,7 @@ func (h *Hub) leave(one *follower) {
 	delete(f.waiting, one)
 	if f.followers--; f.followers == 0 {
 		h.endLocked(f, context.Canceled)
-		h.feedMemory.Release(columnBytes * int64(f.query.Width))
+		_ = h.feedMemory.Resize(&f.memory, 0) // which cannot fail
 	}
 }
 

@@ -53,7 +53,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 			time.Sleep(2 * time.Minute)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			if w.bytes != 0 || len(w.tables) > 0 || w.polling || !w.feedMemory.TryAcquire(feedsBytes) {
+			if w.bytes != 0 || len(w.tables) > 0 || w.polling || w.feedMemory.Held() != 0 {
 				t.Errorf("%d bytes and %d tables are left, and polling is %v", w.bytes, len(w.tables), w.polling)
 			}
 		}()

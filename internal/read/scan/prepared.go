@@ -17,8 +17,8 @@ type Prepared struct {
 	Table table.ID
 	// Key is equal for two of the same table only if they give the same rows.
 	Key [sha256.Size]byte
-	// Width is how many columns the table had, which is what its own memory goes by.
-	Width int
+	// Bytes is its own memory, which goes by the table's columns and the constants in its conditions.
+	Bytes int64
 
 	scanner    *Scanner
 	name       string
@@ -26,11 +26,15 @@ type Prepared struct {
 	selection  *rows.Selection
 }
 
+// columnBytes is what a Prepared holds for each column of its table.
+const columnBytes = 256
+
 // Prepare takes the query that r was opened with.
 func (r *Result) Prepare(q Query) *Prepared {
 	schema := r.source.schemaAt(r.Version)
 	return &Prepared{
-		Table: r.source.ID, Key: sha256.Sum256(fmt.Appendf(nil, "%q %q %#v %v", q.Where, q.Columns, schema, r.Generation)), Width: len(schema),
+		Table: r.source.ID, Key: sha256.Sum256(fmt.Appendf(nil, "%q %q %#v %v", q.Where, q.Columns, schema, r.Generation)),
+		Bytes:   columnBytes*int64(len(schema)) + r.selection.ConditionBytes(),
 		scanner: r.scanner, name: r.source.Root.Name, selection: r.selection, generation: r.Generation,
 	}
 }
