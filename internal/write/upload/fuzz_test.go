@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"encoding/hex"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 )
 
 func FuzzMessage(f *testing.F) {
+	var forms []string
 	for _, sample := range []*Message{
 		{Ids: []uint64{1, 2}, Rows: [][]byte{[]byte("rows"), []byte("more")}, Splits: 3, Load: 8},
 		{Ids: []uint64{2}, Refused: true}, {Requests: 2},
@@ -22,9 +24,11 @@ func FuzzMessage(f *testing.F) {
 		if back, err := table.Unmarshal(b, fromA); err != nil || !proto.Equal(back.Message, sample) {
 			f.Fatalf("%v came back as %v: %v", sample, back, err)
 		}
+		forms = append(forms, hex.EncodeToString(b))
 		f.Add(b)
 		f.Add(b[:len(b)/2])
 	}
+	pbtest.Pinned(f, forms)
 	pbtest.Fuzz(f, func(r *Received) *Message { return r.Message }, fromA)
 }
 

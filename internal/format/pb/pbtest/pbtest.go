@@ -2,6 +2,7 @@
 package pbtest
 
 import (
+	"encoding/hex"
 	"reflect"
 	"testing"
 
@@ -33,18 +34,27 @@ func RefusesUnknownFields[T any, P proto.Message](t *testing.T, from func(P) (T,
 }
 
 // Fuzz checks that no bytes make the decoder panic, and that whatever it accepts encodes to
-// bytes that decode to the same again. The samples must come back exactly as they are.
+// bytes that decode to the same again. The samples must come back exactly as they are, and so
+// must the bytes that earlier builds made of theirs.
 func Fuzz[T, M any, P interface {
 	*M
 	proto.Message
 }](f *testing.F, to func(*T) P, from func(P) (T, error), samples ...T) {
+	var forms []string
 	for _, sample := range samples {
 		b := table.Marshal(to(&sample))
+		forms = append(forms, hex.EncodeToString(b))
 		if back, err := table.Unmarshal(b, from); err != nil || !reflect.DeepEqual(back, sample) {
 			f.Fatalf("%+v came back as %+v: %v", sample, back, err)
 		}
 		f.Add(b)
 		f.Add(b[:len(b)/2])
+	}
+	for _, golden := range Pinned(f, forms) {
+		b, _ := hex.DecodeString(golden)
+		if back, err := table.Unmarshal(b, from); err != nil || hex.EncodeToString(table.Marshal(to(&back))) != golden {
+			f.Errorf("the pinned bytes %s came back as %+v: %v", golden, back, err)
+		}
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		first, err := table.Unmarshal(input, from)
