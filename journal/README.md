@@ -155,4 +155,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One version that adds and removes rows](r3-6-edits.md): parts that are ordinary writes, a conflict that only the origin declares, and an insert of 1 GiB.
 - [The type json, the rescue column and earlier names](r3-5-dirty-rows.md): why a stale node misplaces no value, a bound that refuses, and what a clean write costs.
 - [The number of groups](r3-4-groups.md): what sixteen cost at the usual load, and a frozen node that kept its old number.
-- [Ten, thirty and a hundred times the load on separate machines](r3-4-separate-machines.md): hot tables that shared an owner, repeats after a loss of power, and four groups as the ceiling. [Earlier runs](r2-separate-machines.md).
+
+## Round 4: one entry for each bug
+
+- [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
