@@ -19,7 +19,11 @@ const arnPrefix = "arn:aws:s3:::"
 // Access is what some keys may do, as prefixes of objects' keys in which * stands for any text.
 // Whoever may write under a prefix may also read and delete there.
 // Stray has patterns of whole keys that may be written and deleted outside those prefixes.
-type Access struct{ Read, Write, Stray []string }
+type Access struct {
+	Read, Write, Stray []string
+	// Holder, if set, is the name by which the keys can be revoked. See Vendor.Revoke.
+	Holder string
+}
 
 // Policy is the part of Amazon's policy language that says an Access. The bundled store enforces
 // the very document that Amazon would be sent.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// KeyLife is how long vended keys work, and so how long they can outlive the token that got them.
+	// KeyLife is how long vended keys work, and so how long they can outlive their token on a store other than the bundled one.
 	// They are handed out for the first half of it, which leaves the second to an engine that never renews them.
 	KeyLife = 30 * time.Minute
 	// BundledHeader is in each of the bundled store's answers to STS's requests, its refusals too.
@@ -41,7 +42,11 @@ type Vendor struct {
 	role   string
 	sts    *sts.Client
 	asking singleflight.Group
-	made   *lru.Cache[string, vended] // by policy
+	made   *lru.Cache[string, vended] // by policy and session
+
+	mu      sync.Mutex
+	untold  []revocation  // oldest first
+	revoked chan struct{} // wakes Run
 }
 
 type vended struct {
@@ -53,7 +58,7 @@ type vended struct {
 // Vendor returns a Vendor that assumes a role, given by its ARN. Without one, only the bundled store makes keys.
 func (s *S3) Vendor(role string) *Vendor {
 	return &Vendor{
-		store: s, role: role, made: lru.New[string, vended](lru.Config{Bytes: cachedKeyBytes}),
+		store: s, role: role, made: lru.New[string, vended](lru.Config{Bytes: cachedKeyBytes}), revoked: make(chan struct{}, 1),
 		sts: sts.New(sts.Options{
 			Region: s.region, BaseEndpoint: s.stsEndpoint, HTTPClient: &http.Client{Transport: s.transport},
 			RetryMaxAttempts: 1, // The engine tries its load again. SeaweedFS answers 503 for good, which must not take seconds.
@@ -73,12 +78,15 @@ func (v *Vendor) Keys(ctx context.Context, access Access) (aws.Credentials, erro
 	if err != nil {
 		return aws.Credentials{}, err
 	}
-	policy := string(document)
-	answer := v.asking.DoChan(policy, func() (any, error) {
-		made, ok := v.made.Get(policy)
+	policy, session := string(document), "turntable-engine"
+	if v.role == "" { // Only the bundled store can revoke keys. With a role, like tokens share theirs.
+		session = cmp.Or(access.Holder, session)
+	}
+	answer := v.asking.DoChan(policy+session, func() (any, error) {
+		made, ok := v.made.Get(policy + session)
 		if !ok || time.Now().After(made.until) {
-			made = v.assumeRole(context.WithoutCancel(ctx), policy) // Others may be waiting for it.
-			v.made.Add(policy, made, int64(len(policy)+len(made.keys.SessionToken)))
+			made = v.assumeRole(context.WithoutCancel(ctx), policy, session) // Others may be waiting for it.
+			v.made.Add(policy+session, made, int64(len(policy)+len(made.keys.SessionToken)))
 		}
 		return made.keys, made.err
 	})
@@ -90,12 +98,12 @@ func (v *Vendor) Keys(ctx context.Context, access Access) (aws.Credentials, erro
 	}
 }
 
-func (v *Vendor) assumeRole(ctx context.Context, policy string) vended {
+func (v *Vendor) assumeRole(ctx context.Context, policy, session string) vended {
 	ctx, cancel := context.WithTimeout(ctx, stsTimeout)
 	defer cancel()
 	asked := time.Now()
 	answer, err := v.sts.AssumeRole(ctx, &sts.AssumeRoleInput{
-		RoleArn: new(cmp.Or(v.role, "arn:aws:iam::turntable:role/engine")), RoleSessionName: new("turntable-engine"),
+		RoleArn: new(cmp.Or(v.role, "arn:aws:iam::turntable:role/engine")), RoleSessionName: &session,
 		Policy: &policy, DurationSeconds: new(int32(KeyLife.Seconds())),
 	})
 	if v.role == "" && fromAnotherStore(answer, err) {

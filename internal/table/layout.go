@@ -146,11 +146,11 @@ func enginePrefixes(table string) []string {
 // our own files, so no table refers to anything here, and garbage collection takes all of it by age.
 const StagingPrefix = "staging/"
 
-// StagingPrefixOf returns where the holder of one token, by its name, stages files for one table. Less
+// StagingPrefixOf returns where the holder of one token, by its id, stages files for one table. Less
 // its last slash, it is the table's location for an engine that writes. Tokens are kept apart, or one
 // that may only append could replace the files of another's DELETE just before they are committed.
-func StagingPrefixOf(id ID, tokenName string) string {
-	digest := sha256.Sum256([]byte(tokenName))
+func StagingPrefixOf(id ID, tokenID string) string {
+	digest := sha256.Sum256([]byte(tokenID))
 	return fmt.Sprintf("%s%d/%x/", StagingPrefix, id, digest[:12])
 }
 

@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"encoding/hex"
 	"net/http"
@@ -32,10 +33,11 @@ type account struct {
 	keys   aws.Credentials
 	policy *store.Policy // nil allows everything
 	signer *v4.Signer    // keeps the day's derived key
+	holder string        // the name of a session, if it has one
 }
 
 func newAccount(k Keys, policy *store.Policy) *account {
-	return &account{aws.Credentials{AccessKeyID: k.Access, SecretAccessKey: k.Secret}, policy, newSigner()}
+	return &account{keys: aws.Credentials{AccessKeyID: k.Access, SecretAccessKey: k.Secret}, policy: policy, signer: newSigner()}
 }
 
 func newSigner() *v4.Signer {
@@ -102,12 +104,29 @@ func (s *Server) authenticate(c *call) error {
 		return errSignature
 	case time.Since(claimed.time).Abs() > maxSkew:
 		return errSkew
+	case s.isRevoked(a.holder):
+		return errRevoked
 	}
 	c.policy = a.policy
+	if err := c.conn.admit(a.charged()); err != nil {
+		return err
+	}
 	if c.r.Method == http.MethodGet || c.r.Method == http.MethodHead {
 		return nil
 	}
-	return c.openBody(a, claimed)
+	err = c.openBody(a, claimed)
+	if a.holder != "" {
+		c.body = unlessRevoked{c.body, s, a.holder}
+	}
+	return err
+}
+
+// charged returns who is charged for the account's requests, which is no one for the nodes'.
+func (a *account) charged() string {
+	if a.policy == nil {
+		return ""
+	}
+	return cmp.Or(a.holder, a.keys.AccessKeyID)
 }
 
 // may reports whether the call's keys allow an action on a key.

@@ -15,7 +15,6 @@ import (
 	"hash/crc64"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -52,7 +51,7 @@ func (c *call) openBody(a *account, claimed signature) error {
 	switch claimed.payloadHash {
 	case unsignedPayload:
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
-		chunks := &chunkReader{in: bufio.NewReader(c.body), trailer: header, time: claimed.time}
+		chunks := &chunkReader{in: bufio.NewReader(c.body), conn: c.conn, trailer: header, time: claimed.time}
 		seed, err := hex.DecodeString(claimed.value)
 		if err != nil {
 			return errSignature
@@ -94,6 +93,21 @@ func (r clientReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// chargedReader is a body that is kept in memory, at some cost for each byte.
+type chargedReader struct {
+	in   io.Reader
+	conn *conn
+	cost int
+}
+
+func (r chargedReader) Read(p []byte) (int, error) {
+	n, err := r.in.Read(p)
+	if err := r.conn.reserve(r.cost * n); err != nil {
+		return 0, err
+	}
+	return n, err
+}
+
 // checkedReader ends in mismatch, in place of io.EOF, if what it has read has the wrong sum.
 type checkedReader struct {
 	in       io.Reader
@@ -119,6 +133,7 @@ func (r *checkedReader) Read(p []byte) (int, error) {
 // were signed or not already, so their own signature is not checked.
 type chunkReader struct {
 	in      *bufio.Reader
+	conn    *conn
 	signer  *v4.StreamSigner // nil if the chunks are unsigned
 	time    time.Time
 	trailer http.Header
@@ -146,9 +161,8 @@ func (r *chunkReader) nextChunk() ([]byte, error) {
 	if err != nil || badLength != nil || length > maxChunk {
 		return nil, errIncomplete
 	}
-	r.buffer = slices.Grow(r.buffer[:0], int(length))[:length]
-	if _, err := io.ReadFull(r.in, r.buffer); err != nil {
-		return nil, errIncomplete
+	if err := r.fill(int(length)); err != nil {
+		return nil, err
 	}
 	if r.signer != nil {
 		// A chunk is signed exactly as an event with no headers is.
@@ -165,6 +179,25 @@ func (r *chunkReader) nextChunk() ([]byte, error) {
 		return nil, errIncomplete
 	}
 	return r.buffer, nil
+}
+
+// fill reads a chunk into a buffer that grows with the bytes that have come, whatever length was announced.
+func (r *chunkReader) fill(length int) error {
+	for r.buffer = r.buffer[:0]; len(r.buffer) < length; {
+		have := len(r.buffer)
+		if have == cap(r.buffer) {
+			room := max(2*have, 32<<10)
+			if err := r.conn.reserve(room); err != nil {
+				return err
+			}
+			r.buffer = append(make([]byte, 0, room), r.buffer...)
+		}
+		r.buffer = r.buffer[:min(cap(r.buffer), length)]
+		if _, err := io.ReadFull(r.in, r.buffer[have:]); err != nil {
+			return errIncomplete
+		}
+	}
+	return nil
 }
 
 // readTrailers needs no error: a checksum that was announced and is missing won't match.

@@ -64,6 +64,13 @@ func (s *Server) list(c *call) error {
 		encode = func(key string) string { return httpbinding.EscapePath(key, false) }
 	}
 	page, more := s.disk.List(prefix, delimiter, max(after, afterUploads), limit)
+	size := 0
+	for _, item := range page {
+		size += xmlByteCost * (len(item.Key) + 64)
+	}
+	if err := c.conn.reserve(size); err != nil {
+		return err
+	}
 	answer := listing{
 		Name: store.DefaultBucket, Prefix: encode(prefix), Delimiter: encode(delimiter), EncodingType: c.query.Get("encoding-type"),
 		KeyCount: len(page), MaxKeys: limit, IsTruncated: more && limit > 0,

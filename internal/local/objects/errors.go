@@ -21,6 +21,7 @@ var (
 	errDenied         = &refusal{http.StatusForbidden, "AccessDenied", "These keys' policy does not allow this."}
 	errUnknownKey     = &refusal{http.StatusForbidden, "InvalidAccessKeyId", "This store has no such access key."}
 	errExpired        = &refusal{http.StatusBadRequest, "ExpiredToken", "These temporary keys have expired; load the table again."}
+	errRevoked        = &refusal{http.StatusForbidden, "AccessDenied", "The token that these keys were made for has been revoked."}
 	errPolicy         = &refusal{http.StatusBadRequest, "MalformedPolicyDocument", "A session needs a policy, of statements that only allow."}
 	errSignature      = &refusal{http.StatusForbidden, "SignatureDoesNotMatch", "The signature is wrong; check the secret key."}
 	errSkew           = &refusal{http.StatusForbidden, "RequestTimeTooSkewed", "The request's time is too far from the store's."}

@@ -63,7 +63,8 @@ type Server struct {
 	started    time.Time
 	phase      time.Duration // sets its slow moments apart from other stores'
 	// unordered makes it list as a directory bucket does.
-	unordered bool
+	unordered    bool
+	clientsBytes int64
 }
 
 // Open recovers the store in c.Dir, or makes an empty one.
@@ -72,7 +73,7 @@ func Open(c Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		latency: c.Latency, profile: c.Profile, throttle: newThrottle(c.Throttle), started: time.Now(),
+		latency: c.Latency, profile: c.Profile, throttle: newThrottle(c.Throttle), started: time.Now(), clientsBytes: clientsBytes,
 		phase: rand.N(s3SlowEvery), unordered: c.Profile == ProfileExpress && !c.OrderedListings,
 		accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, nil)}, sessionKey: []byte("sessions " + c.Keys.Secret),
 	}
@@ -102,12 +103,12 @@ func (s *Server) Close() error { return s.disk.Close() }
 // Serve answers requests until ctx ends, and gives those under way a moment to finish.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
-		Handler: s, MaxHeaderBytes: 64 << 10,
+		Handler: s, MaxHeaderBytes: 64 << 10, ConnContext: withConn, ConnState: onConnState,
 		ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
 		ReadTimeout: 15 * time.Minute, WriteTimeout: 15 * time.Minute,
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() { failed <- server.Serve(newChargedListener(listener, s.clientsBytes)) }()
 	for ctx.Err() == nil {
 		select {
 		case err := <-failed:
@@ -129,6 +130,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 type call struct {
 	w      http.ResponseWriter
 	r      *http.Request
+	conn   *conn
 	query  url.Values
 	key    string
 	policy *store.Policy // of its keys, or nil
@@ -145,7 +147,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(store.BundledHeader, "true")
 	}
 	time.Sleep(s.delay(r))
-	c := &call{w: w, r: r}
+	c := &call{w: w, r: r, conn: connOf(r)}
 	if r.URL.RawQuery != "" {
 		c.query = r.URL.Query()
 	}
@@ -166,7 +168,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 var parameters = map[string]bool{
 	"list-type": true, "prefix": true, "delimiter": true, "marker": true, "start-after": true, "max-keys": true,
 	"continuation-token": true, "encoding-type": true, "fetch-owner": true, "location": true,
-	"delete": true, "uploads": true, "uploadId": true, "partNumber": true, "x-id": true,
+	"delete": true, "uploads": true, "uploadId": true, "partNumber": true, "x-id": true, store.RevokeParameter: true,
 }
 
 func (s *Server) route(c *call) error {
@@ -192,6 +194,8 @@ func (s *Server) route(c *call) error {
 		return errDenied
 	case !s.hasRequired(c):
 		return errWrongDisk
+	case c.r.Method != http.MethodHead && c.conn.reserve(transferBytes+int(min(max(c.size, 0), wholeBytes))) != nil:
+		return errCrowded
 	case c.query.Has("uploads") || c.query.Has("uploadId") || c.query.Has("partNumber"):
 		return s.routeUpload(c)
 	}
@@ -224,6 +228,8 @@ func (s *Server) routeBucket(c *call) error {
 		return nil // It exists, and creating it again is no error.
 	case method == http.MethodPost && c.query.Has("delete"):
 		return s.deleteMany(c)
+	case method == http.MethodPost && c.query.Has(store.RevokeParameter):
+		return s.revoke(c)
 	case method == http.MethodGet && c.query.Has("location"):
 		return c.answer("LocationConstraint", struct{}{})
 	case method == http.MethodGet && !c.query.Has("uploads"):
@@ -265,7 +271,7 @@ func (c *call) answerEmpty(err error) error {
 
 // readXML decodes the request's body.
 func (c *call) readXML(v any) error {
-	body, err := io.ReadAll(http.MaxBytesReader(c.w, io.NopCloser(c.body), 4<<20))
+	body, err := io.ReadAll(http.MaxBytesReader(c.w, io.NopCloser(chargedReader{c.body, c.conn, xmlByteCost}), 4<<20))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge || err == nil && xml.Unmarshal(body, v) != nil {
 		return errMalformedXML
 	}

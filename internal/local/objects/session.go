@@ -21,7 +21,7 @@ import (
 )
 
 // The store answers STS's AssumeRole, so that nodes get keys for engines from it just as they do from
-// Amazon. It remembers nothing of them, and they survive a restart: the session token spells out their
+// Amazon. It remembers only which are revoked, and they survive a restart: the session token spells out their
 // policy and their end, and their secret is a MAC of that token, so a changed token matches no signature.
 
 const (
@@ -38,6 +38,7 @@ const (
 type session struct {
 	Expires time.Time
 	Policy  store.Policy
+	Holder  string `json:",omitempty"` // its name, by which it can be revoked
 }
 
 func (s *Server) sessionSecret(access, token string) string {
@@ -56,7 +57,9 @@ func (s *Server) sessionAccount(access, token string) (*account, error) {
 	case time.Now().After(claimed.Expires):
 		return nil, errExpired
 	}
-	return newAccount(Keys{access, s.sessionSecret(access, token)}, &claimed.Policy), nil
+	a := newAccount(Keys{access, s.sessionSecret(access, token)}, &claimed.Policy)
+	a.holder = claimed.Holder
+	return a, nil
 }
 
 // hashSTSRequest returns the hash of r's body, which no header of a request to STS has, and leaves it to be read again.
@@ -84,7 +87,10 @@ func (s *Server) assumeRole(c *call) error {
 	if err != nil || life > maxSessionLife {
 		return errArgument
 	}
-	made := session{Expires: time.Now().Add(life).UTC().Truncate(time.Second)}
+	made := session{Expires: time.Now().Add(life).UTC().Truncate(time.Second), Holder: form.Get("RoleSessionName")}
+	if s.isRevoked(made.Holder) {
+		return errRevoked
+	}
 	// What the store does not understand of a policy could be meant to take rights away.
 	policy := json.NewDecoder(strings.NewReader(form.Get("Policy")))
 	policy.DisallowUnknownFields()

@@ -38,6 +38,9 @@ type Keyring struct {
 	// SlowestClock decides whether an expired token may be deleted, so that one clock that runs ahead
 	// destroys none. It starts as this node's own clock, and may be replaced before the Keyring is used.
 	SlowestClock func(context.Context) time.Time
+	// OnRevoked is told the IDOf each token that could read, once it has left the copy. It must not
+	// block, and may be set before the Keyring is used.
+	OnRevoked func(id string)
 
 	admin    AdminToken
 	key      markKey
@@ -219,6 +222,11 @@ func (k *Keyring) load(ctx context.Context, t time.Time) error {
 	defer k.mu.Unlock()
 	k.cursor, k.asked = changes.Cursor, asked
 	if changes.Whole {
+		for key, g := range k.grants {
+			if _, kept := made[key]; !kept {
+				k.noteRevoked(key, g)
+			}
+		}
 		k.grants, k.size = made, size
 		return nil
 	}
@@ -231,7 +239,16 @@ func (k *Keyring) load(ctx context.Context, t time.Time) error {
 		if g, known := k.grants[digestOf(revoked)]; known {
 			delete(k.grants, digestOf(revoked))
 			k.size -= g.size()
+			k.noteRevoked(digestOf(revoked), g)
+		} else {
+			k.noteRevoked(digestOf(revoked), grant{right: Read}) // It has come and gone since the last refresh.
 		}
 	}
 	return nil
+}
+
+func (k *Keyring) noteRevoked(key digest, g grant) {
+	if k.OnRevoked != nil && g.right.includes(Read) {
+		k.OnRevoked(idOf(key))
+	}
 }

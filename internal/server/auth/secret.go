@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base32"
+	"encoding/hex"
 	"strings"
 )
 
@@ -46,4 +47,13 @@ func wellFormed(secret string) bool {
 func hash(secret string) digest {
 	var buffer [secretSize]byte
 	return sha256.Sum256(append(buffer[:0], secret...))
+}
+
+// IDOf returns a name for a token that, unlike the one that people give it, no other token has had or will have.
+// It is no secret.
+func IDOf(secret string) string { return idOf(hash(secret)) }
+
+func idOf(d digest) string {
+	again := sha256.Sum256(d[:])
+	return hex.EncodeToString(again[:16])
 }

@@ -153,6 +153,7 @@ func (h *handler) iceberg(w http.ResponseWriter, r *http.Request) error {
 	}
 	h.Iceberg.ServeHTTP(w, r.WithContext(iceberg.WithCaller(r.Context(), iceberg.Caller{
 		Name:      id.TokenName(),
+		ID:        auth.IDOf(token),
 		Authorize: func(right auth.Right, name string) error { return h.Auth.Authorize(token, right, name) },
 	})))
 	return nil

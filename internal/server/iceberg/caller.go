@@ -11,6 +11,8 @@ import (
 type Caller struct {
 	// Name is the token's, for the history.
 	Name string
+	// ID is auth.IDOf the token.
+	ID string
 	// Authorize returns nil if the token has the right on a table, given by its canonical name, at this moment.
 	Authorize func(right auth.Right, table string) error
 }

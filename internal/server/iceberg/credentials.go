@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -33,15 +34,27 @@ type credential struct {
 	Config map[string]string `json:"config"`
 }
 
+// stagingPrefix returns where the caller stages its files for a table. A leaked token is replaced by one of
+// the same name while its keys may still work, so this goes by the token itself. Nodes of an older format go by
+// the name, and an engine may load through one node and commit through another.
+func (s *Server) stagingPrefix(ctx context.Context, id table.ID) string {
+	caller := callerOf(ctx)
+	if s.cfg.Format != nil && cmp.Or(s.cfg.Format(), table.FormatGuarded).Allows(table.FormatGuarded) {
+		return table.StagingPrefixOf(id, caller.ID)
+	}
+	return table.StagingPrefixOf(id, caller.Name)
+}
+
 // keys returns, as an engine's settings, keys for the table that has this id and canonical name. The
 // caller's token may read it. They are nil if the store makes no keys.
 func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]string, error) {
 	if s.cfg.Vendor == nil {
 		return nil, nil
 	}
-	access, caller := store.Access{Read: table.EnginePrefixes(id)}, callerOf(r.Context())
+	caller := callerOf(r.Context())
+	access := store.Access{Read: table.EnginePrefixes(id), Holder: caller.ID}
 	if forWriter(r) && caller.Authorize(auth.Write, name) == nil {
-		access.Write = []string{table.StagingPrefixOf(id, caller.Name)}
+		access.Write = []string{s.stagingPrefix(r.Context(), id)}
 	}
 	if forWriter(r) && caller.Authorize(auth.Admin, name) == nil {
 		access.Stray = table.StrayDeletes(access.Read)
@@ -83,7 +96,7 @@ func (s *Server) vend(r *http.Request, id table.ID, name string, result *loadRes
 	// DuckDB picks its keys by these prefixes, among those of all the tables that it has loaded.
 	result.Entries = []credential{{s.url(table.Prefix(id)), keys}}
 	if forWriter(r) {
-		result.Entries = append(result.Entries, credential{s.url(table.StagingPrefixOf(id, callerOf(r.Context()).Name)), keys})
+		result.Entries = append(result.Entries, credential{s.url(s.stagingPrefix(r.Context(), id)), keys})
 	}
 	return nil
 }

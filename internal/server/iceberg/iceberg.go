@@ -88,6 +88,8 @@ type Config struct {
 	Archive    Archive
 	Removals   Removals
 	Statements Statements
+	// Format returns the cluster's, or 0 if the node does not know it. It may be nil.
+	Format func() table.Format
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
 	PutRate func() float64
 	Log     *slog.Logger

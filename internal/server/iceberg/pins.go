@@ -239,5 +239,5 @@ func (s *Server) view(ctx context.Context, t *table.Snapshot, name string) (*pub
 
 // stagingFor returns the URL of the prefix under which r's client has a folder for each view of a table.
 func (s *Server) stagingFor(r *http.Request, id table.ID) string {
-	return s.url(table.StagingPrefixOf(id, callerOf(r.Context()).Name))
+	return s.url(s.stagingPrefix(r.Context(), id))
 }

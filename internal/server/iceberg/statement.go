@@ -145,7 +145,7 @@ func (s *Server) rebase(r *http.Request, t *table.Snapshot, st statement) error 
 func (s *Server) parentOf(ctx context.Context, t *table.Snapshot, st statement) (rebase.Commit, error) {
 	c := rebase.Commit{
 		Store: s.cfg.Statements.Store, IDs: s.cfg.Statements.IDs, Bucket: s.url(""), Table: t.ID,
-		Staging: table.StagingPrefixOf(t.ID, callerOf(ctx).Name), List: st.Snapshots[len(st.Snapshots)-1].ManifestList,
+		Staging: s.stagingPrefix(ctx, t.ID), List: st.Snapshots[len(st.Snapshots)-1].ManifestList,
 		Rewrites: map[int64]bool{},
 	}
 	for _, v := range st.Snapshots {

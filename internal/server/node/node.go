@@ -93,6 +93,7 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
+	vendor     *store.Vendor
 	door       *door.Door
 	watchlist  *door.Watchlist
 	refusals   *refusals.Log
@@ -186,6 +187,7 @@ func (n *Node) start() {
 	n.background.Go(n.tendCatalog)
 	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
+	n.background.Go(func() { n.vendor.Run(n.ctx) })
 	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
@@ -268,10 +270,13 @@ func (n *Node) connect() (err error) {
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
 	notes := backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log}
+	n.vendor = n.bucket.Vendor(c.EngineRole)
+	n.keyring.OnRevoked = n.vendor.Revoke
 	exports := iceberg.New(iceberg.Config{
 		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
-		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.bucket.Vendor(c.EngineRole),
+		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
+		Format:     func() table.Format { return n.writes.Status().View.Format },
 		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.handler = httpapi.New(httpapi.Config{

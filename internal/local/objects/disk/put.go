@@ -38,10 +38,10 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 	if key == "" || len(key) > MaxKey || size < 0 {
 		return Info{}, fmt.Errorf("cannot store %d bytes under a key of %d", size, len(key))
 	}
+	// So far the size is only a claim. Space is taken for the bytes that have come, or claims could fill the disk.
 	if d.free.Load()-size < reserve {
 		return Info{}, ErrFull
 	}
-	d.free.Add(-size)
 
 	ch := change{record: record{kind: smallObject, key: key}}
 	if condition != nil {
@@ -50,7 +50,9 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 	in := intake{body: body, left: size, md5: md5.New()}
 	var err error
 	if size <= maxSmall {
-		ch.blocks, err = in.next(make([]byte, blocksLength(size)))
+		if ch.blocks, err = in.next(make([]byte, blocksLength(size))); err == nil {
+			err = d.takeSpace(size)
+		}
 	} else {
 		ch.kind, ch.large = largeObject, rand.Uint64()|1
 		err = d.writeLarge(ch.large, &in)
@@ -64,6 +66,19 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 		}
 	}
 	return ch.Info, err
+}
+
+// takeSpace counts bytes that are about to be written, unless they would reach into the reserve.
+func (d *Disk) takeSpace(size int64) error {
+	for {
+		free := d.free.Load()
+		if free-size < reserve {
+			return ErrFull
+		}
+		if d.free.CompareAndSwap(free, free-size) {
+			return nil
+		}
+	}
 }
 
 func (d *Disk) writeLarge(id uint64, in *intake) (err error) {
@@ -81,6 +96,9 @@ func (d *Disk) writeLarge(id uint64, in *intake) (err error) {
 	for leftAtSync := in.left; in.left > 0; {
 		blocks, err := in.next(buffer[:])
 		if err != nil {
+			return err
+		}
+		if err := d.takeSpace(int64(len(blocks))); err != nil {
 			return err
 		}
 		if _, err := f.Write(blocks); err != nil {
