@@ -416,3 +416,9 @@ An engineer who made none of them read each one.
 
 - `TestAWriteThatIsHeldBackIsNotSentToTheSharedUploader` went with [its rule](r3-2-account.md), which a fault test showed to be wrong.
 - `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` is skipped under the race detector, where it took 174 s. CI runs it without the detector.
+
+## Round 4
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. | The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. It awaits its independent check. |
