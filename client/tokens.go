@@ -10,8 +10,8 @@ import (
 // Token describes a token.
 type Token struct {
 	Name   string   `json:"name"`
-	Right  string   `json:"right"`            // read, append, write (which is both) or admin
-	Tables []string `json:"tables,omitempty"` // none means all
+	Right  string   `json:"right"`           // read, append, write (which is both) or admin
+	Tables []string `json:"tables,omitzero"` // nil means all, and an empty list is refused
 	// Producer, if set, is the only one under which the token may number its writes. The token's
 	// idempotency keys are then that producer's own.
 	Producer string    `json:"producer,omitempty"`

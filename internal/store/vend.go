@@ -78,9 +78,9 @@ func (v *Vendor) Keys(ctx context.Context, access Access) (aws.Credentials, erro
 	if err != nil {
 		return aws.Credentials{}, err
 	}
-	policy, session := string(document), "turntable-engine"
+	policy, session := string(document), ""
 	if v.role == "" { // Only the bundled store can revoke keys. With a role, like tokens share theirs.
-		session = cmp.Or(access.Holder, session)
+		session = access.Holder
 	}
 	answer := v.asking.DoChan(policy+session, func() (any, error) {
 		made, ok := v.made.Get(policy + session)
@@ -103,7 +103,7 @@ func (v *Vendor) assumeRole(ctx context.Context, policy, session string) vended 
 	defer cancel()
 	asked := time.Now()
 	answer, err := v.sts.AssumeRole(ctx, &sts.AssumeRoleInput{
-		RoleArn: new(cmp.Or(v.role, "arn:aws:iam::turntable:role/engine")), RoleSessionName: &session,
+		RoleArn: new(cmp.Or(v.role, "arn:aws:iam::turntable:role/engine")), RoleSessionName: new(cmp.Or(session, "turntable-engine")),
 		Policy: &policy, DurationSeconds: new(int32(KeyLife.Seconds())),
 	})
 	if v.role == "" && fromAnotherStore(answer, err) {

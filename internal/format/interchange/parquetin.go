@@ -63,6 +63,9 @@ type ParquetOptions struct {
 	Ignore func(table.FieldID) bool
 	// Own says that Turntable wrote the file, so that its footer and any encoding are safe to decode.
 	Own bool
+	// Interrupt is called before each piece of the file is read, since any number of pages may lie between
+	// two rows. Its error ends the reading, and is returned. It may be nil.
+	Interrupt func() error
 }
 
 // ReadParquet reads a file that an Iceberg engine wrote, and calls each with every row, which is valid only
@@ -81,7 +84,9 @@ func ReadParquet(body []byte, columns table.Schema, options ParquetOptions, each
 		if in.allocator.left < 0 {
 			err = fmt.Errorf("a row group needs over %d MiB to be read", maxGroupMemory>>20)
 		}
-		if err != nil {
+		if in.interruption != nil {
+			err = in.interruption
+		} else if err != nil {
 			err = table.Invalidf("it is no Parquet file that this table can take: %.300v", err.Error())
 		}
 	}()
@@ -115,6 +120,25 @@ type parquetInput struct {
 	places    []int // for each of the file's columns, the table's, or -1
 	file      *file.Reader
 	allocator boundedAllocator
+
+	unclaimed    int64 // how many of the file's bytes no column chunk has claimed so far
+	interruption error
+}
+
+// interruptible is the file as the library sees it.
+type interruptible struct {
+	*bytes.Reader
+	in *parquetInput
+}
+
+func (r interruptible) ReadAt(p []byte, offset int64) (int, error) {
+	if in := r.in; in.Interrupt != nil && in.interruption == nil {
+		in.interruption = in.Interrupt()
+	}
+	if r.in.interruption != nil {
+		return 0, r.in.interruption
+	}
+	return r.Reader.ReadAt(p, offset)
 }
 
 func (in *parquetInput) open(body []byte) error {
@@ -155,7 +179,8 @@ func (in *parquetInput) open(body []byte) error {
 	}
 	properties := parquet.NewReaderProperties(&in.allocator)
 	properties.BufferedStreamEnabled = true // or each column would copy as much of the file as it claims
-	in.file, err = file.NewParquetReader(bytes.NewReader(body), file.WithMetadata(meta), file.WithReadProps(properties))
+	in.unclaimed = int64(len(body))
+	in.file, err = file.NewParquetReader(interruptible{bytes.NewReader(body), in}, file.WithMetadata(meta), file.WithReadProps(properties))
 	return err
 }
 

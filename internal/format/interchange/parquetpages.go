@@ -16,6 +16,9 @@ import (
 // outgrow that buffer, and some of its decoders allocate for counts that they find in a page. This file
 // keeps pages from both.
 
+// maxPageHeader bounds what each column holds outside the allocator. Writers cut a page's statistics off at 4 KiB or less.
+const maxPageHeader = 64 << 10
+
 var (
 	codecs = []compress.Compression{compress.Codecs.Uncompressed, compress.Codecs.Snappy, compress.Codecs.Gzip, compress.Codecs.Zstd}
 	// These are what Iceberg's writers use unless they are told otherwise.
@@ -25,6 +28,13 @@ var (
 func init() {
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true)) // It fails only for bad options.
 	boundCodec(compress.Codecs.Zstd, func(dst, src []byte) ([]byte, error) { return decoder.DecodeAll(src, dst[:0]) })
+	gzip, _ := compress.GetCodec(compress.Codecs.Gzip) // It is built in.
+	boundCodec(compress.Codecs.Gzip, func(dst, src []byte) ([]byte, error) {
+		if dst == nil { // which is what a page of no bytes gets, and which it would take for no bound
+			dst = []byte{}
+		}
+		return compress.Decode(gzip, dst, src)
+	})
 	boundCodec(compress.Codecs.Snappy, func(dst, src []byte) ([]byte, error) {
 		if n, err := s2.DecodedLen(src); err != nil || n > cap(dst) {
 			return nil, errors.New("a page is larger than its header says")
@@ -40,7 +50,7 @@ type boundedCodec struct {
 }
 
 func boundCodec(name compress.Compression, decode func(dst, src []byte) ([]byte, error)) {
-	codec, _ := compress.GetCodec(name) // The library has both built in.
+	codec, _ := compress.GetCodec(name) // The library has all three built in.
 	compress.RegisterCodec(name, boundedCodec{codec, decode})
 }
 
@@ -62,10 +72,17 @@ func (in *parquetInput) vetPages(group *file.RowGroupReader, column int) (file.P
 		return nil, fmt.Errorf("it is compressed with %s, and not with one of %v", chunk.Compression(), codecs)
 	}
 	pages, err := group.GetColumnPageReader(column)
-	if in.Own {
+	if in.Own || err != nil {
 		return pages, err
 	}
-	return &vettedPages{PageReader: pages, allocator: &in.allocator}, err
+	// Chunks that share their pages would multiply the work and the memory that a file's bytes cost.
+	size := chunk.TotalCompressedSize()
+	if size < 0 || size > in.unclaimed {
+		return nil, errors.New("its column chunks together are larger than the file")
+	}
+	in.unclaimed -= size
+	pages.SetMaxPageHeaderSize(maxPageHeader)
+	return &vettedPages{PageReader: pages, allocator: &in.allocator}, nil
 }
 
 func (p *vettedPages) Next() bool { return p.refusal == nil && p.PageReader.Next() && p.vet(p.Page()) }

@@ -2,6 +2,7 @@ package rows
 
 import (
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/parquet-go/parquet-go/bloom"
@@ -47,6 +48,10 @@ type keySet struct {
 	rows  []int32
 }
 
+// slotSeeds keep a client from choosing values that all want one slot. Keys are stored, so they have no
+// seed, and their hash can be inverted.
+var slotSeeds = [2]uint64{rand.Uint64(), rand.Uint64() | 1}
+
 // appendDistinct appends each key of one column once.
 func (s *keySet) appendDistinct(dst []uint64, id table.FieldID, v *Vector) []uint64 {
 	s.rows = v.appendValued(s.rows[:0])
@@ -57,7 +62,9 @@ func (s *keySet) appendDistinct(dst []uint64, id table.FieldID, v *Vector) []uin
 	keys, slots, mask := dst[len(dst):][:len(s.rows)], s.slots, uint64(size-1)
 	v.fillKeys(keys, id, s.rows)
 	for _, key := range keys {
-		at := key & mask
+		high, low := bits.Mul64(key^slotSeeds[0], slotSeeds[1])
+		high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15) // One round would leave some seeds weak.
+		at := (high ^ low) & mask
 		for slots[at] != 0 && slots[at] != key {
 			at = (at + 1) & mask
 		}

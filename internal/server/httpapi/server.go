@@ -113,6 +113,7 @@ type conn struct {
 	inHead, tooLong      bool
 	headBytes, headLines int
 	chargedLines         int
+	lengths              lengths
 	// headerBytes is about how much memory the current request's headers hold.
 	headerBytes int
 }
@@ -250,6 +251,7 @@ var errLongHead = errors.New("the request's headers are too long")
 func (c *conn) countHead(p []byte) {
 	if c.inHead {
 		c.headBytes, c.headLines = c.headBytes+len(p), c.headLines+bytes.Count(p, []byte("\n"))
+		c.lengths.scan(p)
 	}
 }
 
@@ -270,7 +272,7 @@ func (c *conn) checkHead() error {
 
 // readRequest returns a request, or the status that refuses it, or neither if the client has gone or is too slow.
 func (c *conn) readRequest() (*http.Request, int) {
-	c.inHead, c.headBytes, c.headLines, c.chargedLines = true, 0, 0, 0
+	c.inHead, c.headBytes, c.headLines, c.chargedLines, c.lengths = true, 0, 0, 0, lengths{}
 	buffered, _ := c.In.Peek(c.In.Buffered())
 	c.countHead(buffered)
 	if c.afterPost { // Old clients send an empty line after its body.
@@ -291,6 +293,7 @@ func (c *conn) readRequest() (*http.Request, int) {
 		return nil, http.StatusBadRequest
 	}
 	c.afterPost = r.Method == http.MethodPost
+	r.Close = r.Close || c.lengths.isAmbiguous(r)
 	if status := c.vet(r); status != 0 {
 		return nil, status
 	}
@@ -316,6 +319,8 @@ func (c *conn) vet(r *http.Request) (status int) {
 		return http.StatusHTTPVersionNotSupported
 	case r.Host == "" && r.ProtoAtLeast(1, 1), !httpguts.ValidHostHeader(r.Host):
 		return http.StatusBadRequest
+	case r.Method == http.MethodConnect: // A ServeMux would not clean its path.
+		return http.StatusNotImplemented
 	case lines > maxHeaderLines:
 		return http.StatusRequestHeaderFieldsTooLarge
 	case expect != "" && !slices.Contains(strings.FieldsFunc(strings.ToLower(expect), isSeparator), "100-continue"):

@@ -130,6 +130,14 @@ func exchange(t *testing.T, url string, sent []byte, heads func(n int) bool) (an
 type echo struct {
 	mu      sync.Mutex
 	methods []string
+	// ambiguous says that the last request had two lengths, or chunks in HTTP/1.0.
+	ambiguous bool
+}
+
+func (e *echo) endedAmbiguously() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.ambiguous
 }
 
 func (e *echo) isHead(n int) bool {
@@ -141,6 +149,7 @@ func (e *echo) isHead(n int) bool {
 func (e *echo) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	e.mu.Lock()
 	e.methods = append(e.methods, r.Method)
+	e.ambiguous = connOf(r) != nil && connOf(r).lengths.isAmbiguous(r)
 	e.mu.Unlock()
 	if r.Host == "" && r.ProtoAtLeast(1, 1) { // Only net/http takes an empty Host.
 		w.Header().Set("Connection", "close")
@@ -221,6 +230,10 @@ func FuzzServer(f *testing.F) {
 			e.mu.Unlock()
 		}
 		got, want := exchange(t, url, sent, ours.isHead), exchange(t, reference.URL, sent, theirs.isHead)
+		// net/http serves on after a request whose end is ambiguous, and ours must not.
+		if len(got) > 0 && len(got) < len(want) && ours.endedAmbiguously() {
+			want = want[:len(got)]
+		}
 		if !slices.Equal(got, want) {
 			t.Fatalf("%q was answered with\n%.600q, but by net/http with\n%.600q", sent, got, want)
 		}

@@ -29,21 +29,34 @@ func (h *handler) unlimited(serve serveFunc) serveFunc {
 	}
 }
 
+// given is a field for which null is not the same as leaving it out.
+type given[T any] struct {
+	present bool
+	value   T
+}
+
+func (g *given[T]) UnmarshalJSON(text []byte) error {
+	g.present = true
+	return json.Unmarshal(text, &g.value)
+}
+
 func (h *handler) createToken(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
 		auth.Token
-		Producer *string    `json:"producer"`
-		Expires  *time.Time `json:"expires_at"`
+		Tables   given[[]string] `json:"tables"`
+		Producer given[string]   `json:"producer"`
+		Expires  *time.Time      `json:"expires_at"`
 	}
 	if err := h.receiveJSON(w, r, &asked, `{"name": "depot-9", "right": "append", "tables": ["scans"], "producer": "depot-9"}`); err != nil {
 		return err
 	}
 	token := asked.Token
-	if asked.Producer != nil {
-		// A script's unset variable must not turn into a token for every producer.
-		if token.Producer = *asked.Producer; token.Producer == "" {
-			return table.Invalidf("producer is empty: name one, or leave it out to allow any")
-		}
+	// A script's unset variable must not turn into a token for every table, or every producer.
+	if token.Tables = asked.Tables.value; asked.Tables.present && len(token.Tables) == 0 {
+		return table.Invalidf("tables is empty: name some, or leave it out to allow all")
+	}
+	if token.Producer = asked.Producer.value; asked.Producer.present && token.Producer == "" {
+		return table.Invalidf("producer is empty: name one, or leave it out to allow any")
 	}
 	if asked.Expires != nil {
 		token.Expires = asked.Expires.UTC()

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -115,9 +116,11 @@ func (c *conn) serve() {
 	defer c.releaseItems()
 	// The handshake's deadline also bounds the signing in.
 	err := c.wire.Handshake("")
-	for err == nil {
-		err = c.next()
-	}
+	c.contain(func() {
+		for err == nil {
+			err = c.next()
+		}
+	})
 	if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
 		c.Log.Debug("closing a Kafka connection", "client", c.wire.RemoteAddr(), "reason", err)
 	}
@@ -126,6 +129,18 @@ func (c *conn) serve() {
 	if c.token != "" {
 		c.Watchlist.Remove(&c.watch)
 	}
+}
+
+// contain lets a panic in work end the connection, and not the node. What a request leaves half done
+// belongs to its connection alone, and writes that have begun go on as if the client had hung up.
+func (c *conn) contain(work func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.Log.Error("a Kafka connection panicked", "client", c.wire.RemoteAddr(), "cause", cause, "stack", string(debug.Stack()))
+			c.close()
+		}
+	}()
+	work()
 }
 
 // next reads one request, and starts on its answer.
@@ -203,7 +218,7 @@ func (c *conn) queue(r *reply) {
 	defer c.mu.Unlock()
 	c.replies = append(c.replies, r)
 	if len(c.replies) == 1 {
-		c.answering.Go(func() { c.answer(r) })
+		c.answering.Go(func() { c.contain(func() { c.answer(r) }) })
 	}
 }
 

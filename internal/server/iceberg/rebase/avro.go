@@ -1,7 +1,6 @@
 package rebase
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -103,12 +102,15 @@ func readAvro[T any](ctx context.Context, c *Change, url string, each func(T) er
 			err = bad(p)
 		}
 	}()
-	in := &io.LimitedReader{R: bytes.NewReader(body), N: maxAvroHeader}
+	in, err := withBareHeader(body)
+	if err != nil {
+		return bad(err)
+	}
 	r, err := ocf.NewReader(in, ocf.WithMaxBlockBytes(maxAvroSize), ocf.WithMaxDecompressedBlockBytes(maxAvroSize),
 		ocf.WithReaderSchemaFunc(func(r *ocf.Reader) (*avro.Schema, error) {
 			root := r.Schema().Root()
 			if !isPlain(root, maxAvroDepth, false) {
-				return nil, errors.New("its schema is unlike Iceberg's")
+				return nil, errAvroSchema
 			}
 			project(root, reflect.TypeFor[T]())
 			return root.Schema()
@@ -117,7 +119,6 @@ func readAvro[T any](ctx context.Context, c *Change, url string, each func(T) er
 		return bad(err)
 	}
 	defer func() { _ = r.Close() }() // It has only read memory.
-	in.N = maxAvroSize
 	for ; ctx.Err() == nil; limit.Yield(ctx) {
 		var record T
 		if err := r.Decode(&record); errors.Is(err, io.EOF) {
