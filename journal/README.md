@@ -159,3 +159,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 ## Round 4: one entry for each bug
 
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
+- [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
+- [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
+- [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
+- [The systemd unit could not start the store](r4-35-systemd-store.md)

@@ -53,6 +53,9 @@ func (b *backends) describePacks(w io.Writer) {
 // open returns clients that the caller must close.
 func (b *backendFlags) open(ctx context.Context) (*backends, error) {
 	if b.catalog.urls == nil {
+		if b.store != "" {
+			return nil, errors.New("--store needs --catalog too. For a local cluster, give only --dir")
+		}
 		if err := up.CheckFormat(b.dir); err != nil {
 			return nil, err
 		}

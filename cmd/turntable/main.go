@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -33,10 +32,13 @@ func rootCommand() *cobra.Command {
 		Use:   "turntable",
 		Short: "Tables in an object store that any node can append to, without conflicts",
 		Long: "Tables in an object store that any node can append to, without conflicts.\n\n" +
-			"Every flag is also an environment variable: --base-port is TURNTABLE_BASE_PORT.",
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
+			"Every flag is also an environment variable: --base-port is TURNTABLE_BASE_PORT.\n" +
+			"What you type wins, and flags that pick rows or a version must be typed.",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			return flagsFromEnvironment(cmd.Flags(), cmd.ErrOrStderr())
+		},
 	}
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
@@ -79,18 +81,4 @@ func (v inDays) Set(text string) error {
 		return err
 	}
 	return v.Value.Set(d.String())
-}
-
-// flagsFromEnvironment fills each flag that the command line left alone from its variable.
-func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(f *pflag.Flag) {
-		name := "TURNTABLE_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if value, ok := os.LookupEnv(name); ok && !f.Changed && err == nil {
-			if flags.Set(f.Name, value) != nil {
-				// The value stays out of the message: it may be a secret.
-				err = fmt.Errorf("%s is not a valid %s", name, f.Value.Type())
-			}
-		}
-	})
-	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/maintain"
+	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/node"
 	"github.com/turntable-db/turntable/internal/store/packs"
@@ -88,6 +89,9 @@ func nodeCommand() *cobra.Command {
 				return errors.New("a node needs --catalog and --store. To run a whole cluster on this machine, use `turntable up`")
 			}
 			if config.Trust, err = secret.trust(); err != nil {
+				return err
+			}
+			if err := auth.CheckFirstToken(config.Token, config.Trust.AdminToken()); err != nil {
 				return err
 			}
 			if config.Catalog, err = etcd.config(config.Trust); err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,7 +31,7 @@ func withSession(cmd *cobra.Command, run func(ctx context.Context, s *cli.Sessio
 	}
 	if cmd.ValidArgsFunction == nil {
 		cmd.ValidArgsFunction = func(cmd *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
-			if len(args) > 0 || cmd.Annotations[firstArgument] != "table" || flagsFromEnvironment(flags) != nil {
+			if len(args) > 0 || cmd.Annotations[firstArgument] != "table" || flagsFromEnvironment(flags, io.Discard) != nil {
 				return nil, cobra.ShellCompDirectiveNoFileComp
 			}
 			return cli.TableNames(cmd.Context(), options), cobra.ShellCompDirectiveNoFileComp

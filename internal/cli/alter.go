@@ -25,6 +25,7 @@ func (s *Session) ask(c Consent, format string, args ...any) error {
 	if c.Yes {
 		return nil
 	}
+	fmt.Fprintf(s.Err, "On the cluster at %s:\n", s.config.URLs[0])
 	fmt.Fprintf(s.Err, format+" [y/N] ", args...)
 	answer, _ := bufio.NewReader(c.In).ReadString('\n') // No answer is a no.
 	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {

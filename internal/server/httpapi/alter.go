@@ -133,10 +133,6 @@ func planRescue(text json.RawMessage, root *table.Root) (table.Change, error) {
 }
 
 func (h *handler) dropTable(w http.ResponseWriter, r *http.Request) error {
-	// Someone who meant to delete some rows must not lose them all.
-	if r.URL.RawQuery != "" {
-		return table.Invalidf("this drops the whole table, and takes no parameters")
-	}
 	_, err := h.alter(r, h.byName, alter.Drop)
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)

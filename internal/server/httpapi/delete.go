@@ -32,7 +32,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	if err != nil {
 		return err
 	}
-	p := parseParameters(r, deleteParameters...)
+	p := parseParameters(r)
 	if r.ContentLength != 0 {
 		p.fail("a delete takes no body; give its conditions as where=COLUMN.OP.VALUE")
 	}

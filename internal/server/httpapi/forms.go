@@ -90,7 +90,7 @@ func (h *handler) formOf(r *http.Request) (f form, err error) {
 	return f, nil
 }
 
-// parseOptions reads a write's two parameters into f. Others pass, since a misspelt one only makes the write stricter.
+// parseOptions reads a write's two parameters into f.
 func (h *handler) parseOptions(r *http.Request, f *form) (err error) {
 	if r.URL.RawQuery == "" {
 		return nil

@@ -111,7 +111,7 @@ func lineOf(record table.Record) versionLine {
 var historyParameters = []string{"after", "limit"}
 
 func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
-	p := parseParameters(r, historyParameters...)
+	p := parseParameters(r)
 	after, left := p.after(), p.number("limit")
 	if p.err != nil {
 		return p.err

@@ -28,7 +28,8 @@ paths:
                 required: [tables]
                 properties:
                   tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
-        "401": &refused {$ref: "#/components/responses/Refused"}
+        "400": &refused {$ref: "#/components/responses/Refused"}
+        "401": *refused
         "403": *refused
         "503": &later {$ref: "#/components/responses/Later"}
 
@@ -504,6 +505,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
+        "400": *refused
         "401": *refused
         "403": *refused
         "503": *later
@@ -531,6 +533,7 @@ paths:
       description: Its shape follows the page, and may change from one release to the next.
       responses:
         "200": {description: The cluster as this node sees it., content: {application/json: {}}}
+        "400": *refused
         "401": *refused
         "403": *refused
         "503": *later
@@ -567,6 +570,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}}}
+        "400": *refused
         "401": *refused
         "403": *refused
         "503": *later
@@ -582,6 +586,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [revoked], properties: {revoked: {type: string}}}
+        "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused

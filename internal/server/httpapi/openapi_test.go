@@ -120,3 +120,32 @@ func TestTheDescriptionHasExactlyTheRoutesParametersAndCodes(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryRouteRefusesWhatItWouldIgnore(t *testing.T) {
+	f := serve(t)
+	description, err := openapi3.NewLoader().LoadFromData([]byte(f.send(t, "GET /openapi.json", "").body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, rt := range new(handler).routes() {
+		if rt.right == open {
+			continue
+		}
+		var described []string
+		for _, parameter := range description.Paths.Value(rt.path).GetOperation(rt.method).Parameters {
+			if parameter.Value.In == "query" {
+				described = append(described, parameter.Value.Name)
+			}
+		}
+		request := rt.method + " " + rt.path
+		if known := knownParameters[request]; !slices.Equal(slices.Sorted(slices.Values(known)), slices.Sorted(slices.Values(described))) {
+			t.Errorf("%s takes %q, and is described with %q", request, known, described)
+		}
+		request = strings.NewReplacer("{table}", "scans", "{", "", "}", "").Replace(request)
+		f.send(t, request+"?wher=id.eq.7", "").expect(t, 400, "unknown parameter")
+		f.send(t, request+"?a;b", "").expect(t, 400, "percent-encoded")
+		if rt.method == http.MethodDelete {
+			f.send(t, request, `{"where": "id.eq.7"}`).expect(t, 400, "no body")
+		}
+	}
+}

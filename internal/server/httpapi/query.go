@@ -16,21 +16,46 @@ type parameters struct {
 	err    error
 }
 
-// parseParameters refuses what it doesn't understand: a filter that was silently dropped
-// would be a wrong answer.
-func parseParameters(r *http.Request, known ...string) *parameters {
-	values, err := url.ParseQuery(r.URL.RawQuery)
-	p := &parameters{values: values}
-	if err != nil {
-		p.fail("the query string must be percent-encoded: %v", err)
+// knownParameters has every route that takes any.
+var knownParameters = map[string][]string{
+	"GET /v1/tables":                    {"dropped"},
+	"POST /v1/tables/{table}/rows":      {"unknown", "bad_rows"},
+	"GET /v1/tables/{table}/rows":       readParameters,
+	"DELETE /v1/tables/{table}/rows":    deleteParameters,
+	"GET /v1/tables/{table}/rejects":    rejectsParameters,
+	"DELETE /v1/tables/{table}/rejects": deleteParameters,
+	"GET /v1/tables/{table}/versions":   historyParameters,
+}
+
+// checkUnderstood refuses a request that says more than its route would hear. A filter that was silently
+// dropped would be a wrong answer, and someone who meant to remove a few values must not lose them all.
+func checkUnderstood(r *http.Request, rt route) error {
+	if !strings.HasPrefix(rt.path, "/v1/") {
+		return nil
 	}
+	if r.Method == http.MethodDelete && r.ContentLength != 0 {
+		return table.Invalidf("a DELETE takes no body")
+	}
+	if r.URL.RawQuery == "" {
+		return nil
+	}
+	values, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return table.Invalidf("the query string must be percent-encoded: %v", err)
+	}
+	known := knownParameters[rt.method+" "+rt.path]
 	for name := range values {
-		if !slices.Contains(known, name) {
-			p.fail("unknown parameter %q: use %s", name, strings.Join(known, ", "))
+		if len(known) == 0 {
+			return table.Invalidf("unknown parameter %.100q: %s %s takes no parameters", name, rt.method, rt.path)
+		} else if !slices.Contains(known, name) {
+			return table.Invalidf("unknown parameter %.100q: use %s", name, strings.Join(known, ", "))
 		}
 	}
-	return p
+	return nil
 }
+
+// parseParameters is for a request that has passed checkUnderstood.
+func parseParameters(r *http.Request) *parameters { return &parameters{values: r.URL.Query()} }
 
 func (p *parameters) fail(format string, args ...any) {
 	if p.err == nil {

@@ -18,7 +18,7 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	p := parseParameters(r, readParameters...)
+	p := parseParameters(r)
 	q, mediaType := scanQuery(p), accepted(r.Header)
 	q.Generation = r.Header.Get(generationHeader)
 	follow, marks := p.flag("follow"), p.flag("marks")

@@ -17,7 +17,7 @@ func (h *handler) readRejects(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	p := parseParameters(r, rejectsParameters...)
+	p := parseParameters(r)
 	q := scanQuery(p)
 	if p.err != nil {
 		return p.err

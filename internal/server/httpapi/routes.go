@@ -205,6 +205,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 		c.Trust(bearer(r))
 		c.Hold(c.headerBytes)
 	}
+	if err := checkUnderstood(r, rt); err != nil {
+		return err
+	}
 	r = r.WithContext(limit.WithRequest(r.Context(), clientOf(r), nil))
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return h.serveWatched(w, r, rt.serve)

@@ -142,9 +142,12 @@ func (h *handler) describeTable(w http.ResponseWriter, r *http.Request) error {
 func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
 	defer cancel()
-	list := h.Catalog.Tables
-	if r.URL.Query().Get("dropped") == "true" {
+	list, p := h.Catalog.Tables, parseParameters(r)
+	if p.flag("dropped") {
 		list = h.Catalog.DroppedTables
+	}
+	if p.err != nil {
+		return p.err
 	}
 	snaps, err := list(ctx)
 	if err != nil {
