@@ -146,13 +146,29 @@ func expectResumed(t *testing.T, s *script, rows iter.Seq2[json.RawMessage, erro
 	}
 }
 
+// withID is a row as a node sends it to a reader that may resume.
+func withID(id int) string { return fmt.Sprintf(`{"a":%d,"_turntable_row":%d} `, id/10, id) }
+
 func TestRowsCarryOnInTheSameVersion(t *testing.T) {
-	c, s := play(t, 2, Config{}, stream("4", "1 2 3", false), stream("4", "1 ", false), stream("4", "1 2 33 4 ", true))
-	expectResumed(t, s, c.Rows(t.Context(), "t", Query{}), "1 2 33 4", "", "version=4", "version=4")
+	c, s := play(t, 2, Config{},
+		stream("4", withID(10)+withID(20)+`{"a":`, false), stream("4", "{", false), stream("4", withID(330)+withID(400), true))
+	expectResumed(t, s, c.Rows(t.Context(), "t", Query{}), `{"a":1} {"a":2} {"a":33} {"a":40}`, "", "from_row=21&version=4", "from_row=21&version=4")
+}
+
+func TestRowsWithoutIdsAreNotResumed(t *testing.T) {
+	c, _ := play(t, 2, Config{}, stream("4", `{"a":1} `, false), stream("4", `{"a":2} {"a":3} `, true))
+	var got []string
+	for row, err := range c.Rows(t.Context(), "t", Query{}) {
+		got = append(got, fmt.Sprint(string(row), " ", err != nil))
+	}
+	if !slices.Equal(got, []string{`{"a":1} false`, " true"}) {
+		t.Errorf("got %q", got)
+	}
 }
 
 func TestFollowCarriesOnFromInsideAVersion(t *testing.T) {
-	c, s := play(t, 2, Config{}, stream("4", `1 2 {"_turntable_mark":4} 3 `, false), stream("9", "3 4 5 ", true))
-	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Limit: 5}), "1 2 3 4 5",
-		"follow=true&limit=5&marks=true", "after=4&follow=true&limit=3&marks=true")
+	c, s := play(t, 2, Config{},
+		stream("3", withID(10), true), stream("4", `2 {"_turntable_mark":4} 3 `, false), stream("9", "3 4 5 ", true))
+	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Limit: 5}), `{"a":1} 2 3 4 5`,
+		"limit=5", "after=3&follow=true&limit=4&marks=true", "after=4&follow=true&limit=3&marks=true")
 }

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -61,13 +59,15 @@ type Stream struct {
 
 // Read opens the rows in the given format. Close the stream when done.
 func (c *Client) Read(ctx context.Context, table string, q Query, format Format) (*Stream, error) {
-	return c.open(ctx, tablePath(table)+"/rows", q.values(), cmp.Or(format, NDJSON), &q.Generation)
+	return c.open(ctx, tablePath(table)+"/rows", q.values(), accept(cmp.Or(format, NDJSON)), &q.Generation)
 }
+
+func accept(format Format) http.Header { return http.Header{"Accept": {string(format)}} }
 
 // open insists on a generation unless it is empty, and then sets it. So a stream that is opened
 // again never carries on in another table, or with other columns.
-func (c *Client) open(ctx context.Context, path string, values url.Values, format Format, generation *string) (*Stream, error) {
-	r := &request{method: http.MethodGet, path: path + "?" + values.Encode(), header: http.Header{"Accept": {string(format)}}}
+func (c *Client) open(ctx context.Context, path string, values url.Values, header http.Header, generation *string) (*Stream, error) {
+	r := &request{method: http.MethodGet, path: path + "?" + values.Encode(), header: header}
 	if *generation != "" {
 		r.header.Set(generationHeader, *generation)
 	}
@@ -80,50 +80,6 @@ func (c *Client) open(ctx context.Context, path string, values url.Values, forma
 		return nil, errors.Join(errors.New("the answer names no version: is this a Turntable node?"), r.stream.Close())
 	}
 	return &Stream{ReadCloser: r.stream, Version: version, Generation: *generation}, nil
-}
-
-// Rows yields one version's rows as JSON objects. If a node fails part-way it carries on
-// from another, with no row missed or repeated.
-func (c *Client) Rows(ctx context.Context, table string, q Query) iter.Seq2[json.RawMessage, error] {
-	var yielded int64
-	return c.lines(ctx, func() (*Stream, int64, error) {
-		stream, err := c.Read(ctx, table, q, NDJSON)
-		if err == nil {
-			q.Version, q.Generation = &stream.Version, stream.Generation
-		}
-		return stream, yielded, err
-	}, func([]byte) bool {
-		yielded++
-		return true
-	})
-}
-
-// markPrefix starts the line by which a followed stream says that a version is complete.
-var markPrefix = []byte(`{"_turntable_mark":`)
-
-// Follow yields the rows above q.After, and then new ones as they land, until q.Limit or
-// the end of ctx. If a node fails it carries on from another, with no row missed or repeated.
-// It ends with an error once the table is dropped or renamed, or a column is renamed, widened or dropped.
-func (c *Client) Follow(ctx context.Context, table string, q Query) iter.Seq2[json.RawMessage, error] {
-	var sinceMark int64
-	return c.lines(ctx, func() (*Stream, int64, error) {
-		values := q.values()
-		values.Set("follow", "true")
-		values.Set("marks", "true")
-		stream, err := c.open(ctx, tablePath(table)+"/rows", values, NDJSON, &q.Generation)
-		return stream, sinceMark, err
-	}, func(line []byte) bool {
-		digits, isMark := bytes.CutPrefix(line, markPrefix)
-		version, err := strconv.ParseUint(string(bytes.TrimSuffix(digits, []byte("}"))), 10, 64)
-		if !isMark || err != nil {
-			sinceMark++
-			return true
-		}
-		if q.Limit == 0 || q.Limit > sinceMark {
-			q.After, q.Limit, sinceMark = max(q.After, version), max(q.Limit-sinceMark, 0), 0
-		}
-		return false
-	})
 }
 
 // Version is one entry of a table's history.
@@ -164,71 +120,22 @@ type Landed struct {
 func (c *Client) History(ctx context.Context, table string, after uint64) iter.Seq2[Version, error] {
 	return func(yield func(Version, error) bool) {
 		var generation string
-		open := func() (*Stream, int64, error) {
-			stream, err := c.open(ctx, tablePath(table)+"/versions", Query{After: after}.values(), NDJSON, &generation)
-			return stream, 0, err
+		open := func() (*Stream, error) {
+			return c.open(ctx, tablePath(table)+"/versions", Query{After: after}.values(), accept(NDJSON), &generation)
 		}
-		for line, err := range c.lines(ctx, open, func([]byte) bool { return true }) {
+		began := false
+		for line, err := range resumed(ctx, open, func(line []byte) ([]byte, bool) { return line, true }) {
 			var v Version
 			if err == nil {
 				err = json.Unmarshal(line, &v)
 			}
+			if err == nil && began && v.Version != after+1 {
+				err = fmt.Errorf("the versions from %d to %d have been trimmed from the history meanwhile", after+1, v.Version-1)
+			}
 			if !yield(v, err) || err != nil {
 				return
 			}
-			after = v.Version
-		}
-	}
-}
-
-// maxBreaks is how often in a row a stream may break without bringing anything new.
-const maxBreaks = 8
-
-// lines yields a stream's lines, and opens it again when it breaks. Rows come in the same
-// order on every node, so open can say how many to skip as yielded already. keep sees every
-// new line, and says whether to yield it. The result can be ranged over once.
-func (c *Client) lines(
-	ctx context.Context, open func() (s *Stream, skip int64, err error), keep func(line []byte) bool,
-) iter.Seq2[json.RawMessage, error] {
-	return func(yield func(json.RawMessage, error) bool) {
-		breaks := 0
-		for {
-			stream, skip, err := open()
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			err = eachLine(stream, func(line []byte) bool {
-				if skip > 0 {
-					skip--
-					return true
-				}
-				breaks = 0
-				return !keep(line) || yield(line, nil)
-			})
-			if err == nil {
-				return
-			}
-			if breaks++; breaks > maxBreaks || ctx.Err() != nil {
-				yield(nil, fmt.Errorf("the read broke off: %w", cmp.Or(ctx.Err(), err)))
-				return
-			}
-		}
-	}
-}
-
-// eachLine calls f with each whole line until it returns false, and closes the stream.
-func eachLine(stream io.ReadCloser, f func(line []byte) bool) error {
-	defer stream.Close()
-	for reader := bufio.NewReaderSize(stream, 64<<10); ; {
-		line, err := reader.ReadBytes('\n')
-		switch {
-		case errors.Is(err, io.EOF) && len(line) == 0:
-			return nil
-		case err != nil:
-			return err
-		case !f(line[:len(line)-1]):
-			return nil
+			after, began = v.Version, true
 		}
 	}
 }

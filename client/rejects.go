@@ -21,7 +21,7 @@ type Reject struct {
 // Rejects yields a table's rejects, oldest first. q may have After, Limit, and Where on version, token and received_at.
 func (c *Client) Rejects(ctx context.Context, table string, q Query) iter.Seq2[Reject, error] {
 	return func(yield func(Reject, error) bool) {
-		stream, err := c.open(ctx, tablePath(table)+"/rejects", q.values(), NDJSON, &q.Generation)
+		stream, err := c.open(ctx, tablePath(table)+"/rejects", q.values(), accept(NDJSON), &q.Generation)
 		if err != nil {
 			yield(Reject{}, err)
 			return

@@ -416,3 +416,9 @@ An engineer who made none of them read each one.
 
 - `TestAWriteThatIsHeldBackIsNotSentToTheSharedUploader` went with [its rule](r3-2-account.md), which a fault test showed to be wrong.
 - `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` is skipped under the race detector, where it took 174 s. CI runs it without the detector.
+
+## Round 4
+
+| test | what changed, and why | independent check |
+| --- | --- | --- |
+| `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | awaits its independent check |

@@ -163,3 +163,6 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
+- [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
+- [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)

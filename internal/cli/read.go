@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -92,7 +93,13 @@ func (s *Session) printAligned(
 		}
 	}
 	g := newGrid(s.Out, names...)
+	first := true
 	for row, err := range rows(ctx, name, q) {
+		if err == nil && first {
+			// An earlier version has the columns that the table had then.
+			names, first = fieldNames(row), false
+			g = newGrid(s.Out, names...)
+		}
 		if err == nil {
 			err = addRow(g, names, row)
 		}
@@ -106,6 +113,20 @@ func (s *Session) printAligned(
 	return g.flush()
 }
 
+// fieldNames returns the names in a row, in order. addRow reports a row that is not a JSON object.
+func fieldNames(row json.RawMessage) (names []string) {
+	decoder := json.NewDecoder(bytes.NewReader(row))
+	_, _ = decoder.Token()
+	for {
+		token, _ := decoder.Token()
+		name, isName := token.(string)
+		if !isName || decoder.Decode(new(json.RawMessage)) != nil {
+			return names
+		}
+		names = append(names, name)
+	}
+}
+
 func addRow(g *grid, names []string, row json.RawMessage) error {
 	var values map[string]json.RawMessage
 	if err := json.Unmarshal(row, &values); err != nil {
@@ -113,7 +134,7 @@ func addRow(g *grid, names []string, row json.RawMessage) error {
 	}
 	cells := make([]string, len(names))
 	for i, name := range names {
-		// Decoding a string replaces the default; a null, or a column newer than the version read, keeps it.
+		// Decoding a string replaces the default; a null keeps it.
 		if cells[i] = "NULL"; values[name] != nil && json.Unmarshal(values[name], &cells[i]) != nil {
 			cells[i] = string(values[name])
 		}

@@ -117,6 +117,9 @@ const (
 // It is in no table's schema.
 const VersionColumn = "_turntable_version"
 
+// RowColumn is the name under which a read that may have to be resumed gets each row's id.
+const RowColumn = "_turntable_row"
+
 // MarkName is the one field of the lines by which a followed stream says how far it has got.
 const MarkName = "_turntable_mark"
 

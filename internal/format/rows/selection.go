@@ -72,6 +72,13 @@ func Everything(s table.Schema) *Selection {
 	return sel.complete(sel.versions(), sel.ids())
 }
 
+// WithRowID returns a Selection like s, which NewSelection has made, with one more column asked for: table.RowColumn.
+func (s *Selection) WithRowID() *Selection {
+	with := &Selection{source: s.source, conditions: s.conditions, columns: append(slices.Clone(s.columns[:s.asked]), s.ids())}
+	with.complete(s.versions()).output[s.asked].Name = table.RowColumn
+	return with
+}
+
 // complete adds some columns of source after those that were asked for, and works out what must be read.
 func (s *Selection) complete(further ...int) *Selection {
 	s.asked, s.columns = len(s.columns), append(s.columns, further...)

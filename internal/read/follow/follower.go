@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/interchange"
@@ -22,6 +23,9 @@ type Request struct {
 	Table string
 	Query scan.Query
 	Marks bool
+	// Resumes says that the client has followed the table up to Query.After. It gets every row that was appended
+	// since, as if it had never left, and not what a read would show.
+	Resumes bool
 	Bytes int // how long the request was, headers included
 }
 
@@ -92,18 +96,28 @@ func (f *follower) start(ctx context.Context, r Request) error {
 	if f.feed, err = f.hub.join(result.Prepare(r.Query), result.Version, began); err != nil {
 		return err
 	}
-	if err := f.out.Start(result.Version, result.Generation); err != nil {
+	f.version, f.first = r.Query.After, result.Version
+	// When a node fails, its followers all resume elsewhere, from a moment ago. But the feed
+	// still has rows that were deleted before a new follower came.
+	f.hub.mu.Lock()
+	recent := f.version < f.first && (r.Resumes || !result.Omits()) && (f.version == f.feed.version || f.feed.find(f.version) != nil)
+	f.hub.mu.Unlock()
+	switch {
+	case recent || !result.Omits():
+	case r.Resumes:
+		result, err = f.appended(ctx, f.first)
+	case f.version > 0:
+		err = result.CheckNoneExpired(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := f.out.Start(f.first, result.Generation); err != nil {
 		return err
 	}
 	if f.left == 0 {
 		return errLimit
 	}
-	f.version, f.first = r.Query.After, result.Version
-	// When a node fails, its followers all resume elsewhere, from a moment ago. But the feed
-	// still has rows that were deleted before this follower came.
-	f.hub.mu.Lock()
-	recent := f.version < f.first && !result.Omits() && (f.version == f.feed.version || f.feed.find(f.version) != nil)
-	f.hub.mu.Unlock()
 	if recent {
 		return nil
 	}
@@ -175,19 +189,27 @@ func (f *follower) catchUp(ctx context.Context) error {
 		return err
 	}
 	defer releasePlace()
-	in, err := f.feed.query.Locate(ctx, f.version)
+	through := uint64(math.MaxUint64)
+	if f.sent > 0 {
+		through = f.through // The same versions always give the same text, so it can carry on in the middle of a row.
+	}
+	result, err := f.appended(ctx, through)
 	if err != nil {
 		return err
 	}
-	through := in.Head.Version
-	if f.sent > 0 {
-		// The same versions always give the same text, so it can carry on in the middle of a row.
-		through = f.through
-		if in.MayLack(f.version) {
-			return fmt.Errorf("%w: rows that were being sent may have been erased", table.ErrUnavailable)
-		}
+	return f.sendResult(ctx, result)
+}
+
+// appended starts a read of every row that was appended after f.version, up to through or to the head.
+func (f *follower) appended(ctx context.Context, through uint64) (*scan.Result, error) {
+	in, err := f.feed.query.Locate(ctx, f.version)
+	if err == nil {
+		err = f.feed.query.CheckNoGap(ctx, in, f.version)
 	}
-	return f.sendResult(ctx, f.feed.query.Read(in, f.version, through, false))
+	if err != nil {
+		return nil, err
+	}
+	return f.feed.query.Read(in, f.version, min(through, in.Head.Version), false), nil
 }
 
 // sendResult sends the rows after f.version, without the bytes that have been sent.

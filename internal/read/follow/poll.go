@@ -137,7 +137,10 @@ func (h *Hub) advance(f *feed, in scan.Location) {
 		return
 	}
 	u := &update{feed: f, after: f.version, through: in.Head.Version}
-	err := h.fill(u, f.query.Read(in, u.after, u.through, true))
+	err := f.query.CheckNoGap(f.ctx, in, u.after)
+	if err == nil {
+		err = h.fill(u, f.query.Read(in, u.after, u.through, true))
+	}
 
 	h.mu.Lock()
 	if err == nil && f.ctx.Err() == nil {

@@ -68,6 +68,11 @@ func (p *Prepared) InRecords(records []table.Record) Location {
 	return Location{source: source{Snapshot: snap, manifest: new(archive.Manifest)}}
 }
 
+// CheckNoGap returns a table.ErrExpired unless Read would find every row that was appended after a version.
+func (p *Prepared) CheckNoGap(ctx context.Context, in Location, after uint64) error {
+	return p.scanner.checkNoGap(ctx, &in.source, after, in.hidden)
+}
+
 // Read starts a read of the versions above after, up to through, which in must cover. With
 // versions set, each batch has one more column at its end, with each row's version.
 //

@@ -291,18 +291,8 @@ func (src *source) firstRowAfter(version uint64) table.RowID {
 	return src.Head.NextRow
 }
 
-// Omits reports whether r leaves out any removed rows.
+// Omits reports whether r may leave out any removed rows.
 func (r *Result) Omits() bool {
-	return len(r.removed) > 0 || r.source.manifest.Removed.Erased > r.after
-}
-
-// MayLack reports whether rows of the versions above after may have been erased.
-func (in *Location) MayLack(after uint64) bool {
-	// The id of a row that has gone is not known, but it is above those of all earlier versions.
-	var from table.RowID
-	files := in.manifest.Files
-	if i := sort.Search(len(files), func(i int) bool { return files[i].First > after }); i > 0 {
-		from = files[i-1].FirstRow
-	}
-	return in.manifest.Removed.MayLack(&archive.Removed{}, after, from)
+	removed := &r.source.manifest.Removed
+	return len(r.removed) > 0 || max(removed.Erased, removed.ExpiredAt) > r.after
 }

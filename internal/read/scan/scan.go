@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
@@ -33,6 +34,7 @@ type Catalog interface {
 type Archive interface {
 	Manifest(ctx context.Context, root table.Root) (*archive.Manifest, error)
 	RemovedAt(ctx context.Context, m *archive.Manifest, version uint64) (table.RowSets, error)
+	History(ctx context.Context, snap table.Snapshot, after uint64) iter.Seq2[table.Record, error]
 }
 
 // PeerCache is what a read needs of *peercache.Cache.
@@ -101,6 +103,10 @@ type Query struct {
 	Limit   int64    // negative for none
 	// WithVersion adds table.VersionColumn as the last column, unless Columns names it.
 	WithVersion bool
+	// WithRowID adds table.RowColumn after the columns that are asked for.
+	WithRowID bool
+	// FromRow, if set, continues a read of Version that was broken off, with the rows from this id on.
+	FromRow *table.RowID
 	// Generation, unless it is empty, is that of an earlier read which this one continues.
 	Generation string
 }
@@ -264,6 +270,9 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 	if r.selection, err = rows.NewSelection(schema, q.Where, q.Columns); err != nil {
 		return nil, err
 	}
+	if q.WithRowID {
+		r.selection = r.selection.WithRowID()
+	}
 	if r.Schema = r.selection.Schema(); q.WithVersion && !slices.Contains(q.Columns, table.VersionColumn) {
 		r.Schema = rows.WithVersion(r.Schema)
 	}
@@ -274,5 +283,8 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 	if r.removed, err = s.Removed(ctx, &src.Snapshot, src.manifest, r.Version); err != nil {
 		return nil, err
 	}
-	return r, nil
+	if q.FromRow != nil {
+		err = r.startAtRow(*q.FromRow)
+	}
+	return r, err
 }

@@ -3,6 +3,7 @@ package scan_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -187,4 +188,9 @@ func column(name, spelled string, required bool) table.Column {
 		panic(err)
 	}
 	return table.Column{Name: name, Type: typ, Required: required}
+}
+
+// History is asked for only once rows have been removed.
+func (w *world) History(context.Context, table.Snapshot, uint64) iter.Seq2[table.Record, error] {
+	panic("this world keeps no history")
 }

@@ -18,6 +18,7 @@ func (h *handler) follow(ctx context.Context, s *stream, name string, q scan.Que
 		defer context.AfterFunc(c.server.closing, cancel)()
 	}
 	request := follow.Request{Table: name, Query: q, Marks: marks, Bytes: headerBytes(s.r)}
+	request.Resumes = q.Generation != "" && s.r.URL.Query().Has("after")
 	err := h.followers.Follow(ctx, request, followed{s, h.whileValid(s.r, s)})
 	if errors.Is(err, errOnlyHeaders) {
 		err = nil

@@ -374,8 +374,14 @@ paths:
           in: query
           description: >-
             With follow, send the line {"_turntable_mark": V} whenever all rows up to version V
-            have been sent. after=V then carries on exactly, on any node.
+            have been sent. after=V with Turntable-Generation then carries on exactly, on any node, or gets 410.
           schema: {type: boolean}
+        - name: from_row
+          in: query
+          description: >-
+            With version, continues a read that was broken off, with the rows from this id on. A read with the
+            header "Turntable-Row-Ids: true" has each row's id in a last column, _turntable_row.
+          schema: *count
       responses:
         "200":
           description: The rows, in the order in which they landed.

@@ -11,7 +11,10 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks"}
+var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks", "from_row"}
+
+// rowIDsHeader is no parameter, so that a client can send it to a release that does not know it.
+const rowIDsHeader = "Turntable-Row-Ids"
 
 func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	name, err := tableName(r)
@@ -27,6 +30,14 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	}
 	if follow && mediaType != ndjsonType {
 		p.fail("follow=true needs Accept: %s", ndjsonType)
+	}
+	if q.WithRowID = r.Header.Get(rowIDsHeader) == "true"; q.WithRowID && follow {
+		p.fail("%s is not for follow=true, which resumes from its marks", rowIDsHeader)
+	}
+	if from := p.number("from_row"); from >= 0 {
+		if q.FromRow = new(table.RowID(from)); q.Version == nil {
+			p.fail("from_row needs the version of the read that it continues")
+		}
 	}
 	if p.err != nil {
 		return p.err
