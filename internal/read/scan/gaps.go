@@ -46,9 +46,10 @@ func (r *Result) CheckNoneExpired(ctx context.Context) error {
 			lost = append(lost, removal.Rows)
 		}
 	}
-	// A manifest keeps the rows of a recoverable expiry among the deleted ones.
+	// A manifest keeps expired rows from before their rule among the deleted ones. If there may be such rows, all count.
 	var asOf uint64
-	if src.manifest.Removed.ExpiredAt > r.after {
+	rule := src.Root.Retention
+	if src.manifest.Removed.ExpiredAt > r.after && (rule.Keep == 0 || rule.NextRow[src.content] > src.firstRowUpTo(r.after)) {
 		asOf = src.Root.Through
 	}
 	if src.manifest.Removed.Rows() > 0 {
