@@ -158,11 +158,16 @@ The names of packages, tests and scripts in an entry are also those of its time.
 
 ## Round 4: one entry for each bug
 
-- [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
-- [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
-- [The systemd unit could not start the store](r4-35-systemd-store.md)
-- [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
+- [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
+- [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
+- [One Arrow write of 35 KB exhausted a node](r4-33-arrow-shared-offsets.md)
+- [A forged pin made `restore` fail for the whole cluster](r4-33-forged-pin.md)
+- [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
+- [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
+- [What the project admitted (commit 08d015a)](r4-35-admitted.md)
+- [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
+- [The systemd unit could not start the store](r4-35-systemd-store.md)

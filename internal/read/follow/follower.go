@@ -26,7 +26,7 @@ type Request struct {
 	// Resumes says that the client has followed the table up to Query.After. It gets every row that was appended
 	// since, as if it had never left, and not what a read would show.
 	Resumes bool
-	Bytes int // how long the request was, headers included
+	Bytes   int // how long the request was, headers included
 }
 
 // Output is the stream to a client.
