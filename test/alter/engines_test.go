@@ -61,7 +61,11 @@ func creation(name, more string) string {
 }
 
 func (s *site) token(name, right string, tables ...string) []string {
-	body := must(json.Marshal(map[string]any{"name": name, "right": right, "tables": tables}))
+	asked := map[string]any{"name": name, "right": right}
+	if tables != nil {
+		asked["tables"] = tables
+	}
+	body := must(json.Marshal(asked))
 	var made struct{ Token string }
 	must(0, json.Unmarshal([]byte(s.any.Expect(s.t, 201, "POST", "/v1/tokens", string(body)).Body), &made))
 	return []string{"Authorization", "Bearer " + made.Token}

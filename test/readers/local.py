@@ -31,7 +31,8 @@ class Cluster:
     def token_only(self, right="read", tables=None):
         """Returns the cluster as an analyst has it: with a token of their own, and no keys for the store."""
         limited = copy.copy(self)
-        made = self.node(0).call("POST", "/v1/tokens", json.dumps({"name": uuid.uuid4().hex, "right": right, "tables": tables}))
+        scope = {} if tables is None else {"tables": tables}
+        made = self.node(0).call("POST", "/v1/tokens", json.dumps({"name": uuid.uuid4().hex, "right": right, **scope}))
         limited.token, limited.store = json.loads(made)["token"], {key: self.store[key] for key in ("endpoint", "bucket")}
         return limited
 
