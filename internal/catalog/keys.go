@@ -42,6 +42,7 @@ const (
 	versionPrefix = Prefix + "version/"
 	settingPrefix = Prefix + "setting/"
 	scratchPrefix = Prefix + "scratch/"
+	paddingKey    = Prefix + "padding" // never exists; see PadLog
 )
 
 // formatReachedPrefix is followed by the number of a format: see format.go.

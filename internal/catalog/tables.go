@@ -43,6 +43,9 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	if err := c.CheckRoom(ctx); err != nil {
 		return 0, err
 	}
+	if err := c.checkShare(ctx); err != nil {
+		return 0, err
+	}
 	absent := []*pb.Compare{is(namePrefix+root.Name, nil)}
 	resp, err := c.retry(ctx, &pb.TxnRequest{
 		Compare: absent,

@@ -299,6 +299,8 @@ func (f *fake) Recall(write.Write) (uint64, error) { return 0, nil }
 
 func (f *fake) DroppedTables(context.Context) ([]table.Snapshot, error) { return nil, nil }
 
+func (f *fake) PadLog(context.Context, *table.Root) error { return nil }
+
 func (f *fake) CheckRoom(context.Context) error { return nil }
 
 func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }

@@ -151,7 +151,7 @@ func (h *handler) iceberg(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	h.Iceberg.ServeHTTP(w, r.WithContext(iceberg.WithCaller(r.Context(), iceberg.Caller{
+	h.Iceberg.ServeHTTP(w, r.WithContext(iceberg.WithCaller(h.scoped(r.Context(), token), iceberg.Caller{
 		Name:      id.TokenName(),
 		ID:        auth.IDOf(token),
 		Authorize: func(right auth.Right, name string) error { return h.Auth.Authorize(token, right, name) },

@@ -11,7 +11,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
@@ -78,6 +80,17 @@ func readTable(ctx context.Context, catalog Catalog, name string, after uint64) 
 	return catalog.Read(ctx, name, after)
 }
 
+// scoped tells the catalog which names a token covers, if it is limited to some.
+func (h *handler) scoped(ctx context.Context, token string) context.Context {
+	if h.Auth.Authorize(token, auth.Any, auth.AllTables) == nil {
+		return ctx
+	}
+	return catalog.WithScope(ctx, func(name string) bool {
+		name, _, _ = strings.Cut(name, " ") // An unfinished table has a remark after its name.
+		return h.Auth.Authorize(token, auth.Admin, name) == nil
+	})
+}
+
 func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	name, err := tableName(r)
 	if err != nil {
@@ -94,7 +107,7 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
 	defer cancel()
-	created, err := h.Catalog.Create(ctx, name, request.Columns)
+	created, err := h.Catalog.Create(h.scoped(ctx, bearer(r)), name, request.Columns)
 	switch {
 	case errors.Is(err, table.ErrExists):
 		return fmt.Errorf("table %s %w", name, table.ErrExists)

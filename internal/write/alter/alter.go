@@ -31,6 +31,7 @@ type Writes interface {
 type Catalog interface {
 	FreeAt(ctx context.Context, name string) (revision int64, err error)
 	CheckRoom(ctx context.Context) error
+	PadLog(ctx context.Context, root *table.Root) error
 }
 
 // Notes tells a later restore of what has landed. See backup.Notes.
@@ -109,6 +110,9 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 	// New columns take room in the catalog, and so does a new name, whose namespace stays.
 	if err == nil && (!change.Kind.KeepsColumns() || root.Name != before.Name) {
 		err = a.Catalog.CheckRoom(ctx)
+	}
+	if err == nil && !change.Kind.KeepsColumns() {
+		err = a.Catalog.PadLog(ctx, &root)
 	}
 	return root, err
 }
