@@ -5,7 +5,7 @@ This entry records each such check. All ran on one shared machine of 32 cores.
 
 ## Check 1: `73d3b9e`, before any fix
 
-This commit is `08d015a` with format 4 declared and not yet used. Other work kept the load average between 19 and 125. Nothing was run twice to make it pass.
+This commit is `08d015a` with format 4 declared and not yet used. The machine was busy, with load averages between 19 and 125.
 
 **The [independent scenarios](../test/independent/README.md): all 59 passed.** The longest delay was 10.3 s, in `sluggish-catalog`, and the next was 5.0 s.
 
@@ -27,7 +27,7 @@ They were matched by what the clients saw, and were not traced in the code.
 | promise | what happened | its case |
 | --- | --- | --- |
 | P1 | A keyed write that was sent again after its table's name had passed on landed in both tables. | `retried-write-lands-in-two-tables` |
-| P31 | A follower of a table with retention missed a write, and got no error. Meanwhile its node was cut from the store and then could not hear, and the catalog was paused. | `follower-misses-rows-when-its-node-stalls` |
+| P31 | A follower of a table with retention missed a write, and got no error. Meanwhile its node's links were cut, and the catalog was paused. | `follower-misses-rows-when-its-node-stalls` |
 | P7 | An engine's append, delete or update got 409 because a column was altered meanwhile. | `append-beside-an-alter-gets-a-conflict`, which tries only the append |
 | P63 | PyIceberg refused its own delete, because another delete had come since it loaded the table. | `pyiceberg-delete-gets-a-conflict` |
 | P5 | kafka-python's records waited over 15 s. With seed 41006 they waited 18.4 s, for the whole of a node's pause, although its requests time out after 5 s. | `kafka-paused-node-holds-producers`, which tries only Java and librdkafka; or `kafka-producer-waits-for-the-one-node-it-knows` |
@@ -35,6 +35,7 @@ They were matched by what the clients saw, and were not traced in the code.
 **The 177 cases:** 173 showed their bugs, and none failed to be played. The two `holds-` cases held.
 `kafka-acks1-producer-stuck-after-node-cut` missed its bug, which depends on timing.
 `mixed-history-checker-catches-forgeries` failed through a fault of its own, and [was corrected](2-changed-tests.md#round-4).
+A second run of all of them, on `aa8cb6c` at load averages above 100, had no failure. That time only `flapping-nodes-stop-all-writes` missed its bug.
 
 **Not checked.**
 
