@@ -171,3 +171,5 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [One refusal blocked a plain Kafka producer's partition](r4-29-plain-producer-stuck.md)
+- [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)

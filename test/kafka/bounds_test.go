@@ -178,3 +178,29 @@ func TestExpiryClosesOpenConnections(t *testing.T) {
 		t.Errorf("%v after its expiry, signing in gave %v", time.Since(expires), err)
 	}
 }
+
+func TestKafkajsIsGivenOneLeaderForAllTopics(t *testing.T) {
+	s := start(t, 3)
+	s.call("PUT", "/v1/tables/u", `{"columns":[{"name":"n","type":"long"}]}`)
+	leading := map[int32]int{}
+	for node := range 3 {
+		c := s.connect(node)
+		var m *kmsg.MetadataResponse
+		cluster.Eventually(t, patience, func() error {
+			response, err := c.conn.Call(&kmsg.MetadataRequest{Version: 6, Topics: []kmsg.MetadataRequestTopic{{Topic: new("t")}, {Topic: new("u")}}})
+			s.must(err)
+			if m = response.(*kmsg.MetadataResponse); len(m.Brokers) != 3 {
+				return fmt.Errorf("there are %d brokers", len(m.Brokers))
+			}
+			return nil
+		})
+		for _, topic := range m.Topics {
+			for _, p := range topic.Partitions {
+				leading[p.Leader]++
+			}
+		}
+	}
+	if len(leading) != 1 {
+		t.Errorf("the partitions are led by %v", leading)
+	}
+}

@@ -63,7 +63,7 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, table.CanonicalName(name))
 		for i := int32(0); i < Partitions && topic.ErrorCode == 0; i++ {
 			partition := kmsg.NewMetadataResponseTopicPartition()
-			leader := []int32{brokerID(placement.Pick(&view, uint64(table.Checksum([]byte(name)))*Partitions+uint64(i)))}
+			leader := []int32{brokerID(placement.Pick(&view, c.dealtBy(q.Version, name, i)))}
 			partition.Partition, partition.Leader, partition.LeaderEpoch = i, leader[0], -1
 			partition.Replicas, partition.ISR = leader, leader
 			topic.Partitions = append(topic.Partitions, partition)
@@ -71,6 +71,21 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 		response.Topics = append(response.Topics, topic)
 	}
 	return response, nil
+}
+
+// kafkajsMetadata is the newest version of a Metadata request that kafkajs has, and so the one that it uses.
+const kafkajsMetadata = 6
+
+// dealtBy returns the number by which a partition's leader is picked.
+//
+// When kafkajs retries a send, it skips the brokers that have answered, even if records have been dealt to them since,
+// and reports success. So it gets one leader for everything. Its id is the user's to set, but its version is not.
+func (c *conn) dealtBy(version int16, topic string, partition int32) uint64 {
+	if version <= kafkajsMetadata {
+		host, _, _ := net.SplitHostPort(c.wire.RemoteAddr().String())
+		return table.Digest([]byte(host + c.token))
+	}
+	return uint64(table.Checksum([]byte(topic)))*Partitions + uint64(partition)
 }
 
 // brokerID outlasts a restart, since some clients never forget a broker.

@@ -135,10 +135,11 @@ func (s *Stream) Number(b *Batch, records int64) (anew bool) {
 	switch last := s.last; {
 	case last == nil:
 		anew = true
-	case last.state >= acknowledged:
+	case last.state == acknowledged:
 		b.First = table.PlaceOf(last.First.Generation()+1, 0)
+		anew = b.First == 0 // Once the generations wrap around, a batch could be taken for a repeat.
 	case last.failed():
-		anew = true // A new generation would fence those still on their way.
+		anew = true // Where the stream ends is not known, and a new generation would fence those still on their way.
 	default:
 		b.First, b.previous = last.next, last
 	}
