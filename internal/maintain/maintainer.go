@@ -86,6 +86,8 @@ type Config struct {
 	OnArchived func(id table.ID, records []table.Record)
 	// Hot, if set, returns the tables that placement.Owner keeps apart.
 	Hot func() []table.ID
+	// LongTails, if set, returns the tables whose tails this node sees filling as their holder, and those whose writes are refused for it.
+	LongTails func() (held, refused []table.ID)
 	// Exposed, if set, reports whether some packs have a single copy. Checkpoints then come sooner.
 	Exposed     func() bool
 	Limits      Limits
@@ -178,6 +180,9 @@ func (m *Maintainer) Run(ctx context.Context) {
 	defer m.jobs.Wait()
 	m.jobs.Go(func() { m.everyEpoch(ctx, "poll", m.poll) })
 	m.jobs.Go(func() { m.everyEpoch(ctx, "mark", newCollector(m).step) })
+	if m.LongTails != nil {
+		m.jobs.Go(func() { m.watchLongTails(ctx) })
+	}
 	for sleep(ctx, max(m.EpochLength/ticksPerEpoch, minTick)) {
 		if _, _, active := m.Node.Standing(); active {
 			m.startDue(ctx, m.Node.Epoch())

@@ -11,8 +11,8 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// shiftEpochs is how long the cluster's jobs stay with one node. It may have lost the
-// store and be a member still, and then nothing is deleted until its shift ends.
+// shiftEpochs is how long the cluster's jobs stay with one node. It may be failing at them
+// although it takes writes, and then nothing is deleted until its shift ends.
 const shiftEpochs = 20
 
 // These set the jobs of each kind apart from those of a table's owner, whose number is the table's id.
@@ -26,7 +26,7 @@ func owns(view *member.View, self table.Incarnation, id table.ID, hot ...table.I
 }
 
 // standby returns who takes a table's job if its owner makes no progress, as when the owner
-// alone has lost the store. It is another member in every epoch, and never the owner.
+// alone gets no large object from the store. It is another member in every epoch, and never the owner.
 func standby(view *member.View, id table.ID, e table.Epoch, hot ...table.ID) table.Incarnation {
 	return placement.Pick(view, standbyJob^uint64(e)<<32^uint64(id), placement.Owner(view, id, hot...).Incarnation).Incarnation
 }

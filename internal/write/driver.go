@@ -177,17 +177,21 @@ func (s *Service) call(request commit.Effect) commit.Event {
 		loaded.Prepare()
 		return loaded
 	case commit.LoadNames:
-		return commit.NamesLoaded{Table: e.Table, Root: e.Root, Names: s.loadNames(e)}
+		names, err := s.loadNames(e)
+		return commit.NamesLoaded{Table: e.Table, Root: e.Root, Names: names, Undelivered: undelivered(err)}
 	default:
 		lookup := e.(commit.Lookup)
 		ctx, cancel := context.WithTimeout(s.ctx, storeWait)
 		defer cancel()
 		landing, _, err := lookup.In.(*archive.Names).Lookup(ctx, lookup.Name)
-		return commit.LookedUp{Lookup: lookup, Landing: landing, Failed: err != nil}
+		return commit.LookedUp{Lookup: lookup, Landing: landing, Failed: err != nil, Undelivered: undelivered(err)}
 	}
 }
 
-func (s *Service) loadNames(l commit.LoadNames) table.OlderNames {
+// undelivered reports whether a read of the archive failed in a way that it might not on another node.
+func undelivered(err error) bool { return err != nil && !archive.IsDamage(err) }
+
+func (s *Service) loadNames(l commit.LoadNames) (table.OlderNames, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, storeWait)
 	defer cancel()
 	names, err := s.config.Archive.Names(ctx, l.Root)
@@ -195,7 +199,7 @@ func (s *Service) loadNames(l commit.LoadNames) table.OlderNames {
 		if s.ctx.Err() == nil {
 			s.config.Log.Warn("could not load a table's dedup index", "table", l.Root.Name, "error", err)
 		}
-		return nil
+		return nil, err
 	}
 	fetchSummaries := func(limit time.Duration) {
 		ctx, cancel := context.WithTimeout(s.ctx, limit)
@@ -209,5 +213,5 @@ func (s *Service) loadNames(l commit.LoadNames) table.OlderNames {
 	} else {
 		fetchSummaries(summariesWait)
 	}
-	return names
+	return names, nil
 }

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	mathrand "math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -149,9 +150,31 @@ func (s *Service) Drain() {
 }
 
 // Standing returns the view, this node's place in it, and whether it should take on background work.
+// The view is for giving out jobs, so it leaves out the members that refuse writes, unless all do:
+// they have lost the store, the catalog or their peers, or are about to leave.
 func (s *Service) Standing() (view *member.View, self table.Incarnation, active bool) {
 	status := s.Status()
-	return &status.View, status.Self, status.HasQuorum() && !s.draining.Load()
+	return working(status, s.Report().Refusing, *s.refusal.Load() != nil), status.Self, status.HasQuorum() && !s.draining.Load()
+}
+
+func working(status *member.Status, refusing []table.Incarnation, selfRefuses bool) *member.View {
+	if len(refusing) == 0 && !selfRefuses {
+		return &status.View
+	}
+	view := status.View
+	view.Members = slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool {
+		return slices.Contains(refusing, m.Incarnation) || selfRefuses && m.Incarnation == status.Self
+	})
+	if len(view.Members) == 0 {
+		return &status.View
+	}
+	return &view
+}
+
+// LongTails returns the tables of this node's turns whose tails are half full, and all whose writes are refused for a full one.
+func (s *Service) LongTails() (held, refused []table.ID) {
+	r := s.Report()
+	return r.HalfFull, r.Backlogged
 }
 
 // Write is one write that a door has parsed.

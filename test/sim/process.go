@@ -30,6 +30,7 @@ type faults struct {
 	noCatalog bool
 	noStore   bool
 	noReads   bool          // of the store, whose PUTs work
+	noLarge   bool          // likewise, but its probes, which are tiny, pass too
 	slowStore time.Duration // added to each request to the store
 	lag       time.Duration // how long whatever arrives waits for a CPU
 	starved   time.Duration // likewise, at most: each wait is drawn anew, and ticks wait too

@@ -376,9 +376,10 @@ func (a *words) setChance(verb string) {
 func (a *words) cut() {
 	from, oneWay := a.hosts(), a.accept("->")
 	noCatalog, noStore, noReads := a.accept("catalog"), a.accept("store"), a.accept("reads")
+	noLarge := a.accept("large-reads")
 	var to []*host
 	switch {
-	case noCatalog || noStore || noReads:
+	case noCatalog || noStore || noReads || noLarge:
 	case a.accept("others"):
 		to = without(a.world.hosts, from)
 	default:
@@ -386,6 +387,7 @@ func (a *words) cut() {
 	}
 	for _, f := range from {
 		f.noCatalog, f.noStore, f.noReads = f.noCatalog || noCatalog, f.noStore || noStore, f.noReads || noReads
+		f.noLarge = f.noLarge || noLarge
 		for _, t := range to {
 			a.network.cut(f, t)
 			if !oneWay {

@@ -152,12 +152,20 @@ func (s *store) release() {
 	}
 }
 
+func (s *store) readNames(p *process, done func(ok bool)) {
+	if p.host.noLarge {
+		s.after(lookTimeout, func() { p.do(func() { done(false) }) })
+		return
+	}
+	s.call(p, namesTimeout, done)
+}
+
 func (s *store) loadNames(by *incarnation, e commit.LoadNames) {
 	t := s.catalog.table(e.Table)
 	// A manifest that has been replaced may have been deleted.
 	found := func() bool { return !t.noNames && (e.Root.Manifest == t.root.Manifest || s.chance(0.5)) }
-	s.call(by.process, namesTimeout, func(ok bool) {
-		reply := commit.NamesLoaded{Table: e.Table, Root: e.Root}
+	s.readNames(by.process, func(ok bool) {
+		reply := commit.NamesLoaded{Table: e.Table, Root: e.Root, Undelivered: !ok}
 		if ok && found() {
 			reply.Names = s.manifests[e.Root.Manifest]
 		}
@@ -167,8 +175,8 @@ func (s *store) loadNames(by *incarnation, e commit.LoadNames) {
 
 func (s *store) lookup(by *incarnation, e commit.Lookup) {
 	s.counts[Lookups]++
-	s.call(by.process, namesTimeout, func(ok bool) {
-		reply := commit.LookedUp{Lookup: e, Failed: !ok || s.catalog.table(e.Table).noNames}
+	s.readNames(by.process, func(ok bool) {
+		reply := commit.LookedUp{Lookup: e, Failed: !ok || s.catalog.table(e.Table).noNames, Undelivered: !ok}
 		if !reply.Failed {
 			reply.Landing, _ = e.In.(*manifest).find(e.Name)
 		}

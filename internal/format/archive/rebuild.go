@@ -12,14 +12,14 @@ import (
 // The dedup index holds nothing that the history does not. Whoever fails to read a run notes
 // that here, and the same node's maintenance makes the run again and commits it with a checkpoint.
 
-// isDamage tells an error that says something about an object from one that says something about the store.
-func isDamage(err error) bool {
+// IsDamage tells an error that says something about an object from one that says something about the store.
+func IsDamage(err error) bool {
 	return errors.Is(err, ErrDamaged) || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrNotFound) || errors.Is(err, table.ErrMalformed)
 }
 
 // failed takes the outcome of any read of r, and returns it.
 func (r *run) failed(err error) error {
-	if !isDamage(err) {
+	if !IsDamage(err) {
 		return err
 	}
 	r.archive.damaged.Add(place{r.Object, r.Offset}, struct{}{}, 1)
@@ -87,7 +87,7 @@ func (a *Archive) Rebuild(ctx context.Context, m *Manifest, s Series, i int, new
 func (a *Archive) spansBefore(ctx context.Context, m *Manifest, s Series, i int) (landed []span, after uint64, err error) {
 	runs := m.Segments[s]
 	for ; i > 0 && runs[i].Chained; i-- {
-		if landed, err = a.run(m.Table, &runs[i-1]).allSpans(ctx, nil); !isDamage(err) {
+		if landed, err = a.run(m.Table, &runs[i-1]).allSpans(ctx, nil); !IsDamage(err) {
 			return landed, runs[i-1].Last, err
 		}
 	}

@@ -33,6 +33,7 @@ type Config struct {
 	Self     member.Member
 	Groups   int
 	View     func() member.View // as this node knows it, so that it works without the catalog
+	Working  func() member.View // if set, the part of it that owns tables
 	Report   func() Report
 	Send     func(address string, message []byte) // to that peer's Receive; it may be lost
 	Tables   func(context.Context) ([]table.Snapshot, error)
@@ -178,7 +179,11 @@ func (m *Monitor) gather(ctx context.Context) Status {
 	}
 	m.addMembers(&s, view, reports)
 	s.Dropped = m.tables.dropped
-	addTurns(s.Tables, view, reports, m.config.Hot(), m.config.Groups)
+	owners := view
+	if m.config.Working != nil {
+		owners = m.config.Working()
+	}
+	addTurns(s.Tables, owners, reports, m.config.Hot(), m.config.Groups)
 	for _, d := range slices.Backward(view.Departures) {
 		s.Departures = append(s.Departures, Departure{d.Name, d.Incarnation, d.Reason != member.Drained, d.Reason, d.By, d.View})
 	}

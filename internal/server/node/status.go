@@ -15,6 +15,10 @@ func (n *Node) newMonitor() *console.Monitor {
 		Self: n.me, Groups: n.config.Groups, Report: n.report, Tables: n.catalog.AllTables, Tail: n.catalog.ReadID,
 		Manifest: n.archive.Manifest, Hot: n.peerCache.Hot,
 		View: func() member.View { return n.writes.Status().View },
+		Working: func() member.View {
+			view, _, _ := n.writes.Standing()
+			return *view
+		},
 		Send: func(address string, message []byte) { n.mesh.Send(address, mesh.Status, wrapperspb.Bytes(message)) },
 	})
 	mesh.Handle(n.mesh, mesh.Status, func(from string, m *wrapperspb.BytesValue) error { return monitor.Receive(from, m.Value) })

@@ -63,6 +63,9 @@ func TestAWriterHearsOfALongTailForAWhile(t *testing.T) {
 		if got := writer.Backlogged(scans); got != want {
 			t.Errorf("with a tail of %d, backlogged is %v", tail+1, got)
 		}
+		if h, w := holder.Health(), writer.Health(); len(h.HalfFull) != 1 || len(w.HalfFull) != 0 || (len(w.Backlogged) == 1) != want {
+			t.Errorf("with a tail of %d, maintenance is told %+v and %+v", tail+1, h, w)
+		}
 		now.Monotonic += backlogLasts
 		if writer.Step(now, Tick{}); writer.Backlogged(scans) {
 			t.Error("the advice never lapses")

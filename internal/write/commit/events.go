@@ -48,12 +48,16 @@ type (
 		Table table.ID
 		Root  table.Root
 		Names table.OlderNames
+		// Undelivered says that it failed, and not because an object is missing or damaged.
+		Undelivered bool
 	}
 	// LookedUp answers Lookup, which it repeats.
 	LookedUp struct {
 		Lookup  Lookup
 		Landing table.Landing // its Version is 0 if there is none
 		Failed  bool
+		// Undelivered is as in NamesLoaded.
+		Undelivered bool
 	}
 	// Swapped answers Swap, which it repeats.
 	Swapped struct {

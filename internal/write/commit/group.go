@@ -29,6 +29,8 @@ type group struct {
 	lookups lookups
 	copies  copies
 	backlog backlog
+	// halfFull is kept only by the holder of a shared turn, for its own node's maintenance.
+	halfFull backlog
 	holder
 
 	maySample bool // there has been a tick since this node's last write
@@ -284,9 +286,15 @@ func (g *group) checkBacklog(t *tableCopy) {
 	if g.announces() && (current || t.restUntil != 0) && g.backlog.set(t.id, current && t.tailReaches(g.MaxTail)) {
 		g.announce()
 	}
+	if current && g.Mode == Shared {
+		g.halfFull.set(t.id, t.tailReaches(TailSize{g.MaxTail.Writes / 2, g.MaxTail.Versions / 2}))
+	}
 }
 
 func (g *group) tickBacklog() {
+	if !g.announces() {
+		g.halfFull.tables = nil
+	}
 	g.backlog.lapse(g.now)
 	switch {
 	case len(g.backlog.tables) == 0:

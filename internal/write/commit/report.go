@@ -14,6 +14,8 @@ type Health struct {
 	Unanswered int // attempts without an answer yet
 	Early      int // those of them that a holder has said wait for an earlier write of their stream, or for its table
 	Keeping    int // turns that this node has although it is unfit
+	// HalfFull is the tables of this node's shared turns whose tails are half way to the bound. Backlogged is all that have reached it.
+	HalfFull, Backlogged []table.ID
 }
 
 // Health reports as of the last Step. A peer that has kept this node waiting for a tick is worth a ping.
@@ -23,6 +25,7 @@ func (m *Machine) Health() Health {
 		h.OpenClaims += len(g.turns.Deferred()) + min(len(g.turns.Missing()), 1)
 		h.Unanswered += g.outbox.open
 		h.Early += g.outbox.early()
+		h.HalfFull, h.Backlogged = append(h.HalfFull, g.halfFull.tables...), append(h.Backlogged, g.backlog.tables...)
 		h.CatalogWait = max(h.CatalogWait, g.catalogWait())
 		if g.flight != nil {
 			h.HungFor = max(h.HungFor, m.age(g.flight.late))

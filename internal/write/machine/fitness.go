@@ -73,7 +73,8 @@ func (f *fitness) believe() {
 	}
 }
 
-// unfit returns the members that should have no role, in order. If that would be all, it is none.
+// unfit returns the members that should have no role, in order. If that would be all, it is
+// those that take no writes, and if that is all too, it is none.
 func (f *fitness) unfit(self table.Incarnation, view *member.View, now time.Duration) (list []table.Incarnation) {
 	maps.DeleteFunc(f.peers, func(_ table.Incarnation, h heard) bool { return now-h.at >= noticeLasts })
 	for i := range view.Members {
@@ -82,6 +83,11 @@ func (f *fitness) unfit(self table.Incarnation, view *member.View, now time.Dura
 		}
 	}
 	if len(list) == len(view.Members) {
+		list = slices.DeleteFunc(list, func(p table.Incarnation) bool {
+			return p == self && f.own != Refusing || p != self && f.peers[p].Fitness != Refusing
+		})
+	}
+	if len(list) == 0 || len(list) == len(view.Members) {
 		return nil
 	}
 	return list

@@ -4,7 +4,7 @@
 //
 // A write is uploaded (package upload) and then committed (package commit). This package takes it
 // from one to the other, keeps a commit machine for each incarnation (sessions.go), judges the store
-// (store.go), and works out which nodes are fit for a role (fitness.go).
+// (store.go and reads.go), and works out which nodes are fit for a role (fitness.go).
 package machine
 
 import (
@@ -64,6 +64,7 @@ type Machine struct {
 	early []commit.Message
 
 	store   storeHealth
+	reads   namesReads
 	fitness fitness
 
 	// These are what settle last concluded.
@@ -80,7 +81,7 @@ func New(c Config) *Machine {
 	return &Machine{
 		config: c, refusal: errNoMember,
 		uploads: upload.New(c.Upload), uploading: map[uint64]*Attempt{}, lastID: c.Random,
-		store: newStoreHealth(), fitness: fitness{peers: map[table.Incarnation]heard{}},
+		store: newStoreHealth(), reads: namesReads{waited: map[read]time.Duration{}}, fitness: fitness{peers: map[table.Incarnation]heard{}},
 	}
 }
 
@@ -116,6 +117,7 @@ func (m *Machine) observe(event Event) {
 	switch e := event.(type) {
 	case upload.Tick:
 		m.probeStore()
+		m.reads.tick(&m.store)
 		m.stepUploads(e)
 		m.stepSessions(commit.Tick{})
 	case member.Changed:
@@ -174,6 +176,9 @@ func (m *Machine) settle() {
 		own = Refusing
 	} else if state == late || m.status.Slow {
 		own = Unfit
+	}
+	if m.reads.unfit > 0 {
+		own = max(own, Unfit)
 	}
 	if s := m.current; s != nil {
 		m.giveOutRoles(s, own)

@@ -102,8 +102,10 @@ func (m *Machine) onReturned(e Returned) {
 	switch answer := e.Event.(type) {
 	case commit.NamesLoaded:
 		m.store.onRead(answer.Names != nil)
+		m.reads.ended(read{session: e.Session, table: answer.Table}, answer.Undelivered)
 	case commit.LookedUp:
 		m.store.onRead(!answer.Failed)
+		m.reads.ended(read{e.Session, answer.Lookup.Table, answer.Lookup.Attempt}, answer.Undelivered)
 	}
 	if s := m.Session(e.Session); s != nil {
 		m.stepSession(s, e.Event)
@@ -134,6 +136,7 @@ func (m *Machine) stepSession(s *Session, event commit.Event) {
 			}
 		case commit.LoadNames, commit.Lookup:
 			m.store.reads.began()
+			m.reads.began(readOf(s.Self, e))
 			m.emit(Call{s.Self, e})
 		default:
 			m.emit(Call{s.Self, e})

@@ -1,0 +1,92 @@
+package maintain
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A full tail stops a table's writes, and a busy table fills its tail long before a standby looks.
+// An owner can fail in ways that no probe shows, so the rule here goes by results alone: if a long
+// tail has had no checkpoint for reliefAfter, another node makes one. The holder sees the tail
+// first, and so tries first. Once writes are refused every node knows, and they try one by one.
+
+const reliefAfter = 3 * time.Second
+
+// longTail is a tail that has had no checkpoint since this node learned that it is long.
+type longTail struct {
+	through uint64 // the table's root had this then
+	since   time.Time
+	seen    time.Time // when it was last said to be long. Under classic turns that is said only now and then.
+	tried   time.Time // when this node last stepped in, or zero
+}
+
+// due reports whether a node should step in, given its place among so many. Its tries thin out,
+// since a damaged table's checkpoints fail on every node, and each reads the whole tail.
+func (l *longTail) due(now time.Time, place, members int) bool {
+	if l.tried.IsZero() {
+		return now.Sub(l.since) >= time.Duration(place+1)*reliefAfter
+	}
+	return now.Sub(l.tried) >= max(time.Duration(members)*reliefAfter, l.tried.Sub(l.since))
+}
+
+// placeAfterOwner counts round the view from the member after the owner, which itself comes last.
+func placeAfterOwner(view *member.View, self, owner table.Incarnation) int {
+	all := view.Incarnations()
+	return (slices.Index(all, self) - slices.Index(all, owner) - 1 + 2*len(all)) % len(all)
+}
+
+func (m *Maintainer) watchLongTails(ctx context.Context) {
+	tails := map[table.ID]*longTail{}
+	for sleep(ctx, reliefAfter/6) {
+		m.note("poll", 0, m.relieve(ctx, tails, time.Now()))
+	}
+}
+
+// relieve brings tails up to date, and hurries the checkpoints for which it is this node's turn.
+func (m *Maintainer) relieve(ctx context.Context, tails map[table.ID]*longTail, now time.Time) error {
+	view, self, active := m.Node.Standing()
+	held, refused := m.LongTails()
+	long := slices.Compact(slices.Sorted(slices.Values(slices.Concat(held, refused))))
+	maps.DeleteFunc(tails, func(id table.ID, l *longTail) bool {
+		if slices.Contains(long, id) {
+			l.seen = now
+		}
+		return now.Sub(l.seen) > reliefAfter
+	})
+	if !active || len(long) == 0 {
+		return nil
+	}
+	var ids []table.ID
+	hot := m.Hot()
+	for _, id := range long {
+		place := 0
+		if !slices.Contains(held, id) {
+			place = placeAfterOwner(view, self, placement.Owner(view, id, hot...).Incarnation)
+		}
+		if l := tails[id]; l == nil || l.due(now, place, len(view.Members)) {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	snaps, err := m.Catalog.Heads(ctx, ids)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range snaps {
+		id, through := snaps[i].ID, snaps[i].Root.Through
+		if l := tails[id]; l == nil || l.through != through {
+			tails[id] = &longTail{through: through, since: now, seen: now}
+		} else if t := m.table(id); !t.checkpointing {
+			l.tried, t.backoff.until = now, time.Time{}
+			t.backlog.hurry(id, now)
+		}
+	}
+	return err
+}

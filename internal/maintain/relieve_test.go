@@ -1,0 +1,69 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// oneRoot is a catalog that knows only how far a table has been archived.
+type oneRoot struct {
+	Catalog
+	through uint64
+}
+
+func (c *oneRoot) Heads(_ context.Context, ids []table.ID) ([]table.Snapshot, error) {
+	return []table.Snapshot{{ID: ids[0], Root: table.Root{Through: c.through}}}, nil
+}
+
+// reliefs returns the seconds of a minute in which one of three members steps in for a long tail.
+func reliefs(t *testing.T, self table.Incarnation, holder, progress bool) (seconds []int) {
+	catalog, long := new(oneRoot), []table.ID{7}
+	m := New(Config{
+		Node:    standingNode{view: &member.View{Members: []member.Member{{Incarnation: 1}, {Incarnation: 2}, {Incarnation: 3}}}, self: self},
+		Catalog: catalog, Registerer: prometheus.NewRegistry(),
+		LongTails: func() (held, refused []table.ID) {
+			if holder {
+				return long, nil
+			}
+			return nil, long
+		},
+	})
+	tails := map[table.ID]*longTail{}
+	for second := range 60 {
+		if progress {
+			catalog.through++
+		}
+		state := m.table(7)
+		state.backlog, state.backoff.until = backlog{}, time.Now().Add(time.Hour)
+		if err := m.relieve(t.Context(), tails, time.Unix(int64(second), 0)); err != nil {
+			t.Fatal(err)
+		}
+		if state.backlog.urgent && state.backoff.until.IsZero() {
+			seconds = append(seconds, second)
+		}
+	}
+	return seconds
+}
+
+func TestALongTailWithoutCheckpointsIsRelievedByOneNodeAfterAnother(t *testing.T) {
+	var first []int
+	for self := range table.Incarnation(3) {
+		first = append(first, reliefs(t, self+1, false, false)[0])
+		if got := reliefs(t, self+1, true, false); !slices.Equal(got, []int{3, 12, 24, 48}) {
+			t.Errorf("the holder steps in at %v", got)
+		}
+		if got := reliefs(t, self+1, true, true); got != nil {
+			t.Errorf("it races an owner that makes progress at %v", got)
+		}
+	}
+	if slices.Sort(first); !slices.Equal(first, []int{3, 6, 9}) {
+		t.Errorf("the members step in at %v", first)
+	}
+}

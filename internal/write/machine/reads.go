@@ -1,0 +1,64 @@
+package machine
+
+import (
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+// A probe is tiny, and can pass where a manifest does not, as on a route that loses large packets.
+// So the reads that writes wait for are also judged by themselves. A node that does not get one
+// delivered is unfit for a while, and another node tries. It goes on taking writes, since it needs
+// those reads only as a holder. An object that is missing or damaged does not count: it would be
+// so on every node.
+
+const (
+	// stalledAfter is the time for one attempt of the store's client.
+	stalledAfter = 2 * time.Second
+	// stalledFor keeps a role from coming straight back, since a node without one reads little.
+	stalledFor = 10 * time.Second
+)
+
+// read is a load of a table's archived names or, with an attempt, a lookup in them.
+type read struct {
+	session table.Incarnation
+	table   table.ID
+	attempt table.Attempt
+}
+
+func readOf(session table.Incarnation, request commit.Effect) read {
+	if l, ok := request.(commit.Lookup); ok {
+		return read{session, l.Table, l.Attempt}
+	}
+	return read{session: session, table: request.(commit.LoadNames).Table}
+}
+
+// namesReads counts time in ticks, like direction.
+type namesReads struct {
+	waited map[read]time.Duration // by those in flight
+	unfit  time.Duration          // for how much longer
+}
+
+func (n *namesReads) began(r read) { n.waited[r] = 0 }
+
+func (n *namesReads) ended(r read, undelivered bool) {
+	if delete(n.waited, r); undelivered {
+		n.unfit = stalledFor
+	}
+}
+
+func (n *namesReads) tick(store *storeHealth) {
+	n.unfit = max(n.unfit-member.TickInterval, 0)
+	for r := range n.waited {
+		if n.waited[r] += member.TickInterval; n.waited[r] > stalledAfter+3*store.usual {
+			n.unfit = stalledFor
+		}
+	}
+	// What an outage explains must not be held against the node once that is over.
+	if store.reads.state(store.patience()) == lost {
+		n.unfit = 0
+		clear(n.waited)
+	}
+}

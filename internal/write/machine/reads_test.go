@@ -1,0 +1,40 @@
+package machine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+func TestAReadOfNamesThatIsNotDeliveredCostsTheRolesForAWhile(t *testing.T) {
+	l := newLone()
+	l.step(Returned{Event: commit.NamesLoaded{}})
+	l.wait(member.TickInterval)
+	check(t, l.fitness.own == Fit, "damage, which every node would meet, makes it unfit")
+
+	l.step(Returned{Event: commit.LookedUp{Failed: true, Undelivered: true}})
+	l.wait(stalledFor / 2)
+	check(t, l.fitness.own == Unfit && l.Ready() == nil, "good probes excuse it, or it refuses writes")
+	l.wait(stalledFor)
+	check(t, l.fitness.own == Fit, "it is never forgiven")
+
+	l.step(Returned{Event: commit.NamesLoaded{Undelivered: true}})
+	l.reads = failing
+	l.wait(3 * time.Second)
+	l.reads = prompt
+	l.wait(2 * time.Second)
+	check(t, l.fitness.own == Fit, "an outage of the store is held against it afterwards")
+}
+
+func TestAnUnfitNodeIsPreferredToOneThatRefusesWrites(t *testing.T) {
+	l, slow := newPair(), statusOf(1, 1, 2)
+	slow.Status.Slow = true
+	l.step(slow)
+	l.step(&Notice{From: 2, Fitness: uint32(Refusing)})
+	l.wait(2 * member.TickInterval)
+	check(t, slices.Equal(l.unfit, []table.Incarnation{2}), "a node without the store may get the roles")
+}
