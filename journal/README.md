@@ -158,6 +158,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 
 ## Round 4: one entry for each bug
 
+- [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
+- [One refusal blocked a plain Kafka producer's partition](r4-29-plain-producer-stuck.md)
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
@@ -168,8 +170,9 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A forged pin made `restore` fail for the whole cluster](r4-33-forged-pin.md)
 - [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
+- [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
+- [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
+- [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
-- [One refusal blocked a plain Kafka producer's partition](r4-29-plain-producer-stuck.md)
-- [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
