@@ -15,4 +15,4 @@ which an older store refuses, and a session token gains a field, which it ignore
 A token that a restore brings back gets no keys until 30 minutes after its revocation.
 
 **The tests.** `TestATokensSuccessorStagesElsewhere`, `TestEveryNodeTellsOfARevokedTokenThatCouldHaveKeys`,
-`TestRevokedKeysStopWorkingEvenInTheMiddleOfAnUpload`, and the case `revoked-keys-replace-next-tokens-rows`.
+`TestRevokedKeysStopWorkingEvenInTheMiddleOfAnUpload`, and the cases `revoked-keys-replace-next-tokens-rows` and `revoked-keys-stop-at-the-store`.
