@@ -20,7 +20,7 @@ func catalogCommand() *cobra.Command {
 		Use:   "catalog",
 		Short: "Run one member of the bundled catalog",
 		Long: "Run one member of the bundled catalog, an etcd that admits only those who hold the cluster's secret.\n\n" +
-			"A member whose disk is empty, or may be old, copies from the others before it votes or answers.",
+			"A member whose disk is empty, damaged or may be old catches up with the others before it votes or answers.",
 		Example: "  # One of three members. Give each the same --members.\n" +
 			"  turntable catalog --dir /var/lib/turntable --listen 0.0.0.0:7800 --advertise a:7800 --members a:7800,b:7800,c:7800\n\n" +
 			"  # Replace the third member, whose machine or disk is lost, by machine d.\n" +
@@ -37,12 +37,7 @@ func catalogCommand() *cobra.Command {
 				return err
 			}
 			cfg.Log = slog.New(slog.NewJSONHandler(os.Stderr, nil))
-			member, err := etcd.Start(cmd.Context(), cfg)
-			if err != nil {
-				return unlessInterrupted(cmd, err)
-			}
-			defer member.Close()
-			return member.Wait(cmd.Context())
+			return unlessInterrupted(cmd, etcd.Run(cmd.Context(), cfg))
 		},
 	}
 	flags := cmd.Flags()
@@ -50,7 +45,7 @@ func catalogCommand() *cobra.Command {
 	flags.StringVar(&cfg.Listen, "listen", "127.0.0.1:7800", "HOST:PORT for nodes; members talk to each other on the next port")
 	flags.StringSliceVar(&cfg.Members, "members", nil, "HOST:PORT of all 1, 3 or 5 members, in the same order on each (default: only this one)")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "this member's entry in --members (default: --listen)")
-	flags.BoolVar(&cfg.Replace, "replace", false, "take the place of the member at this position in --members: discard --dir and copy from the others")
+	flags.BoolVar(&cfg.Replace, "replace", false, "take the place of the member at this position in --members: set the data in --dir aside and copy from the others")
 	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote without hearing from the others first; loses writes if this disk is old")
 	flags.Int64Var(&cfg.Quota, "quota", etcd.DefaultQuota, "the most bytes that the database may take; give all members the same")
 	secret.registerMember(flags)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -14,13 +15,14 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/filelock"
 )
 
-// disk is a member's directory. etcd owns member/ in it, and run/ holds the certificate
-// (etcd reads only files) and the seal.
+// disk is a member's directory. etcd owns member/ in it, but for the file sums. run/ holds the
+// certificate (etcd reads only files), the seal, and any earlier member/ that was set aside.
 type disk struct {
 	dir  string
 	name string // in members' certificates
@@ -54,6 +56,8 @@ func openDisk(dir string, tr *trust.Trust) (*disk, error) {
 func (d *disk) close() { d.lock.Close() }
 
 func (d *disk) runFile(name string) string { return filepath.Join(d.dir, "run", name) }
+
+func (d *disk) sumsFile() string { return filepath.Join(datadir.ToMemberDir(d.dir), "sums") }
 
 func (d *disk) peerTLS() transport.TLSInfo {
 	return transport.TLSInfo{
@@ -96,19 +100,34 @@ func (d *disk) distrust() error { return d.setSeal("") }
 // vouched reports whether these are the very files that the member last wrote.
 func (d *disk) vouched() bool {
 	f := d.fingerprint()
-	return f != "" && f == d.seal()
+	return f != "" && f == d.seal() && d.witnessed()
 }
 
-// wipe removes etcd's data. The rename makes it all or nothing.
-func (d *disk) wipe() error {
-	discarded := d.runFile("discarded")
-	if err := os.RemoveAll(discarded); err != nil {
+// The names in run/ under which etcd's data is set aside.
+const (
+	// partialDisk held nothing of its own: it was a learner's, or its catalog was never founded.
+	partialDisk = "discarded"
+	// replacedDisk is kept until the member has a whole copy of the same catalog.
+	replacedDisk = "replaced"
+	// damagedDisk is kept until another takes its place. A disk of an unknown catalog gets this
+	// name with the time after it, and is kept for good.
+	damagedDisk = "set-aside"
+)
+
+// setAside moves etcd's data out of the way. The rename makes it all or nothing.
+func (d *disk) setAside(name string) error {
+	if !exists(datadir.ToMemberDir(d.dir)) {
+		return nil
+	}
+	if err := os.RemoveAll(d.runFile(name)); err != nil {
 		return err
 	}
-	if err := os.Rename(datadir.ToMemberDir(d.dir), discarded); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return os.RemoveAll(discarded)
+	return os.Rename(datadir.ToMemberDir(d.dir), d.runFile(name))
+}
+
+// dropReplaced deletes what was set aside only until the member had caught up.
+func (d *disk) dropReplaced() error {
+	return errors.Join(os.RemoveAll(d.runFile(partialDisk)), os.RemoveAll(d.runFile(replacedDisk)))
 }
 
 // position is the last entry of a raft log. The zero value is an empty disk.
@@ -121,34 +140,58 @@ func (p position) compare(q position) int {
 
 func (d *disk) hasLog() bool { return wal.Exist(datadir.ToWALDir(d.dir)) }
 
-// position reads the log's end. It is safe beside a running etcd.
-func (d *disk) position() (position, error) {
-	if !d.hasLog() || d.seal() == learning {
-		return position{}, nil
+// raftLog is what a member's log says about itself. It is zero if the member never heard a leader.
+type raftLog struct {
+	catalog, member uint64 // etcd's ids
+	snapshot        uint64 // the entry after which it begins
+	end             position
+}
+
+// readLog is safe beside a running etcd.
+func (d *disk) readLog() (raftLog, error) {
+	if !d.hasLog() {
+		return raftLog{}, nil
 	}
-	dir := datadir.ToWALDir(d.dir)
+	l, err := readLog(datadir.ToWALDir(d.dir))
+	if d.seal() == learning {
+		return raftLog{catalog: l.catalog}, nil
+	}
+	return l, err
+}
+
+func readLog(dir string) (raftLog, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil || len(snapshots) == 0 {
-		return position{}, cmp.Or(err, wal.ErrSnapshotNotFound)
+		return raftLog{}, cmp.Or(err, wal.ErrSnapshotNotFound)
 	}
 	snapshot := snapshots[len(snapshots)-1]
 	w, err := wal.OpenForRead(zap.NewNop(), dir, snapshot)
 	if err != nil {
-		return position{}, err
+		return raftLog{}, err
 	}
 	defer w.Close()
-	_, _, entries, err := w.ReadAll()
-	if err != nil {
-		return position{}, err
+	metadata, _, entries, err := w.ReadAll()
+	var ids etcdserverpb.Metadata
+	if err := cmp.Or(err, proto.Unmarshal(metadata, &ids)); err != nil {
+		return raftLog{}, err
 	}
-	p := position{snapshot.GetTerm(), snapshot.GetIndex()}
+	l := raftLog{ids.GetClusterID(), ids.GetNodeID(), snapshot.GetIndex(), position{snapshot.GetTerm(), snapshot.GetIndex()}}
 	if n := len(entries); n > 0 {
-		p = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
+		l.end = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
 	}
-	if p.Term <= 1 {
-		return position{}, nil // only the founding entries: this member never heard a leader
+	if l.end.Term <= 1 {
+		return raftLog{}, nil // only the founding entries
 	}
-	return p, nil
+	return l, nil
+}
+
+// checkSize fails if a database with so many members, present and removed, is not of a catalog of the size wanted.
+func (d *disk) checkSize(n, removed, want int) error {
+	// The count is short while a minority is being replaced, and 0 before the first commit.
+	if n != 0 && (n > want || n+min(removed, want/2) < want) {
+		return fmt.Errorf("%s belongs to a catalog of %d, not %d, members", d.dir, n, want)
+	}
+	return nil
 }
 
 // readdress makes the stored peer URLs those of the flags. etcd itself can change them only
@@ -162,9 +205,8 @@ func (d *disk) readdress(urls map[string]string) (moved []string, err error) {
 	db := backend.NewDefaultBackend(zap.NewNop(), path)
 	stored := schema.NewMembershipBackend(zap.NewNop(), db)
 	members, removed := stored.MustReadMembersFromBackend()
-	// The count is short while a minority is being replaced, and 0 before the first commit.
-	if n := len(members); n != 0 && (n > len(urls) || n+min(len(removed), len(urls)/2) < len(urls)) {
-		return nil, errors.Join(fmt.Errorf("%s belongs to a catalog of %d, not %d, members", d.dir, n, len(urls)), db.Close())
+	if err := d.checkSize(len(members), len(removed), len(urls)); err != nil {
+		return nil, errors.Join(err, db.Close())
 	}
 	for _, member := range members {
 		if u, ok := urls[member.Name]; ok && member.PeerURLs[0] != u {

@@ -1,8 +1,9 @@
 // Package etcd runs one member of the bundled catalog: an embedded etcd that speaks only
 // mutual TLS, and that does not vote with a disk which may have forgotten its promises.
 //
-// Read rejoin.go for how a member decides to start, disk.go for what it knows about its
-// disk, and door.go for its client port.
+// Read rejoin.go and return.go for how a member decides to start; disk.go, inspect.go and witness.go
+// for what it knows about its disk; sums.go, audit.go and compare.go for how it finds damage to its
+// database; and door.go for its client port.
 package etcd
 
 import (
@@ -45,7 +46,7 @@ type Config struct {
 	Members []string
 	// Advertise is this member's entry in Members, if that differs from Listen.
 	Advertise string
-	// Replace discards the disk, once the other members have agreed to go on without it.
+	// Replace sets the disk aside, once the other members have agreed to go on without it.
 	Replace bool
 	// TrustDisk votes with the disk as it is. If it is old, committed writes can be lost.
 	TrustDisk bool
@@ -64,15 +65,43 @@ type Member struct {
 	door  *door
 	grpc  *grpc.Server
 
+	held      holdings
+	firstTerm uint64 // the first in which it saw the others work without it
+	auditor   *auditor
+	witness   *witness
+	damage    chan error // what the auditor found
+	closing   chan struct{}
+	closeOnce sync.Once
+	chores    sync.WaitGroup
+
 	mu       sync.Mutex // guards these two against answers given at the door
 	standing standing
 	etcd     *embed.Etcd
 }
 
+// Run runs a member until ctx ends or it fails. One of several that finds its database damaged
+// starts again, and copies from the others.
+func Run(ctx context.Context, cfg Config) error {
+	var damage error
+	for {
+		m, err := start(ctx, cfg, damage)
+		if err == nil {
+			err = m.Wait(ctx)
+			m.Close()
+		}
+		if !errors.Is(err, errDamaged) || len(cfg.Members) <= 1 || ctx.Err() != nil {
+			return err
+		}
+		damage = err
+	}
+}
+
 // Start returns once the member has caught up, votes and answers clients. With too few of
 // the others up that can take for ever; the log says what it waits for.
-func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
-	m := &Member{cfg: cfg}
+func Start(ctx context.Context, cfg Config) (*Member, error) { return start(ctx, cfg, nil) }
+
+func start(ctx context.Context, cfg Config, damage error) (_ *Member, err error) {
+	m := &Member{cfg: cfg, damage: make(chan error, 1), closing: make(chan struct{})}
 	if err := m.resolve(); err != nil {
 		return nil, err
 	}
@@ -84,7 +113,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 			m.Close()
 		}
 	}()
-	if m.standing, err = m.firstStanding(); err != nil {
+	if m.standing, err = m.firstStanding(damage); err != nil {
 		return nil, err
 	}
 	if m.door, err = openDoor(cfg.Listen, cfg.Trust.ServerTLS(), m.currentStanding); err != nil {
@@ -93,14 +122,33 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 	if err := m.join(ctx); err != nil {
 		return nil, err
 	}
+	if len(m.cfg.Members) > 1 {
+		m.keepWitness()
+	}
 	if err := m.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	if err := m.disk.vouch(); err != nil {
+	if err := m.compare(ctx, m.pedigree()); err != nil {
+		return nil, err
+	}
+	if err := m.startAuditor(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(m.disk.vouch(), m.disk.dropReplaced()); err != nil {
 		return nil, err
 	}
 	m.serve()
 	return m, nil
+}
+
+// pause waits, and reports whether the member is still open.
+func (m *Member) pause(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-m.closing:
+		return false
+	}
 }
 
 func (m *Member) resolve() error {
@@ -286,7 +334,8 @@ func complainer(log *slog.Logger) func(message string, args ...any) {
 // serve gives gRPC a listener of its own. etcd's usual port also serves HTTP, and for that
 // runs gRPC through net/http, at a far higher cost for each call.
 func (m *Member) serve() {
-	m.grpc = v3rpc.Server(m.etcd.Server, nil, nil,
+	m.grpc = v3rpc.Server(m.etcd.Server, nil, m.auditor.screenCall,
+		grpc.ChainStreamInterceptor(m.auditor.screenStream),
 		grpc.NumStreamWorkers(256), // their stacks have grown already
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: time.Minute}),
@@ -307,6 +356,16 @@ func (m *Member) Wait(ctx context.Context) error {
 		return nil
 	case <-m.etcd.Server.StopNotify():
 		return m.stopped()
+	case err := <-m.damage:
+		select {
+		case <-m.etcd.Server.StoppingNotify():
+			return m.stopped() // the database was closed, not damaged
+		default:
+		}
+		if len(m.cfg.Members) == 1 {
+			return m.beyondRepair(err)
+		}
+		return err
 	case err := <-m.etcd.Err():
 		return fmt.Errorf("etcd: %w", err)
 	}
@@ -326,11 +385,17 @@ func (m *Member) Close() {
 	if m.grpc != nil {
 		m.grpc.Stop()
 	}
+	m.closeOnce.Do(func() { close(m.closing) })
+	m.chores.Wait()
 	if m.etcd != nil {
 		// etcd would wait 6.5 s for a successor that is itself being stopped.
 		impatience := time.AfterFunc(500*time.Millisecond, m.etcd.Server.HardStop)
 		m.etcd.Close()
 		impatience.Stop()
+		if m.witness != nil {
+			_ = m.witness.note() // as in keepWitness
+			m.witness.file.Close()
+		}
 	}
 	m.disk.close()
 }

@@ -1,17 +1,15 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 )
 
 // Raft assumes that a disk never forgets. Say the leader and member M have committed a write
@@ -34,6 +32,11 @@ type standing struct {
 	Led      bool     // it knows a leader, so the catalog probably works
 	Serving  bool
 	Founders []string // if it helped to found the catalog in this process: everyone's Process
+
+	// Earlier releases leave these out.
+	Catalog uint64 // etcd's id of the catalog that its disk belongs to, if it knows
+	Members int    // how many members it was told that there are
+	Remains bool   // its disk has data of a catalog, even if Position is empty
 }
 
 type decision int
@@ -41,9 +44,31 @@ type decision int
 const (
 	wait    decision = iota
 	found            // start a new, empty catalog
-	replace          // have the others remove this member, then copy from them as a learner
+	replace          // return by way of the others, who have a leader: see return.go
 	resume           // vote with the disk as it is
 )
+
+// withoutStrangers hides the members of other catalogs, whose logs and leaders say nothing about this one.
+// Where most are of this catalog, a stranger is like a member that lost its disk. Otherwise it is
+// as if silent, for this member may be the stranger.
+func withoutStrangers(self int, all []*standing) []*standing {
+	own, kin := all[self].Catalog, 0
+	for _, s := range all {
+		if s != nil && own != 0 && s.Catalog == own {
+			kin++
+		}
+	}
+	all = slices.Clone(all)
+	for i, s := range all {
+		switch stranger := s != nil && (s.Members != 0 && s.Members != len(all) || own != 0 && s.Catalog != 0 && s.Catalog != own); {
+		case stranger && kin > len(all)/2 && s.Catalog != own:
+			all[i] = &standing{Process: s.Process, Remains: true}
+		case stranger:
+			all[i] = nil
+		}
+	}
+	return all
+}
 
 // decide says what a member in doubt about its disk does next. all has every member's
 // standing, its own included, and nil for those that gave none.
@@ -51,7 +76,7 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 	me := all[self]
 	for _, s := range all {
 		// A founder saw this very process with an empty disk, and it has not voted since.
-		if s != nil && slices.Contains(s.Founders, me.Process) {
+		if s != nil && !me.Remains && slices.Contains(s.Founders, me.Process) {
 			return found, s.Founders
 		}
 	}
@@ -68,7 +93,7 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 		order := s.Position.compare(me.Position)
 		if s.Running {
 			running++
-		} else if s.Position == (position{}) {
+		} else if s.Position == (position{}) && !s.Remains {
 			blank++
 		}
 		if ahead := order > 0 || order == 0 && i < self; ahead && !s.Running {
@@ -84,32 +109,55 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 		return wait, nil
 	case first || running <= len(all)/2:
 		// The best log of all has every committed write. Members in doubt join it only up to
-		// a bare quorum, so no one can be elected without its vote. The rest are replaced.
+		// a bare quorum, so no one can be elected without its vote. The rest wait for a leader.
 		return resume, nil
 	}
 	return wait, nil
 }
 
-func (m *Member) firstStanding() (standing, error) {
-	s := standing{Process: rand.Text()}
+// firstStanding inspects the disk. damage is what was found wrong with it while the member last ran.
+func (m *Member) firstStanding(damage error) (_ standing, err error) {
+	m.held, err = m.disk.inspect()
+	m.held.damage = cmp.Or(m.held.damage, damage)
+	s := standing{Process: rand.Text(), Members: len(m.cfg.Members), Remains: m.held.remains}
 	if m.cfg.Replace {
-		return s, nil // the disk may be past reading
+		return s, nil // the disk may be past reading, or another catalog's
 	}
-	var err error
-	if s.Position, err = m.disk.position(); err != nil {
+	if err != nil {
 		return s, fmt.Errorf("the log in %s is damaged (with other members up, start with --replace): %w", m.cfg.Dir, err)
+	}
+	s.Catalog = m.held.catalog
+	switch {
+	case len(m.cfg.Members) == 1 && s.Remains && (m.held.damage != nil || m.held.end == position{}):
+		return s, m.beyondRepair(cmp.Or(m.held.damage, errors.New("this is an unfinished copy from other members")))
+	case m.held.damage != nil:
+		m.cfg.Log.Error("this member cannot use its disk, and will set it aside and copy from the others", "error", m.held.damage)
+		return s, nil
+	}
+	if s.Position = m.held.end; s.Position != (position{}) {
+		if err := m.disk.checkSize(len(m.held.members), m.held.removed, len(m.cfg.Members)); err != nil {
+			return s, fmt.Errorf("%w: correct --members or --dir, or start with --replace to set this disk aside", err)
+		}
 	}
 	// Said from the first answer on, so that the others never count too few running members.
 	s.Running = s.Position != (position{}) && (m.cfg.TrustDisk || len(m.cfg.Members) == 1 || m.disk.vouched())
 	return s, nil
 }
 
+// beyondRepair is the error of an only member, which has no one to copy from.
+func (m *Member) beyondRepair(damage error) error {
+	return fmt.Errorf(`%s was left as it is, and is not served: %w; see "A damaged catalog" in docs/operating.md`, m.cfg.Dir, damage)
+}
+
 func (m *Member) currentStanding() (s standing, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock() // also keeps the log from being read many times at once
 	if s = m.standing; m.etcd != nil {
+		s.Catalog = uint64(m.etcd.Server.Cluster().ID())
 		if s.Led = m.etcd.Server.Lead() != 0; !s.Led {
-			s.Position, err = m.disk.position()
+			var l raftLog
+			l, err = m.disk.readLog()
+			s.Position = l.end
 		}
 	}
 	return s, err
@@ -132,13 +180,17 @@ func (m *Member) join(ctx context.Context) error {
 			return m.resume()
 		case d == replace:
 			var peers map[string]string
-			if peers, obstacle = m.becomeLearner(ctx, all); obstacle == nil {
-				m.cfg.Log.Info("this member's disk was empty or may have been old: copying from the others before it votes")
+			if peers, obstacle = m.prepareReturn(ctx, all); obstacle == nil && peers == nil {
+				m.cfg.Log.Info("this member's disk may have been old, but the others have begun a new term without it: resuming")
+				return m.resume()
+			} else if obstacle == nil {
+				m.cfg.Log.Info("this member's disk was empty or cannot be used: copying from the others before it votes")
+				m.held = holdings{sums: &sums{}}
 				return m.run(origin{existing: true, peers: peers})
 			}
 		}
 		complain("this member's disk is empty or may be old, so it waits for a quorum of the others, or for all "+
-			"to answer; if one is lost for good, see --trust-disk", "silent", m.silent(all), "error", obstacle)
+			"to answer; a member of another catalog counts as silent; if one is lost for good, see --trust-disk", "silent", m.silent(all), "error", obstacle)
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
@@ -157,7 +209,7 @@ func (m *Member) askAll(ctx context.Context) []*standing {
 	}
 	wg.Wait()
 	all[m.self] = &m.standing
-	return all
+	return withoutStrangers(m.self, all)
 }
 
 func (m *Member) silent(all []*standing) (addresses []string) {
@@ -174,12 +226,18 @@ func (m *Member) resume() error {
 	if err != nil {
 		return err
 	}
+	// The witness is about to follow the log. If that is in doubt, it must stay so until it has caught up.
+	if len(m.cfg.Members) > 1 && !m.disk.vouched() {
+		if err := m.disk.distrust(); err != nil {
+			return err
+		}
+	}
 	m.moved = slices.Contains(moved, memberName(m.self))
 	return m.run(origin{existing: true, peers: m.peerURLs()})
 }
 
 func (m *Member) found(founders []string) error {
-	if err := m.disk.wipe(); err != nil {
+	if err := m.disk.setAside(partialDisk); err != nil {
 		return err
 	}
 	if err := m.disk.distrust(); err != nil {
@@ -189,66 +247,4 @@ func (m *Member) found(founders []string) error {
 	m.standing.Founders = founders
 	m.mu.Unlock()
 	return m.run(origin{token: strings.Join(founders, ""), peers: m.peerURLs()})
-}
-
-// becomeLearner gives up this member's raft identity, with all the promises made under it, and
-// takes a new one that cannot vote. It returns the peer URLs as the others know them.
-func (m *Member) becomeLearner(ctx context.Context, all []*standing) (map[string]string, error) {
-	var endpoints []string
-	for i, s := range all {
-		if s != nil && s.Led && s.Serving {
-			endpoints = append(endpoints, "https://"+m.cfg.Members[i])
-		}
-	}
-	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: m.cfg.Trust.ClientTLS(), Logger: zap.NewNop()})
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-
-	name, own := memberName(m.self), peerURL(m.cfg.Advertise).String()
-	list, err := client.MemberList(ctx)
-	if err != nil {
-		return nil, err
-	}
-	isMe := func(member *etcdserverpb.Member) bool { return member.Name == name || member.PeerURLs[0] == own }
-	if i := slices.IndexFunc(list.Members, isMe); i >= 0 {
-		if _, err := client.MemberRemove(ctx, list.Members[i].ID); err != nil {
-			return nil, fmt.Errorf("removing the old member: %w", err)
-		}
-	}
-	// A quorum has committed the removal, and with it all before: nothing here is needed now.
-	m.mu.Lock()
-	m.standing.Position = position{}
-	m.mu.Unlock()
-	if err := m.disk.setSeal(learning); err != nil {
-		return nil, err
-	}
-	if err := m.disk.wipe(); err != nil {
-		return nil, err
-	}
-	added, err := client.MemberAddAsLearner(ctx, []string{own})
-	if err != nil {
-		return nil, fmt.Errorf("adding the new member: %w", err)
-	}
-	// etcd reads the list from any member's own state, so all must have applied the change.
-	for _, endpoint := range endpoints {
-		conn, err := client.Dial(endpoint)
-		if err != nil {
-			return nil, err
-		}
-		_, err = etcdserverpb.NewClusterClient(conn).MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
-		if conn.Close(); err != nil {
-			return nil, err
-		}
-	}
-	peers := map[string]string{name: own}
-	for _, member := range added.Members {
-		if !isMe(member) {
-			peers[fmt.Sprint(member.ID)] = member.PeerURLs[0]
-		}
-	}
-	return peers, nil
 }

@@ -1,0 +1,111 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// Sums cannot show damage that came before them: in a copy from a damaged leader, or on the disk of
+// an earlier release. Nor do they show a missing record. So before it serves, a member also compares
+// a hash of its database with the hashes of those that serve.
+
+const (
+	compareTimeout = 10 * time.Second
+	compareTries   = 5 // a member that is behind or just compacting gives no hash that can be compared
+)
+
+// pedigree is what else speaks for a database.
+type pedigree int
+
+const (
+	summed   pedigree = iota // it agrees with its sums
+	unsummed                 // it has none
+	copied                   // it has just come from the leader, so nothing is lost by copying again
+)
+
+func (m *Member) pedigree() pedigree {
+	switch {
+	case m.disk.seal() == learning:
+		return copied
+	case m.held.summed:
+		return summed
+	}
+	return unsummed
+}
+
+// judge says whether a member with the hash own may serve, must be replaced, or (if neither) must wait.
+func judge(own uint32, others []uint32, members int, p pedigree) (sound, damaged bool) {
+	votes := map[uint32]int{own: 1}
+	for _, hash := range others {
+		votes[hash]++
+	}
+	outvoted := slices.ContainsFunc(others, func(hash uint32) bool { return hash != own && votes[hash] > members/2 })
+	switch {
+	case len(votes) == 1:
+		return true, false
+	case outvoted || p == copied: // a copy agrees with its source, which proves nothing
+		return false, true
+	}
+	return p == summed || votes[own] > members/2, false
+}
+
+// compare returns nil once this member's database may be served.
+func (m *Member) compare(ctx context.Context, p pedigree) error {
+	complain := complainer(m.cfg.Log)
+	for len(m.cfg.Members) > 1 {
+		own, others := m.hashes(ctx)
+		switch sound, damaged := judge(own, others, len(m.cfg.Members), p); {
+		case sound:
+			return ctx.Err()
+		case damaged:
+			return fmt.Errorf("%w: its hash is %08x, and the other members have %08x", errDamaged, own, others)
+		}
+		complain("this member's database differs from another's, so it waits for more members to tell which is damaged")
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// hashes returns this member's hash, and those of the same revisions on the members that serve.
+func (m *Member) hashes(ctx context.Context) (own uint32, others []uint32) {
+	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	brief, cancelBrief := context.WithTimeout(ctx, time.Second) // a paused member must not hold up the start
+	defer cancelBrief()
+	endpoints := m.endpoints(m.askAll(brief))
+	client, err := m.client(endpoints)
+	if err != nil {
+		return 0, nil // none serves
+	}
+	defer client.Close()
+	for range compareTries {
+		mine, _, err := m.etcd.Server.KV().HashStorage().HashByRev(0)
+		if err != nil {
+			break
+		}
+		var got []uint32
+		for _, endpoint := range endpoints {
+			var theirs *clientv3.HashKVResponse
+			if theirs, err = client.HashKV(ctx, endpoint, mine.Revision); err == nil &&
+				theirs.CompactRevision == mine.CompactRevision && theirs.Header.ClusterId == uint64(m.etcd.Server.Cluster().ID()) {
+				got = append(got, theirs.Hash)
+			}
+		}
+		if len(got) > len(others) {
+			own, others = mine.Hash, got
+		}
+		if len(others) == len(endpoints) {
+			break
+		}
+		time.Sleep(pollInterval)
+	}
+	return own, others
+}
