@@ -46,7 +46,7 @@ func catalogCommand() *cobra.Command {
 	flags.StringSliceVar(&cfg.Members, "members", nil, "HOST:PORT of all 1, 3 or 5 members, in the same order on each (default: only this one)")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "this member's entry in --members (default: --listen)")
 	flags.BoolVar(&cfg.Replace, "replace", false, "take the place of the member at this position in --members: set the data in --dir aside and copy from the others")
-	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote without hearing from the others first; loses writes if this disk is old")
+	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote without hearing from the others first, or as the only member start without member/wal; loses writes if this disk is old")
 	flags.Int64Var(&cfg.Quota, "quota", etcd.DefaultQuota, "the most bytes that the database may take; give all members the same")
 	secret.registerMember(flags)
 	profiles.register(flags)

@@ -28,6 +28,8 @@ const (
 	auditShare    = 50
 )
 
+var errAuditFailed = errors.New("the audit of the running database failed")
+
 // auditor takes the sums of a running member's new records, and checks against them every
 // answer and, now and then, the whole database.
 type auditor struct {

@@ -2,10 +2,12 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -15,8 +17,10 @@ import (
 
 const (
 	compareTimeout = 10 * time.Second
-	compareTries   = 5 // a member that is behind or just compacting gives no hash that can be compared
+	compareTries   = 5 // a member that is just compacting gives no hash that can be compared
 )
+
+var errDiffers = errors.New("the catalog member's database differs from the other members'")
 
 // pedigree is what else speaks for a database.
 type pedigree int
@@ -57,12 +61,12 @@ func judge(own uint32, others []uint32, members int, p pedigree) (sound, damaged
 func (m *Member) compare(ctx context.Context, p pedigree) error {
 	complain := complainer(m.cfg.Log)
 	for len(m.cfg.Members) > 1 {
-		own, others := m.hashes(ctx)
+		own, others := m.hashes(ctx, p)
 		switch sound, damaged := judge(own, others, len(m.cfg.Members), p); {
 		case sound:
 			return ctx.Err()
 		case damaged:
-			return fmt.Errorf("%w: its hash is %08x, and the other members have %08x", errDamaged, own, others)
+			return fmt.Errorf("%w: its hash is %08x, and theirs are %08x", errDiffers, own, others)
 		}
 		complain("this member's database differs from another's, so it waits for more members to tell which is damaged")
 		select {
@@ -75,10 +79,14 @@ func (m *Member) compare(ctx context.Context, p pedigree) error {
 }
 
 // hashes returns this member's hash, and those of the same revisions on the members that serve.
-func (m *Member) hashes(ctx context.Context) (own uint32, others []uint32) {
+func (m *Member) hashes(ctx context.Context, p pedigree) (own uint32, others []uint32) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
-	brief, cancelBrief := context.WithTimeout(ctx, time.Second) // a paused member must not hold up the start
+	patience := requestTimeout
+	if p == summed {
+		patience = time.Second // a paused member should not hold up an ordinary restart
+	}
+	brief, cancelBrief := context.WithTimeout(ctx, patience)
 	defer cancelBrief()
 	endpoints := m.endpoints(m.askAll(brief))
 	client, err := m.client(endpoints)
@@ -93,9 +101,12 @@ func (m *Member) hashes(ctx context.Context) (own uint32, others []uint32) {
 		}
 		var got []uint32
 		for _, endpoint := range endpoints {
-			var theirs *clientv3.HashKVResponse
-			if theirs, err = client.HashKV(ctx, endpoint, mine.Revision); err == nil &&
-				theirs.CompactRevision == mine.CompactRevision && theirs.Header.ClusterId == uint64(m.etcd.Server.Cluster().ID()) {
+			theirs, err := client.HashKV(ctx, endpoint, mine.Revision)
+			for errors.Is(err, rpctypes.ErrFutureRev) { // it is behind; ctx bounds this
+				time.Sleep(pollInterval)
+				theirs, err = client.HashKV(ctx, endpoint, mine.Revision)
+			}
+			if err == nil && theirs.CompactRevision == mine.CompactRevision && theirs.Header.ClusterId == uint64(m.etcd.Server.Cluster().ID()) {
 				got = append(got, theirs.Hash)
 			}
 		}

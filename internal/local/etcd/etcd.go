@@ -49,6 +49,7 @@ type Config struct {
 	// Replace sets the disk aside, once the other members have agreed to go on without it.
 	Replace bool
 	// TrustDisk votes with the disk as it is. If it is old, committed writes can be lost.
+	// For an only member it also accepts a database whose log is missing.
 	TrustDisk bool
 	// Quota is how many bytes the database may take, by default DefaultQuota.
 	Quota int64
@@ -79,20 +80,27 @@ type Member struct {
 	etcd     *embed.Etcd
 }
 
-// Run runs a member until ctx ends or it fails. One of several that finds its database damaged
-// starts again, and copies from the others.
+// Run runs a member until ctx ends or it fails. One that finds its database damaged starts again,
+// and then copies from the others, or fails if there are none.
 func Run(ctx context.Context, cfg Config) error {
-	var damage error
+	var verdict error
 	for {
-		m, err := start(ctx, cfg, damage)
+		m, err := start(ctx, cfg, verdict)
 		if err == nil {
+			verdict, cfg.Replace = nil, false
 			err = m.Wait(ctx)
 			m.Close()
 		}
-		if !errors.Is(err, errDamaged) || len(cfg.Members) <= 1 || ctx.Err() != nil {
+		switch {
+		case ctx.Err() != nil:
+			return err
+		case errors.Is(err, errDiffers):
+			verdict = err
+		case errors.Is(err, errAuditFailed): // the start inspects the files at rest, and has the last word
+			cfg.Log.Error("this member has stopped serving, to check its disk", "error", err)
+		default:
 			return err
 		}
-		damage = err
 	}
 }
 
@@ -362,10 +370,7 @@ func (m *Member) Wait(ctx context.Context) error {
 			return m.stopped() // the database was closed, not damaged
 		default:
 		}
-		if len(m.cfg.Members) == 1 {
-			return m.beyondRepair(err)
-		}
-		return err
+		return fmt.Errorf("%w: %w", errAuditFailed, err)
 	case err := <-m.etcd.Err():
 		return fmt.Errorf("etcd: %w", err)
 	}

@@ -1,11 +1,13 @@
 package etcd
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -25,6 +27,8 @@ type holdings struct {
 	remains bool
 	// damage is why the database cannot be used with the log.
 	damage error
+	// salvageable says that the database is sound, and that only the log is missing.
+	salvageable bool
 }
 
 // inspect reads the whole disk and changes nothing. It fails only if the log is unreadable.
@@ -34,12 +38,13 @@ func (d *disk) inspect() (h holdings, err error) {
 	applied, damage := d.readDatabase(&h)
 	spare := filepath.Join(datadir.ToSnapDir(d.dir), fmt.Sprintf("%016x.snap.db", h.snapshot))
 	h.remains = h.end != (position{}) || h.sums.through > 0 || damage != nil && d.hasDatabase() || exists(d.runFile(replacedDisk))
+	h.salvageable = !d.hasLog() && damage == nil && h.sums.through > 0
 	switch {
 	case err != nil || !h.remains || d.seal() == learning:
-	case h.end == position{}:
-		h.damage = fmt.Errorf("%w: its log, %s, is missing or empty", errDamaged, datadir.ToWALDir(d.dir))
 	case damage != nil:
 		h.damage = damage
+	case h.end == position{}:
+		h.damage = fmt.Errorf("%w: its log, %s, is missing or empty", errDamaged, datadir.ToWALDir(d.dir))
 	case applied > h.end.Index || applied < h.snapshot && !exists(spare):
 		h.damage = fmt.Errorf("%w: it is at entry %d, but the log runs from %d to %d", errDamaged, applied, h.snapshot, h.end.Index)
 	}
@@ -89,6 +94,9 @@ func (d *disk) readDatabase(h *holdings) (applied uint64, err error) {
 			})
 			each(schema.MembersRemoved.Name(), func(_, _ []byte) { h.removed++ })
 			each(schema.Key.Name(), func(k, v []byte) { r.revisions, r.values = append(r.revisions, k), append(r.values, v) })
+			if !slices.IsSortedFunc(r.revisions, bytes.Compare) {
+				return fmt.Errorf("%w: its records are out of order", errDamaged)
+			}
 			earlier := readSums(d.sumsFile(), h.catalog)
 			fresh, err := earlier.check(r)
 			h.sums, h.summed = fresh, earlier.through > 0

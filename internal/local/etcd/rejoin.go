@@ -128,6 +128,8 @@ func (m *Member) firstStanding(damage error) (_ standing, err error) {
 	}
 	s.Catalog = m.held.catalog
 	switch {
+	case m.salvaging():
+		return s, nil
 	case len(m.cfg.Members) == 1 && s.Remains && (m.held.damage != nil || m.held.end == position{}):
 		return s, m.beyondRepair(cmp.Or(m.held.damage, errors.New("this is an unfinished copy from other members")))
 	case m.held.damage != nil:
@@ -142,6 +144,10 @@ func (m *Member) firstStanding(damage error) (_ standing, err error) {
 	// Said from the first answer on, so that the others never count too few running members.
 	s.Running = s.Position != (position{}) && (m.cfg.TrustDisk || len(m.cfg.Members) == 1 || m.disk.vouched())
 	return s, nil
+}
+
+func (m *Member) salvaging() bool {
+	return len(m.cfg.Members) == 1 && m.cfg.TrustDisk && m.held.salvageable
 }
 
 // beyondRepair is the error of an only member, which has no one to copy from.
@@ -165,6 +171,9 @@ func (m *Member) currentStanding() (s standing, err error) {
 
 // join starts etcd as soon as that is safe.
 func (m *Member) join(ctx context.Context) error {
+	if m.salvaging() {
+		return m.salvage()
+	}
 	if m.standing.Running {
 		return m.resume()
 	}

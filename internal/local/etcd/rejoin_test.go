@@ -95,3 +95,25 @@ func TestOnlyTheProcessThatWasSeenEmptyJoinsAFounding(t *testing.T) {
 		t.Errorf("a later process, which may have voted and lost its disk: decision %d", d)
 	}
 }
+
+func TestOnlyMembersOfTheSameCatalogCount(t *testing.T) {
+	log := position{2, 5}
+	mine, kin := &standing{Process: "me", Position: log, Catalog: 1, Members: 3}, &standing{Position: log, Catalog: 1, Members: 3}
+	blank, remains := &standing{Process: "me", Members: 3}, &standing{Members: 3, Remains: true}
+	stranger := &standing{Position: position{9, 99}, Catalog: 2, Members: 3, Running: true, Led: true}
+	alone := &standing{Position: log, Catalog: 2, Members: 1, Running: true, Led: true}
+	for name, c := range map[string]struct {
+		all  []*standing
+		want decision
+	}{
+		"one stranger is a lost disk":          {[]*standing{mine, kin, stranger}, resume},
+		"but no reason to go on without kin":   {[]*standing{mine, nil, stranger}, wait},
+		"among strangers":                      {[]*standing{mine, stranger, stranger}, wait},
+		"an empty disk and a catalog of one":   {[]*standing{blank, {Members: 3}, alone}, wait},
+		"no founding over what is left of one": {[]*standing{blank, {Members: 3}, remains}, wait},
+	} {
+		if d, _ := decide(0, withoutStrangers(0, c.all)); d != c.want {
+			t.Errorf("%s: decision %d", name, d)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -131,7 +130,7 @@ func (m *Member) becomeLearner(ctx context.Context, client *clientv3.Client, lis
 	case m.disk.seal() == learning || !m.held.remains:
 		aside = partialDisk
 	case m.held.catalog != list.Header.ClusterId:
-		aside = damagedDisk + time.Now().UTC().Format("-20060102T150405.000")
+		aside = keptForGood()
 	case m.held.damage != nil:
 		aside = damagedDisk
 	}

@@ -1,7 +1,7 @@
 package etcd
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,7 +31,7 @@ func sumOf(kv *mvccpb.KeyValue) uint64 {
 	return uint64(kv.ModRevision)<<32 | uint64(crc)
 }
 
-// records is a part of a database's history, in order, as etcd stores it.
+// records is a part of a database's history as etcd stores it. A running etcd may list the newest twice.
 type records struct {
 	revisions, values [][]byte
 	// Compaction removes old records up to the revision compacting, and has done so up to compacted.
@@ -44,8 +44,8 @@ func (r records) each(yield func(*mvccpb.KeyValue) error) error {
 	var kv mvccpb.KeyValue
 	for i, revision := range r.revisions {
 		deletion := len(revision) == plain+1 && revision[plain] == 't'
-		if len(revision) != plain && !deletion || revision[8] != '_' || i > 0 && bytes.Compare(r.revisions[i-1], revision) >= 0 {
-			return fmt.Errorf("%w: %x is no revision, or is out of order", errDamaged, revision)
+		if len(revision) != plain && !deletion || revision[8] != '_' {
+			return fmt.Errorf("%w: %x is no revision", errDamaged, revision)
 		}
 		number := int64(binary.BigEndian.Uint64(revision))
 		err := proto.Unmarshal(r.values[i], &kv)
@@ -87,7 +87,7 @@ func (s *sums) check(r records) (*sums, error) {
 		if !forgotten && !s.agrees(kv) {
 			return fmt.Errorf("%w: the record %q of revision %d is not as it was written", errDamaged, kv.Key, kv.ModRevision)
 		}
-		fresh.known[sumOf(kv)], fresh.through = struct{}{}, kv.ModRevision
+		fresh.known[sumOf(kv)], fresh.through = struct{}{}, max(fresh.through, kv.ModRevision)
 		return nil
 	})
 }
@@ -124,6 +124,7 @@ func readSums(path string, catalog uint64) *sums {
 	s := &sums{}
 	for len(b) >= frameHeader+4 {
 		number := func(i int) uint64 { return binary.BigEndian.Uint64(b[8*i:]) }
+		catalog = cmp.Or(catalog, number(0)) // without its log, a member does not know
 		if number(0) != catalog || number(3) > uint64(len(b)-frameHeader-4)/8 {
 			break
 		}
