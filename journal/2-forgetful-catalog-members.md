@@ -1,5 +1,7 @@
 # A catalog member that has forgotten
 
+The gap below, and the replacement of every member in doubt, have since been [ended](r4-30-catalog-member-rolled-back-in-place.md).
+
 **Problem.** The leader and member M commit a write that member F lacks. The leader dies, and M returns with an old or
 empty disk. M and F are a quorum, and the write is gone. Raft assumes that disks never forget.
 `TestTrustingAnOldDiskLosesWritesAndIsNoticed` turns our guard off and shows it happening on real processes.
