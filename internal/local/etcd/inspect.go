@@ -38,7 +38,7 @@ func (d *disk) inspect() (h holdings, err error) {
 	applied, damage := d.readDatabase(&h)
 	spare := filepath.Join(datadir.ToSnapDir(d.dir), fmt.Sprintf("%016x.snap.db", h.snapshot))
 	h.remains = h.end != (position{}) || h.sums.through > 0 || damage != nil && d.hasDatabase() || exists(d.runFile(replacedDisk))
-	h.salvageable = !d.hasLog() && damage == nil && h.sums.through > 0
+	h.salvageable = !d.hasLog() && damage == nil && h.sums.through > 0 && !exists(d.runFile(replacedDisk))
 	switch {
 	case err != nil || !h.remains || d.seal() == learning:
 	case damage != nil:
