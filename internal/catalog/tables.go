@@ -53,6 +53,9 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	} else if !resp.Succeeded {
 		return 0, fmt.Errorf("table %s %w", root.Name, table.ErrExists)
 	}
+	if table.StartOf(ctx).TooLongBefore(table.Epoch(numberAtEnd(valueOf(resp, 3)))) {
+		return 0, table.ErrTooLate
+	}
 	id := table.ID(numberAtEnd(valueOf(resp, 2)) + uint64(found(resp, 1)[0].Version))
 	// A copy of this request may arrive late. It must not bring the table back to version 0,
 	// even after the table has been erased, which takes at least so many epochs.

@@ -293,7 +293,7 @@ func replace[T any](list []T, least int, inputs []T, output T, object func(T) st
 // forget drops the oldest runs of keys that need not be remembered in epoch now.
 func forget(m *archive.Manifest, now table.Epoch) {
 	runs := m.Segments[archive.Keys]
-	for len(runs) > 0 && now > runs[0].Epoch+table.NameEpochs {
+	for len(runs) > 0 && now > runs[0].Epoch+table.KeyEpochs {
 		runs = runs[1:]
 	}
 	m.Segments[archive.Keys] = runs

@@ -69,6 +69,7 @@ type S3 struct {
 	keys, fallback aws.CredentialsProvider
 	fallenBack     atomic.Bool
 	required       atomic.Pointer[requirement]
+	date           atomic.Pointer[string] // see Clock
 	signer         *v4.Signer
 	transport      *http.Transport
 	onRequest      func(method string, bodyBytes int)

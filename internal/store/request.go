@@ -164,6 +164,7 @@ func (s *S3) attempt(ctx context.Context, r request, payloadHash string, fallenB
 		return nil, err
 	}
 	defer resp.Body.Close()
+	s.noteClock(resp)
 
 	if resp.StatusCode/100 != 2 {
 		err := readRefusal(resp)

@@ -39,8 +39,8 @@ const (
 	EpochLength = 30 * time.Second
 	// OpenEpochs is how many epochs are open at once, the current one included.
 	OpenEpochs = 3
-	// NameEpochs is for how many epochs after its landing a name that expires must be
-	// remembered: over 15 minutes, and longer than any copy of the write stays committable.
+	// NameEpochs is for how many epochs after its landing a repeat of a write with a name that expires
+	// may begin: over 15 minutes, and longer than any copy of the write stays committable. See KeyEpochs.
 	NameEpochs = 34
 )
 

@@ -13,7 +13,7 @@ type NameKind uint8
 
 // The kinds of name.
 const (
-	// ByKey is a client's Idempotency-Key, remembered for NameEpochs.
+	// ByKey is a client's Idempotency-Key, remembered for KeyEpochs.
 	ByKey NameKind = iota + 1
 	// ByProducer is a producer and a sequence number, remembered for ever.
 	ByProducer
@@ -25,7 +25,7 @@ const (
 	ByPart
 )
 
-// Expires reports whether the dedup index may forget such a name after NameEpochs.
+// Expires reports whether the dedup index may forget such a name after KeyEpochs.
 func (k NameKind) Expires() bool { return k != ByProducer && k != ByStream }
 
 // Name identifies a write within its table, across all attempts at it.

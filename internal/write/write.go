@@ -50,6 +50,8 @@ type Config struct {
 	Requests func() uint64
 	// Share is told of writes as they become durable. It must not block.
 	Share func([]table.Copy)
+	// OnEpoch, if set, is told of each new epoch before any write can be taken in it.
+	OnEpoch func(table.Epoch)
 
 	Registerer prometheus.Registerer
 	Log        *slog.Logger
@@ -128,6 +130,9 @@ func (s *Service) Epoch() table.Epoch { return table.Epoch(s.epoch.Load()) }
 func (s *Service) SetEpoch(e table.Epoch) {
 	for old := s.Epoch(); old < e; old = s.Epoch() {
 		if s.epoch.CompareAndSwap(uint64(old), uint64(e)) {
+			if s.config.OnEpoch != nil {
+				s.config.OnEpoch(e)
+			}
 			s.post(commit.EpochSeen{Epoch: e})
 		}
 	}
@@ -161,6 +166,7 @@ type Write struct {
 	TableName  string
 	Generation uint64
 	LastField  table.FieldID // see commit.Entry
+	Began      table.Epoch   // likewise
 	rows.File
 	// Name is made up by the node if it is zero. Digest is the table.Digest of the body.
 	Name   table.Name
@@ -188,8 +194,8 @@ func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Roo
 func (s *Service) Append(w Write) (table.Receipt, error) {
 	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
-		ResumesBefore: w.ResumesBefore,
-		Write:         table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
+		ResumesBefore: w.ResumesBefore, Began: w.Began,
+		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
 	}}
 	began := time.Since(s.started)
 	receipt, err := s.submit(a)
@@ -219,7 +225,7 @@ func (s *Service) Recall(w Write) (uint64, error) {
 func (s *Service) inquire(w Write) (uint64, error) {
 	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, Inquiry: true,
-		Epoch: s.Epoch(), Write: table.Write{Name: w.Name, Digest: w.Digest},
+		Epoch: s.Epoch(), Began: w.Began, Write: table.Write{Name: w.Name, Digest: w.Digest},
 	}})
 	if errors.Is(err, table.ErrStale) {
 		return 0, nil
@@ -231,6 +237,10 @@ func (s *Service) inquire(w Write) (uint64, error) {
 // object that it brings in, or 0 if there is none.
 func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error) {
 	oldest = cmp.Or(oldest, s.Epoch())
+	// The swap is refused once that epoch has closed, so no pause after this check can get round it.
+	if table.StartOf(ctx).TooLongBefore(oldest) {
+		return 0, table.ErrTooLate
+	}
 	if name := c.Releases(); name != "" {
 		if err := s.config.Catalog.NoteFormerTable(ctx, name, id, oldest); err != nil {
 			return 0, err
@@ -298,4 +308,5 @@ var errorOf = [...]error{
 	commit.Backlogged:   fmt.Errorf("%w: this table's checkpoints are not keeping up with its writes", table.ErrBusy),
 	commit.Stale:        table.ErrStale,
 	commit.Outdated:     ErrOutdated,
+	commit.Forgotten:    table.ErrForgotten,
 }

@@ -25,6 +25,7 @@ const (
 	NeverIsolated    Bug = "a node takes writes without its peers"
 	FreeAgain        Bug = "the catalog asks only whether a name is free now"
 	NewestGeneration Bug = "a write is taken to be of the table's newest generation"
+	StampedAtSubmit  Bug = "a request is taken to have begun when it is submitted"
 	AnyColumns       Bug = "a write that dropped fields lands after a column was added"
 
 	TornLoad       Bug = "a load pairs old copies of its tables with a newer group head"
@@ -116,6 +117,9 @@ func (b Bug) onUploadMessage(m *upload.Message) {
 }
 
 func (b Bug) onEntry(e commit.Entry, origin *process) commit.Entry {
+	if b == StampedAtSubmit {
+		e.Began = origin.epoch
+	}
 	if b == AnyColumns {
 		e.LastField = 0
 	}

@@ -30,7 +30,9 @@ type clients struct {
 	producers []*producer
 	waits     []time.Duration
 	uploads   []time.Duration
-	size      int // of each write's rows, or 0 for a few dozen bytes
+	linger    time.Duration // the most that a request takes from its arrival until it is submitted
+	exactly   bool          // each takes all of that
+	size      int           // of each write's rows, or 0 for a few dozen bytes
 }
 
 // write is one name in one table.
@@ -63,6 +65,7 @@ type attempt struct {
 	object     *object
 	charge     *admission.Write // nil unless it was admitted
 	began      time.Duration
+	epoch      table.Epoch // that its node knew when it arrived
 	outcome    commit.Outcome
 	landedIn   uint64
 	removal    *table.Removal // of a delete or an update
@@ -263,7 +266,17 @@ func (c *clients) start(t *attempt) {
 	c.counts[Attempts]++
 	t.write.pending++
 	p.attempts = append(p.attempts, t)
-	p.do(func() { p.take(t) })
+	t.epoch = max(p.epoch, 1)
+	if c.linger == 0 {
+		p.do(func() { p.take(t) })
+		return
+	}
+	// Its body has to come and be parsed. A node that was paused only starts on that when it wakes.
+	wait := c.linger
+	if !c.exactly {
+		wait = c.between(0, wait)
+	}
+	p.do(func() { c.after(wait, func() { p.do(func() { p.take(t) }) }) })
 }
 
 // newRows returns bytes that no other attempt has. A few are too many to hedge, or to send to a peer.
@@ -302,7 +315,7 @@ func (t *attempt) entry() commit.Entry {
 			e.Write.File.Length = 1
 		}
 	}
-	e.Inquiry, e.ResumesBefore = t.inquiry, t.resumesBefore
+	e.Inquiry, e.ResumesBefore, e.Began = t.inquiry, t.resumesBefore, t.epoch
 	return e
 }
 
@@ -380,6 +393,9 @@ func (c *clients) answer(t *attempt, r commit.Result) {
 		c.watch.onConflict(w)
 	case commit.Unknown:
 		c.counts[Unknown]++
+		return
+	case commit.Forgotten:
+		c.counts[TooLate]++
 		return
 	case commit.Outdated:
 		c.counts[Outdated]++

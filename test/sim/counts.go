@@ -66,6 +66,7 @@ const (
 	Inserts   // edits that only add rows and landed; this and the rest come only with the command edits
 	Updates
 	Conflicts
+	TooLate // attempts that began so long ago that their table may have forgotten their name
 	counters
 )
 
@@ -78,7 +79,7 @@ var counterNames = [counters]string{
 	"alterations", "erasures", "names-taken", "stale",
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
-	"inserts", "updates", "conflicts",
+	"inserts", "updates", "conflicts", "too-late",
 }
 
 func (c Counter) String() string { return counterNames[c] }

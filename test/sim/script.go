@@ -93,6 +93,8 @@ func (a *words) direct(verb string) bool {
 	case "tail":
 		a.maxTail = commit.TailSize{Writes: a.number(), Versions: a.number()}
 		a.clients.maintain()
+	case "linger":
+		a.clients.linger, a.clients.exactly = a.duration(), a.accept("exactly")
 	case "rows":
 		a.clients.size = a.number()
 	case "invite":
@@ -400,6 +402,7 @@ func (w *world) heal() {
 	w.network.cuts, w.network.weather = nil, weather{}
 	w.catalog.lostReplies, w.catalog.late, w.catalog.lostViews = 0, 0, 0
 	w.store.failures, w.store.slow = 0, 0
+	w.clients.linger = 0
 	w.store.packs.heal()
 	w.catalog.lateReplies, w.catalog.extra, w.catalog.disk, w.catalog.period = 0, 0, 0, 0
 	w.catalog.release()

@@ -66,7 +66,7 @@ func (m *manifest) find(name table.Name) (table.Landing, bool) {
 	if !ok || l.Version > m.through {
 		return table.Landing{}, false
 	}
-	if name.Kind.Expires() && m.epoch > m.history.records[l.Version-1].Epoch+table.NameEpochs {
+	if name.Kind.Expires() && m.epoch > m.history.records[l.Version-1].Epoch+table.KeyEpochs {
 		return table.Landing{}, false
 	}
 	return l, true
@@ -185,7 +185,7 @@ func (s *store) checkpoint(t *history) (table.Change, bool) {
 	if s.manifests == nil {
 		s.manifests = map[string]*manifest{}
 	}
-	key, through := "manifest-"+strconv.Itoa(len(s.manifests)), t.head.Version
+	key, through := strconv.FormatUint(uint64(s.catalog.epoch), 16)+"-manifest-"+strconv.Itoa(len(s.manifests)), t.head.Version
 	if s.chance(0.5) {
 		through -= s.rand.Uint64N(tail)
 	}

@@ -277,7 +277,7 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 // mayLandDespite reports whether an outcome promises nothing. A Kafka producer never hears of
 // Superseded: it is asked to send the batch again, and kafka.go holds that to its promises.
 func (t *attempt) mayLandDespite(o commit.Outcome) bool {
-	return o == commit.Unknown || o == commit.Outdated || o == commit.Superseded && t.write.batch != nil
+	return o == commit.Unknown || o == commit.Forgotten || o == commit.Outdated || o == commit.Superseded && t.write.batch != nil
 }
 
 func (w *watch) onAnswer(t *attempt, r commit.Result) {

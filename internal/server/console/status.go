@@ -97,6 +97,8 @@ type Monitor struct {
 	gathered  time.Time
 	before    map[uint64]*Report // by process
 	tables    tableWatch
+
+	agreed, clocksPolled time.Time // see AgreedClock
 }
 
 // New returns a Monitor, which does nothing until it is asked.

@@ -15,6 +15,7 @@ import (
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/socket"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
@@ -52,6 +53,8 @@ type Conn struct {
 
 	first  [1]byte
 	peeked bool // first has yet to be passed on to In
+	// buffered is an epoch that had begun before any of the bytes in In arrived.
+	buffered table.Epoch
 }
 
 // wire is a connection below TLS.
@@ -61,6 +64,9 @@ type wire struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	reads  atomic.Int32 // that it may still make without queueing
+
+	inlet   *inlet
+	arrived table.Epoch // had begun before the bytes of the last read arrived
 
 	stranger limit.Client // who is charged for a request without a token
 	use      limit.Request
@@ -77,8 +83,8 @@ type wire struct {
 	charged bool
 }
 
-func (d *Door) newConn(ctx context.Context, raw net.Conn) *Conn {
-	w := &wire{Conn: raw, door: d, stranger: strangerAt(raw.RemoteAddr())}
+func (d *Door) newConn(ctx context.Context, raw net.Conn, made table.Epoch) *Conn {
+	w := &wire{Conn: raw, door: d, stranger: strangerAt(raw.RemoteAddr()), inlet: d.inletOf(raw, raw.SetReadDeadline, made)}
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	context.AfterFunc(w.ctx, func() { _ = raw.Close() })
 	w.use.Abort = func(error) { w.cancel() }
@@ -128,6 +134,7 @@ func (c *Conn) Close() error {
 	err := c.Conn.Close()
 	c.dropBuffer()
 	c.wire.cancel()
+	c.wire.door.forget(c.wire.inlet)
 	c.wire.setTrusted(false)
 	_ = c.wire.door.conns.Resize(&c.wire.place, 0) // which cannot fail
 	return err
@@ -195,6 +202,9 @@ func (s *source) Read(p []byte) (n int, err error) {
 		n, s.peeked = copy(p, s.first[:]), false
 	} else {
 		n, err = s.Conn.Read(p)
+	}
+	if s.In.Buffered() == 0 {
+		s.buffered = s.wire.arrived
 	}
 	s.wire.add(n * byteCost)
 	if s.OnRead != nil {
@@ -286,7 +296,7 @@ func (w *wire) Read(p []byte) (int, error) {
 	if w.ctx.Err() != nil {
 		return 0, errClosed
 	}
-	n, err := w.Conn.Read(p)
+	n, err := w.receive(p)
 	// A long read counts as several.
 	if n > 0 && w.queue(1+n/admission.SmallBody) != nil {
 		return 0, errClosed

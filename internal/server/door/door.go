@@ -14,12 +14,14 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/socket"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
@@ -58,11 +60,17 @@ type Door struct {
 	listener                  *admission.Listener
 	conns, memory, handshakes *limit.Limit
 	keeping                   atomic.Int32 // connections that wait with a buffer
+
+	// See arrival.go.
+	epoch  atomic.Uint64
+	mu     sync.Mutex
+	inlets map[any]*inlet // by socket
 }
 
 // New returns a door with no connections.
 func New(c Config) *Door {
 	d := &Door{
+		inlets:   map[any]*inlet{},
 		listener: cmp.Or(c.Listener, admission.NewListener()),
 		conns:    limit.New(int64(cmp.Or(c.MaxConns, connLimit(socket.DescriptorLimit()))), 0, errFull).SetIdle(keptFor),
 		memory:   limit.New(memoryBytes, 0, errFull),
@@ -93,9 +101,9 @@ func (d *Door) Conns() int { return int(d.conns.Held()) }
 // later ones wait in the kernel's queue, where they cost the node nothing.
 func (d *Door) Accept(ctx context.Context, l net.Listener) (*Conn, error) {
 	for {
-		raw, err := l.Accept()
+		raw, made, err := d.accept(l)
 		if err == nil {
-			return d.Open(ctx, raw)
+			return d.open(ctx, raw, made)
 		}
 		if errors.Is(err, net.ErrClosed) {
 			return nil, err
@@ -107,8 +115,12 @@ func (d *Door) Accept(ctx context.Context, l net.Listener) (*Conn, error) {
 
 // Open is Accept for a connection that is there already. It fails only if ctx ends.
 func (d *Door) Open(ctx context.Context, raw net.Conn) (*Conn, error) {
+	return d.open(ctx, raw, d.Epoch())
+}
+
+func (d *Door) open(ctx context.Context, raw net.Conn, made table.Epoch) (*Conn, error) {
 	d.listener.Accepted()
-	c := d.newConn(ctx, raw)
+	c := d.newConn(ctx, raw, made)
 	for d.conns.Resize(&c.wire.place, 1) != nil {
 		if ctx.Err() != nil {
 			_ = c.Close()

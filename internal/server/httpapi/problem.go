@@ -33,11 +33,15 @@ type problemKind struct {
 	advice string
 }
 
+const lateAdvice = "send it again if its first attempt was less than 15 minutes ago, and otherwise look first whether that has landed"
+
 // problemKinds is searched in order. An unknown outcome comes first, because whatever
 // else it wraps, it must never be reported as not written.
 var problemKinds = []problemKind{
+	{table.ErrForgotten, http.StatusGatewayTimeout, "key_forgotten", lateAdvice},
 	{table.ErrOutcomeUnknown, http.StatusGatewayTimeout, "outcome_unknown", "send it again under the same name, to any node"},
 	{table.ErrBusy, http.StatusTooManyRequests, "overloaded", "wait, or try another node"},
+	{table.ErrTooLate, http.StatusServiceUnavailable, "too_late", lateAdvice},
 	{table.ErrUnavailable, http.StatusServiceUnavailable, "unavailable", "wait, or try another node"},
 	{table.ErrInvalid, http.StatusBadRequest, "invalid_request", ""},
 	{errIncomplete, http.StatusBadRequest, "incomplete_body", "send it again"},
@@ -53,6 +57,7 @@ var problemKinds = []problemKind{
 	{table.ErrExists, http.StatusConflict, "table_exists", "GET the table to see its columns"},
 	{errNoColumn, http.StatusBadRequest, "column_not_found", "GET the table to see its columns"},
 	{scan.ErrAltered, http.StatusConflict, "table_altered", "GET the table to see what it is now"},
+	{table.ErrOvertaken, http.StatusConflict, "overtaken", "look at what has the name now"},
 	{alter.ErrColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
 	{interchange.ErrTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", "send the rows as several writes"},
 	{errTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", ""},

@@ -205,7 +205,11 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 		c.Trust(bearer(r))
 		c.Hold(c.headerBytes)
 	}
-	r = r.WithContext(limit.WithRequest(r.Context(), clientOf(r), nil))
+	ctx, err := started(r.Context(), w, r)
+	if err != nil {
+		return err
+	}
+	r = r.WithContext(limit.WithRequest(ctx, clientOf(r), nil))
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return h.serveWatched(w, r, rt.serve)
 	}

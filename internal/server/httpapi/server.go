@@ -21,6 +21,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
@@ -107,7 +108,8 @@ type conn struct {
 	idle      atomic.Bool
 	unwatch   func() bool // the server's shutdown
 	afterPost bool
-	began     time.Time // of the current request
+	began     time.Time   // of the current request
+	epoch     table.Epoch // had begun before that request was sent
 
 	// These count what the parser has been given of a request's head, and perhaps of what follows.
 	inHead, tooLong      bool
@@ -176,7 +178,7 @@ func (c *conn) end() {
 
 // serveRequest reports whether the connection can take another.
 func (c *conn) serveRequest() bool {
-	c.began = time.Now()
+	c.began, c.epoch = time.Now(), c.Began()
 	_ = c.SetWriteDeadline(c.began.Add(c.server.WriteTimeout))
 	r, status := c.readRequest()
 	if r == nil {

@@ -107,6 +107,7 @@ type Node struct {
 	peerCache  *peercache.Cache
 	remover    *remove.Remover
 	maintainer *maintain.Maintainer
+	monitor    *console.Monitor
 	handler    http.Handler
 }
 
@@ -250,7 +251,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
-		Registerer: n.metrics.registry, Log: n.log,
+		OnEpoch: n.door.SetEpoch, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.peerCache = peercache.New(peercache.Config{
 		Standing: n.writes.Standing, EpochLength: c.EpochLength,
@@ -262,7 +263,7 @@ func (n *Node) connect() (err error) {
 	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
-		Rows: scanner, Expire: n.remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
+		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
@@ -274,9 +275,10 @@ func (n *Node) connect() (err error) {
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.bucket.Vendor(c.EngineRole),
 		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
+	n.monitor = n.newMonitor()
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
+		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Log: n.log,
 	})

@@ -134,6 +134,8 @@ type Entry struct {
 	Parts  []table.Write
 	Change table.Change // Kind is Append for a write
 	Epoch  table.Epoch  // the oldest of the objects that it brings in
+	// Began, unless it is 0, is an epoch that had begun before a client sent the request. See table.Start.
+	Began table.Epoch
 	// Generation is that of the root under which a write was parsed.
 	Generation uint64
 	// LastField, unless it is 0, is that root's too. The write had fields without a column's
@@ -153,7 +155,7 @@ func (e *Entry) lengthensTail() bool {
 
 func (e *Entry) namesTable() bool { return e.Change.Name != "" || e.Change.Releases() != "" }
 
-// Outcome is how an attempt ended. All but Landed, Unknown, Outdated and a stream's Superseded mean that it will never land.
+// Outcome is how an attempt ended. All but Landed, Unknown, Forgotten, Outdated and a stream's Superseded mean that it will never land.
 type Outcome uint8
 
 // The outcomes. Their numbers are part of the peer protocol.
@@ -174,6 +176,8 @@ const (
 	Outdated
 	// Blocked is no outcome yet. It tells the origin that the entry waits for its own table.
 	Blocked
+	// Forgotten is Unknown for an entry that began so long ago that its table may have forgotten an earlier attempt.
+	Forgotten
 	outcomes
 )
 

@@ -63,6 +63,8 @@ func (j *judge) rule(w *waiting) ruling {
 		return ruling{action: reload} // It would get the whole swap refused.
 	case max(w.Generation, w.Change.Generation) > j.root.Generation:
 		return ruling{action: block} // Its sender has seen a newer root than ours.
+	case j.mayHaveForgotten(w):
+		return refuse(Forgotten)
 	case w.Inquiry:
 		return refuse(Stale)
 	case w.Change.Kind == table.Append:
@@ -71,6 +73,17 @@ func (j *judge) rule(w *waiting) ruling {
 		return j.onRemoval(w)
 	}
 	return j.onChange(w)
+}
+
+// mayHaveForgotten reports whether the dedup index may have lost the entry's name since its request began.
+// Only a checkpoint forgets names. The last one did so no later than in its manifest's epoch, and if the
+// entry is to land, then also before the entry's own epoch closed.
+func (j *judge) mayHaveForgotten(w *waiting) bool {
+	if w.Write.Name.Kind != table.ByKey || !(table.Start{Epoch: w.Began}).TooLongBefore(w.Epoch+table.OpenEpochs) {
+		return false
+	}
+	checkpointed, _ := table.EpochOf(j.root.Manifest)
+	return table.Start{Epoch: w.Began}.TooLongBefore(checkpointed)
 }
 
 // onErased does without the table's dedup index, which may have been deleted.

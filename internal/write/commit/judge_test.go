@@ -14,28 +14,40 @@ func TestRulings(t *testing.T) {
 	key := table.Name{Kind: table.ByKey, Key: "landed"}
 	altered := func(s *table.Snapshot) { s.Root.Generation = 1 }
 	erased := func(s *table.Snapshot) { s.Root.Erased, s.Root.Dropped = true, 1 }
+	checkpointedIn := func(e table.Epoch) func(*table.Snapshot) {
+		return func(s *table.Snapshot) {
+			s.Epoch, s.Root.Manifest = 100, table.NewObjectKey(scans, "manifests", e, "manifest")
+		}
+	}
+	beganIn := func(began table.Epoch, key string) func(*Entry) {
+		return func(e *Entry) { e.Began, e.Epoch, e.Write.Name = began, 100, table.Name{Kind: table.ByKey, Key: key} }
+	}
 	addColumn := changing(table.Change{Kind: table.AddColumn, Column: scansRoot.Schema[0]})
 	for name, c := range map[string]struct {
 		table func(*table.Snapshot)
 		entry func(*Entry)
 		want  Outcome
 	}{
-		"from before an erasure":       {erased, nil, Unknown},
-		"from after an erasure":        {erased, func(e *Entry) { e.Epoch = 20 }, Stale},
-		"of a closed epoch":            {func(s *table.Snapshot) { s.Epoch = 1 + table.OpenEpochs }, nil, NotWritten},
-		"whose name may be forgotten":  {func(s *table.Snapshot) { s.Epoch = table.NameEpochs }, nil, Unknown},
-		"of a newer generation":        {nil, func(e *Entry) { e.Generation = 1 }, waits},
-		"of an older generation":       {altered, nil, Stale},
-		"an inquiry":                   {nil, func(e *Entry) { e.Inquiry = true }, Stale},
-		"an old inquiry":               {altered, func(e *Entry) { e.Inquiry, e.Write.Name = true, key }, Duplicate},
-		"a stream that resumes behind": {nil, func(e *Entry) { e.Write.Name, e.ResumesBefore = table.StreamName("s", table.PlaceOf(1, 5)), 2 }, Landed},
-		"a stream's old generation":    {nil, atRow(0), Superseded},
-		"a stale change":               {altered, addColumn, Stale},
-		"a column that exists":         {nil, addColumn, ColumnExists},
-		"a checkpoint past the head":   {nil, changing(table.Change{Kind: table.Checkpoint, Manifest: "m", Through: 2}), Invalid},
-		"rows that never were":         {nil, removing(table.Removal{Rows: table.RowRange(0, 1<<20), Seen: 1}), Invalid},
-		"rows that are not yet due":    {nil, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 1, Due: 1}), waits},
-		"too many rows for a record":   {nil, removing(table.Removal{Rows: scattered(0, 20_000), Seen: 1}), Outdated},
+		"from before an erasure":              {erased, nil, Unknown},
+		"from after an erasure":               {erased, func(e *Entry) { e.Epoch = 20 }, Stale},
+		"of a closed epoch":                   {func(s *table.Snapshot) { s.Epoch = 1 + table.OpenEpochs }, nil, NotWritten},
+		"whose name may be forgotten":         {func(s *table.Snapshot) { s.Epoch = table.NameEpochs }, nil, Unknown},
+		"begun before keys were forgotten":    {checkpointedIn(100), beganIn(100-table.RequestEpochs-1, "new"), Forgotten},
+		"begun in time":                       {checkpointedIn(100), beganIn(100-table.RequestEpochs+table.OpenEpochs, "new"), Landed},
+		"begun long ago, with none forgotten": {checkpointedIn(20), beganIn(1, "new"), Landed},
+		"begun long ago, and remembered":      {checkpointedIn(100), beganIn(1, key.Key), Duplicate},
+		"of a newer generation":               {nil, func(e *Entry) { e.Generation = 1 }, waits},
+		"of an older generation":              {altered, nil, Stale},
+		"an inquiry":                          {nil, func(e *Entry) { e.Inquiry = true }, Stale},
+		"an old inquiry":                      {altered, func(e *Entry) { e.Inquiry, e.Write.Name = true, key }, Duplicate},
+		"a stream that resumes behind":        {nil, func(e *Entry) { e.Write.Name, e.ResumesBefore = table.StreamName("s", table.PlaceOf(1, 5)), 2 }, Landed},
+		"a stream's old generation":           {nil, atRow(0), Superseded},
+		"a stale change":                      {altered, addColumn, Stale},
+		"a column that exists":                {nil, addColumn, ColumnExists},
+		"a checkpoint past the head":          {nil, changing(table.Change{Kind: table.Checkpoint, Manifest: "m", Through: 2}), Invalid},
+		"rows that never were":                {nil, removing(table.Removal{Rows: table.RowRange(0, 1<<20), Seen: 1}), Invalid},
+		"rows that are not yet due":           {nil, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 1, Due: 1}), waits},
+		"too many rows for a record":          {nil, removing(table.Removal{Rows: scattered(0, 20_000), Seen: 1}), Outdated},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, Shared)

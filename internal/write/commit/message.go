@@ -97,6 +97,7 @@ func (m *Message) forwardProto() *pb.CommitMessage_Forward {
 		entry.Table, entry.Write, entry.Change = uint64(e.Table), &parts[i].write, e.Change.Proto()
 		entry.Epoch, entry.ResumesBefore, p.Entries[i] = uint64(e.Epoch), e.ResumesBefore, entry
 		entry.Generation, entry.LastField, entry.Inquiry = e.Generation, int32(e.LastField), e.Inquiry
+		entry.Began = uint64(e.Began)
 		e.Write.FillProto(entry.Write, &p.Objects)
 		for j := range e.Parts {
 			entry.Parts = append(entry.Parts, new(pb.Write))
@@ -161,6 +162,7 @@ func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 		e := &m.Entries[i]
 		e.Table, e.Epoch, e.ResumesBefore = table.ID(entry.Table), table.Epoch(entry.Epoch), entry.ResumesBefore
 		e.Generation, e.LastField, e.Inquiry = entry.Generation, table.FieldID(entry.LastField), entry.Inquiry
+		e.Began = table.Epoch(entry.Began)
 		var changeErr error
 		e.Write, err = table.WriteFromProto(entry.Write, p.Objects)
 		for _, stored := range entry.Parts {

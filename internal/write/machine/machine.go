@@ -22,17 +22,11 @@ import (
 // DrainWait is how long a node that drains should wait for its work to end.
 const DrainWait = 6 * time.Second
 
-// If a node was frozen while sleptEpochs passed, its sockets may hold a repeat that was sent in time, but whose
-// name is forgotten by now. It refuses such writes for wakingTime, which is enough to read all of those.
-// Missed epochs alone are no sign of a freeze, since they can be made very short.
-const sleptEpochs, wakingTime = 4, time.Second
-
 var (
 	errDraining  = fmt.Errorf("%w: it is shutting down", table.ErrUnavailable)
 	errNoMember  = fmt.Errorf("%w: it is not a member of the cluster, and joins once it reaches the catalog and every member", table.ErrUnavailable)
 	errIsolated  = fmt.Errorf("%w: it cannot reach most of its peers", table.ErrUnavailable)
 	errNoCatalog = fmt.Errorf("%w: it cannot reach the catalog", table.ErrUnavailable)
-	errWaking    = fmt.Errorf("%w: it has just woken from a long pause", table.ErrUnavailable)
 	errNotStored = fmt.Errorf("%w: neither it nor its peers could upload the rows to the store", table.ErrUnavailable)
 	errThrottled = fmt.Errorf("%w: the store is telling it to slow down", table.ErrBusy)
 )
@@ -50,8 +44,6 @@ type Machine struct {
 	config   Config
 	status   member.Status
 	epoch    table.Epoch
-	froze    bool          // there has been a gap between events since the last epoch was seen
-	awake    time.Duration // when wakingTime ends
 	draining bool
 
 	uploads   *upload.Machine
@@ -87,7 +79,6 @@ func New(c Config) *Machine {
 // Step applies one event. The effects are valid until the next call.
 func (m *Machine) Step(now commit.Now, event Event) []Effect {
 	clear(m.effects)
-	m.froze = m.froze || m.epoch != 0 && now.Monotonic-m.now.Monotonic > wakingTime
 	m.now, m.effects = now, m.effects[:0]
 	switch e := event.(type) {
 	case *Attempt:
@@ -121,10 +112,7 @@ func (m *Machine) observe(event Event) {
 	case member.Changed:
 		m.onStatus(e.Status)
 	case commit.EpochSeen:
-		if m.froze && e.Epoch >= m.epoch+sleptEpochs {
-			m.awake = m.now.Monotonic + wakingTime
-		}
-		m.epoch, m.froze = max(m.epoch, e.Epoch), m.froze && e.Epoch <= m.epoch
+		m.epoch = max(m.epoch, e.Epoch)
 		m.stepSessions(e)
 	case Throttled:
 		m.store.onThrottled(m.now.Monotonic)
@@ -225,8 +213,6 @@ func (m *Machine) submit(a *Attempt) {
 		m.commit([]*Attempt{a})
 	case m.refusal != nil:
 		m.fail(a, m.refusal)
-	case m.now.Monotonic < m.awake && a.Write.Name.Kind.Expires():
-		m.fail(a, errWaking)
 	case m.current.Backlogged(a.Table):
 		a.Result.Outcome = commit.Backlogged
 		m.emit(a)

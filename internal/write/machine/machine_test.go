@@ -192,22 +192,3 @@ func TestAThrottledUploadIsTriedForLonger(t *testing.T) {
 	}
 	check(t, len(l.answered) == 0, "the uploader has not been told")
 }
-
-func TestAfterALongFreezeANodeRefusesKeyedWritesForASecond(t *testing.T) {
-	l := newLone()
-	refuses := func() bool {
-		a := &Attempt{Rows: []byte("rows"), Entry: commit.Entry{Table: 1, Change: table.Change{Kind: table.Append}}}
-		a.Write.Name = table.Name{Kind: table.ByKey, Key: "k"}
-		l.step(a)
-		return errors.Is(a.Err, errWaking)
-	}
-	l.step(commit.EpochSeen{Epoch: 2})
-	check(t, !refuses(), "the next epoch is no sign of a freeze")
-	l.step(commit.EpochSeen{Epoch: 9})
-	check(t, !refuses(), "short epochs are no sign of one either")
-	l.clock += time.Minute
-	l.step(commit.EpochSeen{Epoch: 40})
-	check(t, refuses(), "a repeat from before the freeze could land again")
-	l.wait(time.Second)
-	check(t, !refuses(), "it goes on refusing")
-}

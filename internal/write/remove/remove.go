@@ -133,6 +133,8 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 			return Result{}, err
 		case first != 0 && found.Table != first:
 			return Result{}, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, q.Table)
+		case first == 0 && table.StartOf(ctx).TooLongBefore(found.Epoch):
+			return Result{}, table.ErrTooLate // The search has seen rows that were written long after it was asked for.
 		}
 		first = found.Table
 		if found.Partial {
@@ -207,6 +209,8 @@ func errNotStored(cause error) error {
 func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, e commit.Entry) (table.Receipt, error) {
 	if e.Write.Name == (table.Name{}) {
 		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
+	} else {
+		e.Began = table.StartOf(ctx).Epoch
 	}
 	sending, weight := r.sendingSmall, int64(min(found.Rows.Size()+table.PartsSize(e.Parts), table.MaxRemovalBytes))
 	if weight > table.MaxInlineRows {

@@ -1,0 +1,150 @@
+package door
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/socket"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A request must say in which epoch it began (see table.Start), and the epoch in which it is read will
+// not do: it may have lain in the kernel while the node was frozen. But bytes cannot have arrived before
+// their socket was last seen empty. So each socket keeps the epoch that the node knew just before that,
+// and a new connection starts with its listener's. No clock is involved, and a pause at any point only
+// makes a request look older than it is.
+
+// nudgeAfter is by how many epochs a socket may fall behind, before whoever waits on it is made to look again.
+const nudgeAfter = 2
+
+// inlet is a connection or a listener, on which one goroutine at a time waits.
+type inlet struct {
+	socket      any
+	setDeadline func(time.Time) error
+	// empty is an epoch that had begun before anything that is still to come out of the socket arrived.
+	empty atomic.Uint64
+
+	mu       sync.Mutex
+	deadline time.Time // the one that its user has set
+	nudged   bool      // the socket has a deadline in the past instead
+}
+
+// look returns an epoch that had begun before the next thing in the socket arrived. now must have been known before the call.
+func (in *inlet) look(now table.Epoch) table.Epoch {
+	if table.Epoch(in.empty.Load()) != now && !socket.Readable(in.socket) {
+		in.empty.Store(uint64(now))
+	}
+	return table.Epoch(in.empty.Load())
+}
+
+// nudge ends the current wait, or the next one, with an error for which wasNudged is true.
+func (in *inlet) nudge() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.nudged = true
+	_ = in.setDeadline(time.Unix(1, 0)) // fails only on a closed socket
+}
+
+// wasNudged reports whether a wait that ended with err is to go on.
+func (in *inlet) wasNudged(err error) bool {
+	if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) {
+		return false
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	was := in.nudged
+	in.nudged = false
+	return was && in.setDeadline(in.deadline) == nil
+}
+
+// Epoch returns the newest that SetEpoch was given.
+func (d *Door) Epoch() table.Epoch { return table.Epoch(d.epoch.Load()) }
+
+// SetEpoch takes an epoch that the catalog has shown.
+func (d *Door) SetEpoch(e table.Epoch) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e <= d.Epoch() {
+		return
+	}
+	d.epoch.Store(uint64(e))
+	for _, in := range d.inlets {
+		if table.Epoch(in.empty.Load())+nudgeAfter <= e {
+			in.nudge()
+		}
+	}
+}
+
+// inletOf returns a socket's inlet, which it makes if there is none. forget must follow.
+func (d *Door) inletOf(socket any, setDeadline func(time.Time) error, empty table.Epoch) *inlet {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	in := d.inlets[socket]
+	if in == nil {
+		in = &inlet{socket: socket, setDeadline: setDeadline}
+		in.empty.Store(uint64(empty))
+		d.inlets[socket] = in
+	}
+	return in
+}
+
+func (d *Door) forget(in *inlet) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.inlets, in.socket)
+}
+
+// accept returns l's next connection, and an epoch that had begun before it was made.
+func (d *Door) accept(l net.Listener) (net.Conn, table.Epoch, error) {
+	setDeadline := func(time.Time) error { return nil }
+	if timed, ok := l.(interface{ SetDeadline(time.Time) error }); ok {
+		setDeadline = timed.SetDeadline
+	}
+	in := d.inletOf(l, setDeadline, 0)
+	for {
+		made := in.look(d.Epoch())
+		raw, err := l.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			d.forget(in)
+		}
+		if !in.wasNudged(err) {
+			return raw, made, err
+		}
+	}
+}
+
+// receive reads from the socket, and notes when those bytes may have arrived.
+func (w *wire) receive(p []byte) (int, error) {
+	for {
+		now := w.door.Epoch()
+		w.arrived = w.inlet.look(now)
+		n, err := w.Conn.Read(p)
+		if 0 < n && n < len(p) { // That has emptied it.
+			w.inlet.empty.Store(uint64(now))
+		}
+		if n > 0 || !w.inlet.wasNudged(err) {
+			return n, err
+		}
+	}
+}
+
+// SetReadDeadline leaves a nudge in force, so that it is not lost.
+func (w *wire) SetReadDeadline(t time.Time) error {
+	w.inlet.mu.Lock()
+	defer w.inlet.mu.Unlock()
+	if w.inlet.deadline = t; w.inlet.nudged {
+		return nil
+	}
+	return w.Conn.SetReadDeadline(t)
+}
+
+func (w *wire) SetDeadline(t time.Time) error {
+	return errors.Join(w.SetReadDeadline(t), w.SetWriteDeadline(t))
+}
+
+// Began returns an epoch that had begun before the request that Await has found was sent. It is never 0.
+func (c *Conn) Began() table.Epoch { return max(c.buffered, 1) }

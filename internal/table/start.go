@@ -1,0 +1,53 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// A request may be held up for any time before it is committed: in a proxy, in the socket of a
+// frozen node, or behind its own slow body. Meanwhile its client may have repeated it elsewhere, and
+// gone on to other changes. So a request carries when it began, and that is judged at the commit.
+
+const (
+	// RequestEpochs is how long a request may take from its start to its commit. It has room for the
+	// largest body that is allowed by default, sent at the lowest rate that is allowed.
+	RequestEpochs = 48
+	// KeyEpochs is for how many epochs after its landing the dedup index keeps a name that expires.
+	// A repeat that began within NameEpochs therefore finds it for as long as the repeat may take.
+	KeyEpochs = NameEpochs + RequestEpochs
+)
+
+var (
+	// ErrTooLate means that a request has been under way for more than RequestEpochs, and changes nothing.
+	ErrTooLate = fmt.Errorf("%w for this request: it may have been under way for too long, as in a node that was paused", ErrUnavailable)
+	// ErrForgotten is ErrTooLate for a request with a key, whose earlier attempts the table may have forgotten.
+	ErrForgotten = fmt.Errorf("%w: the request took so long that the table may have forgotten its key", ErrOutcomeUnknown)
+	// ErrOvertaken means that the name in a request may have changed hands since Start.Revision.
+	ErrOvertaken = errors.New("the name may have been given up or taken since this request began")
+)
+
+// Start says when a request began. Each part is no later than the truth, or 0 if it is not known.
+type Start struct {
+	Epoch Epoch
+	// Revision is one of the catalog's. A client sends it with a request that is about a name, such
+	// as one that creates a table or revokes a token, since there is no generation to tie that to.
+	Revision int64
+}
+
+// TooLongBefore reports whether the request has been under way for too long in epoch now.
+func (s Start) TooLongBefore(now Epoch) bool { return s.Epoch != 0 && now > s.Epoch+RequestEpochs }
+
+type startKey struct{}
+
+// WithStart returns the context of a request that began at s.
+func WithStart(ctx context.Context, s Start) context.Context {
+	return context.WithValue(ctx, startKey{}, s)
+}
+
+// StartOf returns the zero Start for work that no client has asked for.
+func StartOf(ctx context.Context) Start {
+	s, _ := ctx.Value(startKey{}).(Start)
+	return s
+}
