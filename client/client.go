@@ -45,6 +45,10 @@ type Client struct {
 	mu    sync.Mutex
 	nodes []*node
 	next  int
+	// See start.go.
+	epoch       string
+	heard       time.Time
+	generations map[string]string // by table
 }
 
 // New checks the configuration. It sends nothing.
@@ -65,7 +69,7 @@ func New(c Config) (*Client, error) {
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: 90 * time.Second,
 		}}
 	}
-	client := &Client{config: c, next: rand.IntN(len(c.URLs))}
+	client := &Client{config: c, next: rand.IntN(len(c.URLs)), generations: map[string]string{}}
 	for _, raw := range c.URLs {
 		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not a URL like http://127.0.0.1:7400", raw)
@@ -111,6 +115,7 @@ type Table struct {
 	Version uint64   `json:"version"`
 	Rows    int64    `json:"rows"`
 	// Generation changes when the table is replaced or renamed, or a column is renamed, widened, dropped or made the rescue column.
+	// It also changes with the retention rule, but that matters only to SetRetention.
 	// CreateTable and Tables may leave it empty.
 	Generation string     `json:"generation,omitempty"`
 	Retention  *Retention `json:"retention,omitempty"`
@@ -136,12 +141,12 @@ type Node struct {
 
 // CreateTable succeeds also if the table is there already with these columns.
 func (c *Client) CreateTable(ctx context.Context, name string, columns []Column) (Table, error) {
-	return call[Table](ctx, c, http.MethodPut, tablePath(name), map[string]any{"columns": columns})
+	return callOnName[Table](ctx, c, http.MethodPut, tablePath(name), map[string]any{"columns": columns})
 }
 
 // AddColumn adds an optional column. It succeeds also if the column is there already with this type.
 func (c *Client) AddColumn(ctx context.Context, table, name, columnType string) (Table, error) {
-	return call[Table](ctx, c, http.MethodPost, tablePath(table)+"/columns", Column{Name: name, Type: columnType})
+	return c.alter(ctx, Table{Name: table}, http.MethodPost, "/columns", Column{Name: name, Type: columnType})
 }
 
 // Table describes one table.
@@ -173,15 +178,19 @@ func call[Out any](ctx context.Context, c *Client, method, path string, in any) 
 }
 
 func callWith[Out any](ctx context.Context, c *Client, method, path string, header http.Header, in any) (out Out, err error) {
-	r := &request{method: method, path: path, header: header, into: &out}
+	err = c.doJSON(ctx, &request{method: method, path: path, header: header, into: &out}, in)
+	return out, err
+}
+
+// doJSON is do with in as the body, unless that is nil.
+func (c *Client) doJSON(ctx context.Context, r *request, in any) (err error) {
 	if in != nil {
 		if r.body, err = json.Marshal(in); err != nil {
-			return out, err
+			return err
 		}
 		r.header.Set("Content-Type", "application/json")
 	}
-	err = c.do(ctx, r)
-	return out, err
+	return c.do(ctx, r)
 }
 
 // maxAnswer bounds an answer that is not a stream.

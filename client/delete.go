@@ -70,7 +70,8 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 type Retention struct {
 	Column string `json:"column"`
 	Keep   string `json:"keep"`
-	// Generation is as in Delete. A table's description leaves it empty.
+	// Generation is as in Delete, but must be a Table's, which also shows whether the rule has changed since.
+	// A table's description leaves it empty.
 	Generation string `json:"-"`
 }
 

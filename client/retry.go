@@ -39,6 +39,7 @@ type request struct {
 	body         []byte
 	into         any         // receives a JSON answer; nil if the answer is a stream
 	stream       *streamBody // receives that stream, which the caller closes
+	answered     http.Header // that of the last answer
 	mayLand      bool        // some attempt ended without a promise that it will never land
 	silences     int         // attempts that timed out; each doubles the next one's time, as the work may just be long
 	long         bool        // the work may take longer than RetryFor, so silences do not count toward that
@@ -74,7 +75,10 @@ func (c *Client) do(ctx context.Context, r *request) error {
 		if ctx.Err() != nil {
 			return errors.Join(ctx.Err(), last)
 		}
-		c.setRest(n, retryAfter, err)
+		// The first such refusal is likely for an old epoch of ours, and its answer has brought the new one.
+		if last != nil || Code(err) != "too_late" {
+			c.setRest(n, retryAfter, err)
+		}
 		last = err
 		if r.long && errors.Is(err, errSilent) {
 			limit = min(limit+time.Since(began)+silentRest, MaxRetryFor)
@@ -90,7 +94,7 @@ func elapsed(start time.Time) time.Duration {
 // passing reports whether another attempt may fare better.
 func passing(err error) bool {
 	if refusal, ok := errors.AsType[*Error](err); ok {
-		return refusal.Status >= http.StatusInternalServerError || refusal.Status == http.StatusTooManyRequests ||
+		return refusal.Status >= http.StatusInternalServerError && !unsupported(err) || refusal.Status == http.StatusTooManyRequests ||
 			refusal.Code == "incomplete_body"
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
@@ -154,12 +158,15 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 	}
 	out.Header = r.header.Clone()
 	out.Header.Set("Authorization", "Bearer "+c.config.Token)
+	c.stamp(out)
 	// Without this, net/http may send a keyed write again unseen, and hide the first attempt's outcome.
 	out.GetBody = nil
 	response, err := c.config.HTTPClient.Do(out)
 	if err != nil {
 		return 0, err
 	}
+	r.answered = response.Header
+	c.hear(response.Header)
 	if response.StatusCode < http.StatusMultipleChoices && r.into == nil {
 		r.stream = &streamBody{ReadCloser: response.Body, header: response.Header, cancel: cancel}
 		return 0, nil

@@ -25,7 +25,7 @@ type Token struct {
 // CreateToken makes a token with t's name, right, tables, producer and expiry. If an answer is lost on the way,
 // it fails with token_exists: revoke that token, whose secret no one has, and call it again.
 func (c *Client) CreateToken(ctx context.Context, t Token) (Token, error) {
-	return call[Token](ctx, c, http.MethodPost, "/v1/tokens", Token{Name: t.Name, Right: t.Right, Tables: t.Tables, Producer: t.Producer, ExpiresAt: t.ExpiresAt})
+	return callOnName[Token](ctx, c, http.MethodPost, "/v1/tokens", Token{Name: t.Name, Right: t.Right, Tables: t.Tables, Producer: t.Producer, ExpiresAt: t.ExpiresAt})
 }
 
 // Tokens lists the tokens that CreateToken has made.
@@ -36,6 +36,6 @@ func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
 
 // RevokeToken ends a token on every node within five seconds.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	_, err := call[struct{}](ctx, c, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil)
+	_, err := callOnName[struct{}](ctx, c, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil)
 	return err
 }

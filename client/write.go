@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -40,6 +41,10 @@ type Write struct {
 	// to a producer may use any series.
 	Series   string
 	Sequence uint64
+
+	// Generation is set in an UnknownOutcomeError, and says which table the write was sent to. A repeat
+	// is looked for in that table first, even if another has taken its name. Save it with the write's name.
+	Generation string
 }
 
 // Receipt says that a write is durable, and readable on every node.
@@ -53,6 +58,10 @@ type Receipt struct {
 	Rejects int64 `json:"rejects,omitempty"`
 	// Duplicate means that an earlier attempt had landed already, in Version.
 	Duplicate bool `json:"duplicate"`
+	// Former means that this was in a table which has given up the name since. Table is what that is called now.
+	Former bool `json:"former,omitempty"`
+	// Uncounted means that Rows and Rejected are not known, because that version has left the history.
+	Uncounted bool `json:"uncounted,omitempty"`
 }
 
 // UnknownOutcomeError means that the client gave up on a write that may have landed. Any
@@ -88,6 +97,7 @@ func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, err
 		return Receipt{}, fmt.Errorf("the write's name %q must be printable ASCII", w.Key+w.Producer+w.Series)
 	}
 	header := http.Header{"Content-Type": {string(cmp.Or(w.Format, NDJSON))}}
+	callersName := w.Key+w.Producer+w.Series != ""
 	if w.Producer+w.Series != "" || w.Sequence != 0 {
 		header.Set("Turntable-Sequence", strconv.FormatUint(w.Sequence, 10))
 	} else if w.Key == "" {
@@ -98,16 +108,49 @@ func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, err
 			header.Set(name, value)
 		}
 	}
-	var receipt Receipt
-	r := &request{method: http.MethodPost, path: tablePath(table) + "/rows", header: header, body: w.Body, into: &receipt}
+	for restarts := 0; ; restarts++ {
+		receipt, again, err := c.writeToOneTable(ctx, table, header, w, callersName)
+		if err != nil {
+			c.forgetGeneration(table)
+		}
+		if !again || restarts == maxRestarts {
+			return receipt, err
+		}
+		w.Generation = ""
+	}
+}
+
+var errWhichTable = errors.New("its name is known to the table that had this table's name before, which may be from an earlier call")
+
+// writeToOneTable ties all its attempts to one generation of one table. If that is over, and
+// the write is sure not to have landed, it reports that the write may be sent to the present one.
+func (c *Client) writeToOneTable(ctx context.Context, table string, header http.Header, w Write, callersName bool) (receipt Receipt, again bool, err error) {
+	repeat, meant := w.Generation != "", true
+	if !repeat {
+		if w.Generation, meant, err = c.generationToWrite(ctx, table); err != nil {
+			return receipt, false, err
+		}
+	}
+	r := &request{method: http.MethodPost, path: tablePath(table) + "/rows", header: header.Clone(), body: w.Body, into: &receipt}
+	if w.Generation != "" {
+		r.header.Set(generationHeader, w.Generation)
+	}
 	if w.Divert {
 		r.path += "?bad_rows=divert"
 	}
-	err := c.do(ctx, r)
-	if err != nil && r.mayLand {
-		err = &UnknownOutcomeError{Write: w, Err: err}
+	err = c.do(ctx, r)
+	// A generation that was kept may have been over before this call began. A producer that has started
+	// again in the new table must not be told that its rows are duplicates of those in the old one.
+	if err == nil && receipt.Former && !meant && callersName {
+		receipt, err = Receipt{}, errWhichTable
 	}
-	return receipt, err
+	switch {
+	case Code(err) == "table_altered":
+		return receipt, true, err
+	case err != nil && r.mayLand:
+		return receipt, false, &UnknownOutcomeError{Write: w, Err: err}
+	}
+	return receipt, errors.Is(err, errWhichTable) || Code(err) == "table_erased" && !repeat, err
 }
 
 // LastSequence returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones
@@ -118,7 +161,7 @@ func (c *Client) LastSequence(ctx context.Context, table, producer string) (uint
 	return answer["last_sequence"], err
 }
 
-// Columns is Table for a token that may only append. It fills in only Name, Columns, Rescue and EarlierNames.
+// Columns is Table for a token that may only append. It fills in only Name, Columns, Rescue, EarlierNames and Generation.
 func (c *Client) Columns(ctx context.Context, table string) (Table, error) {
 	return call[Table](ctx, c, http.MethodOptions, tablePath(table)+"/rows", nil)
 }

@@ -59,7 +59,7 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	id := table.ID(numberAtEnd(valueOf(resp, 2)) + uint64(found(resp, 1)[0].Version))
 	// A copy of this request may arrive late. It must not bring the table back to version 0,
 	// even after the table has been erased, which takes at least so many epochs.
-	unborn := []*pb.Compare{absent[0], is(rootKey(id), nil)}
+	unborn := append(notWrittenSinceStart(ctx, releasedKey(root.Name)), absent[0], is(rootKey(id), nil))
 	if epoch := valueOf(resp, 3); epoch != nil {
 		born := cmp.Or(root.Dropped, table.Epoch(numberAtEnd(epoch)))
 		unborn = append(unborn, compare(epochKey, pb.Compare_LESS, number(uint64(born+table.NameEpochs))))
@@ -67,9 +67,13 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	resp, err = c.retry(ctx, &pb.TxnRequest{
 		Compare: unborn,
 		Success: putTable(id, &root),
-		Failure: []*pb.RequestOp{get(rootKey(id))}, // which is there if an earlier try has landed
+		Failure: []*pb.RequestOp{get(rootKey(id)), get(namePrefix + root.Name), get(releasedKey(root.Name))},
 	})
-	if err == nil && !resp.Succeeded && valueOf(resp, 0) == nil {
+	switch {
+	case err != nil || resp.Succeeded || valueOf(resp, 0) != nil: // The root is there if an earlier try has landed.
+	case valueOf(resp, 1) == nil && writtenSinceStart(ctx, resp, 2):
+		err = table.ErrOvertaken
+	default:
 		err = fmt.Errorf("table %s %w", root.Name, table.ErrExists)
 	}
 	return id, err

@@ -67,6 +67,8 @@ const (
 	TokenAskerRevoked
 	// TokenContended means that nothing was changed, because others kept turning the page.
 	TokenContended
+	// TokenOvertaken means that the name may have changed hands since the request began. See start.go.
+	TokenOvertaken
 )
 
 // TokenID is a token's name and the SHA-256 of its secret, in hexadecimal.
@@ -179,7 +181,7 @@ func (c *Client) RevokeToken(ctx context.Context, asker TokenID, name string, on
 		return []*pb.RequestOp{
 			remove(tokenRecordPrefix+place, ""), remove(tokenNamePrefix+name, ""),
 			remove(revocationPrefix, revocationPrefix+pageName(page-min(page, revocationPages))),
-			put(revocationPrefix+pageName(page)+hash, nil),
+			put(revocationPrefix+pageName(page)+hash, nil), put(tokenReleasedKey(name), nil),
 		}
 	})
 }
@@ -188,6 +190,10 @@ func (c *Client) RevokeToken(ctx context.Context, asker TokenID, name string, on
 // answered is not sent again: the first could land after a revocation, and bring the token back.
 func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, entry []byte, change func(page uint64) []*pb.RequestOp) (TokenOutcome, error) {
 	nameKey, askerKey := tokenNamePrefix+name, tokenNamePrefix+asker.Name
+	watched := nameKey // by a revocation, which must spare a later token of that name
+	if entry == nil {
+		watched = tokenReleasedKey(name)
+	}
 	for range maxPageTurns {
 		page := c.tokenPage.Load()
 		next := page
@@ -195,9 +201,9 @@ func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, en
 			next++
 		}
 		request := &pb.TxnRequest{
-			Compare: []*pb.Compare{is(tokenPageKey, pageValue(page)), is(nameKey, entry)},
+			Compare: append(notWrittenSinceStart(ctx, watched), is(tokenPageKey, pageValue(page)), is(nameKey, entry)),
 			Success: append(change(next), put(tokenPageKey, pageValue(next))),
-			Failure: []*pb.RequestOp{get(tokenPageKey), get(nameKey), get(askerKey)},
+			Failure: []*pb.RequestOp{get(tokenPageKey), get(nameKey), get(askerKey), get(watched)},
 		}
 		if asker != (TokenID{}) {
 			// Together these say that the value starts with the hash. Both fail for an absent key.
@@ -218,6 +224,9 @@ func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, en
 		}
 		if string(valueOf(resp, 1)) != string(entry) {
 			return TokenNameRefused, nil
+		}
+		if writtenSinceStart(ctx, resp, 3) {
+			return TokenOvertaken, nil
 		}
 	}
 	return TokenContended, nil

@@ -110,7 +110,7 @@ func SchemaFromProto(columns []*pb.Column) (s Schema, err error) {
 func (r *Root) Proto() *pb.Root {
 	return &pb.Root{
 		Name: r.Name, Columns: r.Schema.Proto(), LastField: int32(r.LastField), Manifest: r.Manifest, Through: r.Through,
-		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased,
+		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased, Rules: r.Rules,
 		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased), Intake: r.Intake.proto(), Annotations: r.Annotations.proto(),
 	}
 }
@@ -125,7 +125,7 @@ func RootFromProto(p *pb.Root) (Root, error) {
 		Name: p.GetName(), Schema: schema, LastField: FieldID(p.GetLastField()), Manifest: p.GetManifest(), Through: p.GetThrough(),
 		Generation: p.GetGeneration(), Dropped: Epoch(p.GetDropped()), Erased: p.GetErased(),
 		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()), Intake: intakeFromProto(p.GetIntake()),
-		Annotations: annotationsFromProto(p.GetAnnotations()),
+		Annotations: annotationsFromProto(p.GetAnnotations()), Rules: p.GetRules(),
 	}, err
 }
 
@@ -193,7 +193,7 @@ func (c *Change) kindProto() *pb.Change {
 	case Update:
 		return &pb.Change{Kind: &pb.Change_Update{Update: c.Removal.proto()}, Generation: c.Generation}
 	case SetRetention:
-		return &pb.Change{Kind: &pb.Change_SetRetention{SetRetention: cmp.Or(c.Retention.proto(), &pb.Retention{})}, Generation: c.Generation}
+		return &pb.Change{Kind: &pb.Change_SetRetention{SetRetention: cmp.Or(c.Retention.proto(), &pb.Retention{})}, Generation: c.Generation, Rules: c.Rules}
 	case Append:
 	}
 	return nil
@@ -250,7 +250,7 @@ func kindFromProto(p *pb.Change) (Change, error) {
 		removal, err := removalFromProto(kind.Update)
 		return Change{Kind: Update, Removal: removal, Generation: p.Generation}, err
 	case *pb.Change_SetRetention:
-		return Change{Kind: SetRetention, Retention: retentionFromProto(kind.SetRetention), Generation: p.Generation}, nil
+		return Change{Kind: SetRetention, Retention: retentionFromProto(kind.SetRetention), Generation: p.Generation, Rules: p.Rules}, nil
 	}
 	return Change{}, fmt.Errorf("%w: a kind of change that this build does not know; upgrade Turntable", ErrMalformed)
 }

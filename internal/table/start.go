@@ -28,9 +28,13 @@ var (
 	ErrOvertaken = errors.New("the name may have been given up or taken since this request began")
 )
 
-// Start says when a request began. Each part is no later than the truth, or 0 if it is not known.
+// Start says when a request began, and what it was meant for. A part that is not known is 0.
 type Start struct {
+	// Epoch had begun before the request was sent.
 	Epoch Epoch
+	// A write lands only in this Generation of this Table.
+	Table      ID
+	Generation uint64
 	// Revision is one of the catalog's. A client sends it with a request that is about a name, such
 	// as one that creates a table or revokes a token, since there is no generation to tie that to.
 	Revision int64
@@ -38,6 +42,11 @@ type Start struct {
 
 // TooLongBefore reports whether the request has been under way for too long in epoch now.
 func (s Start) TooLongBefore(now Epoch) bool { return s.Epoch != 0 && now > s.Epoch+RequestEpochs }
+
+// Allows reports whether the request was meant for a table as it is.
+func (s Start) Allows(t *Snapshot) bool {
+	return s.Table == 0 || s.Table == t.ID && s.Generation == t.Root.Generation
+}
 
 type startKey struct{}
 

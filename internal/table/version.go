@@ -145,6 +145,8 @@ type Change struct {
 	Removal   *Removal  // Delete, Expire, Update
 	Retention Retention // SetRetention
 	Edit      *Edit     // EditTable
+	// Rules, unless it is 0, is the root's after a SetRetention, which lands only if that is one more than before.
+	Rules uint64
 }
 
 // Head sums up a table's newest version. It is not stored: the catalog always keeps that
@@ -201,6 +203,9 @@ type Root struct {
 	Unerased    Epoch
 	Retention   Retention
 	Annotations Annotations
+	// Rules counts the changes of Retention since FormatGuarded. They leave the generation alone, which spares
+	// readers and writers. So this is what keeps a late copy of one from undoing the next.
+	Rules uint64
 }
 
 // NewRoot returns the root of a new table, whose columns it numbers from 1.
@@ -252,7 +257,7 @@ func (r Root) Apply(c Change) (Root, error) {
 		}
 		r.Manifest, r.Through, r.Unerased = c.Manifest, c.Through, c.Unerased
 	case SetRetention:
-		r.Retention = c.Retention
+		r.Retention, r.Rules = c.Retention, max(r.Rules, c.Rules)
 		return r, c.Retention.check(r.Schema)
 	case Expire:
 		if r.Retention.IsZero() || c.Removal.Rule != r.Retention {

@@ -65,27 +65,39 @@ func NewSchemas(ctx context.Context, source SchemaSource) *Schemas {
 
 // Prepare is Service.Prepare, without its metric.
 func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (Write, error) {
+	start := table.StartOf(ctx)
 	known, err := c.get(ctx, name)
-	if err != nil {
-		return Write{}, err
+	if err == nil && !start.Allows(&known) {
+		known, err = c.refresh(ctx, name)
+	}
+	if err != nil || !start.Allows(&known) {
+		return refused(start, name, &known, err)
 	}
 	file, err := parse(known.Root)
 	if errors.Is(err, table.ErrInvalid) || file.Rejects > 0 {
 		// Another node may have changed the columns, so only the catalog can say that a row is wrong.
 		newest, refreshErr := c.refresh(ctx, name)
-		if refreshErr != nil {
-			return Write{}, refreshErr
+		if refreshErr != nil || !start.Allows(&newest) {
+			return refused(start, name, &newest, refreshErr)
 		}
 		if supersedes(newest, known) {
 			known = newest
 			file, err = parse(known.Root)
 		}
 	}
-	w := Write{Table: known.ID, TableName: name, Generation: known.Root.Generation, Began: table.StartOf(ctx).Epoch, File: file}
+	w := Write{Table: known.ID, TableName: name, Generation: known.Root.Generation, Began: start.Epoch, File: file}
 	if file.OtherNames {
 		w.LastField = known.Root.LastField // One of them may be a column by now, which only the holder knows.
 	}
 	return w, err
+}
+
+// refused is Prepare's answer if the catalog has failed with err, or has shown another table than the request was meant for.
+func refused(start table.Start, name string, found *table.Snapshot, err error) (Write, error) {
+	if err == nil || start.Table != 0 && errors.Is(err, table.ErrNotFound) {
+		return Write{Table: found.ID, TableName: name, Began: start.Epoch}, ErrOtherGeneration
+	}
+	return Write{}, err
 }
 
 // Forget makes the next write to a name ask the catalog.

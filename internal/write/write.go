@@ -241,6 +241,9 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 	if table.StartOf(ctx).TooLongBefore(oldest) {
 		return 0, table.ErrTooLate
 	}
+	if !s.Status().View.Format.Allows(table.FormatGuarded) {
+		c.Rules = 0
+	}
 	if name := c.Releases(); name != "" {
 		if err := s.config.Catalog.NoteFormerTable(ctx, name, id, oldest); err != nil {
 			return 0, err

@@ -13,8 +13,14 @@ import pyarrow as pa
 
 from . import frames
 from .encode import ARROW, NDJSON, as_json, as_ndjson
-from .errors import OutcomeUnknown, PartlyWritten, Refused, Unavailable
+from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .nodes import Nodes
+
+# After so many seconds without an answer, a write first asks for its table's generation again, and so learns the epoch.
+_QUIET_FOR = 120
+_MAX_GENERATIONS = 4096
+# How often a call starts anew because what it was meant for has changed.
+_MAX_RESTARTS = 16
 
 
 @dataclasses.dataclass(frozen=True)
@@ -23,9 +29,10 @@ class Receipt:
 
     table: str
     version: int
-    rows: int
+    rows: int | None  # None for a repeat whose version has left the history
     duplicate: bool  # an earlier attempt had landed already, in this version
     rejected: int = 0  # the bad rows that divert has kept as rejects, which are not among rows
+    former: bool = False  # the earlier attempt landed in a table that has given up the name since, and is now called table
 
 
 class Client:
@@ -34,6 +41,7 @@ class Client:
     def __init__(self, urls, token, *, try_timeout=10.0, retry_for=60.0, ca_file=None):
         """A node may be silent for try_timeout seconds, and a call keeps trying for retry_for."""
         self._nodes = Nodes([urls] if isinstance(urls, str) else list(urls), token, try_timeout, retry_for, ca_file)
+        self._generations = {}  # by table
 
     @classmethod
     def local(cls, directory="turntable-data", **options):
@@ -59,11 +67,11 @@ class Client:
         if unknown := set(required) - set(columns):
             raise ValueError(f"required names what is not among the columns: {sorted(unknown)}")
         listed = [{"name": name, "type": kind, "required": name in required} for name, kind in columns.items()]
-        return self._json("PUT", _path(table), {"columns": listed})
+        return self._on_name("PUT", _path(table), {"columns": listed})
 
     def add_column(self, table, name, kind):
         """Adds an optional column, unless it is there already with this type."""
-        return self._json("POST", _path(table) + "/columns", {"name": name, "type": kind})
+        return self._alter("POST", table, "/columns", {"name": name, "type": kind}).json()
 
     def drop_table(self, table):
         """Drops a table. undrop_table can bring it back until it has been erased."""
@@ -75,7 +83,13 @@ class Client:
 
     def undrop_table(self, table, name=None):
         """Brings back the table that was last dropped under a name, under that name or another."""
-        return self._json("POST", _path(table) + "/undrop", {"name": name or table})
+        dropped = [t for t in self.dropped_tables() if t["name"] == table.removeprefix("default.")]
+        last = [t for t in dropped if t.get("dropped_last") or len(dropped) == 1]
+        if not dropped:
+            raise Refused(404, "table_not_found", f"no dropped table that can still be brought back was called {table}")
+        if not last:
+            raise Refused(400, "invalid_request", f"it is not known which table was dropped last as {table}: pick one with `turntable undrop`")
+        return self._alter("POST", table, "/undrop", {"name": name or table}, last[0]["generation"]).json()
 
     def rename_table(self, table, name):
         """Renames a table, with its rows, history and dedup index."""
@@ -105,7 +119,7 @@ class Client:
         """Returns the names of the tables that the token may read."""
         return [table["name"] for table in self._json("GET", "/v1/tables")["tables"]]
 
-    def append(self, table, rows, *, key=None, producer=None, sequence=None, in_pieces=False, divert=False):
+    def append(self, table, rows, *, key=None, producer=None, sequence=None, in_pieces=False, divert=False, generation=None):
         """Writes rows, all or none, and returns a Receipt once they are durable.
 
         rows is dicts, or a frame of pandas, Polars or Arrow. Leave the name out unless the
@@ -119,16 +133,20 @@ class Client:
 
         divert keeps each bad row as a reject, and lets the others land. A frame then goes as dicts,
         in one write, and may have no nested values and nothing for a json column.
+
+        generation is in an error's name, and says which table the write was sent to. A repeat is
+        looked for in that table first, even if another has taken its name.
         """
         given = {"key": key, "producer": producer, "sequence": sequence}
-        name = {part: value for part, value in given.items() if value is not None} or {"key": uuid.uuid4().hex}
+        name = {part: value for part, value in given.items() if value is not None}
+        made_up, name = not name, name or {"key": uuid.uuid4().hex}
         frame = frames.as_table(rows)
         if frame is None or divert:
             body = as_ndjson(rows if frame is None else self._as_dicts(table, frame))
-            return self._write(table, NDJSON, body, name, "?bad_rows=divert" if divert else "")
+            return self._write(table, NDJSON, body, name, made_up, generation, "?bad_rows=divert" if divert else "")[0]
         if not (in_pieces and frame.num_rows) and (body := frames.as_one_body(frame)):
-            return self._write(table, ARROW, body, name)
-        return self._write_pieces(table, frame, name)
+            return self._write(table, ARROW, body, name, made_up, generation)[0]
+        return self._write_pieces(table, frame, name, made_up, generation)
 
     def _as_dicts(self, table, frame):
         # As dicts, a frame's JSON text would land as a string, and its objects would have each other's fields.
@@ -139,15 +157,18 @@ class Client:
                 raise ValueError(f"divert cannot keep the values of the frame's column {field.name!r} as they are: give dicts")
         return frame.to_pylist()
 
-    def _write_pieces(self, table, frame, name):
+    def _write_pieces(self, table, frame, name, made_up, generation):
         # They are numbered and not keyed, since a key might be forgotten before the last one is sent.
         spelt = json.dumps({part: str(value) for part, value in name.items()}, sort_keys=True)
         series, duplicate = "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], True
         name = {**name, "in_pieces": True}
         for sequence, (landed, body) in enumerate(frames.pieces(frame), 1):
             try:
-                receipt = self._write(table, ARROW, body, {"series": series, "sequence": sequence})
+                receipt, sent_to = self._write(table, ARROW, body, {"series": series, "sequence": sequence}, made_up, generation)
+                name = _with_generation(name, generation or sent_to)
             except (OutcomeUnknown, Unavailable, Refused) as error:
+                if isinstance(error, OutcomeUnknown):
+                    name = _with_generation(name, generation or error.name.get("generation"))
                 if not landed and not isinstance(error, OutcomeUnknown):
                     raise
                 if isinstance(error, Refused):
@@ -156,11 +177,52 @@ class Client:
             duplicate = duplicate and receipt.duplicate
         return Receipt(receipt.table, receipt.version, frame.num_rows, duplicate)
 
-    def _write(self, table, content_type, body, name, query=""):
-        headers = {_NAME_HEADERS[part]: str(value) for part, value in name.items()}
-        headers["Content-Type"] = content_type
-        answer = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, name).json()
-        return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"], answer.get("rejected", 0))
+    def _write(self, table, content_type, body, name, made_up, generation, query=""):
+        """Returns a Receipt, and the generation that the write was sent to.
+
+        All attempts are tied to one generation of one table. The write goes on to the next only if it is sure not to have landed.
+        """
+        for restarts in range(_MAX_RESTARTS + 1):
+            repeat = generation is not None and not restarts
+            generation, meant = (generation, True) if repeat else self._generation_to_write(table)
+            sent_as = _with_generation(name, generation)
+            headers = {"Content-Type": content_type, **{_NAME_HEADERS[part]: str(value) for part, value in sent_as.items()}}
+            try:
+                response = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, sent_as)
+            except TurntableError as error:
+                self._generations.pop(table, None)
+                code = getattr(error.__cause__ if isinstance(error, OutcomeUnknown) else error, "code", None)
+                if code == "table_altered" or (code == "table_erased" and isinstance(error, Refused) and not repeat):
+                    continue
+                raise
+            answer = response.json()
+            if meant or made_up or not answer.get("former"):
+                counts = answer.get("rows"), answer["duplicate"], answer.get("rejected", 0)
+                return Receipt(answer["table"], answer["version"], *counts, answer.get("former", False)), generation
+            # A generation that was kept may have been over before this call began. A producer that has started
+            # again in the new table must not be told that its rows are duplicates of those in the old one.
+            self._generations.pop(table, None)
+            if response.may_land:
+                raise OutcomeUnknown(sent_as, f"its name is known to {answer['table']}, which had this name before, perhaps from an earlier call")
+        raise Unavailable(f"{table} was altered or replaced {_MAX_RESTARTS} times in a row")
+
+    def _generation_to_write(self, table):
+        """Returns a table's generation, and whether the cluster was asked for it just now.
+
+        It is None if the node is of an older release, or a proxy does not pass the question on.
+        """
+        if (kept := self._generations.get(table)) and self._nodes.quiet_for() < _QUIET_FOR:
+            return kept, False
+        try:
+            generation = self._nodes.request("OPTIONS", _path(table) + "/rows").headers.get("Turntable-Generation")
+        except Refused as refusal:
+            if refusal.status not in (405, 501):
+                raise
+            generation = None
+        if len(self._generations) >= _MAX_GENERATIONS:
+            self._generations.clear()
+        self._generations[table] = generation
+        return generation, True
 
     def rejects(self, table, *, where=(), after=None, limit=None):
         """Returns a dict for each reject, oldest first. Its record is the bytes as sent, or None for a Kafka tombstone."""
@@ -184,12 +246,15 @@ class Client:
         return rows.replace_schema_metadata({"turntable.version": response.headers["Turntable-Version"]})
 
     def generation(self, table):
-        """Returns a text that changes when the table is replaced or renamed, or a column is renamed, widened or dropped."""
+        """Returns a text that changes when the table is replaced or renamed, or a column is renamed, widened or dropped.
+
+        It also changes with the retention rule, but that matters only to a change of the rule.
+        """
         return self._nodes.request("GET", _path(table)).headers["Turntable-Generation"]
 
-    def _alter(self, method, table, path, value=None):
+    def _alter(self, method, table, path, value=None, generation=None):
         # With the generation, a retry can't hit a table or a column that has taken the name since.
-        headers = {"Content-Type": "application/json", "Turntable-Generation": self.generation(table)}
+        headers = {"Content-Type": "application/json", "Turntable-Generation": generation or self.generation(table)}
         return self._nodes.request(method, _path(table) + path, headers, None if value is None else as_json(value))
 
     def create_token(self, name, right="read", *, tables=None, producer=None, expires_at=None):
@@ -202,7 +267,7 @@ class Client:
         if isinstance(expires_at, datetime.timedelta):
             expires_at += datetime.datetime.now(datetime.timezone.utc)
         token = {"name": name, "right": right, "tables": tables, "producer": producer, "expires_at": expires_at}
-        return self._json("POST", "/v1/tokens", {k: v for k, v in token.items() if v is not None})["token"]
+        return self._on_name("POST", "/v1/tokens", {k: v for k, v in token.items() if v is not None})["token"]
 
     def tokens(self):
         """Returns a dict for each token, oldest first, without its secret."""
@@ -210,7 +275,7 @@ class Client:
 
     def revoke_token(self, name):
         """Ends a token on every node within five seconds."""
-        self._json("DELETE", "/v1/tokens/" + quote(name, safe=""))
+        self._on_name("DELETE", "/v1/tokens/" + quote(name, safe=""))
 
     def delete(self, table, where, *, key=None, generation=None, rejects=False):
         """Removes the rows that match all the filters in where, and returns a Receipt that counts them.
@@ -223,7 +288,7 @@ class Client:
         headers = {"Idempotency-Key": name["key"], "Turntable-Generation": name["generation"]}
         path = f"{_path(table)}/{'rejects' if rejects else 'rows'}?{urlencode({'where': where}, doseq=True)}"
         answer = self._nodes.request("DELETE", path, headers, None, name).json()
-        return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"])
+        return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"], former=answer.get("former", False))
 
     def set_retention(self, table, column, keep=None):
         """Makes rows leave once their time in column is older than keep, a timedelta or a text such as "90d".
@@ -232,12 +297,33 @@ class Client:
         """
         return self._alter("PATCH", table, "", {"retention": column and {"column": column, "keep": keep}}).json()
 
-    def _json(self, method, path, value=None):
+    def _on_name(self, method, path, value=None):
+        # With the catalog's revision, a late attempt can't bring back a name that has been given up since, or hit its next owner.
+        for restarts in range(_MAX_RESTARTS + 1):
+            revision = self._nodes.request("GET", "/v1/cluster").headers.get("Turntable-Revision")
+            try:
+                return self._json(method, path, value, {"Turntable-Revision": revision} if revision else {})
+            except Refused as refusal:
+                if refusal.code != "overtaken" or refusal.may_land or restarts == _MAX_RESTARTS:
+                    raise
+
+    def _json(self, method, path, value=None, headers=None):
         body = None if value is None else as_json(value)
-        return self._nodes.request(method, path, {"Content-Type": "application/json"}, body).json()
+        return self._nodes.request(method, path, {"Content-Type": "application/json", **(headers or {})}, body).json()
 
 
-_NAME_HEADERS = {"key": "Idempotency-Key", "producer": "Turntable-Producer", "series": "Turntable-Series", "sequence": "Turntable-Sequence"}
+_NAME_HEADERS = {
+    "key": "Idempotency-Key",
+    "producer": "Turntable-Producer",
+    "series": "Turntable-Series",
+    "sequence": "Turntable-Sequence",
+    "generation": "Turntable-Generation",
+}
+
+
+def _with_generation(name, generation):
+    """Adds a generation to a name that has none."""
+    return {"generation": generation, **name} if generation else name
 
 
 def _path(table):

@@ -12,6 +12,7 @@ class Refused(TurntableError):
         super().__init__(detail)
         self.status = status
         self.code = code
+        self.may_land = False  # True if an earlier attempt at the call went unanswered
 
 
 class Unavailable(TurntableError):

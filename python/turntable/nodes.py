@@ -20,10 +20,11 @@ _FIRST_REST, _LAST_REST, _SILENT_REST = 0.1, 2.0, 10.0
 class _Passing(Exception):
     """An attempt failed in a way that the next one may not."""
 
-    def __init__(self, detail, may_land, rest=0.0):
+    def __init__(self, detail, may_land, rest=0.0, code=None):
         super().__init__(detail)
         self.may_land = may_land
         self.rest = rest
+        self.code = code
 
 
 class Nodes:
@@ -36,6 +37,7 @@ class Nodes:
         self._rest_until = dict.fromkeys(self._urls, 0.0)
         self._lock = threading.Lock()
         self._token = token
+        self._epoch, self._heard = None, None
         self._try_timeout = try_timeout
         self._retry_for = retry_for
         self._pool = urllib3.PoolManager(num_pools=len(urls), maxsize=16, retries=False, ca_certs=ca_file)
@@ -43,8 +45,15 @@ class Nodes:
     def close(self):
         self._pool.clear()
 
+    def quiet_for(self):
+        """Returns the seconds since any node last answered."""
+        return _elapsed(self._heard) if self._heard else float("inf")
+
     def request(self, method, path, headers=None, body=None, name=None):
-        """Returns a whole response. A request with a name is a write."""
+        """Returns a whole response. A request with a name is a write.
+
+        The response, or else the Refused, says in may_land whether an earlier attempt may have landed.
+        """
         headers = {**(headers or {}), "Authorization": f"Bearer {self._token}"}
         started = time.monotonic(), time.time()
         may_land, last, rest, timeout = False, None, _FIRST_REST, self._try_timeout
@@ -57,14 +66,19 @@ class Nodes:
             if last and _elapsed(started) > MAX_RETRY_FOR:
                 break
             try:
-                return self._try(method, url + path, headers, body, timeout)
+                response = self._try(method, url + path, headers, body, timeout)
+                response.may_land = may_land
+                return response
             except Refused as refusal:
+                refusal.may_land = may_land
                 if name and may_land:
                     raise OutcomeUnknown(name, refusal) from refusal
                 raise
             except _Passing as failure:
+                # The first such refusal is likely for an old epoch of ours, and its answer has brought the new one.
+                if last or failure.code != "too_late":
+                    self._rest(url, max(rest, failure.rest))
                 may_land, last = may_land or failure.may_land, failure
-                self._rest(url, max(rest, failure.rest))
                 rest = min(2 * rest, _LAST_REST)
                 if isinstance(failure.__cause__, urllib3.exceptions.ReadTimeoutError):
                     if name and method == "DELETE":  # a search of a large table can outlast retry_for
@@ -87,6 +101,8 @@ class Nodes:
             self._rest_until[url] = max(self._rest_until[url], time.monotonic() + seconds)
 
     def _try(self, method, url, headers, body, timeout):
+        if self._epoch and method not in ("GET", "OPTIONS"):  # It bounds how late this attempt can land.
+            headers = {**headers, "Turntable-Epoch": self._epoch}
         try:
             response = self._pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False)
         except urllib3.exceptions.NewConnectionError as error:
@@ -95,15 +111,16 @@ class Nodes:
             raise _Passing(str(error), may_land=True, rest=_SILENT_REST if len(self._urls) > 1 else 0) from error
         except urllib3.exceptions.HTTPError as error:
             raise _Passing(str(error), may_land=True) from error
+        self._epoch, self._heard = response.headers.get("Turntable-Epoch", self._epoch), (time.monotonic(), time.time())
         if response.status < 300:
             return response
         is_problem = response.headers.get("Content-Type") == "application/problem+json"
         problem = json.loads(response.data) if is_problem else {}  # else a proxy answered
         code, detail = problem.get("code"), problem.get("detail", f"{url} answered {response.status}")
-        if response.status >= 500 or response.status == 429 or code == "incomplete_body":
+        if (response.status >= 500 and response.status != 501) or response.status == 429 or code == "incomplete_body":
             retry_after = response.headers.get("Retry-After", "")
             rest = min(int(retry_after), MAX_RETRY_FOR) if retry_after.isdecimal() else 0
-            raise _Passing(detail, may_land=problem.get("outcome") != "not_written", rest=rest)
+            raise _Passing(detail, may_land=problem.get("outcome") != "not_written", rest=rest, code=code)
         raise Refused(response.status, code, detail)
 
 

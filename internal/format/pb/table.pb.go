@@ -207,6 +207,7 @@ type Root struct {
 	Erased        bool                   `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
 	Retention     *Retention             `protobuf:"bytes,12,opt,name=retention,proto3" json:"retention,omitempty"`
 	Unerased      uint64                 `protobuf:"varint,13,opt,name=unerased,proto3" json:"unerased,omitempty"`
+	Rules         uint64                 `protobuf:"varint,29,opt,name=rules,proto3" json:"rules,omitempty"`
 	Intake        *Intake                `protobuf:"bytes,40,opt,name=intake,proto3" json:"intake,omitempty"`
 	Annotations   *Annotations           `protobuf:"bytes,75,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -309,6 +310,13 @@ func (x *Root) GetRetention() *Retention {
 func (x *Root) GetUnerased() uint64 {
 	if x != nil {
 		return x.Unerased
+	}
+	return 0
+}
+
+func (x *Root) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
 	}
 	return 0
 }
@@ -805,6 +813,7 @@ type Change struct {
 	//	*Change_EditTable
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
+	Rules         uint64        `protobuf:"varint,29,opt,name=rules,proto3" json:"rules,omitempty"`
 	By            string        `protobuf:"bytes,45,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -985,6 +994,13 @@ func (x *Change) GetEditTable() *Change_Edit {
 func (x *Change) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Change) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
 	}
 	return 0
 }
@@ -1457,7 +1473,7 @@ const file_table_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x1a\n" +
-	"\brequired\x18\x04 \x01(\bR\brequired\"\xa3\x03\n" +
+	"\brequired\x18\x04 \x01(\bR\brequired\"\xb9\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -1471,7 +1487,8 @@ const file_table_proto_rawDesc = "" +
 	"\adropped\x18\a \x01(\x04R\adropped\x12\x16\n" +
 	"\x06erased\x18\b \x01(\bR\x06erased\x122\n" +
 	"\tretention\x18\f \x01(\v2\x14.turntable.RetentionR\tretention\x12\x1a\n" +
-	"\bunerased\x18\r \x01(\x04R\bunerased\x12)\n" +
+	"\bunerased\x18\r \x01(\x04R\bunerased\x12\x14\n" +
+	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12)\n" +
 	"\x06intake\x18( \x01(\v2\x11.turntable.IntakeR\x06intake\x128\n" +
 	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\"g\n" +
 	"\x06Intake\x12\x16\n" +
@@ -1523,7 +1540,7 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xa5\v\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\"\xbb\v\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1551,7 +1568,8 @@ const file_table_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\n" +
 	" \x01(\x04R\n" +
-	"generation\x12\x0e\n" +
+	"generation\x12\x14\n" +
+	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12\x0e\n" +
 	"\x02by\x18- \x01(\tR\x02by\x1a\xba\x01\n" +
 	"\n" +
 	"Alteration\x12)\n" +

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 
 	"golang.org/x/sync/semaphore"
 
@@ -218,9 +219,29 @@ func (g Generation) String() string { return fmt.Sprintf("%d.%d", g.Table, g.Num
 // ErrAltered means that a table is no longer the one, or no longer has the columns, that a read began with.
 var ErrAltered = errors.New("the table has been replaced, renamed or altered")
 
+// rulesMark comes before the number of changes of the retention rule, in the text of a table's state.
+const rulesMark = "~"
+
+// StateOf spells a table's generation, and how often its retention rule has changed. The text does for a
+// generation everywhere. Only a change of the rule compares the rest.
+func StateOf(s *table.Snapshot) string {
+	if s.Root.Rules == 0 {
+		return GenerationOf(s).String()
+	}
+	return fmt.Sprint(GenerationOf(s), rulesMark, s.Root.Rules)
+}
+
+// ParseGeneration takes the text of a generation, or of a state.
+func ParseGeneration(text string) (g Generation, _ error) {
+	if _, err := fmt.Sscanf(text, "%d.%d", &g.Table, &g.Number); err != nil || g.Table == 0 || g.Check(text) != nil {
+		return Generation{}, table.Invalidf("%q is not a generation as an answer has given it", text)
+	}
+	return g, nil
+}
+
 // Check returns ErrAltered unless want is empty, or spells g.
 func (g Generation) Check(want string) error {
-	if want != "" && want != g.String() {
+	if generation, _, _ := strings.Cut(want, rulesMark); want != "" && generation != g.String() {
 		return ErrAltered
 	}
 	return nil

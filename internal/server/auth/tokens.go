@@ -227,6 +227,8 @@ func (k *Keyring) change(ctx context.Context, by string, nameRefused error, appl
 		return nameRefused
 	case outcome == catalog.TokenAskerRevoked:
 		return ErrUnauthenticated
+	case outcome == catalog.TokenOvertaken:
+		return table.ErrOvertaken
 	case outcome == catalog.TokenContended:
 		return fmt.Errorf("%w: others keep changing the tokens", table.ErrBusy)
 	}

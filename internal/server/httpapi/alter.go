@@ -74,9 +74,26 @@ func (h *handler) lastDropped(r *http.Request) (table.Snapshot, error) {
 	if len(dropped) == 0 {
 		return table.Snapshot{}, fmt.Errorf("%w: no dropped table that can still be brought back was called %s", table.ErrNotFound, name)
 	}
-	return slices.MaxFunc(dropped, func(a, b table.Snapshot) int {
-		return cmp.Or(cmp.Compare(a.Root.Dropped, b.Root.Dropped), cmp.Compare(a.ID, b.ID))
-	}), nil
+	return h.lastOf(ctx, dropped)
+}
+
+// lastOf returns the one that was dropped last, of some tables of one name. Within an epoch the catalog's notes tell.
+func (h *handler) lastOf(ctx context.Context, dropped []table.Snapshot) (table.Snapshot, error) {
+	last := slices.MaxFunc(dropped, func(a, b table.Snapshot) int { return cmp.Compare(a.Root.Dropped, b.Root.Dropped) })
+	dropped = slices.DeleteFunc(dropped, func(s table.Snapshot) bool { return s.Root.Dropped < last.Root.Dropped })
+	if len(dropped) == 1 {
+		return last, nil
+	}
+	released, err := h.Catalog.LastReleased(ctx, last.Root.Name)
+	if err != nil {
+		return table.Snapshot{}, err
+	}
+	slices.SortFunc(dropped, func(a, b table.Snapshot) int { return cmp.Compare(released[b.ID], released[a.ID]) })
+	if released[dropped[0].ID] == released[dropped[1].ID] {
+		return table.Snapshot{}, table.Invalidf("it is no longer known which table was dropped last as %s: list them with "+
+			"GET /v1/tables?dropped=true, and send the one's generation as %s", last.Root.Name, generationHeader)
+	}
+	return dropped[0], nil
 }
 
 // name returns the plan that gives a table a name.
@@ -100,7 +117,7 @@ func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
 		case howMany(request.Name != nil, request.Retention != nil, request.Rescue != nil) != 1:
 			return table.Change{}, table.Invalidf("the body must be JSON such as %s", example)
 		case request.Retention != nil:
-			return planRetention(request.Retention, s)
+			return planRetention(request.Retention, s, r.Header.Get(generationHeader))
 		case request.Rescue != nil:
 			return planRescue(request.Rescue, &s.Root)
 		}

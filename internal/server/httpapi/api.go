@@ -38,6 +38,8 @@ type Writes interface {
 	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	Recall(write.Write) (version uint64, err error)
+	Settle(ctx context.Context, w write.Write, meant table.ID) (write.Earlier, error)
+	Renamed(context.Context, write.Write) ([]write.Earlier, error)
 	alter.Writes
 }
 
@@ -55,8 +57,11 @@ type Account interface {
 type Catalog interface {
 	Create(ctx context.Context, name string, s table.Schema) (created bool, err error)
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
+	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
+	Revision() int64
 	Tables(ctx context.Context) ([]table.Snapshot, error)
 	DroppedTables(ctx context.Context) ([]table.Snapshot, error)
+	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
 	alter.Catalog
 	follow.Catalog
 }

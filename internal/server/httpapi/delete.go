@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -16,6 +17,7 @@ type deleteReceipt struct {
 	Rows      int64  `json:"rows"`
 	Rejects   int64  `json:"rejects"` // that the table holds afterwards
 	Duplicate bool   `json:"duplicate"`
+	Former    bool   `json:"former,omitempty"`
 }
 
 func (h *handler) deleteRows(w http.ResponseWriter, r *http.Request) error {
@@ -63,6 +65,8 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	if err != nil {
 		return err
 	}
-	sendJSON(w, http.StatusOK, jsonType, deleteReceipt{tbl, result.Version, result.Rows, result.Rejects, result.Duplicate})
+	sendJSON(w, http.StatusOK, jsonType, deleteReceipt{
+		cmp.Or(result.Former, tbl), result.Version, result.Rows, result.Rejects, result.Duplicate, result.Former != "",
+	})
 	return nil
 }

@@ -307,3 +307,20 @@ type noNotes struct{}
 
 func (noNotes) Created(context.Context, string)                                {}
 func (noNotes) Changed(context.Context, *table.Snapshot, table.Change, uint64) {}
+
+func (*fake) Renamed(context.Context, write.Write) ([]write.Earlier, error) { return nil, nil }
+
+func (*fake) Settle(context.Context, write.Write, table.ID) (write.Earlier, error) {
+	return write.Earlier{}, nil
+}
+
+func (*fake) Revision() int64 { return 1 }
+
+func (*fake) LastReleased(context.Context, string) (map[table.ID]int64, error) { return nil, nil }
+
+func (f *fake) ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {
+	f.mu.Lock()
+	name := f.nameOf(id)
+	f.mu.Unlock()
+	return f.Read(ctx, name, after)
+}

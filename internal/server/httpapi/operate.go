@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strconv"
 	"sync"
 
 	"sigs.k8s.io/yaml"
@@ -52,6 +53,8 @@ func (h *handler) cluster(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return fmt.Errorf("reading the members: %w", err)
 	}
+	// That read has shown this node a revision which has all that was acknowledged before.
+	w.Header().Set(revisionHeader, strconv.FormatInt(h.Catalog.Revision(), 10))
 	sendJSON(w, http.StatusOK, jsonType, Cluster{view.ID, view.Format, append([]member.Member{}, view.Members...)})
 	return nil
 }

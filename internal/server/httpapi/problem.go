@@ -12,6 +12,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
@@ -50,6 +51,7 @@ var problemKinds = []problemKind{
 	{table.ErrNoRoom, http.StatusForbidden, "catalog_full", "if that lasts, raise its quota, or drop tables and wait until they are erased"},
 	{table.ErrNotFound, http.StatusNotFound, "table_not_found", "create it with PUT /v1/tables/{table}"},
 	{table.ErrExpired, http.StatusGone, "version_expired", ""},
+	{write.ErrErased, http.StatusGone, "table_erased", "no one can tell whether an earlier attempt had landed in it"},
 	{auth.ErrNoSuchToken, http.StatusNotFound, "token_not_found", ""},
 	{auth.ErrTokenExists, http.StatusConflict, "token_exists", "revoke it first, or choose another name"},
 	{errNoRoute, http.StatusNotFound, "not_found", ""},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -48,6 +49,7 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	w.Header().Set(generationHeader, scan.GenerationOf(&snap).String())
 	sendJSON(w, http.StatusOK, jsonType, shapeOf(&snap.Root))
 	return nil
 }

@@ -3,9 +3,11 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -34,8 +36,9 @@ func retentionOf(root *table.Root) *retention {
 }
 
 // planRetention takes a rule, or null for none. It returns the zero Change if the table has that already.
-func planRetention(text json.RawMessage, snap *table.Snapshot) (table.Change, error) {
-	root, change := &snap.Root, table.Change{Kind: table.SetRetention}
+// Unless seen is empty, it must be the table's state, so that a late request cannot undo a later one.
+func planRetention(text json.RawMessage, snap *table.Snapshot, seen string) (table.Change, error) {
+	root, change := &snap.Root, table.Change{Kind: table.SetRetention, Rules: snap.Root.Rules + 1}
 	var rule *retention
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
@@ -52,12 +55,15 @@ func planRetention(text json.RawMessage, snap *table.Snapshot) (table.Change, er
 			return change, table.Invalidf("keep must be a time above zero such as 90d, in d (days), h, m (minutes) or s, not %q", rule.Keep)
 		}
 		change.Retention = table.Retention{Field: root.Schema[i].ID, Keep: keep}
-		for _, c := range table.Contents {
+		for _, c := range table.Contents { // The holder brings these up to date, unless it is of an older release.
 			change.Retention.NextRow[c] = snap.Head.Of(c).NextRow
 		}
 	}
 	if change.Retention.Field == root.Retention.Field && change.Retention.Keep == root.Retention.Keep {
 		return table.Change{}, nil
+	}
+	if seen != "" && seen != scan.StateOf(snap) {
+		return change, fmt.Errorf("%w: its retention rule has been changed", scan.ErrAltered)
 	}
 	return change, nil
 }

@@ -49,6 +49,8 @@ type description struct {
 	Retention *retention `json:"retention,omitempty"`
 	// Generation is only for the list of dropped tables, which their names do not tell apart.
 	Generation string `json:"generation,omitempty"`
+	// DroppedLast marks the one in that list which an undrop of its name would bring back.
+	DroppedLast bool `json:"dropped_last,omitempty"`
 }
 
 func describe(snap table.Snapshot) description {
@@ -61,7 +63,7 @@ func describe(snap table.Snapshot) description {
 }
 
 func sendDescription(w http.ResponseWriter, status int, snap table.Snapshot) {
-	w.Header().Set(generationHeader, scan.GenerationOf(&snap).String())
+	w.Header().Set(generationHeader, scan.StateOf(&snap))
 	sendJSON(w, status, jsonType, describe(snap))
 }
 
@@ -150,11 +152,25 @@ func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	tables := []description{}
+	tables, namesakes := []description{}, map[string][]table.Snapshot{}
 	for _, snap := range snaps {
 		if h.Auth.Authorize(bearer(r), auth.Read, snap.Root.Name) == nil {
 			tables = append(tables, describe(snap))
+			if snap.Root.Dropped != 0 {
+				namesakes[snap.Root.Name] = append(namesakes[snap.Root.Name], snap)
+			}
 		}
+	}
+	last := map[string]bool{} // by generation
+	for _, dropped := range namesakes {
+		if snap, err := h.lastOf(ctx, dropped); err == nil {
+			last[describe(snap).Generation] = true
+		} else if !errors.Is(err, table.ErrInvalid) {
+			return err
+		}
+	}
+	for i := range tables {
+		tables[i].DroppedLast = last[tables[i].Generation]
 	}
 	sendJSON(w, http.StatusOK, jsonType, map[string]any{"tables": tables})
 	return nil

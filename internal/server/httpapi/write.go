@@ -72,18 +72,31 @@ const maxParses = 8
 // land parses a write, and waits for its version.
 func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *body, name table.Name, charge *admission.Write) error {
 	tbl, digest := r.PathValue("table"), digestOf(b.bytes)
+	ctx, err := meantFor(r)
+	if err != nil {
+		digest.wait() // It reads the body.
+		return err
+	}
 	for acceptedFor, parses := table.ID(0), 1; ; parses++ {
-		prepared, err := h.Writes.Prepare(r.Context(), tbl, func(root table.Root) (rows.File, error) {
+		prepared, err := h.Writes.Prepare(ctx, tbl, func(root table.Root) (rows.File, error) {
 			return h.parse(r.Context(), charge.Client, form, &root, b.bytes)
 		})
 		prepared.Name, prepared.Digest = name, digest.wait()
 		switch {
+		case errors.Is(err, write.ErrOtherGeneration):
+			return h.settle(w, r, form, prepared, table.StartOf(ctx).Table)
 		case acceptedFor != 0 && prepared.Table != 0 && prepared.Table != acceptedFor:
 			return table.ErrStale
-		case errors.Is(err, table.ErrInvalid) && prepared.Generation > 0 && name != (table.Name{}):
-			return h.recall(w, r, form, prepared, err)
-		case err != nil:
+		case err != nil && (!errors.Is(err, table.ErrInvalid) || prepared.Table == 0 || name == table.Name{}):
 			return err
+		}
+		switch earlier, askErr := h.Writes.Renamed(ctx, prepared); {
+		case len(earlier) > 0:
+			return h.sendRepeat(w, r, form, prepared, earlier[0])
+		case askErr != nil:
+			return askErr
+		case err != nil:
+			return h.recall(w, r, form, prepared, err)
 		}
 		// A large body is not kept in memory just in case. Its client has to send it again instead.
 		// But one with fields that have no column's name is overtaken by every added column, so it is kept.
@@ -95,18 +108,18 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		if err := h.stillValid(bearer(r)); err != nil {
 			return err
 		}
-		receipt, err := h.Writes.Append(prepared)
+		landed, err := h.Writes.Append(prepared)
 		if err == nil {
 			h.Account.Release(charge, true)
 		}
-		if err == nil && !receipt.Duplicate {
+		if err == nil && !landed.Duplicate {
 			h.Refusals.Diverted(charge.Client, prepared.Bad)
 		}
-		if err == nil && receipt.Duplicate && form.diverts {
-			return h.sendRepeat(w, r, form, prepared, receipt.Version) // Other rows may have been bad then.
+		if err == nil && landed.Duplicate && (form.diverts || h.mayHaveRejects(ctx, prepared.Table)) { // Other rows may have been bad then.
+			return h.sendRepeat(w, r, form, prepared, write.Earlier{Table: prepared.Table, TableName: tbl, Version: landed.Version})
 		}
 		if err == nil {
-			sendReceipt(w, tbl, receipt, form, prepared.File)
+			sendReceipt(w, receipt{Receipt: landed, table: tbl}, form, prepared.File)
 			return nil
 		}
 		if acceptedFor = prepared.Table; last || !errors.Is(err, table.ErrStale) {
@@ -135,42 +148,6 @@ func (d *pendingDigest) wait() uint64 {
 		d.value, d.coming = <-d.coming, nil
 	}
 	return d.value
-}
-
-// recall answers a named write whose rows do not fit an altered table. They may have fitted
-// when it was first sent, and then it is a duplicate.
-func (h *handler) recall(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, misfit error) error {
-	version, err := h.Writes.Recall(repeat)
-	if err != nil || version == 0 {
-		return cmp.Or(err, misfit)
-	}
-	return h.sendRepeat(w, r, form, repeat, version)
-}
-
-// sendRepeat answers with the counts of a write's first landing, which only the history knows.
-func (h *handler) sendRepeat(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, version uint64) error {
-	release, err := h.reads.TakeFor(r.Context(), clientOf(r), 1)
-	if err != nil {
-		return err
-	}
-	defer release()
-	snap, err := readTable(r.Context(), h.Catalog, repeat.TableName, version-1)
-	if err != nil || snap.ID != repeat.Table {
-		return cmp.Or(err, table.ErrStale)
-	}
-	for record, err := range h.Archive.History(r.Context(), snap, version-1) {
-		if errors.Is(err, table.ErrExpired) {
-			break // It has landed all the same, and none of its rows is left.
-		} else if err != nil {
-			return err
-		}
-		if i := slices.IndexFunc(record.Writes, func(w table.Write) bool { return w.Name == repeat.Name }); i >= 0 {
-			repeat.Rows, repeat.Rejects = record.Writes[i].Rows, record.Writes[i].Rejects
-		}
-		break
-	}
-	sendReceipt(w, repeat.TableName, table.Receipt{Version: version, Duplicate: true}, form, repeat.File)
-	return nil
 }
 
 // wouldAdmit spares an overloaded node from reading megabytes only to refuse them.
@@ -245,16 +222,32 @@ func checkPrintable(header, value string) error {
 // jsonHeader is shared by all receipts, to spare an allocation. Nothing may change it.
 var jsonHeader = []string{jsonType}
 
+// receipt says where a write is.
+type receipt struct {
+	table.Receipt
+	table  string
+	former bool // that table no longer has the name that the request gave
+	// uncounted says that its version has left the history, and its counts with it.
+	uncounted bool
+}
+
 // sendReceipt spells the JSON by hand, which is safe because a table's name needs no escaping.
-func sendReceipt(w http.ResponseWriter, tbl string, receipt table.Receipt, form form, landed rows.File) {
-	b := append(make([]byte, 0, 80+len(tbl)), `{"table":"`...)
-	b = append(b, tbl...)
+func sendReceipt(w http.ResponseWriter, receipt receipt, form form, landed rows.File) {
+	b := append(make([]byte, 0, 80+len(receipt.table)), `{"table":"`...)
+	b = append(b, receipt.table...)
 	b = strconv.AppendUint(append(b, `","version":`...), receipt.Version, 10)
-	b = strconv.AppendInt(append(b, `,"rows":`...), landed.Rows, 10)
-	if form.diverts || landed.Rejects > 0 {
+	if receipt.uncounted {
+		b = append(b, `,"uncounted":true`...)
+	} else {
+		b = strconv.AppendInt(append(b, `,"rows":`...), landed.Rows, 10)
+	}
+	if !receipt.uncounted && (form.diverts || landed.Rejects > 0) {
 		b = strconv.AppendInt(append(b, `,"rejected":`...), landed.Rejects, 10)
 	}
 	b = strconv.AppendBool(append(b, `,"duplicate":`...), receipt.Duplicate)
+	if receipt.former {
+		b = append(b, `,"former":true`...)
+	}
 	w.Header()["Content-Type"] = jsonHeader
 	_, _ = w.Write(append(b, "}\n"...)) // a client that has gone will ask again
 }

@@ -161,9 +161,15 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 			parent = s.Versions[i-1].Record.Head()
 		}
 		r.Follow(parent)
+		if r.Kind == table.SetRetention && !r.Change.Retention.IsZero() {
+			// Only here is it known which rows come before the rule.
+			for _, content := range table.Contents {
+				r.Change.Retention.NextRow[content] = parent.Of(content).NextRow
+			}
+		}
 		s.Versions[i] = table.Version{Table: v.table.id, Record: r}
 		if r.Kind != table.Append && v.change.Removal == nil {
-			root, err := v.table.root.Apply(v.change)
+			root, err := v.table.root.Apply(r.Change)
 			assert(err == nil, "an admitted change fits the root")
 			s.Versions[i].Root = &root
 		}

@@ -154,7 +154,7 @@ func (j *judge) inOrder(w *waiting) bool {
 
 func (j *judge) onChange(w *waiting) ruling {
 	switch _, err := j.root.Apply(w.Change); {
-	case errors.Is(err, table.ErrStale):
+	case errors.Is(err, table.ErrStale), w.Change.Rules != 0 && w.Change.Rules != j.root.Rules+1:
 		return refuse(Stale)
 	case errors.Is(err, table.ErrSuperseded):
 		return refuse(Superseded)

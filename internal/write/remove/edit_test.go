@@ -130,3 +130,5 @@ func TestAnUpdateWhoseNameMayBeForgottenIsToldOfNoConflict(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func (*uncommitted) Renamed(context.Context, write.Write) ([]write.Earlier, error) { return nil, nil }

@@ -41,6 +41,7 @@ type Writes interface {
 	Epoch() table.Epoch
 	Commit(commit.Entry) (table.Receipt, error)
 	Recall(write.Write) (version uint64, _ error)
+	Renamed(context.Context, write.Write) ([]write.Earlier, error)
 }
 
 // Catalog is what it needs of *catalog.Client.
@@ -97,6 +98,8 @@ type Result struct {
 	Rows int64
 	// Rejects is how many the table held after that version.
 	Rejects int64
+	// Former, unless it is empty, is the new name of the table that it landed in, which has been renamed since.
+	Former string
 }
 
 // Request asks for a delete.
@@ -157,6 +160,9 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 var removalDigest = table.Digest([]byte("a removal"))
 
 func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
+	if result, err := r.repeatInRenamed(ctx, q, found); err != nil || result.Duplicate {
+		return result, err
+	}
 	key := []byte(rand.Text())
 	receipt, landed, err := r.commitMarked(ctx, q.Table, found, key, q.Authorize, commit.Entry{
 		Write:  table.Write{Name: q.Name, Digest: removalDigest},
@@ -170,7 +176,7 @@ func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) 
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{receipt, landed.Change.Removal.Count, landed.Rejects.Held}, nil
+	return Result{Receipt: receipt, Rows: landed.Change.Removal.Count, Rejects: landed.Rejects.Held}, nil
 }
 
 // commitMarked is commit for a removal that a user has asked for. It also returns the record that has e's name.
@@ -258,6 +264,8 @@ func (r *Remover) landed(ctx context.Context, id table.ID, version uint64) (tabl
 	return table.Record{}, fmt.Errorf("%w: version %d is no removal", table.ErrMalformed, version)
 }
 
+var errTooOldToCompare = fmt.Errorf("%w, or too long ago to compare the two", table.ErrNameReused)
+
 // checkRepeat fails if a delete that landed had other conditions.
 func (r *Remover) checkRepeat(ctx context.Context, first *table.Removal, where []string, matches scan.Found) error {
 	if first.Content != matches.Content {
@@ -271,7 +279,7 @@ func (r *Remover) checkRepeat(ctx context.Context, first *table.Removal, where [
 		if matches.Rows.IsEmpty() {
 			return nil
 		}
-		return fmt.Errorf("%w, or too long ago to compare the two", table.ErrNameReused)
+		return errTooOldToCompare
 	case err != nil:
 		return fmt.Errorf("%w: a delete with this name has landed, but could not be compared: %w", table.ErrOutcomeUnknown, err)
 	case digest(key, where) != first.Predicate:

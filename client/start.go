@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+)
+
+// An attempt that the client has given up on may still arrive, at any later time. So every request
+// that changes something says what it was meant for, and the cluster refuses it once that has passed:
+//
+//   - Each carries the last epoch that the client has heard of, which bounds how late it can land.
+//   - One that is about a table carries that table's generation.
+//   - One that is about a name, which may have no table or token yet, carries the catalog's revision.
+
+const epochHeader, revisionHeader = "Turntable-Epoch", "Turntable-Revision"
+
+const (
+	// After quietFor without an answer, a write first asks for its table's generation again, and so learns the epoch.
+	quietFor = 2 * time.Minute
+	// maxGenerations bounds the tables whose generations are kept.
+	maxGenerations = 4096
+	// maxRestarts bounds how often a call starts anew because what it was meant for has changed.
+	maxRestarts = 16
+)
+
+// hear takes the headers of any answer.
+func (c *Client) hear(header http.Header) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.heard = time.Now(); header.Get(epochHeader) != "" {
+		c.epoch = header.Get(epochHeader)
+	}
+}
+
+// stamp adds the epoch to an attempt that changes something.
+func (c *Client) stamp(attempt *http.Request) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.epoch != "" && attempt.Method != http.MethodGet && attempt.Method != http.MethodOptions {
+		attempt.Header.Set(epochHeader, c.epoch)
+	}
+}
+
+// generationToWrite returns a table's generation, and whether the cluster was asked for it just now. It is empty
+// if the node is of an older release, or a proxy does not pass the question on.
+func (c *Client) generationToWrite(ctx context.Context, table string) (generation string, fresh bool, err error) {
+	c.mu.Lock()
+	generation, kept := c.generations[table]
+	kept = kept && elapsed(c.heard) < quietFor
+	c.mu.Unlock()
+	if kept {
+		return generation, false, nil
+	}
+	t, err := c.Columns(ctx, table)
+	if err != nil && !unsupported(err) {
+		return "", false, err
+	}
+	if t.Generation != "" {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if len(c.generations) >= maxGenerations {
+			clear(c.generations)
+		}
+		c.generations[table] = t.Generation
+	}
+	return t.Generation, true, nil
+}
+
+func (c *Client) forgetGeneration(table string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.generations, table)
+}
+
+func unsupported(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && (refusal.Status == http.StatusMethodNotAllowed || refusal.Status == http.StatusNotImplemented)
+}
+
+// callOnName is call for a request that is about a name. If the name has changed hands after an attempt
+// that may have landed, the error's Code is overtaken.
+func callOnName[Out any](ctx context.Context, c *Client, method, path string, in any) (out Out, err error) {
+	for range maxRestarts {
+		now := &request{method: http.MethodGet, path: "/v1/cluster", header: http.Header{}, into: new(struct{})}
+		if err := c.do(ctx, now); err != nil {
+			return out, err
+		}
+		r := &request{method: method, path: path, header: http.Header{}, into: &out}
+		if revision := now.answered.Get(revisionHeader); revision != "" {
+			r.header.Set(revisionHeader, revision)
+		}
+		if err = c.doJSON(ctx, r, in); Code(err) != "overtaken" || r.mayLand {
+			break
+		}
+	}
+	return out, err
+}

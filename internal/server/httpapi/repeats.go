@@ -1,0 +1,90 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
+)
+
+// This file answers the writes that have landed before. write/repeats.go says how they are found.
+
+// meantFor adds the generation in a write's header, if it has one, to its table.Start.
+func meantFor(r *http.Request) (context.Context, error) {
+	text := r.Header.Get(generationHeader)
+	if text == "" {
+		return r.Context(), nil
+	}
+	generation, err := scan.ParseGeneration(text)
+	start := table.StartOf(r.Context())
+	start.Table, start.Generation = generation.Table, generation.Number
+	return table.WithStart(r.Context(), start), err
+}
+
+// settle answers a write whose generation is over. It cannot land, but may have.
+func (h *handler) settle(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, meant table.ID) error {
+	if repeat.Name == (table.Name{}) {
+		return scan.ErrAltered
+	}
+	earlier, err := h.Writes.Settle(r.Context(), repeat, meant)
+	if err != nil || earlier.Version == 0 {
+		return cmp.Or(err, scan.ErrAltered)
+	}
+	return h.sendRepeat(w, r, form, repeat, earlier)
+}
+
+// recall answers a named write whose rows do not fit the table. They may have fitted
+// when it was first sent, and then it is a duplicate.
+func (h *handler) recall(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, misfit error) error {
+	version, err := h.Writes.Recall(repeat)
+	if err != nil || version == 0 {
+		return cmp.Or(err, misfit)
+	}
+	return h.sendRepeat(w, r, form, repeat, write.Earlier{Table: repeat.Table, TableName: repeat.TableName, Version: version})
+}
+
+// mayHaveRejects spares most repeats a look at the history.
+func (h *handler) mayHaveRejects(ctx context.Context, id table.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	snap, err := h.Catalog.ReadID(ctx, id, noTail)
+	return err != nil || snap.Head.Rejects.Received > 0
+}
+
+// sendRepeat answers with the counts of a write's first landing, which only the history knows.
+func (h *handler) sendRepeat(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, earlier write.Earlier) error {
+	release, err := h.reads.TakeFor(r.Context(), clientOf(r), 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
+	defer cancel()
+	snap, err := h.Catalog.ReadID(ctx, earlier.Table, earlier.Version-1)
+	if errors.Is(err, table.ErrNotFound) {
+		return table.ErrStale
+	} else if err != nil {
+		return err
+	}
+	answer := receipt{table: earlier.TableName, Receipt: table.Receipt{Version: earlier.Version, Duplicate: true}, former: earlier.Table != repeat.Table}
+	for record, err := range h.Archive.History(r.Context(), snap, earlier.Version-1) {
+		if errors.Is(err, table.ErrExpired) {
+			// It has landed all the same. If every row fits now, and none has ever been diverted, they all fitted then.
+			answer.uncounted = repeat.Rows == 0 || repeat.Rejects > 0 || snap.Head.Rejects.Received > 0
+			break
+		} else if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(record.Writes, func(w table.Write) bool { return w.Name == repeat.Name }); i >= 0 {
+			repeat.Rows, repeat.Rejects = record.Writes[i].Rows, record.Writes[i].Rejects
+		}
+		break
+	}
+	sendReceipt(w, answer, form, repeat.File)
+	return nil
+}

@@ -1,0 +1,144 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A table's name may pass to another table between two attempts at one request, and the new table's
+// dedup index knows nothing of the first. There are two ways to recognize the repeat:
+//
+//   - A request that says which generation it is for lands in no other. Once that generation is over,
+//     its table is asked whether the request has landed, and that answer is final (Settle).
+//   - Of any other request, only a key is taken for evidence, and only against a table that was
+//     renamed (Renamed). Producers start again from 1 in a new table, and a dropped table's rows are
+//     loaded again, so anything more would call new writes duplicates, and lose them.
+
+var (
+	// ErrOtherGeneration means that the name does not lead to the generation in the request's table.Start.
+	ErrOtherGeneration = errors.New("the table has been replaced, renamed or altered")
+	// ErrErased means that the table which a request was for can no longer be asked about it.
+	ErrErased = errors.New("the table that this request was for has been erased, or gave up its name too long ago")
+)
+
+// maxAsked bounds the former tables that one request asks at once.
+const maxAsked = 8
+
+// Earlier says where an earlier attempt at a request has landed. Its Version is 0 if none has.
+type Earlier struct {
+	Table     table.ID
+	TableName string // the one that the table has now, or had when it was dropped
+	Version   uint64
+}
+
+// Settle looks for w in the table that it was meant for, after Prepare has failed with ErrOtherGeneration.
+// If it is not there, no attempt that was made for that generation has landed, or ever will.
+func (s *Service) Settle(ctx context.Context, w Write, meant table.ID) (Earlier, error) {
+	if meant != w.Table {
+		// A token is for a name, so it may ask only tables that have had that name.
+		readCtx, cancel := context.WithTimeout(ctx, catalogWait)
+		defer cancel()
+		former, err := s.config.Catalog.FormerTables(readCtx, w.TableName)
+		if err != nil {
+			return Earlier{}, err
+		}
+		if _, had := former[meant]; !had {
+			return Earlier{}, ErrErased
+		}
+	}
+	snap, err := s.readID(ctx, meant, catalog.NoTail)
+	if err != nil {
+		return Earlier{}, err
+	}
+	return s.ask(w, &snap)
+}
+
+// Renamed looks for a write with a key in the tables that had its table's name lately, and have been
+// renamed. It returns the landings with the same digest, from when those tables had the name.
+// After an error there may be more of them.
+func (s *Service) Renamed(ctx context.Context, w Write) ([]Earlier, error) {
+	if w.Name.Kind != table.ByKey {
+		return nil, nil
+	}
+	former, err := s.FormerTables(ctx, &w, max(w.Began, table.KeyEpochs)-table.KeyEpochs)
+	if former = slices.DeleteFunc(former, func(id table.ID) bool { return id == 0 }); err != nil || len(former) == 0 {
+		return nil, err
+	}
+	return s.askRenamed(ctx, w, former)
+}
+
+func (s *Service) askRenamed(ctx context.Context, w Write, former []table.ID) ([]Earlier, error) {
+	slices.Sort(former)
+	found := make([]Earlier, len(former))
+	var group errgroup.Group
+	group.SetLimit(maxAsked)
+	for i, id := range former {
+		group.Go(func() error {
+			snap, err := s.readID(ctx, id, catalog.NoTail)
+			if errors.Is(err, ErrErased) || err == nil && snap.Root.Dropped != 0 {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			earlier, err := s.ask(w, &snap)
+			if err != nil || earlier.Version == 0 {
+				return err
+			}
+			name, err := s.nameAt(ctx, id, earlier.Version)
+			if err == nil && name == w.TableName {
+				found[i] = earlier
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(found, func(e Earlier) bool { return e.Version == 0 }), err
+}
+
+func (s *Service) readID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	snap, err := s.config.Catalog.ReadID(ctx, id, after)
+	if errors.Is(err, table.ErrNotFound) || snap.Root.Erased {
+		err = ErrErased
+	}
+	return snap, err
+}
+
+// ask inquires under the table's newest generation, which makes the holder's copy new enough to have all that landed before.
+func (s *Service) ask(w Write, of *table.Snapshot) (Earlier, error) {
+	w.Table, w.Generation = of.ID, of.Root.Generation
+	version, err := s.Recall(w)
+	if err != nil && !errors.Is(err, table.ErrForgotten) {
+		err = fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // a question changes nothing, so its outcome is not unknown
+	}
+	return Earlier{of.ID, of.Root.Name, version}, err
+}
+
+// nameAt returns the name that a table had in a version. Where the history has been trimmed, that is the oldest name that it shows.
+func (s *Service) nameAt(ctx context.Context, id table.ID, version uint64) (string, error) {
+	snap, err := s.readID(ctx, id, version)
+	if err != nil {
+		return "", err
+	}
+	trimmed, err := s.config.Archive.Trimmed(ctx, snap.Root)
+	if err != nil {
+		return "", err
+	}
+	for record, err := range s.config.Archive.History(ctx, snap, max(version, trimmed)) {
+		if err != nil || record.Change.OldName != "" {
+			return record.Change.OldName, err
+		}
+	}
+	if trimmed > version {
+		return "", fmt.Errorf("%w: its rows have expired from %s, which may have had this name then", table.ErrNameReused, snap.Root.Name)
+	}
+	return snap.Root.Name, nil
+}
