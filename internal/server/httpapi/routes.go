@@ -205,6 +205,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 		c.Trust(bearer(r))
 		c.Hold(c.headerBytes)
 	}
+	if err := checkUnderstood(r, rt); err != nil {
+		return err
+	}
 	ctx, err := started(r.Context(), w, r)
 	if err != nil {
 		return err
