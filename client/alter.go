@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -28,6 +29,24 @@ func (c *Client) alter(ctx context.Context, t Table, method, path string, in any
 		return Table{}, err
 	}
 	return callWith[Table](ctx, c, method, tablePath(t.Name)+path, http.Header{generationHeader: {generation}}, in)
+}
+
+// alterAsItIs is alter for a change that suits the table whatever else has been done to it. It starts
+// anew if another change has come first, unless an attempt may have landed or the table has been replaced.
+func (c *Client) alterAsItIs(ctx context.Context, table, method, path string, in any) (out Table, err error) {
+	var first string
+	for range maxRestarts {
+		t, lookupErr := c.Table(ctx, table)
+		id, _, _ := strings.Cut(t.Generation, ".")
+		if first = cmp.Or(first, id); lookupErr != nil || id != first {
+			return Table{}, cmp.Or(lookupErr, err)
+		}
+		r := &request{method: method, path: tablePath(table) + path, header: http.Header{generationHeader: {t.Generation}}, into: &out}
+		if err = c.doJSON(ctx, r, in); Code(err) != "table_altered" || r.mayLand {
+			break
+		}
+	}
+	return out, err
 }
 
 // columnPath escapes dots too, because a column may be called "..".

@@ -146,7 +146,7 @@ func (c *Client) CreateTable(ctx context.Context, name string, columns []Column)
 
 // AddColumn adds an optional column. It succeeds also if the column is there already with this type.
 func (c *Client) AddColumn(ctx context.Context, table, name, columnType string) (Table, error) {
-	return c.alter(ctx, Table{Name: table}, http.MethodPost, "/columns", Column{Name: name, Type: columnType})
+	return c.alterAsItIs(ctx, table, http.MethodPost, "/columns", Column{Name: name, Type: columnType})
 }
 
 // Table describes one table.

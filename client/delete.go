@@ -77,9 +77,9 @@ type Retention struct {
 
 // SetRetention sets a table's rule, or with nil turns it off.
 func (c *Client) SetRetention(ctx context.Context, table string, rule *Retention) (Table, error) {
-	t := Table{Name: table}
-	if rule != nil {
-		t.Generation = rule.Generation
+	change := map[string]any{"retention": rule}
+	if rule == nil || rule.Generation == "" {
+		return c.alterAsItIs(ctx, table, http.MethodPatch, "", change)
 	}
-	return c.alter(ctx, t, http.MethodPatch, "", map[string]any{"retention": rule})
+	return c.alter(ctx, Table{Name: table, Generation: rule.Generation}, http.MethodPatch, "", change)
 }

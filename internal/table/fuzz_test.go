@@ -24,6 +24,7 @@ func FuzzRecord(f *testing.F) {
 		},
 		table.Record{Kind: table.AddColumn, Writes: none, Change: table.Change{Kind: table.AddColumn, Column: price}},
 		table.Record{Kind: table.Checkpoint, Writes: none, Change: table.Change{Kind: table.Checkpoint, Base: "a", Manifest: "b", Through: 9}},
+		table.Record{Kind: table.SetRetention, Writes: none, Change: table.Change{Kind: table.SetRetention, Rules: 3}},
 	)
 }
 
@@ -34,7 +35,8 @@ func FuzzHead(f *testing.F) {
 
 func FuzzRoot(f *testing.F) {
 	pbtest.Fuzz(f, (*table.Root).Proto, table.RootFromProto,
-		table.Root{Name: "depots.scans", Schema: table.Schema{price}, LastField: 4, Manifest: "tables/17/a", Through: 800})
+		table.Root{Name: "depots.scans", Schema: table.Schema{price}, LastField: 4, Manifest: "tables/17/a", Through: 800},
+		table.Root{Name: "scans", Schema: table.Schema{price}, Rules: 3})
 }
 
 func TestFieldsOfANewerReleaseAreNotDropped(t *testing.T) {

@@ -71,7 +71,7 @@ class Client:
 
     def add_column(self, table, name, kind):
         """Adds an optional column, unless it is there already with this type."""
-        return self._alter("POST", table, "/columns", {"name": name, "type": kind}).json()
+        return self._alter_as_it_is("POST", table, "/columns", {"name": name, "type": kind}).json()
 
     def drop_table(self, table):
         """Drops a table. undrop_table can bring it back until it has been erased."""
@@ -257,6 +257,19 @@ class Client:
         headers = {"Content-Type": "application/json", "Turntable-Generation": generation or self.generation(table)}
         return self._nodes.request(method, _path(table) + path, headers, None if value is None else as_json(value))
 
+    def _alter_as_it_is(self, method, table, path, value):
+        # It starts anew if another change has come first, unless an attempt may have landed or the table has been replaced.
+        generation = self.generation(table)
+        for restarts in range(_MAX_RESTARTS + 1):
+            try:
+                return self._alter(method, table, path, value, generation)
+            except Refused as refusal:
+                if refusal.code != "table_altered" or refusal.may_land or restarts == _MAX_RESTARTS:
+                    raise
+                before, generation = generation, self.generation(table)
+                if before.partition(".")[0] != generation.partition(".")[0]:
+                    raise
+
     def create_token(self, name, right="read", *, tables=None, producer=None, expires_at=None):
         """Makes a token and returns its secret, which cannot be had again.
 
@@ -295,7 +308,7 @@ class Client:
 
         A column of None turns that off.
         """
-        return self._alter("PATCH", table, "", {"retention": column and {"column": column, "keep": keep}}).json()
+        return self._alter_as_it_is("PATCH", table, "", {"retention": column and {"column": column, "keep": keep}}).json()
 
     def _on_name(self, method, path, value=None):
         # With the catalog's revision, a late attempt can't bring back a name that has been given up since, or hit its next owner.

@@ -37,6 +37,7 @@ paths:
     parameters: &table [{$ref: "#/components/parameters/Table"}]
     put:
       operationId: createTable
+      parameters: [{$ref: "#/components/parameters/Revision"}]
       summary: Create a table (admin)
       description: 200 means that it was there already with these columns, and 409 that it is there with others.
       requestBody:
@@ -242,6 +243,8 @@ paths:
           in: header
           description: Counts from 1 for each producer and table. Sequences may arrive in any order.
           schema: {type: integer, format: int64, minimum: 1}
+        - {$ref: "#/components/parameters/Generation"}
+        - {$ref: "#/components/parameters/Epoch"}
         - name: unknown
           in: query
           description: What becomes of a field that is no column. With ignore it is dropped.
@@ -274,6 +277,8 @@ paths:
         "401": *refused
         "403": *refused
         "404": *refused
+        "409": *refused
+        "410": *refused
         "413": *refused
         "415": *refused
         "422": *refused
@@ -547,6 +552,7 @@ paths:
   /v1/tokens:
     post:
       operationId: createToken
+      parameters: [{$ref: "#/components/parameters/Revision"}]
       summary: Make a token (admin of all tables)
       requestBody:
         required: true
@@ -585,6 +591,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     delete:
       operationId: revokeToken
+      parameters: [{$ref: "#/components/parameters/Revision"}]
       summary: Revoke a token (admin of all tables)
       responses:
         "200":
@@ -596,6 +603,7 @@ paths:
         "401": *refused
         "403": *refused
         "404": *refused
+        "409": *refused
         "429": *later
         "503": *later
         "504": *unknown
@@ -642,6 +650,18 @@ components:
         As the header of this name gave it, in the answer to a read or a description. If the table has been replaced
         or altered since, the answer is 409 table_altered.
       schema: {type: string}
+    Epoch:
+      name: Turntable-Epoch
+      in: header
+      description: >-
+        As the header of this name gave it in any recent answer. Every request that changes something may have it, and gets
+        503 too_late once 48 epochs have passed since.
+      schema: {type: integer, format: int64, minimum: 1}
+    Revision:
+      name: Turntable-Revision
+      in: header
+      description: As the header of this name gave it in the answer to GET /v1/cluster. If the name may have changed hands since, the answer is 409 overtaken.
+      schema: {type: integer, format: int64, minimum: 1}
     Table:
       name: table
       in: path
@@ -688,6 +708,7 @@ components:
         version: *count
         rows: *count
         generation: {type: string, description: Only of a dropped table.}
+        dropped_last: {type: boolean, description: "Of the dropped tables of one name, the one that an undrop takes."}
         rescue: *rescue
         earlier_names: *earlierNames
         retention: {$ref: "#/components/schemas/Retention"}
@@ -702,7 +723,7 @@ components:
         keep: {type: string, example: 90d, description: "In d, h, m or s. An answer gives days as hours."}
     Receipt:
       type: object
-      required: [table, version, rows, duplicate]
+      required: [table, version, duplicate]
       properties:
         table: {type: string}
         version: *count
@@ -710,6 +731,8 @@ components:
         rejected: {type: integer, format: int64, description: "Of a write with bad_rows=divert: the rows that became rejects."}
         rejects: {type: integer, format: int64, description: "Of a delete: how many rejects the table held after it."}
         duplicate: {type: boolean, description: "An earlier attempt had landed, in this version."}
+        former: {type: boolean, description: "That was in a table which has given up the name since. table is what it is called now."}
+        uncounted: {type: boolean, description: "In place of rows, which are not known, because that version has left the history."}
     Reject:
       type: object
       required: [version, token, received_at, error, record]
@@ -801,7 +824,7 @@ components:
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
-             body_too_large, unsupported_media_type,
+             body_too_large, unsupported_media_type, too_late, key_forgotten, overtaken, table_erased,
              key_reused, version_expired, token_not_found, token_exists, overloaded, unavailable, outcome_unknown]
         detail: {type: string}
         outcome: {type: string, enum: [not_written, unknown]}

@@ -36,7 +36,12 @@ func sampleMessages() (samples []Message) {
 }
 
 func FuzzMessage(f *testing.F) {
-	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto, sampleMessages()...)
+	late := sampleEntry(table.Attempt{Origin: 2, Serial: 1})
+	late.Began = 7
+	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto, append(sampleMessages(),
+		Message{From: 2, To: 1, Kind: Forward, Entries: []Entry{late}},
+		Message{From: 2, To: 1, Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Forgotten}}},
+	)...)
 }
 
 // No messages that decode, among whatever other events, may make the machine panic or hang.

@@ -154,7 +154,9 @@ func (j *judge) inOrder(w *waiting) bool {
 
 func (j *judge) onChange(w *waiting) ruling {
 	switch _, err := j.root.Apply(w.Change); {
-	case errors.Is(err, table.ErrStale), w.Change.Rules != 0 && w.Change.Rules != j.root.Rules+1:
+	case w.Change.Rules != 0 && w.Change.Rules != j.root.Rules+1:
+		return refuse(Stale) // Another rule has landed since it was planned.
+	case errors.Is(err, table.ErrStale):
 		return refuse(Stale)
 	case errors.Is(err, table.ErrSuperseded):
 		return refuse(Superseded)

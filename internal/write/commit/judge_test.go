@@ -43,6 +43,8 @@ func TestRulings(t *testing.T) {
 		"a stream that resumes behind":        {nil, func(e *Entry) { e.Write.Name, e.ResumesBefore = table.StreamName("s", table.PlaceOf(1, 5)), 2 }, Landed},
 		"a stream's old generation":           {nil, atRow(0), Superseded},
 		"a stale change":                      {altered, addColumn, Stale},
+		"a rule that another has overtaken":   {func(s *table.Snapshot) { s.Root.Rules = 1 }, changing(table.Change{Kind: table.SetRetention, Rules: 1}), Stale},
+		"the next rule":                       {func(s *table.Snapshot) { s.Root.Rules = 1 }, changing(table.Change{Kind: table.SetRetention, Rules: 2}), Landed},
 		"a column that exists":                {nil, addColumn, ColumnExists},
 		"a checkpoint past the head":          {nil, changing(table.Change{Kind: table.Checkpoint, Manifest: "m", Through: 2}), Invalid},
 		"rows that never were":                {nil, removing(table.Removal{Rows: table.RowRange(0, 1<<20), Seen: 1}), Invalid},
@@ -67,6 +69,17 @@ func TestRulings(t *testing.T) {
 			r.check(r.outcome(e) == c.want, fmt.Sprintf("got outcome %d, want %d", r.outcome(e), c.want))
 		})
 	}
+}
+
+func TestARuleCountsTheRowsThatLandedAfterItWasPlanned(t *testing.T) {
+	r := newRig(t, Shared)
+	root := table.NewRoot("scans", table.Schema{{Name: "at", Type: table.Type{Primitive: table.Timestamptz}}})
+	r.store(scans, root, appended(table.Write{Rows: 500}))
+	rule := r.write(scans)
+	changing(table.Change{Kind: table.SetRetention, Retention: table.Retention{Field: 1, Keep: 1}})(&rule)
+	r.submit(rule)
+	got := all[Swap](r.log)[0].Versions[0]
+	r.check(got.Root.Retention.NextRow[table.OfRows] == 500 && got.Record.Change.Retention == got.Root.Retention, "the rule would take them for good")
 }
 
 func TestACheckpointNeedsNoLookup(t *testing.T) {

@@ -1,0 +1,11 @@
+# One wrong clock expired young rows for good
+
+**How it showed.** With one node's clock a day ahead, 9 of 64 tables that kept 12 hours lost all their rows, which were minutes old.
+
+**The cause.** The owner went by its own clock. Only the holder had to agree, and that is often the same node, and always under classic turns.
+
+**The fix.** The owner asks the members for the time, with the status page's poll, and goes by the latest that most of them have reached, or by its own if that is earlier. A node that is the only member needs the store's clock too.
+
+Rows expire up to two seconds later, and not while most members are silent. It costs a node that expires rows at most four polls a second. No format changed.
+
+**The tests.** The case `one-wrong-clock-expires-young-rows`, `TestTheAgreedClockIsThatOfAMajority` and `TestNoSingleClockExpiresRows`.
