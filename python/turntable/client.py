@@ -143,10 +143,10 @@ class Client:
         frame = frames.as_table(rows)
         if frame is None or divert:
             body = as_ndjson(rows if frame is None else self._as_dicts(table, frame))
-            return self._write(table, NDJSON, body, name, made_up, generation, "?bad_rows=divert" if divert else "")[0]
+            return self._write(table, NDJSON, body, _with_generation(name, generation), "?bad_rows=divert" if divert else "", made_up)
         if not (in_pieces and frame.num_rows) and (body := frames.as_one_body(frame)):
-            return self._write(table, ARROW, body, name, made_up, generation)[0]
-        return self._write_pieces(table, frame, name, made_up, generation)
+            return self._write(table, ARROW, body, _with_generation(name, generation), made_up=made_up)
+        return self._write_pieces(table, frame, name, generation)
 
     def _as_dicts(self, table, frame):
         # As dicts, a frame's JSON text would land as a string, and its objects would have each other's fields.
@@ -157,18 +157,18 @@ class Client:
                 raise ValueError(f"divert cannot keep the values of the frame's column {field.name!r} as they are: give dicts")
         return frame.to_pylist()
 
-    def _write_pieces(self, table, frame, name, made_up, generation):
+    def _write_pieces(self, table, frame, name, generation):
         # They are numbered and not keyed, since a key might be forgotten before the last one is sent.
         spelt = json.dumps({part: str(value) for part, value in name.items()}, sort_keys=True)
         series, duplicate = "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], True
         name = {**name, "in_pieces": True}
         for sequence, (landed, body) in enumerate(frames.pieces(frame), 1):
+            piece = _with_generation({"series": series, "sequence": sequence}, generation)
             try:
-                receipt, sent_to = self._write(table, ARROW, body, {"series": series, "sequence": sequence}, made_up, generation)
-                name = _with_generation(name, generation or sent_to)
+                receipt = self._write(table, ARROW, body, piece)
+                name = _with_generation(name, generation or piece.get("generation"))
             except (OutcomeUnknown, Unavailable, Refused) as error:
-                if isinstance(error, OutcomeUnknown):
-                    name = _with_generation(name, generation or error.name.get("generation"))
+                name = _with_generation(name, generation or piece.get("generation"))
                 if not landed and not isinstance(error, OutcomeUnknown):
                     raise
                 if isinstance(error, Refused):
@@ -177,18 +177,19 @@ class Client:
             duplicate = duplicate and receipt.duplicate
         return Receipt(receipt.table, receipt.version, frame.num_rows, duplicate)
 
-    def _write(self, table, content_type, body, name, made_up, generation, query=""):
-        """Returns a Receipt, and the generation that the write was sent to.
+    def _write(self, table, content_type, body, name, query="", made_up=False):
+        """Returns a Receipt, and leaves in name the generation that the write was sent to.
 
         All attempts are tied to one generation of one table. The write goes on to the next only if it is sure not to have landed.
         """
         for restarts in range(_MAX_RESTARTS + 1):
+            generation = name.pop("generation", None)
             repeat = generation is not None and not restarts
             generation, meant = (generation, True) if repeat else self._generation_to_write(table)
-            sent_as = _with_generation(name, generation)
-            headers = {"Content-Type": content_type, **{_NAME_HEADERS[part]: str(value) for part, value in sent_as.items()}}
+            name.update(_with_generation({}, generation))
+            headers = {"Content-Type": content_type, **{_NAME_HEADERS[part]: str(value) for part, value in name.items()}}
             try:
-                response = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, sent_as)
+                response = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, name)
             except TurntableError as error:
                 self._generations.pop(table, None)
                 code = getattr(error.__cause__ if isinstance(error, OutcomeUnknown) else error, "code", None)
@@ -198,12 +199,12 @@ class Client:
             answer = response.json()
             if meant or made_up or not answer.get("former"):
                 counts = answer.get("rows"), answer["duplicate"], answer.get("rejected", 0)
-                return Receipt(answer["table"], answer["version"], *counts, answer.get("former", False)), generation
+                return Receipt(answer["table"], answer["version"], *counts, answer.get("former", False))
             # A generation that was kept may have been over before this call began. A producer that has started
             # again in the new table must not be told that its rows are duplicates of those in the old one.
             self._generations.pop(table, None)
             if response.may_land:
-                raise OutcomeUnknown(sent_as, f"its name is known to {answer['table']}, which had this name before, perhaps from an earlier call")
+                raise OutcomeUnknown(name, f"its name is known to {answer['table']}, which had this name before, perhaps from an earlier call")
         raise Unavailable(f"{table} was altered or replaced {_MAX_RESTARTS} times in a row")
 
     def _generation_to_write(self, table):
