@@ -431,3 +431,5 @@ An engineer who made none of them read each one.
 | `TestAfterALongFreezeANodeRefusesKeyedWritesForASecond` | It went with its timer, [which was the bug](r4-29-repeat-outlived-its-key.md). `TestRulings`, `TestRequestsThatLayUnreadKeepTheirEpoch` and `TestSeedsWithLateRequests` test the rule that replaces it. | awaits its independent check |
 | the simulator's model of a manifest | It forgets keys after `KeyEpochs`, as the real one now does, and its key has its epoch. `TestSeedsWithLateRequests` lets that many epochs pass. | awaits its independent check |
 | the scripted server of `client/client_test.go` | It answers the `OPTIONS` before a first write outside its script. No assertion changed. | awaits its independent check |
+| the cluster of `test/readers/test_model.py` | It is started again with longer epochs, which now needs `--change-settings`. | awaits its independent check |
+| `TestMaintenanceRaces` | It demands that a key is kept for `KeyEpochs`, which is stricter. Its storm is longer by as much, so that some are still forgotten. | awaits its independent check |

@@ -129,6 +129,8 @@ func nodeCommand() *cobra.Command {
 		"the unit of time in which garbage collection waits, the same on all nodes; below the default, keys are remembered for less than the promised 15 minutes")
 	flags.DurationVar(&config.EraseWithin, "erase-within", maintain.DefaultEraseWithin,
 		"how soon the values of removed rows and dropped columns and tables are gone from the store, the same on all nodes; at least 120 epochs")
+	flags.BoolVar(&config.ChangeSettings, "change-settings", false,
+		"make this node's --epoch-length and --erase-within the cluster's; refused while a node with others runs")
 	flags.DurationVar(&config.CatalogLatency, "catalog-latency", 0, "imitate distance: add this to each catalog request")
 	flags.DurationVar(&config.PeerLatency, "peer-latency", 0, "imitate distance: add this to each round trip between nodes")
 	profiles.register(flags)

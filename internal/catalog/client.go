@@ -57,6 +57,8 @@ type Config struct {
 	// Groups is how many groups of tables the cluster must have. If it is zero any number will
 	// do, and a new catalog gets the default.
 	Groups int
+	// Timing, unless it is zero, must be the cluster's for this client to change the view or the epoch.
+	Timing Timing
 	// Held makes calls fail until Release: a node must not act on a catalog that it has not
 	// yet compared with the store.
 	Held bool

@@ -88,6 +88,7 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 	if c.config.Groups != 0 { // A restore may have changed them while this node was frozen or cut off.
 		req.Compare = append(req.Compare, is(groupsKey, number(uint64(c.config.Groups))))
 	}
+	req.Compare = append(req.Compare, c.sameTiming()...)
 	if len(p.Removed) > 0 {
 		// One operation however many leave. Those who stay write theirs again when asked.
 		req.Success = append(req.Success, remove(heartbeatPrefix, endOf(heartbeatPrefix)))
@@ -147,7 +148,7 @@ func (c *Client) watchView(ctx context.Context, seen func(member.View)) {
 // AdvanceEpoch moves the epoch on by one, if it is still from.
 func (c *Client) AdvanceEpoch(ctx context.Context, from table.Epoch) error {
 	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
-		Compare: []*pb.Compare{is(epochKey, number(uint64(from)))},
+		Compare: append(c.sameTiming(), is(epochKey, number(uint64(from)))),
 		Success: []*pb.RequestOp{put(epochKey, number(uint64(from+1)))},
 	})
 	return err

@@ -22,7 +22,8 @@ import (
 
 var seeds = flag.Uint64("seeds", 8, "how many seeds TestMaintenanceRaces runs")
 
-const stormyEpochs = 50
+// stormyEpochs is long enough for some keys to be forgotten.
+const stormyEpochs = table.KeyEpochs + 16
 
 // Two rival maintainers that crash now and then race paused uploaders, writes forwarded long ago,
 // and reads that use up their grace period. Nothing in use may ever be missing, every read
@@ -259,7 +260,7 @@ func (l *link) repeat(ctx context.Context, dice *rand.Rand) {
 			case err != nil:
 			case names.MayHold(w.Name) && got == table.Landing{Version: r.Version, Digest: w.Digest}:
 				l.counted["repeat"]++
-			case w.Name.Kind.Expires() && l.epoch > r.Epoch+table.NameEpochs:
+			case w.Name.Kind.Expires() && l.epoch > r.Epoch+table.KeyEpochs:
 				l.counted["forgotten name"]++
 			default:
 				l.breakf("a repeat of %v, from version %d in epoch %d, would land again", w.Name, r.Version, r.Epoch)

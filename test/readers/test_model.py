@@ -47,6 +47,7 @@ def cluster(tmp_path_factory, exported):
                             f"-cluster={directory}", f"-export={exported}"], cwd=local.BINARY.parents[1], check=True)
         (directory / "cluster.json").unlink(missing_ok=True)
         environment.setenv("TURNTABLE_EPOCH_LENGTH", "30s")
+        environment.setenv("TURNTABLE_CHANGE_SETTINGS", "true")
         with local.up(directory, 0) as running:
             yield running
 

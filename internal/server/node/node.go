@@ -71,6 +71,7 @@ type Config struct {
 	PutBudget      float64
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
+	ChangeSettings bool // make those two the cluster's, if it has others
 	FileBytes      int64
 	CompactCatalog bool
 	MaxBody        int64
@@ -150,13 +151,22 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	}
 	n.background.Go(n.writes.Run)
 	n.mesh.Serve(peers)
-	failed := make(chan error, 2)
+	failed := make(chan error, 3)
 	n.background.Go(func() {
 		if err := n.guard.Admit(life); err != nil {
 			failed <- err
 			return
 		}
 		n.bucket.Require(n.guard.ClusterIDKey())
+		if err := n.admitTiming(life); err != nil {
+			failed <- err
+			return
+		}
+		n.background.Go(func() {
+			if err := n.watchTiming(life); err != nil {
+				failed <- err
+			}
+		})
 		n.start()
 		n.guard.Run(life)
 		if err := n.catalog.Barred(); errors.Is(err, table.ErrUnsupportedFormat) {
@@ -222,6 +232,7 @@ func (n *Node) connect() (err error) {
 	}
 	c.Catalog.LocalIP, c.Catalog.Latency, c.Catalog.OnCall, c.Catalog.Held = c.DialFrom, c.CatalogLatency, n.metrics.catalogCalls.Inc, true
 	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
+	c.Catalog.Timing = c.timing()
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
