@@ -208,7 +208,11 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	if err := checkUnderstood(r, rt); err != nil {
 		return err
 	}
-	r = r.WithContext(limit.WithRequest(r.Context(), clientOf(r), nil))
+	ctx, err := started(r.Context(), w, r)
+	if err != nil {
+		return err
+	}
+	r = r.WithContext(limit.WithRequest(ctx, clientOf(r), nil))
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return h.serveWatched(w, r, rt.serve)
 	}

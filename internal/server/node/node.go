@@ -71,6 +71,7 @@ type Config struct {
 	PutBudget      float64
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
+	ChangeSettings bool // make those two the cluster's, if it has others
 	FileBytes      int64
 	CompactCatalog bool
 	MaxBody        int64
@@ -107,6 +108,7 @@ type Node struct {
 	peerCache  *peercache.Cache
 	remover    *remove.Remover
 	maintainer *maintain.Maintainer
+	monitor    *console.Monitor
 	handler    http.Handler
 }
 
@@ -149,13 +151,22 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	}
 	n.background.Go(n.writes.Run)
 	n.mesh.Serve(peers)
-	failed := make(chan error, 2)
+	failed := make(chan error, 3)
 	n.background.Go(func() {
 		if err := n.guard.Admit(life); err != nil {
 			failed <- err
 			return
 		}
 		n.bucket.Require(n.guard.ClusterIDKey())
+		if err := n.admitTiming(life); err != nil {
+			failed <- err
+			return
+		}
+		n.background.Go(func() {
+			if err := n.watchTiming(life); err != nil {
+				failed <- err
+			}
+		})
 		n.start()
 		n.guard.Run(life)
 		if err := n.catalog.Barred(); errors.Is(err, table.ErrUnsupportedFormat) {
@@ -221,6 +232,7 @@ func (n *Node) connect() (err error) {
 	}
 	c.Catalog.LocalIP, c.Catalog.Latency, c.Catalog.OnCall, c.Catalog.Held = c.DialFrom, c.CatalogLatency, n.metrics.catalogCalls.Inc, true
 	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
+	c.Catalog.Timing = c.timing()
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
@@ -250,7 +262,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
-		Registerer: n.metrics.registry, Log: n.log,
+		OnEpoch: n.door.SetEpoch, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.peerCache = peercache.New(peercache.Config{
 		Standing: n.writes.Standing, EpochLength: c.EpochLength,
@@ -262,7 +274,7 @@ func (n *Node) connect() (err error) {
 	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
-		Rows: scanner, Expire: n.remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
+		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
@@ -274,9 +286,10 @@ func (n *Node) connect() (err error) {
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.bucket.Vendor(c.EngineRole),
 		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
+	n.monitor = n.newMonitor()
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
+		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Log: n.log,
 	})
