@@ -102,7 +102,7 @@ func (c *Client) Revision() int64 { return c.revision.Load() }
 
 // txn sends one transaction once. After an error it may still be applied, at any time.
 func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if err := c.Barred(); err != nil {
+	if err := c.barredFor(ctx); err != nil {
 		return nil, err
 	}
 	return c.send(ctx, timeout, req)

@@ -111,8 +111,17 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 // WatchView calls seen with each new view until ctx ends. It may miss some: it only makes
 // news travel faster than heartbeats would.
 func (c *Client) WatchView(ctx context.Context, seen func(member.View)) {
+	c.watch(ctx, viewKey, func(value []byte) {
+		if view, err := decodeView(value); err == nil {
+			seen(view)
+		}
+	})
+}
+
+// watch calls seen with a key's new values until ctx ends.
+func (c *Client) watch(ctx context.Context, key string, seen func(value []byte)) {
 	for ctx.Err() == nil {
-		c.watchView(ctx, seen)
+		c.watchOnce(ctx, key, seen)
 		select {
 		case <-ctx.Done():
 		case <-time.After(2 * retryPause):
@@ -120,7 +129,7 @@ func (c *Client) WatchView(ctx context.Context, seen func(member.View)) {
 	}
 }
 
-func (c *Client) watchView(ctx context.Context, seen func(member.View)) {
+func (c *Client) watchOnce(ctx context.Context, key string, seen func(value []byte)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := pb.NewWatchClient(c.router.current().conn).Watch(ctx)
@@ -128,7 +137,7 @@ func (c *Client) watchView(ctx context.Context, seen func(member.View)) {
 		return
 	}
 	err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
-		CreateRequest: &pb.WatchCreateRequest{Key: []byte(viewKey)},
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte(key)},
 	}})
 	for err == nil {
 		var resp *pb.WatchResponse
@@ -136,10 +145,8 @@ func (c *Client) watchView(ctx context.Context, seen func(member.View)) {
 			return
 		}
 		if n := len(resp.Events); n > 0 {
-			if view, err := decodeView(resp.Events[n-1].Kv.Value); err == nil {
-				c.travel()
-				seen(view)
-			}
+			c.travel()
+			seen(resp.Events[n-1].Kv.Value)
 		}
 	}
 }

@@ -33,6 +33,21 @@ func (c *Client) Barred() error {
 	return nil
 }
 
+type evenIfHeldKey struct{}
+
+// EvenIfHeld lets the calls made with ctx pass a Hold, though not a Bar. It is for the checks that end the hold.
+func EvenIfHeld(ctx context.Context) context.Context {
+	return context.WithValue(ctx, evenIfHeldKey{}, true)
+}
+
+func (c *Client) barredFor(ctx context.Context) error {
+	err := c.Barred()
+	if err != nil && c.barriers.rewound.Load() == nil && ctx.Value(evenIfHeldKey{}) != nil {
+		return nil
+	}
+	return err
+}
+
 // Hold makes calls fail with why, until Release.
 func (c *Client) Hold(why error) {
 	why = fmt.Errorf("%w: %w", table.ErrUnavailable, why)
@@ -69,6 +84,10 @@ type State struct {
 	LastTable table.ID // as LastID returns it
 	// PackStores is the setting table.PackStoresSetting, which is empty if the packs are in the main store.
 	PackStores string
+	Format     table.Format // of the view, so zero until a node has joined
+	// Marker is the key of the last rollback marker that was recorded, if any. MarkerRequest is the revision of the last request for one.
+	Marker        string
+	MarkerRequest int64
 }
 
 // State reads the catalog's state, even while other calls are barred. It fails with
@@ -77,7 +96,7 @@ type State struct {
 func (c *Client) State(ctx context.Context) (State, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
 		get(idBaseKey), get(idCounterKey), get(clusterKey), get(formatKey), get(epochKey), get(viewKey), get(groupsKey),
-		get(packStoresKey),
+		get(packStoresKey), get(markerKey), get(markerRequestKey),
 	}})
 	if err != nil {
 		return State{}, err
@@ -92,7 +111,12 @@ func (c *Client) State(ctx context.Context) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
+	var requested int64
+	for _, kv := range found(resp, 9) {
+		requested = kv.ModRevision
+	}
 	return State{
+		Format: view.Format, Marker: string(valueOf(resp, 8)), MarkerRequest: requested,
 		Cluster:   string(valueOf(resp, 2)),
 		Position:  table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), Revision: resp.Header.Revision},
 		Joined:    valueOf(resp, 5) != nil,

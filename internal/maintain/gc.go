@@ -256,11 +256,11 @@ func (c *collector) garbageOfTables(ctx context.Context, m mark[map[table.ID]str
 				yield("", err)
 				return
 			}
-			if strings.HasSuffix(o.Key, table.StrayDeletesSuffix) && o.Age > c.stagedFor() && !yield(o.Key, nil) {
-				return
-			}
 			folder, _, _ := strings.Cut(strings.TrimPrefix(o.Key, table.TablesPrefix), "/")
 			id, err := strconv.ParseUint(folder, 10, 64)
+			if err == nil && strings.HasSuffix(o.Key, table.StrayDeletesSuffix) && o.Age > c.stagedFor() && !yield(o.Key, nil) {
+				return
+			}
 			if err != nil || !Garbage(o.Key, m.epoch, nil) {
 				continue
 			}

@@ -22,7 +22,7 @@ func (c *collector) sweepStaging(ctx context.Context, now table.Epoch) {
 		defer c.sweeping.Store(false)
 		c.note("delete", 0, c.delete(ctx, func(yield func(string, error) bool) {
 			for o, err := range c.Store.List(ctx, table.StagingPrefix, "") {
-				if (err != nil || o.Age > c.stagedFor()) && !yield(o.Key, err) {
+				if (err != nil || o.Age > c.stagedFor() && table.IsStagedKey(o.Key)) && !yield(o.Key, err) {
 					return
 				}
 			}

@@ -65,6 +65,7 @@ type S3 struct {
 	bucket, prefix  string
 	region, service string  // that requests are signed for
 	stsEndpoint     *string // nil for Amazon's
+	amazon          bool    // it is Amazon S3 itself, which has no disk that could be swapped
 
 	keys, fallback aws.CredentialsProvider
 	fallenBack     atomic.Bool
@@ -136,7 +137,7 @@ func (s *S3) locate(u *url.URL, customEndpoint string) error {
 	if s.prefix != "" {
 		s.prefix += "/"
 	}
-	s.endpoint = url.URL{Scheme: u.Scheme, Host: u.Host}
+	s.endpoint, s.amazon = url.URL{Scheme: u.Scheme, Host: u.Host}, amazon
 	if !amazon {
 		s.stsEndpoint = new(s.Endpoint())
 	}

@@ -70,7 +70,8 @@ func (r *refusal) Error() string {
 // Is takes only NoSuchKey for ErrNotFound. A missing bucket or a proxy's 404 proves nothing
 // about the object. One that ends before a range that we wrote has been cut short.
 func (r *refusal) Is(target error) bool {
-	return target == ErrNotFound && r.Code == "NoSuchKey" || target == ErrDamaged && r.Code == "InvalidRange"
+	return target == ErrNotFound && r.Code == "NoSuchKey" || target == ErrDamaged && r.Code == "InvalidRange" ||
+		target == ErrFull && (r.Status == http.StatusInsufficientStorage || r.Code == "QuotaExceeded")
 }
 
 func (r *refusal) throttled() bool {
@@ -205,7 +206,7 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack
 	for name, values := range r.header {
 		header[name] = values
 	}
-	if required := s.required.Load(); required != nil && r.method == http.MethodPut && r.key != required.key {
+	if required := s.requirementOf(r); required != nil {
 		header[RequiresHeader] = required.header
 	}
 	if s.service != "s3" {

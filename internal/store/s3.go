@@ -37,28 +37,12 @@ func Checksum(crc uint32) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc))
 }
 
-// RequiresHeader names, URL-escaped, an object without which a PUT must be refused.
-// Only the bundled store knows it. Others ignore it.
-const RequiresHeader = "Turntable-Requires"
-
-// Require makes every later upload depend on an object still being there, so that a
-// bundled store that has come back with the wrong disk acknowledges nothing. That object itself may be put again.
-func (s *S3) Require(key string) {
-	s.required.Store(&requirement{s.prefix + key, []string{url.QueryEscape(s.prefix + key)}})
-}
-
-type requirement struct {
-	key    string
-	header []string // the value of RequiresHeader
-}
-
 // Put implements Store. The signature covers the body, so the store refuses one damaged on the way.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {
-	_, err := s.do(ctx, request{
+	return s.create(ctx, request{
 		method: http.MethodPut, key: s.prefix + key, body: body,
 		header: http.Header{ChecksumHeader: {Checksum(crc32.Checksum(body, castagnoli))}},
 	})
-	return err
 }
 
 // Get implements Store. A whole object is checked against the checksum that it was stored with.
@@ -169,6 +153,9 @@ func fitsXML(key string) bool {
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, keys []string) error {
 	for batch := range slices.Chunk(keys, deleteBatch) {
+		if err := s.findRequired(ctx); err != nil {
+			return err
+		}
 		type object struct{ Key string }
 		ask := struct {
 			XMLName xml.Name `xml:"Delete"`

@@ -15,6 +15,9 @@ var ErrNotFound = errors.New("no such object")
 // ErrDamaged means that an object's bytes did not match their checksum.
 var ErrDamaged = errors.New("the store returned damaged bytes")
 
+// ErrFull means that the store has no room for an object.
+var ErrFull = errors.New("the store is full")
+
 // Object is one entry of a listing.
 type Object struct {
 	Key  string

@@ -96,7 +96,7 @@ func (s *S3) sendParts(ctx context.Context, upload request, part *bytes.Buffer, 
 	}
 	upload.method, upload.check = http.MethodPost, decodeInto(&completed)
 	if upload.body, err = xml.Marshal(sent); err == nil {
-		_, err = s.do(ctx, upload)
+		err = s.create(ctx, upload)
 	}
 	return err
 }

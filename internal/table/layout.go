@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -143,7 +144,7 @@ func enginePrefixes(table string) []string {
 }
 
 // StagingPrefix is where outside engines may write. A commit copies their rows into
-// our own files, so no table refers to anything here, and garbage collection takes all of it by age.
+// our own files, so no table refers to anything here, and garbage collection takes their files by age.
 const StagingPrefix = "staging/"
 
 // StagingPrefixOf returns where the holder of one token, by its name, stages files for one table. Less
@@ -153,6 +154,11 @@ func StagingPrefixOf(id ID, tokenName string) string {
 	digest := sha256.Sum256([]byte(tokenName))
 	return fmt.Sprintf("%s%d/%x/", StagingPrefix, id, digest[:12])
 }
+
+var stagedKey = regexp.MustCompile(`^` + StagingPrefix + `\d+/[0-9a-f]{24}/`)
+
+// IsStagedKey reports whether a key lies under some StagingPrefixOf. Others may keep things under so common a name as StagingPrefix.
+func IsStagedKey(key string) bool { return stagedKey.MatchString(key) }
 
 // StrayDeletesSuffix ends the name of a file of position deletes from DuckDB, and of none of our objects. DuckDB
 // puts those beside the data file that they concern, whatever it is told. So they are the one kind of file

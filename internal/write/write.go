@@ -44,7 +44,7 @@ type Config struct {
 	Archive *archive.Archive
 	Mesh    *mesh.Mesh
 
-	// Look reads the cluster-id object.
+	// Look reads an object that only the right store has.
 	Look func(context.Context) error
 	// Requests returns how many PUT-priced requests the process has made, for any purpose.
 	Requests func() uint64

@@ -37,7 +37,7 @@ var (
 	errNoSuchKey      = &refusal{http.StatusNotFound, "NoSuchKey", "There is no such object."}
 	errNoSuchUpload   = &refusal{http.StatusNotFound, "NoSuchUpload", "The upload was completed, aborted or never begun."}
 	errPrecondition   = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object is not as the request's condition demands."}
-	errWrongDisk      = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "This store no longer holds the cluster's data; put the right disk back."}
+	errWrongDisk      = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "This store does not hold the cluster's newest data; put the right disk back."}
 	errRange          = &refusal{http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "The range lies outside the object."}
 	errNotImplemented = &refusal{http.StatusNotImplemented, "NotImplemented", "The bundled store does not have this part of S3."}
 	errInternal       = &refusal{http.StatusInternalServerError, "InternalError", "The store's log says what failed."}

@@ -214,8 +214,11 @@ func (s *Server) hasRequired(c *call) bool {
 	if key == "" {
 		return true
 	}
-	_, ok := s.disk.Stat(key)
-	return ok && c.may(store.ActionGet, key)
+	if _, ok := s.disk.Stat(key); !ok || !c.may(store.ActionGet, key) {
+		return false
+	}
+	c.w.Header().Set(store.CheckedHeader, "true")
+	return true
 }
 
 func (s *Server) routeBucket(c *call) error {
@@ -223,6 +226,9 @@ func (s *Server) routeBucket(c *call) error {
 	case method == http.MethodHead, method == http.MethodPut:
 		return nil // It exists, and creating it again is no error.
 	case method == http.MethodPost && c.query.Has("delete"):
+		if !s.hasRequired(c) {
+			return errWrongDisk
+		}
 		return s.deleteMany(c)
 	case method == http.MethodGet && c.query.Has("location"):
 		return c.answer("LocationConstraint", struct{}{})

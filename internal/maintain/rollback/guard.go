@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -24,12 +26,14 @@ const (
 	timeout    = 10 * time.Second
 	// keep is how many markers pile up before the older ones are deleted.
 	keep = 100
+	// standIn is how long the other nodes let the keeper go without recording a marker. It may have lost the store.
+	standIn = 3 * interval
+	// A node that is not the keeper waits for one to three times answerDelay before it answers a request for a marker.
+	answerDelay = 150 * time.Millisecond
 )
 
 // ErrMismatch means that the catalog and the store are not of the same cluster.
 var ErrMismatch = errors.New("the catalog and the store do not belong together")
-
-var errNoClusterID = errors.New("the store no longer holds this cluster's data; put the right one back")
 
 const remedy = "put the right catalog back, or run `turntable restore`"
 
@@ -39,7 +43,7 @@ type Packs interface {
 	Admit(ctx context.Context, state catalog.State) error
 }
 
-// Guard keeps one node from acting on the wrong catalog.
+// Guard keeps one node from acting on the wrong catalog or the wrong store.
 type Guard struct {
 	Catalog *catalog.Client // opened with Held
 	Store   store.Store
@@ -48,9 +52,19 @@ type Guard struct {
 	Keeps func() bool
 	// Position returns the highest that the node has seen.
 	Position func() table.Position
-	Log      *slog.Logger
+	// Require, if set, is told of the object that uploads and deletes must find in the store.
+	Require func(key string)
+	// Vet, if set, may refuse the store for a new cluster.
+	Vet func(context.Context) error
+	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
+	Address string
+	Log     *slog.Logger
 
 	cluster string
+
+	mu       sync.Mutex
+	required Marker    // the last that is known to have been recorded
+	learned  time.Time // when
 }
 
 // Admit releases the catalog's client once it has compared the catalog with the store, for
@@ -58,7 +72,7 @@ type Guard struct {
 func (g *Guard) Admit(ctx context.Context) error {
 	var complained time.Time
 	for began := time.Now(); ; {
-		err := g.admit(ctx)
+		err := g.admit(catalog.EvenIfHeld(ctx))
 		if err == nil {
 			g.Catalog.Release()
 			return nil
@@ -118,18 +132,26 @@ func (g *Guard) admit(ctx context.Context) error {
 			return err
 		}
 	}
+	if state.Marker != "" { // before anything is put into a store that may be the wrong one
+		if err := g.checkAge(ctx); err != nil {
+			return err
+		}
+	}
 	if !slices.Contains(markers, g.clusterID()) {
 		if err := Leave(ctx, g.Store, g.clusterID()); err != nil {
 			return err
 		}
 	}
-	return Leave(ctx, g.Store, Marker{state.Position, state.LastTable, g.cluster})
+	return g.proveShared(ctx)
 }
 
 // christen makes a new cluster, unless another node is quicker, and admits this node to it.
 func (g *Guard) christen(ctx context.Context) (err error) {
 	var list []byte
-	if g.Packs != nil {
+	if err = CheckVacant(ctx, g.Store); err == nil && g.Vet != nil {
+		err = g.Vet(ctx)
+	}
+	if err == nil && g.Packs != nil {
 		list, err = g.Packs.Propose(ctx)
 	}
 	if err == nil {
@@ -143,23 +165,24 @@ func (g *Guard) christen(ctx context.Context) (err error) {
 	return g.admit(ctx)
 }
 
-// ClusterIDKey returns the key of the cluster-id object, once Admit has succeeded.
-func (g *Guard) ClusterIDKey() string { return g.clusterID().Key() }
-
 func (g *Guard) clusterID() Marker { return Marker{Cluster: g.cluster} }
 
-// Look reads the cluster-id object, and holds the catalog's client while the store says that it is gone.
+// Look reads the recorded marker, and holds the catalog's client while the store says that it has none.
 // A node must call it every second or so, once Admit has succeeded.
 func (g *Guard) Look(ctx context.Context) error {
-	look, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, err := g.Store.Get(look, g.ClusterIDKey(), 0, -1)
+	required, _ := g.requirement()
+	_, err := g.Store.Get(ctx, required.Key(), 0, -1)
+	if errors.Is(err, store.ErrNotFound) { // which it may be because this node has slept
+		err = g.checkAge(ctx)
+	}
 	switch {
 	case err == nil:
 		g.Catalog.Release()
-	case errors.Is(err, store.ErrNotFound) && g.Catalog.Barred() == nil:
-		g.Log.Error("refusing all reads and writes", "error", errNoClusterID)
-		g.Catalog.Hold(errNoClusterID)
+	case errors.Is(err, ErrMismatch) && g.Catalog.Barred() == nil:
+		g.Log.Error("refusing all reads and writes", "error", err)
+		g.Catalog.Hold(store.ErrWrongStore)
 	}
 	return err
 }
@@ -175,7 +198,9 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Marker, cat
 		return nil, state, err
 	}
 	for _, m := range markers {
-		if m.Cluster != state.Cluster || state.Less(m.Position) {
+		// An etcd's revision may have been raised past the markers', as its own advice for a restore has it.
+		forgotten := m.Epoch == state.Epoch && m.Count > recordedIn(state).Count+1
+		if m.Cluster != state.Cluster || state.Less(m.Position) || forgotten {
 			if err := confirm(ctx, g.Store, m.Key()); err != nil {
 				return nil, state, err
 			}
@@ -186,6 +211,9 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Marker, cat
 		case m.Cluster != state.Cluster:
 			return nil, state, fmt.Errorf("%w: the store holds cluster %s, and the catalog cluster %s; give each "+
 				"cluster a bucket or a prefix of its own", ErrMismatch, m.Cluster, state.Cluster)
+		case forgotten:
+			return nil, state, fmt.Errorf("%w: it has recorded %d markers, but the store has seen it record %d; %s",
+				catalog.ErrRewound, recordedIn(state).Count, m.Count-1, remedy)
 		case seen.Less(m.Position):
 			seen = m.Position
 		}
@@ -200,17 +228,7 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Marker, cat
 // Run follows Admit. It leaves markers until ctx ends or the catalog is found rewound,
 // and then a last one.
 func (g *Guard) Run(ctx context.Context) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for !isVerdict(g.Catalog.Barred()) && ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-ticker.C:
-			if g.Keeps() && g.Look(ctx) == nil {
-				g.tend(ctx)
-			}
-		}
-	}
+	g.keepUp(ctx)
 	if err := g.Catalog.Barred(); errors.Is(err, table.ErrUnsupportedFormat) {
 		return // the store is no longer this build's to write to
 	} else if isVerdict(err) {
@@ -221,27 +239,82 @@ func (g *Guard) Run(ctx context.Context) {
 	if g.Look(last) != nil {
 		return // a marker would make the wrong store look like the right one
 	}
-	if err := Leave(last, g.Store, Marker{Position: g.Position(), Cluster: g.cluster}); err != nil {
+	m := Marker{Position: g.Position(), Cluster: g.cluster}
+	if recorded, _ := g.requirement(); recorded.Count > 0 && recorded.Epoch == m.Epoch { // so no restore lies between them
+		m.Count = recorded.Count + 1
+	}
+	if err := Leave(last, g.Store, m); err != nil {
 		g.Log.Warn("could not leave a last marker", "error", err)
 	}
 }
 
-// tend compares again, for a rewind that this node slept through, and leaves a marker.
-// It ignores failures: writes fail for the same reasons, and are louder.
-func (g *Guard) tend(ctx context.Context) {
+// keepUp follows the recorded marker, and records the next whenever that falls to this node.
+func (g *Guard) keepUp(ctx context.Context) {
+	var watches sync.WaitGroup
+	defer watches.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	requests := make(chan struct{}, 1)
+	watches.Go(func() {
+		g.Catalog.WatchMarker(ctx, func(key string) {
+			if m, ok := parseMarker(key); ok && m.Cluster == g.cluster {
+				g.learn(m)
+			}
+		})
+	})
+	watches.Go(func() {
+		g.Catalog.WatchMarkerRequests(ctx, func() {
+			select {
+			case requests <- struct{}{}:
+			default:
+			}
+		})
+	})
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for tended := time.Now(); !isVerdict(g.Catalog.Barred()); {
+		due := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			due = g.Keeps()
+		case <-requests:
+			if !g.Keeps() {
+				time.Sleep(answerDelay + mathrand.N(2*answerDelay))
+			}
+		}
+		if state, err := g.Catalog.State(ctx); err == nil && state.Cluster == g.cluster && state.Format.Allows(table.FormatGuarded) {
+			g.learn(recordedIn(state))
+			_, age := g.requirement()
+			due = due || state.MarkerRequest > recordedIn(state).Revision || min(age, time.Since(tended)) > standIn
+		}
+		if due {
+			g.Tend(ctx)
+			tended = time.Now()
+		}
+	}
+}
+
+// Tend compares again, for a rewind that this node slept through, and leaves and records a marker. A node that
+// stops calls it after its last write. It ignores failures: writes fail for the same reasons, and are louder.
+func (g *Guard) Tend(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if g.Look(ctx) != nil {
+		return
+	}
 	markers, state, err := g.compare(ctx, table.Position{})
 	if isVerdict(err) {
 		g.Catalog.Bar(err)
 	}
-	if err != nil || Leave(ctx, g.Store, Marker{state.Position, state.LastTable, g.cluster}) != nil || len(markers) < keep {
+	if err != nil || g.extend(ctx, state) != nil || len(markers) < keep {
 		return
 	}
-	// The newer half stays, so that a listing in progress still finds some.
+	// The newer half stays, so that a listing in progress still finds some. So does any that is or may become the recorded one.
 	var old []string
 	for _, m := range markers[:len(markers)-keep/2] {
-		if m != g.clusterID() {
+		if m != g.clusterID() && (state.Marker == "" || m.Less(recordedIn(state).Position)) {
 			old = append(old, m.Key())
 		}
 	}

@@ -6,12 +6,13 @@
 // evidence at no cost. Markers cover what packs don't: packs are deleted within minutes, and
 // a table's creation or the very last swap is followed by none.
 //
-// The marker of position zero is the cluster-id object, and is never deleted. Every node keeps
-// looking for it, and so notices a store that is unreachable or has come back empty. The bundled
-// store also refuses a node's uploads without it (see store.S3.Require).
+// The marker of position zero is the cluster-id object, and is never deleted. The newest marker is
+// recorded in the catalog. Every node keeps looking for it, and uploads and deletes nothing without
+// it, and so notices a store that is unreachable, empty, old or a copy. age.go has those rules.
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -27,17 +28,23 @@ const (
 	oldPrefix = "watermarks/"
 )
 
-// Marker is one rollback marker. Its key is rollback-markers/POSITION-LASTTABLE-CLUSTER.
+// Marker is one rollback marker. Its key is rollback-markers/POSITION-LASTTABLE[.COUNT]-CLUSTER.
 type Marker struct {
 	table.Position
 	// LastTable is an id that the catalog had given out. A table that has had no checkpoint leaves
 	// no other lasting trace in the store, and a restore must not give its id to another.
 	LastTable table.ID
 	Cluster   string
+	// Count is one more than that of the marker which the catalog had recorded, or zero before table.FormatGuarded.
+	// Unlike a revision, nothing but a node that has checked the catalog can raise it. A restore starts it anew.
+	Count uint64
 }
 
 // Key returns the name of its object.
 func (m Marker) Key() string {
+	if m.Count > 0 {
+		return fmt.Sprintf("%s%s-%d.%d-%s", prefix, m.Position, m.LastTable, m.Count, m.Cluster)
+	}
 	return fmt.Sprintf("%s%s-%d-%s", prefix, m.Position, m.LastTable, m.Cluster)
 }
 
@@ -47,8 +54,10 @@ func parseMarker(key string) (Marker, bool) {
 		return Marker{}, false
 	}
 	position, ok := table.ParsePosition(fields[0])
-	last, err := strconv.ParseUint(fields[1], 10, 64)
-	return Marker{position, table.ID(last), fields[2]}, ok && err == nil
+	lastTable, counted, _ := strings.Cut(fields[1], ".")
+	last, err := strconv.ParseUint(lastTable, 10, 64)
+	count, badCount := strconv.ParseUint(cmp.Or(counted, "0"), 10, 64)
+	return Marker{position, table.ID(last), fields[2], count}, ok && err == nil && badCount == nil
 }
 
 // Leave stores m.

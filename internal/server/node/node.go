@@ -155,7 +155,6 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 			failed <- err
 			return
 		}
-		n.bucket.Require(n.guard.ClusterIDKey())
 		n.start()
 		n.guard.Run(life)
 		if err := n.catalog.Barred(); errors.Is(err, table.ErrUnsupportedFormat) {
@@ -242,6 +241,7 @@ func (n *Node) connect() (err error) {
 	n.archive = archive.New(reader)
 	n.guard = &rollback.Guard{
 		Catalog: n.catalog, Store: objects, Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
+		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
 	n.writes = write.New(n.ctx, write.Config{
@@ -305,7 +305,13 @@ func (n *Node) drain(server *httpapi.Server) {
 	waitUntil(leaveWait, func() bool { return n.writes.Status().Self == 0 })
 	ctx, cancel := context.WithTimeout(n.ctx, finishReadsWait)
 	defer cancel()
+	// A marker after the last write shows any earlier snapshot of the store, or of the catalog, to be old.
+	var marking sync.WaitGroup
+	if n.catalog.Barred() == nil {
+		marking.Go(func() { n.guard.Tend(ctx) })
+	}
 	_ = server.Shutdown(ctx) // which breaks off what is left
+	marking.Wait()
 }
 
 func waitUntil(limit time.Duration, done func() bool) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -126,9 +127,13 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 		return err
 	}
 	v, main := s.view.Load(), s.config.Main
-	switch {
-	case v.Cluster == "":
+	if v.Cluster == "" {
 		return errors.New("no node has ever started on this catalog; give the first one --pack-stores")
+	}
+	if err := rollback.CheckOwn(ctx, c, main); err != nil {
+		return err
+	}
+	switch {
 	case len(urls) == 0 && len(v.list) == 0:
 		return errors.New("the cluster's packs are in the main store already")
 	case len(urls) == 0:
@@ -145,7 +150,10 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 	if err != nil {
 		return err
 	}
-	if len(v.list) > 0 { // an earlier run was cut short at its last step
+	if len(v.list) > 0 { // an earlier run was cut short at its last step, but nothing shows that it saw these packs
+		if err := s.copyPacks(ctx, main, s.Over(main), keys); err != nil {
+			return err
+		}
 		return main.Delete(ctx, slices.Collect(maps.Keys(keys)))
 	}
 	return s.move(ctx, c, main, urls, keys)
@@ -161,7 +169,18 @@ func (s *Stores) move(ctx context.Context, c *catalog.Client, from store.Store, 
 	if err != nil {
 		return err
 	}
-	to := target.Over(s.config.Main)
+	if err := s.copyPacks(ctx, from, target.Over(s.config.Main), keys); err != nil {
+		return err
+	}
+	moved, err := c.MovePacks(ctx, v.Revision, setting, v.Epoch+staleEpochs+table.OpenEpochs)
+	if !moved {
+		return cmp.Or(err, errors.New("a node has used the catalog meanwhile: stop them all, and run this again"))
+	}
+	return from.Delete(ctx, slices.Collect(maps.Keys(keys)))
+}
+
+// copyPacks ends by checking the main store again, since one side of the copy is that store and the originals go next.
+func (s *Stores) copyPacks(ctx context.Context, from, to store.Store, keys map[string]bool) error {
 	group, copying := errgroup.WithContext(ctx)
 	group.SetLimit(copiesAtOnce)
 	for key := range keys {
@@ -176,11 +195,7 @@ func (s *Stores) move(ctx context.Context, c *catalog.Client, from store.Store, 
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	moved, err := c.MovePacks(ctx, v.Revision, setting, v.Epoch+staleEpochs+table.OpenEpochs)
-	if !moved {
-		return cmp.Or(err, errors.New("a node has used the catalog meanwhile: stop them all, and run this again"))
-	}
-	return from.Delete(ctx, slices.Collect(maps.Keys(keys)))
+	return rollback.CheckOwn(ctx, s.config.Catalog, s.config.Main)
 }
 
 // packsIn returns the packs that any of the stores has. They must all answer.

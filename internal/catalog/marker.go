@@ -1,0 +1,45 @@
+package catalog
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// The catalog names the newest rollback marker that the store is known to have, so that a store which is older
+// than the catalog can be told from the right one. Package rollback has the rules. These keys are no settings,
+// since neither a backup nor a restore may carry them over.
+const (
+	markerKey = Prefix + "store-marker"
+	// markerRequestKey is written by a node that wants to see a fresh marker. Only its revision matters.
+	markerRequestKey = Prefix + "store-marker-request"
+)
+
+// RecordMarker replaces State.Marker if that is still old.
+func (c *Client) RecordMarker(ctx context.Context, old, next string) (bool, error) {
+	var was []byte
+	if old != "" {
+		was = []byte(old)
+	}
+	resp, err := c.txn(ctx, callTimeout, swapOf(markerKey, was, []byte(next)))
+	return err == nil && resp.Succeeded, err
+}
+
+// RequestMarker asks the running nodes to record a fresh marker, and returns the revision of that request.
+func (c *Client) RequestMarker(ctx context.Context) (int64, error) {
+	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{put(markerRequestKey, nil)}})
+	if err != nil {
+		return 0, err
+	}
+	return resp.Header.Revision, nil
+}
+
+// WatchMarker calls recorded with each new State.Marker until ctx ends. Like WatchView, it may miss some.
+func (c *Client) WatchMarker(ctx context.Context, recorded func(key string)) {
+	c.watch(ctx, markerKey, func(value []byte) { recorded(string(value)) })
+}
+
+// WatchMarkerRequests calls requested after each RequestMarker until ctx ends. It too may miss some.
+func (c *Client) WatchMarkerRequests(ctx context.Context, requested func()) {
+	c.watch(ctx, markerRequestKey, func([]byte) { requested() })
+}
