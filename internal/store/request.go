@@ -38,6 +38,11 @@ const (
 	copyLimit = 16 << 10
 )
 
+// DamagedCode is the bundled store's code for an object that fails its checksum there. S3 has none.
+const DamagedCode = "ObjectDamaged"
+
+const invalidRange = "InvalidRange"
+
 var errTimeout = errors.New("the store did not answer in time")
 
 type request struct {
@@ -70,7 +75,7 @@ func (r *refusal) Error() string {
 // Is takes only NoSuchKey for ErrNotFound. A missing bucket or a proxy's 404 proves nothing
 // about the object. One that ends before a range that we wrote has been cut short.
 func (r *refusal) Is(target error) bool {
-	return target == ErrNotFound && r.Code == "NoSuchKey" || target == ErrDamaged && r.Code == "InvalidRange" ||
+	return target == ErrNotFound && r.Code == "NoSuchKey" || target == ErrDamaged && (r.Code == invalidRange || r.Code == DamagedCode) ||
 		target == ErrFull && (r.Status == http.StatusInsufficientStorage || r.Code == "QuotaExceeded")
 }
 
@@ -83,6 +88,8 @@ func (r *refusal) passing() bool {
 	switch r.Code {
 	case "RequestTimeout", "BadDigest", "XAmzContentSHA256Mismatch", "IncompleteBody":
 		return true
+	case DamagedCode:
+		return false
 	}
 	return r.Status == http.StatusTooManyRequests ||
 		r.Status >= 500 && r.Status != http.StatusNotImplemented && r.Status != http.StatusInsufficientStorage

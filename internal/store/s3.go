@@ -80,7 +80,7 @@ func checkWhole(header http.Header, body []byte) error {
 // GetAtMost returns the start of an object whose size is not known, or not to be trusted.
 func (s *S3) GetAtMost(ctx context.Context, key string, most int64) ([]byte, error) {
 	body, err := s.do(ctx, request{method: http.MethodGet, key: s.prefix + key, header: http.Header{"Range": {fmt.Sprint("bytes=0-", most-1)}}})
-	if errors.Is(err, ErrDamaged) {
+	if refused, ok := errors.AsType[*refusal](err); ok && refused.Code == invalidRange {
 		return nil, nil // The range was refused, so the object is empty.
 	}
 	return body, err

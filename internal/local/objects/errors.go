@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/turntable-db/turntable/internal/local/objects/disk"
+	"github.com/turntable-db/turntable/internal/store"
 )
 
 // refusal is an error under the code that S3 gives it, which is what clients act on.
@@ -41,6 +42,7 @@ var (
 	errRange          = &refusal{http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "The range lies outside the object."}
 	errNotImplemented = &refusal{http.StatusNotImplemented, "NotImplemented", "The bundled store does not have this part of S3."}
 	errInternal       = &refusal{http.StatusInternalServerError, "InternalError", "The store's log says what failed."}
+	errDamaged        = &refusal{http.StatusInternalServerError, store.DamagedCode, "The object is damaged on the store's disk."}
 	errClosing        = &refusal{http.StatusServiceUnavailable, "ServiceUnavailable", "The store is shutting down."}
 	errFull           = &refusal{http.StatusInsufficientStorage, "InsufficientStorage", "The store's disk is full."}
 )
@@ -54,6 +56,8 @@ func asRefusal(err error) *refusal {
 		return errNoSuchKey
 	case errors.Is(err, disk.ErrCondition):
 		return errPrecondition
+	case errors.Is(err, disk.ErrDamaged):
+		return errDamaged
 	case errors.Is(err, disk.ErrFull):
 		return errFull
 	case errors.Is(err, disk.ErrClosed):

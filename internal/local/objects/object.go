@@ -121,10 +121,16 @@ func (s *Server) get(c *call) error {
 		c.w.WriteHeader(out.status)
 		return nil
 	}
+	if s.suspects.has(c.key) {
+		if err := o.WriteRange(io.Discard, offset, length); err != nil {
+			return err
+		}
+	}
 	if err = o.WriteRange(out, offset, length); err != nil && out.sent {
 		// Falling short of Content-Length breaks the connection, which is how the client is told.
 		if !out.failed {
 			c.log(err)
+			s.suspects.add(c.key)
 		}
 		return nil
 	}

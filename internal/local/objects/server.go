@@ -55,6 +55,7 @@ type Config struct {
 // Server is an open store.
 type Server struct {
 	disk       *disk.Disk
+	suspects   suspects
 	accounts   map[string]*account
 	sessionKey []byte // from which temporary keys are derived
 	latency    time.Duration
@@ -280,7 +281,7 @@ func (c *call) readXML(v any) error {
 
 func (c *call) refuse(err error) {
 	e := asRefusal(err)
-	if e == errInternal {
+	if e == errInternal || e == errDamaged {
 		c.log(err)
 	}
 	maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return name != store.BundledHeader })

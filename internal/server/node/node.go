@@ -234,6 +234,7 @@ func (n *Node) connect() (err error) {
 	n.liveness = newLiveness(n)
 	n.packs = packs.New(packs.Config{
 		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Log: n.log,
+		Needed: func(ctx context.Context) (map[string]bool, error) { return n.maintainer.PacksOfTails(ctx) },
 		// A pack store that throttles is only slow, and the other two take its share.
 		Open: func(url string) (*store.S3, error) { return open(url, "packs", nil) },
 	})

@@ -30,6 +30,11 @@ type Member struct {
 	LackingSince int64 `json:"lacking_since,omitempty"`
 	// Replacement is set from when it takes another's place until it lacks no packs.
 	Replacement bool `json:"replacement,omitempty"`
+	// Emptied is set from when it is found empty until every pack that is needed has two copies again.
+	// An earlier release ignores it, and may drop it.
+	Emptied bool `json:"emptied,omitempty"`
+
+	silent bool // it did not answer identify
 }
 
 // List is the cluster's pack stores as the catalog has them: three, or none.
@@ -67,6 +72,8 @@ func (l List) index(name string) int {
 func (l List) lacking() bool {
 	return slices.ContainsFunc(l, func(m Member) bool { return m.LackingSince != 0 })
 }
+
+func (l List) emptied() bool { return slices.ContainsFunc(l, func(m Member) bool { return m.Emptied }) }
 
 func idOf(cluster, name string) rollback.Marker {
 	return rollback.Marker{Cluster: cluster + "." + name}
@@ -108,7 +115,7 @@ func (s *Stores) identify(ctx context.Context, cluster string, urls []string) (L
 			}
 			defer bucket.Close()
 			name, err := nameIn(ctx, bucket, url, cluster)
-			if name != "" {
+			if l[i].silent = err != nil; name != "" {
 				l[i].Name = name
 			}
 			if errors.Is(err, rollback.ErrMismatch) {

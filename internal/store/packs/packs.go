@@ -48,8 +48,10 @@ var ErrAway = errors.New("two of the three pack stores are away")
 // zone is one pack store.
 type zone struct {
 	*store.S3
-	url, idKey    string
-	away          atomic.Bool
+	url, idKey string
+	away       atomic.Bool
+	// guessed is set while only the other two stores say which one this address is. It is given no id on so little.
+	guessed       atomic.Bool
 	behind        atomic.Int64
 	reads, writes patience
 }

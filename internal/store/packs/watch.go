@@ -42,7 +42,9 @@ type Config struct {
 	Open    func(url string) (*store.S3, error)
 	Main    store.Store
 	Catalog Catalog
-	Log     *slog.Logger
+	// Needed returns the packs that the tables' tails refer to. Without it nothing is mended.
+	Needed func(context.Context) (map[string]bool, error)
+	Log    *slog.Logger
 }
 
 // Node is what Run needs of the node that it runs in.
@@ -109,14 +111,33 @@ func (s *Stores) Admit(ctx context.Context, state catalog.State) error {
 			given[i].Name = l[at].Name
 		}
 	}
+	guessed := given.nameTheSilent(l)
 	if len(given) != len(l) || slices.ContainsFunc(given, func(m Member) bool { return l.index(m.Name) < 0 }) {
 		return mismatch("the cluster's pack stores are %v, and --pack-stores has %v; `turntable pack-stores` changes the cluster's", l.URLs(), given.URLs())
 	}
 	if err := s.adopt(state, given); err != nil {
 		return err
 	}
+	v := s.view.Load()
+	if i := v.list.index(guessed); i >= 0 {
+		v.zones[i].guessed.Store(true)
+	}
 	s.lookAtAll(ctx, s.tend)
+	if v = s.view.Load(); s.Ready() != nil && v.list.emptied() && s.config.Needed != nil {
+		return s.mend(ctx, v) // If nothing is lost, the next try lets another empty store join.
+	}
 	return nil
+}
+
+// nameTheSilent takes a store that does not answer for the one of known that the two others are not. It returns that name, or "".
+func (l List) nameTheSilent(known List) string {
+	missing := slices.DeleteFunc(slices.Clone(known), func(m Member) bool { return l.index(m.Name) >= 0 })
+	i := slices.IndexFunc(l, func(m Member) bool { return m.silent && known.index(m.Name) < 0 })
+	if len(missing) != 1 || i < 0 {
+		return ""
+	}
+	l[i].Name = missing[0].Name
+	return l[i].Name
 }
 
 // adopt takes the list in state. given has this process's own addresses for the stores.
@@ -231,13 +252,17 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 		}
 		return s.catchUp(ctx, v, n)
 	})
+	if len(s.view.Load().zones) > 0 && s.config.Needed != nil {
+		m := mender{startLooks: looksToNote}
+		repeat(func(v *view) error { return m.step(ctx, s, v, n) })
+	}
 	for i := range s.view.Load().zones {
 		var toNote int // for how many more looks
 		repeat(func(v *view) error {
 			err := s.look(ctx, v, i, s.tend)
 			// Nothing shows whether a store has come back old, so each that comes back is taken to have.
 			if err == nil && toNote > 0 && n.Keeps() {
-				err, toNote = s.noteLacking(ctx, v.list[i].Name), 0
+				err, toNote = s.noteLacking(ctx, v.list[i].Name, false), 0
 			}
 			toNote = max(toNote-1, 0)
 			if err != nil {
@@ -259,7 +284,7 @@ func (s *Stores) catchUp(ctx context.Context, v *view, n Node) error {
 	}
 	whole := slices.Clone(v.list)
 	for i := range whole {
-		whole[i].LackingSince, whole[i].Replacement = 0, false
+		whole[i].LackingSince, whole[i].Replacement, whole[i].Emptied = 0, false, false
 	}
 	return s.swap(ctx, v, whole)
 }
@@ -283,6 +308,7 @@ func (s *Stores) look(ctx context.Context, v *view, i int, c check) error {
 	if was := z.away.Swap(err != nil); !was && err != nil && ctx.Err() == nil {
 		s.config.Log.Warn("a pack store is away", "store", z.url, "error", err)
 	} else if was && err == nil {
+		z.guessed.Store(false)
 		s.config.Log.Info("a pack store is there", "store", z.url)
 	}
 	return err
@@ -306,13 +332,18 @@ func (s *Stores) tend(ctx context.Context, v *view, i int) error {
 		return err
 	case found != "":
 		return mismatch("%s leads to another of the pack stores", z.url)
+	case z.guessed.Load():
+		return fmt.Errorf("%s is empty, and nothing shows that it is this cluster's pack store; `turntable pack-stores replace` makes it one", z.url)
 	case v.Joined: // before that there were no packs
+		if err := v.list.mayEnlist(name); err != nil {
+			return err
+		}
 		// One that cannot take its id stays away. Otherwise every node would note its loss every second.
 		if err := s.tryPut(ctx, z.url); err != nil {
 			return err
 		}
 		s.config.Log.Warn("a pack store is empty, and will count for new packs only", "store", z.url)
-		if err := s.noteLacking(ctx, name); err != nil {
+		if err := s.noteLacking(ctx, name, true); err != nil {
 			return err
 		}
 	}
@@ -337,14 +368,26 @@ func (s *Stores) tryPut(ctx context.Context, url string) error {
 	return bucket.Put(ctx, scratchKey(), nil)
 }
 
-func (s *Stores) noteLacking(ctx context.Context, name string) error {
+// mayEnlist refuses a second empty store while packs may lie only on the two disks that have gone. Those disks must
+// then come back, and the packs that had gone to the two empty ones in the meantime would be lost in their turn.
+func (l List) mayEnlist(name string) error {
+	if i := slices.IndexFunc(l, func(m Member) bool { return m.Emptied && m.Name != name }); i >= 0 {
+		return fmt.Errorf("it is empty, as %s was, and packs that are needed may have been only on those two; put the right disk back", l[i].URL)
+	}
+	return nil
+}
+
+func (s *Stores) noteLacking(ctx context.Context, name string, emptied bool) error {
 	if err := s.refresh(ctx); err != nil {
 		return err
 	}
 	v := s.view.Load()
 	l := slices.Clone(v.list)
 	if i := l.index(name); i >= 0 {
-		l[i].LackingSince = v.Revision
+		l[i].LackingSince, l[i].Emptied = v.Revision, l[i].Emptied || emptied
+	}
+	if err := v.list.mayEnlist(name); err != nil && emptied { // by the very list that is swapped, so that two cannot join at once
+		return err
 	}
 	return s.swap(ctx, v, l)
 }

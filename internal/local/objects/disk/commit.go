@@ -253,7 +253,7 @@ func (d *Disk) addSegment(id uint64) error {
 	return nil
 }
 
-// removeLarge only logs a failure: the next start removes every file that has no record.
+// removeLarge only logs a failure: the next start deals with every file that has no record.
 func (d *Disk) removeLarge(ids ...uint64) {
 	for _, id := range ids {
 		if err := os.Remove(d.largePath(id)); err != nil {

@@ -9,6 +9,7 @@
 //
 //	DIR/log/0000000000000001     segments
 //	DIR/large/9f3c...            large objects
+//	DIR/orphans/9f3c...          large files that no record names: see orphans.go
 package disk
 
 import (
@@ -88,7 +89,7 @@ func open(dir string, env environment) (*Disk, error) {
 		environment: env, dir: dir,
 		queue: make(chan *submission, 4096), closing: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	if err := errors.Join(os.MkdirAll(d.logDir(), 0o700), os.MkdirAll(d.largeDir(), 0o700)); err != nil {
+	if err := errors.Join(os.MkdirAll(d.logDir(), 0o700), os.MkdirAll(d.largeDir(), 0o700), os.MkdirAll(d.orphanDir(), 0o700)); err != nil {
 		return nil, err
 	}
 	var err error

@@ -1,9 +1,12 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"syscall"
 )
 
 // Object is an open object. It stays readable until Close, even if it is deleted meanwhile.
@@ -26,7 +29,7 @@ func (d *Disk) Get(key string) (*Object, error) {
 	if e.large != 0 {
 		f, err := os.Open(d.largePath(e.large))
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("opening %s: %w", key, asDamage(err))
 		}
 		return &Object{Info: e.Info, key: key, file: f}, nil
 	}
@@ -56,7 +59,7 @@ func (o *Object) WriteRange(w io.Writer, offset, length int64) error {
 		to := min(from+chunkSize, (end+blockSize-1)/blockSize*blockSize, o.Size)
 		blocks := buffer[:blocksLength(to-from)]
 		if _, err := o.file.ReadAt(blocks, o.start+blocksLength(from)); err != nil {
-			return fmt.Errorf("reading %s: %w", o.key, err)
+			return fmt.Errorf("reading %s: %w", o.key, asDamage(err))
 		}
 		chunk := buffer[:0] // The blocks' bytes are moved up over their CRCs.
 		for len(blocks) > 0 {
@@ -72,4 +75,12 @@ func (o *Object) WriteRange(w io.Writer, offset, length int64) error {
 		offset = to
 	}
 	return nil
+}
+
+// asDamage tells a file that is missing, cut short or unreadable from a passing fault, such as too many open files.
+func asDamage(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
 }

@@ -18,6 +18,8 @@ const (
 	maxSmall = 1 << 20
 	// reserve is the space that puts leave on the file system, so that deleting can still work.
 	reserve = 256 << 20
+	// Empty objects may use the reserve down to lastReserve. Nodes need them to start, and to erase a dropped table.
+	lastReserve = reserve / 16
 	// Objects are read and written this many bytes at a time.
 	chunkSize = 16 * blockSize
 	// A large object is synced every so many bytes. The log's syncs wait behind that one, on most file systems.
@@ -38,7 +40,7 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 	if key == "" || len(key) > MaxKey || size < 0 {
 		return Info{}, fmt.Errorf("cannot store %d bytes under a key of %d", size, len(key))
 	}
-	if d.free.Load()-size < reserve {
+	if left := d.free.Load() - size; left < reserve && (size > 0 || left < lastReserve) {
 		return Info{}, ErrFull
 	}
 	d.free.Add(-size)

@@ -30,6 +30,9 @@ func (d *Disk) reclaimLoop() {
 		if err := d.scrub(); err != nil && !errors.Is(err, ErrClosed) {
 			slog.Warn("could not overwrite deleted objects", "error", err)
 		}
+		if err := d.expireOrphans(); err != nil {
+			slog.Warn("could not remove files that were set aside", "error", err)
+		}
 	}
 }
 

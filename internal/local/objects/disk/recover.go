@@ -15,15 +15,23 @@ func (d *Disk) recover() error {
 	if err != nil {
 		return err
 	}
+	logged := make(map[uint64]bool)
 	for i, id := range ids {
 		if id != ids[0]+uint64(i) {
 			return fmt.Errorf("%s has lost the segment before %s: %w", d.logDir(), fileName(id), ErrDamaged)
 		}
-		if err := d.replay(id, i == len(ids)-1); err != nil {
+		if err := d.replay(id, i == len(ids)-1, logged); err != nil {
 			return err
 		}
 	}
 	if len(ids) == 0 {
+		// The first segment is durable before any object is taken, so no crash leads here.
+		if large, err := fileIDs(d.largeDir()); err != nil {
+			return err
+		} else if len(large) > 0 {
+			return fmt.Errorf("%s is empty, though %s holds objects; put the log back, or move both away to start an empty store: %w",
+				d.logDir(), d.largeDir(), ErrDamaged)
+		}
 		if err := d.addSegment(1); err != nil {
 			return err
 		}
@@ -34,10 +42,11 @@ func (d *Disk) recover() error {
 	if err := errors.Join(d.sync(last), d.syncDir(d.logDir()), d.syncDir(d.dir), d.syncDir(filepath.Dir(filepath.Clean(d.dir)))); err != nil {
 		return err
 	}
-	return d.removeOrphans()
+	return d.sortLargeFiles(logged)
 }
 
-func (d *Disk) replay(id uint64, last bool) error {
+// replay adds to logged the large files that the segment names.
+func (d *Disk) replay(id uint64, last bool, logged map[uint64]bool) error {
 	path := filepath.Join(d.logDir(), fileName(id))
 	contents, err := os.ReadFile(path)
 	if err != nil {
@@ -68,6 +77,9 @@ func (d *Disk) replay(id uint64, last bool) error {
 		if !ok {
 			return fmt.Errorf("%s, at byte %d: %w", path, s.size, ErrDamaged)
 		}
+		if r.large != 0 {
+			logged[r.large] = true
+		}
 		d.apply(r.key, r.entry(id, s.size))
 		s.size += r.length()
 	}
@@ -85,27 +97,6 @@ func laterBatch(contents []byte, segment uint64, bad int64) int64 {
 		}
 	}
 	return 0
-}
-
-// removeOrphans removes the large files that no record names.
-func (d *Disk) removeOrphans() error {
-	ids, err := fileIDs(d.largeDir())
-	if err != nil {
-		return err
-	}
-	used := make(map[uint64]bool)
-	d.index.Scan(func(_ string, e entry) bool {
-		if e.large != 0 {
-			used[e.large] = true
-		}
-		return true
-	})
-	for _, id := range ids {
-		if !used[id] {
-			d.removeLarge(id)
-		}
-	}
-	return nil
 }
 
 // fileIDs returns, in order, the numbers that name files of ours in dir.

@@ -1,0 +1,117 @@
+package packs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A store that comes back empty or old leaves some packs with one copy, until their tables are checkpointed.
+// A second loss in that time would lose rows, so those packs are copied again at once.
+
+// After a failure, mending waits twice as long each time, up to this. It reads every tail and lists every pack.
+const maxMendPause = time.Minute
+
+// mender decides when one node mends.
+type mender struct {
+	// startLooks counts down the first looks. A store may have come back old while no node ran, and nothing else would show it.
+	startLooks int
+	mended     string // the list at the last success
+	pause      time.Duration
+	notBefore  time.Time
+	failed     string // the list at the last failure
+}
+
+func (m *mender) step(ctx context.Context, s *Stores, v *view, n Node) error {
+	m.startLooks = max(m.startLooks-1, 0)
+	wanted := m.startLooks > 0 || v.list.lacking() && v.PackStores != m.mended
+	// While too few stores count, no node may be fit for the cluster's jobs.
+	if !wanted || !n.Keeps() && s.Ready() == nil || v.PackStores == m.failed && time.Now().Before(m.notBefore) {
+		return nil
+	}
+	if err := s.mend(ctx, v); err != nil {
+		m.pause = min(max(2*m.pause, lookEvery), maxMendPause)
+		m.failed, m.notBefore = v.PackStores, time.Now().Add(m.pause)
+		if ctx.Err() == nil && !errors.Is(err, ErrAway) {
+			s.config.Log.Warn("could not give every pack a second copy", "error", err)
+		}
+		return err
+	}
+	*m = mender{mended: v.PackStores}
+	return nil
+}
+
+// mend gives each pack that a tail refers to two copies in the stores that are there. If that
+// succeeds, nothing that is needed lay only on a disk that has gone, and another empty store may join.
+func (s *Stores) mend(ctx context.Context, v *view) error {
+	needed, err := s.config.Needed(ctx) // first, so that the listings have all that it has
+	if err != nil {
+		return err
+	}
+	has := map[*zone]map[string]bool{}
+	for _, z := range v.zones {
+		if len(needed) > 0 && !z.away.Load() {
+			if has[z], err = packsIn(ctx, z); err != nil {
+				return err
+			}
+		}
+	}
+	if len(needed) > 0 && len(has) < Copies {
+		return ErrAway
+	}
+	var copied atomic.Int64
+	var group errgroup.Group // One pack that is lost does not keep the others from being copied.
+	group.SetLimit(copiesAtOnce)
+	for key := range needed {
+		var holders, others []*zone
+		for z, keys := range has {
+			if keys[key] {
+				holders = append(holders, z)
+			} else {
+				others = append(others, z)
+			}
+		}
+		if len(holders) < Copies {
+			group.Go(func() error {
+				err := copyPack(ctx, key, holders, others)
+				if err == nil {
+					copied.Add(1)
+				}
+				return err
+			})
+		}
+	}
+	err = group.Wait()
+	if n := copied.Load(); n > 0 {
+		s.config.Log.Warn("copied packs that only one pack store had", "packs", n)
+	}
+	if err != nil || !v.list.emptied() {
+		return err
+	}
+	next := slices.Clone(v.list)
+	for i := range next {
+		next[i].Emptied = false
+	}
+	return s.swap(ctx, v, next)
+}
+
+func copyPack(ctx context.Context, key string, holders, others []*zone) error {
+	if len(holders) == 0 {
+		return fmt.Errorf("none of the pack stores that are there has %s", key)
+	}
+	body, err := holders[0].Get(ctx, key, 0, -1)
+	if err != nil {
+		return err
+	}
+	for _, z := range others {
+		if err = z.Put(ctx, key, body); err == nil {
+			break
+		}
+	}
+	return err
+}
