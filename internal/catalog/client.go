@@ -68,6 +68,8 @@ type Client struct {
 	router   *router
 	revision atomic.Int64 // the highest seen
 	barriers barriers
+	marker   atomic.Pointer[string] // see ExpectMarker
+	contact  contact
 	calls    *limit.Limit
 	// tokenPage is a guess at the value of tokenPageKey.
 	tokenPage atomic.Uint64
@@ -105,12 +107,24 @@ func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequ
 	if err := c.barredFor(ctx); err != nil {
 		return nil, err
 	}
-	return c.send(ctx, timeout, req)
+	if err := c.contact.check(ctx, false); err != nil {
+		return nil, err
+	}
+	resp, err := c.send(ctx, timeout, req)
+	if err != nil {
+		return nil, err
+	}
+	// The process may have been frozen just after the first check.
+	if err := c.contact.check(ctx, false); err != nil {
+		return nil, err
+	}
+	return resp, nil
 }
 
 // send is txn, even while calls are barred.
 func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
-	seen := c.revision.Load()
+	seen, marker, own := c.revision.Load(), c.marker.Load(), len(req.Failure)
+	req = ifMarkerKept(req, marker)
 	if c.config.OnCall != nil {
 		c.config.OnCall()
 	}
@@ -134,6 +148,10 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	if err := c.sawFormat(resp); err != nil {
 		return nil, err
 	}
+	if err := c.sawMarker(resp, own, marker); err != nil {
+		return nil, err
+	}
+	_ = c.contact.check(ctx, true) // State must work while there is doubt, and txn asks again.
 	c.router.sawTerm(resp.Header.RaftTerm)
 	c.travel()
 	return resp, nil

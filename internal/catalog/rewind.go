@@ -35,7 +35,7 @@ func (c *Client) Barred() error {
 
 type evenIfHeldKey struct{}
 
-// EvenIfHeld lets the calls made with ctx pass a Hold, though not a Bar. It is for the checks that end the hold.
+// EvenIfHeld lets the calls made with ctx pass a Hold or a doubt, though not a Bar. It is for the checks that end the hold.
 func EvenIfHeld(ctx context.Context) context.Context {
 	return context.WithValue(ctx, evenIfHeldKey{}, true)
 }

@@ -58,3 +58,26 @@ func TestDuckDBsDeleteFilesGoByAgeAlone(t *testing.T) {
 		}
 	})
 }
+
+// Another cluster may have been given the prefix "staging" or "tables" before that was refused.
+func TestWhatOthersKeepUnderStagingIsLeftAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(1)
+		gc := newCollector(c.maintainer())
+		theirs := []string{"staging/packs/00000001/x", "staging/2027/report.csv", "tables/tables/1/data/x" + table.StrayDeletesSuffix}
+		for _, key := range theirs {
+			_ = c.Put(t.Context(), key, nil)
+		}
+		for range MinEraseEpochs {
+			if err := gc.step(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(table.EpochLength)
+		}
+		for _, key := range theirs {
+			if _, err := c.Get(t.Context(), key, 0, 0); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}

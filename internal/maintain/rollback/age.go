@@ -79,6 +79,9 @@ func (g *Guard) learn(m Marker) {
 	defer g.mu.Unlock()
 	if g.required.Cluster == "" || g.required.Less(m.Position) {
 		g.required, g.learned = m, time.Now()
+		if m.Count > 0 {
+			g.Catalog.ExpectMarker(m.Key())
+		}
 		if g.Require != nil {
 			g.Require(m.Key())
 		}

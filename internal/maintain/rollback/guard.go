@@ -26,6 +26,8 @@ const (
 	timeout    = 10 * time.Second
 	// keep is how many markers pile up before the older ones are deleted.
 	keep = 100
+	// outOfTouch is how long a node may go without an answer from the catalog before it compares that with the store again.
+	outOfTouch = 3 * time.Second
 	// standIn is how long the other nodes let the keeper go without recording a marker. It may have lost the store.
 	standIn = 3 * interval
 	// A node that is not the keeper waits for one to three times answerDelay before it answers a request for a marker.
@@ -254,6 +256,8 @@ func (g *Guard) keepUp(ctx context.Context) {
 	defer watches.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	doubts := g.Catalog.DoubtAfter(outOfTouch)
+	watches.Go(func() { g.settleDoubts(ctx, doubts) })
 	requests := make(chan struct{}, 1)
 	watches.Go(func() {
 		g.Catalog.WatchMarker(ctx, func(key string) {
@@ -296,7 +300,33 @@ func (g *Guard) keepUp(ctx context.Context) {
 	}
 }
 
-// Tend compares again, for a rewind that this node slept through, and leaves and records a marker. A node that
+// settleDoubts compares the catalog with the store whenever this node has been out of touch, and may have slept through a rewind.
+func (g *Guard) settleDoubts(ctx context.Context, doubts <-chan struct{}) {
+	var again <-chan time.Time
+	for !isVerdict(g.Catalog.Barred()) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-doubts:
+		case <-again:
+		}
+		state, err := g.Catalog.State(ctx) // so that an outage of the catalog costs no listings
+		if err == nil {
+			_, state, err = g.compare(ctx, table.Position{})
+		}
+		// A mismatch may be the store's fault, which Look deals with and which can pass.
+		if again = nil; err == nil {
+			g.learn(recordedIn(state))
+			g.Catalog.Reassure()
+		} else if errors.Is(err, catalog.ErrRewound) {
+			g.Catalog.Bar(err)
+		} else {
+			again = time.After(retryPause)
+		}
+	}
+}
+
+// Tend compares again, and leaves and records a marker. A node that
 // stops calls it after its last write. It ignores failures: writes fail for the same reasons, and are louder.
 func (g *Guard) Tend(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -1,0 +1,174 @@
+package packs_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/store/packs"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/test/cluster"
+)
+
+// inUse is a cluster whose tails need some packs. Each lies in exactly two of the disks.
+type inUse struct {
+	t      *testing.T
+	config packs.Config
+	fronts [packs.Zones]front
+	disks  [packs.Zones]string
+	needed map[string]bool
+}
+
+func startInUse(t *testing.T) *inUse {
+	c, memory := &inUse{t: t, needed: map[string]bool{}}, new(memoryCatalog)
+	c.config = packs.Config{
+		Main: &store.Memory{}, Catalog: memory, Log: slog.New(slog.DiscardHandler),
+		Open:   func(url string) (*store.S3, error) { return objectstest.Client(t, url, objectstest.Keys), nil },
+		Needed: func(context.Context) (map[string]bool, error) { return c.needed, nil },
+	}
+	for i := range c.fronts {
+		c.empty(i)
+		c.config.URLs = append(c.config.URLs, c.address(i))
+	}
+	list, err := packs.New(c.config).Propose(t.Context())
+	check(t, err)
+	memory.state = catalog.State{Cluster: "ours", PackStores: string(list)}
+	c.admit()
+	memory.state.Joined = true
+	for i := range packs.Zones {
+		c.needed[key(i)] = true
+		check(t, errors.Join(c.disk(i).Put(t.Context(), key(i), nil), c.disk((i+1)%packs.Zones).Put(t.Context(), key(i), nil)))
+	}
+	return c
+}
+
+// address returns a new one for a store.
+func (c *inUse) address(i int) string {
+	server := httptest.NewServer(&c.fronts[i])
+	c.t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+	return server.URL
+}
+
+func (c *inUse) disk(i int) *store.S3 { return objectstest.Client(c.t, c.disks[i], objectstest.Keys) }
+
+func (c *inUse) empty(i int) {
+	c.disks[i] = objectstest.Start(c.t)
+	c.fronts[i].lead(c.disks[i])
+}
+
+// admit starts a node.
+func (c *inUse) admit() *packs.Stores {
+	c.t.Helper()
+	s := packs.New(c.config)
+	state, _ := c.config.Catalog.State(c.t.Context())
+	check(c.t, s.Admit(c.t.Context(), state))
+	return s
+}
+
+func (c *inUse) run(s *packs.Stores) {
+	stopped := make(chan struct{})
+	c.t.Cleanup(func() { <-stopped })
+	go func() {
+		defer close(stopped)
+		s.Run(c.t.Context(), packs.Node{
+			Keeps:            func() bool { return true },
+			AwaitCheckpoints: func(context.Context, table.Epoch) error { return errors.New("not yet") },
+		})
+	}()
+}
+
+func (c *inUse) awaitTwoCopies(s *packs.Stores) {
+	c.t.Helper()
+	cluster.Eventually(c.t, 20*time.Second, func() error {
+		for key := range c.needed {
+			copies := 0
+			for i := range c.disks {
+				if _, err := c.disk(i).Get(c.t.Context(), key, 0, -1); err == nil {
+					copies++
+				}
+			}
+			if copies < packs.Copies || s.Away() != nil {
+				return fmt.Errorf("%s has %d copies, and %v are away", key, copies, s.Away())
+			}
+		}
+		return nil
+	})
+}
+
+func TestPacksAreCopiedAgainAfterEachLossOfAStore(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	check(t, c.disk(0).Delete(t.Context(), []string{key(0)})) // It has come back old, and no node has seen it go.
+	s := c.admit()
+	c.run(s)
+	c.awaitTwoCopies(s)
+	for i := range 2 {
+		c.empty(i)
+		c.awaitTwoCopies(s)
+	}
+}
+
+func TestASecondEmptyStoreTakesNoPacksWhileTheTwoDisksAreNeeded(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	c.empty(0)
+	c.empty(1)
+	c.admit()
+	if away := c.admit().Away(); len(away) == 0 {
+		t.Error("both empty stores count")
+	}
+}
+
+func TestEmptyStoresAllJoinIfNoPackIsNeeded(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	clear(c.needed)
+	for i := range c.disks {
+		c.empty(i)
+	}
+	c.admit()
+	s := c.admit()
+	check(t, s.Ready())
+	c.run(s)
+	cluster.Eventually(t, 20*time.Second, func() error { return map[bool]error{true: errors.New("one is away")}[s.Away() != nil] })
+}
+
+func TestANodeStartsWhileAStoreWithANewAddressIsDown(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	for i := range c.fronts {
+		c.config.URLs[i] = c.address(i)
+	}
+	right := c.disks[0]
+	c.fronts[0].lead("http://127.0.0.1:1")
+	s := c.admit()
+	if !slices.Equal(s.Away(), c.config.URLs[:1]) {
+		t.Fatalf("%v are away", s.Away())
+	}
+
+	// The address may have been a mistake, so an empty store there is not made the cluster's.
+	c.empty(0)
+	c.run(s)
+	time.Sleep(1500 * time.Millisecond)
+	for o := range c.disk(0).List(t.Context(), "", "") {
+		t.Errorf("it was given %s", o.Key)
+	}
+	c.disks[0] = right
+	c.fronts[0].lead(right)
+	c.awaitTwoCopies(s)
+}
+
+func TestAMemberOfTheListIsStoredAsItWas(t *testing.T) {
+	const want = `[{"name":"a","url":"u","lacking_since":7,"emptied":true},{"name":"b","url":"v"},{"name":"c","url":"w"}]`
+	if l, err := packs.ParseList(want); err != nil || !l[0].Emptied || string(l.Setting()) != want {
+		t.Errorf("it is read as %v (%v)", l, err)
+	}
+}

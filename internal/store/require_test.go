@@ -1,0 +1,56 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
+	"github.com/turntable-db/turntable/internal/store"
+)
+
+// plainS3 makes the bundled store behave as any other, which knows nothing of the header.
+func plainS3(w http.ResponseWriter, r *http.Request, next http.Handler) {
+	r.Header.Del(store.RequiresHeader)
+	// The header was signed, so the request is sent again under a signature without it.
+	r.Header.Del("Authorization")
+	keys := aws.Credentials{AccessKeyID: objectstest.Keys.Access, SecretAccessKey: objectstest.Keys.Secret}
+	_ = v4.NewSigner().SignHTTP(r.Context(), keys, r, r.Header.Get("X-Amz-Content-Sha256"), "s3", store.DefaultRegion, time.Now())
+	next.ServeHTTP(w, r)
+}
+
+func TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject(t *testing.T) {
+	for name, meddled := range map[string]int64{"bundled": 0, "another": math.MaxInt64} {
+		t.Run(name, func(t *testing.T) {
+			url := objectstest.Start(t)
+			s, requests := behind(t, url, meddled, plainS3)
+			put(t, s, "marker", nil)
+			s.Require("marker")
+			before := requests.Load()
+			put(t, s, "theirs", nil)
+			if n := requests.Load() - before; n != 1+min(meddled, 1) {
+				t.Errorf("a PUT took %d requests", n)
+			}
+
+			s.Require("a later marker")
+			for what, err := range map[string]error{
+				"a PUT":          s.Put(t.Context(), "small", nil),
+				"a large upload": s.Upload(t.Context(), "large", bytes.NewReader(make([]byte, 6<<20))),
+				"a delete":       s.Delete(t.Context(), []string{"theirs"}),
+			} {
+				if err == nil || errors.Is(err, store.ErrNotFound) {
+					t.Errorf("%s gave %v", what, err)
+				}
+			}
+			if _, err := s.Get(t.Context(), "theirs", 0, -1); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
