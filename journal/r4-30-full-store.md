@@ -1,0 +1,10 @@
+# A full store could not be emptied, and kept nodes from starting
+
+**How it showed.** A dropped table was never erased from a full bundled store, and restarted nodes never served reads again.
+
+**The cause.** Both first put an empty object, which the store refused.
+
+**The fix and its cost.** Empty objects may use the reserve, down to 16 MiB. A node also starts when any store says that it is too full for its marker. It costs nothing.
+Deleting rows still frees nothing on a full store, and on another server erasing a table still needs room for one empty object.
+
+**The tests.** `TestAFullDiskTakesEmptyObjects`, `TestANodeStartsOnAFullStore`, and the cases `full-store-cannot-be-emptied` and `full-store-keeps-nodes-from-starting`.

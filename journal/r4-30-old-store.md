@@ -1,0 +1,20 @@
+# An old, empty or copied store took writes
+
+**How it showed.** The store restarted on a snapshot, or a node was given a copy of the bucket. Writes and checkpoints went there. With the right disk back they were missing,
+and garbage collection deleted the packs that the misplaced checkpoint had replaced. A server other than the bundled one took writes on an empty disk for a second.
+
+**The cause.** The only test of a store was the cluster-id object, which every snapshot has, and only the bundled store made a PUT depend on it.
+
+**The fix and its cost.** The newest rollback marker is recorded in the catalog, and is the object that looks, uploads and deletes require (`rollback/age.go`, `store/require.go`).
+A starting node asks the members for a fresh marker, and must find it in its own store. A stopping node records one more.
+
+- Speed: on a server other than Amazon S3 and the bundled store, each upload is followed by a HEAD, which every write waits for. A check for each new connection would be
+  cheaper, but a proxy keeps its connections while the disk behind it changes. The cluster makes one more catalog write every 2 s, and each node one more read.
+- Availability: a start takes up to half a second longer, and 2 s if the view's other members are dead. Losing the one recorded marker looks like an old store, and needs a `restore`.
+- Format: two catalog keys and a count in markers' names, under format 4.
+
+A snapshot that was taken after the last recorded marker still passes, which needs the store or all nodes to die within 2 s of it. What it lacks cannot be told from
+a lost pack, which must not stop the other tables.
+
+**The tests.** `TestAnOldStoreIsRefusedUntilTheRightOneIsBack`, `TestANodeOnAFreshCopyOfTheStoreIsRefused`, `TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject`,
+`TestANodeRefusesASnapshotOfTheStoreFromJustBeforeItStopped`, and the cases `old-store-disk-*`, `foreign-store-back-empty-loses-writes` and `node-on-a-copy-of-the-store-loses-writes`.

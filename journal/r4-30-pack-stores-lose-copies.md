@@ -1,0 +1,12 @@
+# Pack stores never copied a pack again, and two empty ones took writes
+
+**How it showed.** Two pack stores that were emptied 6 s apart lost rows, as did one that came back old unseen and a later loss. Two that restarted empty took writes, which had no copy once the right disks were back.
+
+**The cause.** A pack that had lost a copy only waited for its checkpoint, and an empty store was given its id whatever the others lacked.
+
+**The fix and its cost.** When a store returns, and when a cluster starts, one node copies each pack of a tail that has fewer than two copies (`packs/mend.go`). That reads every tail and lists every pack once.
+An empty store is marked `emptied` in the list until that has succeeded, and no second empty store joins meanwhile. So if a pack is really lost, the cluster runs on two stores until its table is repaired or restored.
+Two stores that come back old, and not empty, are still not refused.
+
+**The tests.** `TestPacksAreCopiedAgainAfterEachLossOfAStore`, `TestASecondEmptyStoreTakesNoPacksWhileTheTwoDisksAreNeeded`, and the cases `pack-stores-emptied-in-turn-lose-writes`,
+`pack-store-back-old-unseen-keeps-one-copy` and `two-empty-pack-stores-take-writes`.
