@@ -6,7 +6,8 @@
 
 **The fix and its cost.** When a store returns, and when a cluster starts, one node copies each pack of a tail that has fewer than two copies (`packs/mend.go`). That reads every tail and lists every pack once.
 An empty store is marked `emptied` in the list until that has succeeded, and no second empty store joins meanwhile. So if a pack is really lost, the cluster runs on two stores until its table is repaired or restored.
-Two stores that come back old, and not empty, are still not refused.
+Each node also asks each store, once a second, for the last pack that it gave it, which costs up to two HEADs and shows a store that came back old between two looks.
+Two stores that come back old, and not empty, are still not refused. Once both are noted, packs go first to the third, but no write waits for that copy.
 
 **The tests.** `TestPacksAreCopiedAgainAfterEachLossOfAStore`, `TestASecondEmptyStoreTakesNoPacksWhileTheTwoDisksAreNeeded`, and the cases `pack-stores-emptied-in-turn-lose-writes`,
 `pack-store-back-old-unseen-keeps-one-copy` and `two-empty-pack-stores-take-writes`.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -43,3 +44,6 @@ func (c *Client) WatchMarker(ctx context.Context, recorded func(key string)) {
 func (c *Client) WatchMarkerRequests(ctx context.Context, requested func()) {
 	c.watch(ctx, markerRequestKey, func([]byte) { requested() })
 }
+
+// IsFull reports whether a call failed because the catalog has reached its quota.
+func IsFull(err error) bool { return errors.Is(err, errFull) }

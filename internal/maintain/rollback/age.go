@@ -126,7 +126,7 @@ func (g *Guard) proveShared(ctx context.Context) error {
 		return err
 	}
 	if view.Format.Allows(table.FormatGuarded) && slices.ContainsFunc(view.Members, func(m member.Member) bool { return m.Address != g.Address }) {
-		if err := g.awaitFreshMarker(ctx); err != nil {
+		if err := g.awaitFreshMarker(ctx); err != nil && !catalog.IsFull(err) {
 			return err
 		}
 	}
@@ -137,8 +137,9 @@ func (g *Guard) proveShared(ctx context.Context) error {
 	if err := g.checkAge(ctx); err != nil {
 		return err
 	}
-	// A full store is still good for reads, and takes no write that could go astray.
-	if err := g.extend(ctx, state); err != nil && (!state.Joined || !errors.Is(err, store.ErrFull)) {
+	// A full store or catalog is still good for reads, takes no write that could go astray, and needs nodes to free it.
+	err = g.extend(ctx, state)
+	if full := errors.Is(err, store.ErrFull) || catalog.IsFull(err); err != nil && (!full || !state.Joined) {
 		return err
 	}
 	return g.checkAge(ctx)

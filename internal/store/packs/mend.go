@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A store that comes back empty or old leaves some packs with one copy, until their tables are checkpointed.
@@ -16,6 +19,51 @@ import (
 
 // After a failure, mending waits twice as long each time, up to this. It reads every tail and lists every pack.
 const maxMendPause = time.Minute
+
+// sampler notices a store that has come back old between two looks, by asking it for a pack that it has acknowledged.
+// It asks for the one before too, since under load the last has already gone to the old disk.
+type sampler struct {
+	zone *zone
+	key  *string
+}
+
+func (p *sampler) step(ctx context.Context, s *Stores, v *view, i int) error {
+	z := v.zones[i]
+	if p.zone != z {
+		*p = sampler{zone: z}
+	}
+	last := z.taken.Load()
+	for _, key := range slices.Compact([]*string{p.key, last}) {
+		if key == nil || z.away.Load() {
+			continue
+		}
+		_, err := z.Get(ctx, *key, 0, 0)
+		if errors.Is(err, store.ErrNotFound) {
+			if err = s.noteIfLost(ctx, v.list[i].Name, *key); err == nil {
+				z.taken.CompareAndSwap(key, nil)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	p.key = z.taken.Load()
+	return nil
+}
+
+// noteIfLost takes a pack that a store no longer has, and notes that store as lacking unless the pack may have been garbage.
+func (s *Stores) noteIfLost(ctx context.Context, name, key string) error {
+	if err := s.refresh(ctx); err != nil || s.config.Needed == nil {
+		return err
+	}
+	if e, _ := table.EpochOf(key); e.ClosedAt(s.view.Load().Epoch) {
+		if needed, err := s.config.Needed(ctx); !needed[key] {
+			return err
+		}
+	}
+	s.config.Log.Warn("a pack store has lost a pack, and may have come back old", "pack", key)
+	return s.noteLacking(ctx, name, false)
+}
 
 // mender decides when one node mends.
 type mender struct {
@@ -69,14 +117,15 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 	group.SetLimit(copiesAtOnce)
 	for key := range needed {
 		var holders, others []*zone
-		for z, keys := range has {
-			if keys[key] {
+		missesSound := false
+		for i, z := range v.zones {
+			if keys, there := has[z]; keys[key] {
 				holders = append(holders, z)
-			} else {
-				others = append(others, z)
+			} else if there {
+				others, missesSound = append(others, z), missesSound || onlySound(v.standings(), i)
 			}
 		}
-		if len(holders) < Copies {
+		if len(holders) < Copies || missesSound {
 			group.Go(func() error {
 				err := copyPack(ctx, key, holders, others)
 				if err == nil {
@@ -88,7 +137,7 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 	}
 	err = group.Wait()
 	if n := copied.Load(); n > 0 {
-		s.config.Log.Warn("copied packs that only one pack store had", "packs", n)
+		s.config.Log.Warn("copied packs that had too few copies", "packs", n)
 	}
 	if err != nil || !v.list.emptied() {
 		return err

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,5 +171,28 @@ func TestAMemberOfTheListIsStoredAsItWas(t *testing.T) {
 	const want = `[{"name":"a","url":"u","lacking_since":7,"emptied":true},{"name":"b","url":"v"},{"name":"c","url":"w"}]`
 	if l, err := packs.ParseList(want); err != nil || !l[0].Emptied || string(l.Setting()) != want {
 		t.Errorf("it is read as %v (%v)", l, err)
+	}
+}
+
+func TestStoresThatLosePacksBetweenLooksAreNoticed(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	s := c.admit()
+	check(t, s.Over(c.config.Main).Put(t.Context(), key(9), nil))
+	for i := range c.disks {
+		check(t, c.disk(i).Delete(t.Context(), []string{key(9)}))
+	}
+	c.run(s)
+	cluster.Eventually(t, 20*time.Second, func() error {
+		state, _ := c.config.Catalog.State(t.Context())
+		return map[bool]error{true: errors.New(state.PackStores)}[strings.Count(state.PackStores, "lacking") < packs.Copies]
+	})
+}
+
+func TestEveryPackGoesToTheOnlyStoreThatLacksNone(t *testing.T) {
+	for k := range 12 { // every order
+		if first, _ := packs.Write(key(k), [packs.Zones]packs.Standing{{Lacking: true}, {}, {Lacking: true}}).Next(); first != 1 {
+			t.Errorf("%s goes first to store %d", key(k), first)
+		}
 	}
 }

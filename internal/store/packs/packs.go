@@ -50,6 +50,8 @@ type zone struct {
 	*store.S3
 	url, idKey string
 	away       atomic.Bool
+	// taken is the last pack that it has acknowledged to this node.
+	taken atomic.Pointer[string]
 	// guessed is set while only the other two stores say which one this address is. It is given no id on so little.
 	guessed       atomic.Bool
 	behind        atomic.Int64
@@ -94,7 +96,13 @@ func (r *routed) Put(ctx context.Context, key string, body []byte) error {
 	}
 	body = bytes.Clone(body) // the third request may outlive this call
 	_, err := v.ask(ctx, Write(key, v.standings()), key, int64(len(body)), func(z *zone) *patience { return &z.writes },
-		func(ctx context.Context, z *zone) ([]byte, error) { return nil, z.Put(ctx, key, body) })
+		func(ctx context.Context, z *zone) ([]byte, error) {
+			err := z.Put(ctx, key, body)
+			if err == nil {
+				z.taken.Store(&key)
+			}
+			return nil, err
+		})
 	return err
 }
 

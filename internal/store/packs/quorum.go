@@ -65,10 +65,19 @@ func start(key string, stores [Zones]Standing, needs int) *Quorum {
 		if stores[i].Away {
 			return 1 << 62
 		}
+		if onlySound(stores, i) {
+			return -1
+		}
 		return stores[i].Behind
 	}
 	slices.SortStableFunc(q.unasked, func(a, b int) int { return cmp.Compare(rank(a), rank(b)) })
 	return q
+}
+
+// onlySound reports whether both other stores are lacking. They may be on old disks, and what only they
+// have would be lost when the right ones come back. So every pack is to have a copy in this one.
+func onlySound(stores [Zones]Standing, i int) bool {
+	return !stores[i].Lacking && stores[(i+1)%Zones].Lacking && stores[(i+2)%Zones].Lacking
 }
 
 // Next returns a store that is to be asked now, if there is one.

@@ -258,6 +258,8 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 	}
 	for i := range s.view.Load().zones {
 		var toNote int // for how many more looks
+		var sample sampler
+		repeat(func(v *view) error { return sample.step(ctx, s, v, i) })
 		repeat(func(v *view) error {
 			err := s.look(ctx, v, i, s.tend)
 			// Nothing shows whether a store has come back old, so each that comes back is taken to have.
