@@ -41,31 +41,15 @@ func Checksum(crc uint32) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc))
 }
 
-// RequiresHeader names, URL-escaped, an object without which a PUT must be refused.
-// Only the bundled store knows it. Others ignore it.
-const RequiresHeader = "Turntable-Requires"
-
-// Require makes every later upload depend on an object still being there, so that a
-// bundled store that has come back with the wrong disk acknowledges nothing. That object itself may be put again.
-func (s *S3) Require(key string) {
-	s.required.Store(&requirement{s.prefix + key, []string{url.QueryEscape(s.prefix + key)}})
-}
-
-type requirement struct {
-	key    string
-	header []string // the value of RequiresHeader
-}
-
 // Put implements Store. The signature covers the body, so the store refuses one damaged on the way.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {
 	if segments := "/" + key + "/"; strings.Contains(segments, "/../") || strings.Contains(segments, "/./") {
 		return fmt.Errorf("%.300q is not put, because a store or a proxy could resolve it to another key", key)
 	}
-	_, err := s.do(ctx, request{
+	return s.create(ctx, request{
 		method: http.MethodPut, key: s.prefix + key, body: body,
 		header: http.Header{ChecksumHeader: {Checksum(crc32.Checksum(body, castagnoli))}},
 	})
-	return err
 }
 
 // Get implements Store. A whole object is checked against the checksum that it was stored with.
@@ -103,7 +87,7 @@ func checkWhole(header http.Header, body []byte) error {
 // GetAtMost returns the start of an object whose size is not known, or not to be trusted.
 func (s *S3) GetAtMost(ctx context.Context, key string, most int64) ([]byte, error) {
 	body, err := s.do(ctx, request{method: http.MethodGet, key: s.prefix + key, header: http.Header{"Range": {fmt.Sprint("bytes=0-", most-1)}}})
-	if errors.Is(err, ErrDamaged) {
+	if refused, ok := errors.AsType[*refusal](err); ok && refused.Code == invalidRange {
 		return nil, nil // The range was refused, so the object is empty.
 	}
 	return body, err
@@ -176,6 +160,9 @@ func fitsXML(key string) bool {
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, keys []string) error {
 	for batch := range deleteBatches(keys) {
+		if err := s.findRequired(ctx); err != nil {
+			return err
+		}
 		type object struct{ Key string }
 		ask := struct {
 			XMLName xml.Name `xml:"Delete"`
