@@ -433,3 +433,6 @@ An engineer who made none of them read each one.
 | the scripted server of `client/client_test.go` | It answers the `OPTIONS` before a first write outside its script. No assertion changed. | awaits its independent check |
 | the cluster of `test/readers/test_model.py` | It is started again with longer epochs, which now needs `--change-settings`. | awaits its independent check |
 | `TestMaintenanceRaces` | It demands that a key is kept for `KeyEpochs`, which is stricter. Its storm is longer by as much, so that some are still forgotten. | awaits its independent check |
+| `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. This awaits its independent check. |
+| `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. This awaits its independent check. |
+| `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. This awaits its independent check. |
