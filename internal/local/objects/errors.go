@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/turntable-db/turntable/internal/local/objects/disk"
+	"github.com/turntable-db/turntable/internal/store"
 )
 
 // refusal is an error under the code that S3 gives it, which is what clients act on.
@@ -38,10 +39,11 @@ var (
 	errNoSuchKey      = &refusal{http.StatusNotFound, "NoSuchKey", "There is no such object."}
 	errNoSuchUpload   = &refusal{http.StatusNotFound, "NoSuchUpload", "The upload was completed, aborted or never begun."}
 	errPrecondition   = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object is not as the request's condition demands."}
-	errWrongDisk      = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "This store no longer holds the cluster's data; put the right disk back."}
+	errWrongDisk      = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "This store does not hold the cluster's newest data; put the right disk back."}
 	errRange          = &refusal{http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "The range lies outside the object."}
 	errNotImplemented = &refusal{http.StatusNotImplemented, "NotImplemented", "The bundled store does not have this part of S3."}
 	errInternal       = &refusal{http.StatusInternalServerError, "InternalError", "The store's log says what failed."}
+	errDamaged        = &refusal{http.StatusInternalServerError, store.DamagedCode, "The object is damaged on the store's disk."}
 	errClosing        = &refusal{http.StatusServiceUnavailable, "ServiceUnavailable", "The store is shutting down."}
 	errFull           = &refusal{http.StatusInsufficientStorage, "InsufficientStorage", "The store's disk is full."}
 )
@@ -55,6 +57,8 @@ func asRefusal(err error) *refusal {
 		return errNoSuchKey
 	case errors.Is(err, disk.ErrCondition):
 		return errPrecondition
+	case errors.Is(err, disk.ErrDamaged):
+		return errDamaged
 	case errors.Is(err, disk.ErrFull):
 		return errFull
 	case errors.Is(err, disk.ErrClosed):

@@ -55,6 +55,7 @@ type Config struct {
 // Server is an open store.
 type Server struct {
 	disk       *disk.Disk
+	suspects   suspects
 	accounts   map[string]*account
 	sessionKey []byte // from which temporary keys are derived
 	latency    time.Duration
@@ -218,8 +219,11 @@ func (s *Server) hasRequired(c *call) bool {
 	if key == "" {
 		return true
 	}
-	_, ok := s.disk.Stat(key)
-	return ok && c.may(store.ActionGet, key)
+	if _, ok := s.disk.Stat(key); !ok || !c.may(store.ActionGet, key) {
+		return false
+	}
+	c.w.Header().Set(store.CheckedHeader, "true")
+	return true
 }
 
 func (s *Server) routeBucket(c *call) error {
@@ -227,6 +231,9 @@ func (s *Server) routeBucket(c *call) error {
 	case method == http.MethodHead, method == http.MethodPut:
 		return nil // It exists, and creating it again is no error.
 	case method == http.MethodPost && c.query.Has("delete"):
+		if !s.hasRequired(c) {
+			return errWrongDisk
+		}
 		return s.deleteMany(c)
 	case method == http.MethodPost && c.query.Has(store.RevokeParameter):
 		return s.revoke(c)
@@ -280,7 +287,7 @@ func (c *call) readXML(v any) error {
 
 func (c *call) refuse(err error) {
 	e := asRefusal(err)
-	if e == errInternal {
+	if e == errInternal || e == errDamaged {
 		c.log(err)
 	}
 	maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return name != store.BundledHeader })

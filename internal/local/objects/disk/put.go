@@ -18,6 +18,8 @@ const (
 	maxSmall = 1 << 20
 	// reserve is the space that puts leave on the file system, so that deleting can still work.
 	reserve = 256 << 20
+	// Empty objects may use the reserve down to lastReserve. Nodes need them to start, and to erase a dropped table.
+	lastReserve = reserve / 16
 	// Objects are read and written this many bytes at a time.
 	chunkSize = 16 * blockSize
 	// A large object is synced every so many bytes. The log's syncs wait behind that one, on most file systems.
@@ -39,7 +41,7 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 		return Info{}, fmt.Errorf("cannot store %d bytes under a key of %d", size, len(key))
 	}
 	// So far the size is only a claim. Space is taken for the bytes that have come, or claims could fill the disk.
-	if d.free.Load()-size < reserve {
+	if !fits(size, d.free.Load()) {
 		return Info{}, ErrFull
 	}
 
@@ -68,11 +70,13 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 	return ch.Info, err
 }
 
+func fits(size, free int64) bool { return free-size >= reserve || size == 0 && free >= lastReserve }
+
 // takeSpace counts bytes that are about to be written, unless they would reach into the reserve.
 func (d *Disk) takeSpace(size int64) error {
 	for {
 		free := d.free.Load()
-		if free-size < reserve {
+		if !fits(size, free) {
 			return ErrFull
 		}
 		if d.free.CompareAndSwap(free, free-size) {
