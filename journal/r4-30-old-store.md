@@ -10,7 +10,7 @@ A starting node asks the members for a fresh marker, and must find it in its own
 
 - Speed: on a server other than Amazon S3 and the bundled store, each upload is followed by a HEAD, which every write waits for. A check for each new connection would be
   cheaper, but a proxy keeps its connections while the disk behind it changes. The cluster makes one more catalog write every 2 s, and each node one more read.
-- Availability: a start takes up to half a second longer, and 2 s if the view's other members are dead. Losing the one recorded marker looks like an old store, and needs a `restore`.
+- Availability: a start takes up to half a second longer, and 2 s if the view's other members are dead. Losing the one recorded marker before the nodes have stopped looks like an old store, and needs a `restore`.
 - Format: two catalog keys and a count in markers' names, under format 4.
 
 A snapshot that was taken after the last recorded marker still passes, which needs the store or all nodes to die within 2 s of it. What it lacks cannot be told from

@@ -103,6 +103,16 @@ func (g *Guard) checkAge(ctx context.Context) error {
 	return err
 }
 
+// replaceLost puts the recorded marker again if the store has merely lost it. That is so if it has a
+// successor, which is left only in a store that has the recorded one, and by every node that stops.
+func (g *Guard) replaceLost(ctx context.Context, recorded Marker, markers []Marker) error {
+	follows := func(m Marker) bool { return m.Count == recorded.Count+1 && recorded.Less(m.Position) }
+	if slices.Contains(markers, recorded) || !slices.ContainsFunc(markers, follows) {
+		return nil
+	}
+	return Leave(ctx, g.Store, recorded)
+}
+
 // extend leaves the marker that follows state's, and records it unless another node is quicker.
 func (g *Guard) extend(ctx context.Context, state catalog.State) error {
 	g.learn(recordedIn(state))

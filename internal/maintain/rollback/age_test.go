@@ -147,6 +147,21 @@ func TestANodeThatSleptFindsTheRecordedMarkerAfterItsOwnIsDeleted(t *testing.T) 
 	must(t, sleeper.Look(t.Context()))
 }
 
+func TestAStoppedClusterOutlivesTheLossOfTheRecordedMarker(t *testing.T) {
+	t.Parallel()
+	etcd, c, bucket := founded(t, table.FormatGuarded)
+	g := guard(t, etcd, bucket)
+	must(t, g.Admit(t.Context()))
+	state, err := c.State(t.Context())
+	must(t, err)
+	g.Position = func() table.Position { return state.Position }
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	g.Run(stopped)
+	must(t, bucket.Delete(t.Context(), []string{state.Marker}))
+	must(t, guard(t, etcd, bucket).Admit(t.Context()))
+}
+
 type full struct{ store.Store }
 
 func (full) Put(context.Context, string, []byte) error { return store.ErrFull }

@@ -135,6 +135,9 @@ func (g *Guard) admit(ctx context.Context) error {
 		}
 	}
 	if state.Marker != "" { // before anything is put into a store that may be the wrong one
+		if err := g.replaceLost(ctx, recordedIn(state), markers); err != nil {
+			return err
+		}
 		if err := g.checkAge(ctx); err != nil {
 			return err
 		}
