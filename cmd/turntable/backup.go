@@ -34,6 +34,10 @@ func backupCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Saved %d tables to %s (%d bytes).\n", len(b.Tables), args[0], len(file))
+			if len(b.Unreadable) > 0 {
+				return fmt.Errorf("the backup lacks the tables with the ids %v, because the catalog's copy of them is damaged. "+
+					"A restore can bring them back from an earlier backup or from their checkpoints", b.Unreadable)
+			}
 			return nil
 		},
 	}

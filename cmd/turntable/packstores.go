@@ -48,6 +48,9 @@ func packStoresCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if len(now.Unreadable) > 0 {
+				return fmt.Errorf("the catalog's copy of the tables with the ids %v is damaged, so it is not known which packs they need", now.Unreadable)
+			}
 			return b.packs.Replace(ctx, args[0], args[1], now.Tables)
 		}), with(&cobra.Command{
 		Use:     "move [URL URL URL]",

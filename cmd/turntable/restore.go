@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -27,13 +26,13 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore [FILE]",
 		Short: "Bring back a lost catalog",
 		Long: "Bring back a lost catalog, from a backup and the store. Stop every node first, and a local cluster as a whole.\n\n" +
-			"Each table comes back as of the backup or of its last checkpoint in the store, whichever is later.\n" +
-			"Later writes are lost, and their version numbers will be used again. If a delete is among them, its\n" +
-			"rows come back, and a warning says so. Without FILE the store alone is used,\n" +
-			"which loses the tokens and any table that has had no checkpoint.\n\n" +
-			"Pack stores must all answer. Give --pack-stores if there is no FILE, or if one has been replaced or lost since.\n\n" +
-			"It names each table that it leaves out, and each lost change to a table's columns. It names each\n" +
-			"retention rule too, and turns it off until you confirm it with `turntable retain`.",
+			"Each table comes back as of the backup, the catalog that is overwritten, or its last checkpoint in the store,\n" +
+			"whichever is latest. With neither a FILE nor a catalog, the tokens must be made again.\n\n" +
+			"If that would lose or undo anything, it names each loss, changes nothing, and fails. With --accept-loss it\n" +
+			"goes on: it keeps every row that still has a copy and a known place, and copies what it leaves out to the\n" +
+			"store's set-aside/ folder. That is also how to give up a lost object, so that its table works again.\n\n" +
+			"Pack stores must all answer. Give --pack-stores if there is no FILE, or if they have changed since.\n\n" +
+			"It names each retention rule, and turns it off until you confirm it with `turntable retain`.",
 		Example: "  turntable restore catalog.backup --dir ./turntable-data\n" +
 			"  turntable restore catalog.backup --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
 		Args: cobra.MaximumNArgs(1),
@@ -87,9 +86,11 @@ func restoreCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd.Flags())
-	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace what the catalog holds now")
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "restore into a catalog that is not empty, and keep what is newer there")
+	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "go on although something is lost or undone")
 	cmd.Flags().BoolVar(&options.KeepRetention, "keep-retention", false, "confirm the restored retention rules, which are otherwise turned off")
 	registerGroups(cmd.Flags(), &options.Groups)
+	options.Groups, cmd.Flag("groups").Usage = 0, "how many turns the tables are divided among, the same as on all nodes (default: as before)"
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -122,15 +123,6 @@ func printRestored(w io.Writer, report *backup.Report) error {
 			fmt.Fprintf(columns, "\nThe table %s of the backup has since been dropped and erased, and stays so.\n", o.Table)
 		case o.Dropped:
 			fmt.Fprintf(columns, "\nThe table %s at version %d is dropped, and stays so.\n", o.Table, o.Version)
-		case o.DroppedIn != 0:
-			fmt.Fprintf(columns, "\nWARNING: this brings back a dropped table. %s was dropped in version %d, which is lost. Drop it again.\n", o.Table, o.DroppedIn)
-		}
-		if o.LostDeletes > 0 {
-			fmt.Fprintf(columns, "\nWarning: this restore may have brought deleted rows back. Deletes that were begun on %s and are lost: %d.\n"+
-				"Send its recent deletes again; their conditions are stored nowhere.\n", o.Table, o.LostDeletes)
-		}
-		for _, change := range o.LostChanges {
-			fmt.Fprintf(columns, "\nWarning: in %s, %s.\n", o.Table, change)
 		}
 		if rule := o.Retention; rule != nil && rule.On {
 			fmt.Fprintf(columns, "\nRetention is on for %s: rows leave once their %s is older than %s.\n", o.Table, rule.Column, rule.Keep)
@@ -146,11 +138,22 @@ func printRestored(w io.Writer, report *backup.Report) error {
 		}
 	}
 	for _, t := range report.LeftOut {
-		fmt.Fprintf(columns, "\nWARNING: the table %s (id %d) is left out. It is in no backup given, and %s.\n", cmp.Or(t.Table, "of unknown name"), t.ID, t.Reason)
+		if t.Already {
+			fmt.Fprintf(columns, "\nAs before, %s\n", t)
+		}
+	}
+	for _, loss := range report.Losses() {
+		fmt.Fprintf(columns, "\nWARNING: %s\n", loss)
+	}
+	if report.SetAside != "" {
+		fmt.Fprintf(columns, "\nWhat was left out is copied to %s in the store. Delete that folder once you are done with it: erasure does not.\n", report.SetAside)
+	}
+	for _, name := range report.Revoked {
+		fmt.Fprintf(columns, "\nThe token %s of the backup has since been revoked, and stays so.\n", name)
 	}
 	if report.FormatRaised {
 		fmt.Fprintf(columns, "\nThe cluster is now at format %d, which only the store knew of. Releases without that format are refused.\n", report.Format)
 	}
-	fmt.Fprintln(columns, "\nStart the nodes, and revoke again any token that was revoked after the backup.")
+	fmt.Fprintln(columns, "\nStart the nodes, and make again any token that was made after the backup.")
 	return columns.Flush()
 }

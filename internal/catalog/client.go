@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -74,6 +75,10 @@ type Client struct {
 	// ids remembers which id each name led to. It is only a guess, which every read checks.
 	ids  *lru.Cache[string, table.ID]
 	room room
+	// lastRestore is the value of restoreKey that this client goes by, or nil if it has not read one. See restored.go.
+	lastRestore   atomic.Pointer[[]byte]
+	restored      chan struct{}
+	closeRestored func()
 }
 
 // Open returns a client without waiting for the catalog to answer.
@@ -86,6 +91,8 @@ func Open(c Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{config: c, router: r, ids: lru.New[string, table.ID](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes})}
+	client.restored = make(chan struct{})
+	client.closeRestored = sync.OnceFunc(func() { close(client.restored) })
 	client.room.creating = make(chan struct{}, maxCreations)
 	client.calls = limit.New(clientCalls, readPatience, errQueued).SetSize(clientCalls, clientCalls+clientCalls/2)
 	if c.Held {
@@ -118,7 +125,8 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
-	resp, err := c.router.current().kv.Txn(call, ifFormatKnown(req))
+	lastRestore := c.lastRestore.Load()
+	resp, err := c.router.current().kv.Txn(call, ifFormatKnown(ifNotRestored(req, lastRestore)))
 	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 		return nil, errFull // etcd may have applied the transaction all the same
 	}
@@ -127,6 +135,10 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 			c.router.reconsider()
 		}
 		return nil, fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
+	}
+	// This comes first, since a restored catalog's revisions may start anew.
+	if err := c.sawRestore(resp, len(req.Failure), lastRestore); err != nil {
+		return nil, err
 	}
 	if err := c.sawRevision(seen, resp.Header.Revision); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -117,6 +118,9 @@ func valueOf(resp *pb.TxnResponse, i int) []byte {
 	return nil
 }
 
+// ErrUnreadable means that the catalog has answered with a value that makes no sense.
+var ErrUnreadable = errors.New("unreadable")
+
 func damaged(what string, err error) error {
-	return fmt.Errorf("%w: the catalog's copy of %s is unreadable: %w", table.ErrUnavailable, what, err)
+	return fmt.Errorf("%w: the catalog's copy of %s is %w: %w", table.ErrUnavailable, what, ErrUnreadable, err)
 }

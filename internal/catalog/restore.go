@@ -3,6 +3,9 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,6 +25,53 @@ type Contents struct {
 	// LastTable is at least the highest id that any table has had.
 	LastTable table.ID
 	Settings  map[string][]byte
+	// Traces are from Client.Traces.
+	Traces []string
+	// Since, unless it is zero, is the revision at which the catalog was read in order to make these contents.
+	Since int64
+}
+
+// ErrInUse means that the catalog has changed since a restore read it.
+var ErrInUse = errors.New("a node or another restore has used the catalog meanwhile: stop them all, and run this again")
+
+// tracePrefixes start the keys without values that tables leave behind when they lose a name.
+var tracePrefixes = []string{formerPrefix, namespacePrefix}
+
+// Traces returns the keys that remember namespaces, and which tables have had which names.
+func (c *Client) Traces(ctx context.Context) (keys []string, _ error) {
+	for _, prefix := range tracePrefixes {
+		resp, err := c.do(ctx, getAll(prefix))
+		if err != nil {
+			return nil, err
+		}
+		for _, kv := range found(resp, 0) {
+			keys = append(keys, string(kv.Key[len(Prefix):]))
+		}
+	}
+	return keys, nil
+}
+
+// Groups returns the number of groups of tables, or 0 if the catalog is empty.
+func (c *Client) Groups(ctx context.Context) (int, error) {
+	resp, err := c.do(ctx, get(groupsKey))
+	if err != nil {
+		return 0, err
+	}
+	return int(numberAtEnd(valueOf(resp, 0))), nil
+}
+
+// TableIDs returns the id of every table, in order, whether or not its root can be read.
+func (c *Client) TableIDs(ctx context.Context) (ids []table.ID, _ error) {
+	keys := getAll(rootPrefix)
+	keys.GetRequestRange().KeysOnly = true
+	resp, err := c.do(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range found(resp, 0) {
+		ids = append(ids, tableOfRoot(kv))
+	}
+	return slices.Compact(ids), nil
 }
 
 // Within etcd's default limits on a transaction.
@@ -32,9 +82,28 @@ const (
 
 // Overwrite replaces everything under Prefix. It takes many transactions, but the cluster's
 // id goes first and comes back last, and no node starts on a catalog without it.
+//
+// It changes nothing, and fails with ErrInUse, if any key has been written after all.Since.
+// It stops with that error if another restore begins meanwhile.
 func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 	// Sent once each: a repeat that arrived late could undo what follows it.
-	if _, err := c.txn(ctx, readPatience, &pb.TxnRequest{Success: []*pb.RequestOp{remove(Prefix, endOf(Prefix))}}); err != nil {
+	send := func(conditions []*pb.Compare, operations ...*pb.RequestOp) error {
+		resp, err := c.txn(ctx, readPatience, &pb.TxnRequest{Compare: conditions, Success: operations})
+		if err == nil && !resp.Succeeded {
+			return ErrInUse
+		}
+		return err
+	}
+	var unchanged []*pb.Compare
+	if all.Since != 0 {
+		unchanged = append(unchanged, &pb.Compare{
+			Key: []byte(Prefix), RangeEnd: []byte(endOf(Prefix)),
+			Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: all.Since + 1},
+		})
+	}
+	id := append(number(uint64(all.Epoch)), rand.Text()...)
+	// etcd refuses a transaction that both deletes and puts a key.
+	if err := send(unchanged, remove(Prefix, restoreKey), put(restoreKey, id), remove(restoreKey+"\x00", endOf(Prefix))); err != nil {
 		return err
 	}
 	puts := putFormatsReached(all.View.Format)
@@ -61,6 +130,11 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 			puts = append(puts, put(groupKey(table.Group(g)), encodeGroupHead(head)))
 		}
 	}
+	for _, trace := range all.Traces {
+		if key := Prefix + trace; !written[key] {
+			puts, written[key] = append(puts, put(key, nil)), true
+		}
+	}
 	puts = append(puts, put(idBaseKey, number(uint64(all.LastTable))), putFormer(everyName, 0, all.Epoch))
 	for key, value := range all.Settings {
 		puts = append(puts, put(settingPrefix+key, value))
@@ -76,7 +150,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 				break
 			}
 		}
-		if _, err := c.txn(ctx, readPatience, &pb.TxnRequest{Success: puts[:n]}); err != nil {
+		if err := send([]*pb.Compare{is(restoreKey, id)}, puts[:n]...); err != nil {
 			return err
 		}
 		puts = puts[n:]

@@ -77,7 +77,7 @@ type State struct {
 func (c *Client) State(ctx context.Context) (State, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
 		get(idBaseKey), get(idCounterKey), get(clusterKey), get(formatKey), get(epochKey), get(viewKey), get(groupsKey),
-		get(packStoresKey),
+		get(packStoresKey), get(restoreKey),
 	}})
 	if err != nil {
 		return State{}, err
@@ -91,6 +91,9 @@ func (c *Client) State(ctx context.Context) (State, error) {
 	}
 	if err != nil {
 		return State{}, err
+	}
+	if valueOf(resp, 2) != nil {
+		c.noteRestore(valueOf(resp, 8))
 	}
 	return State{
 		Cluster:   string(valueOf(resp, 2)),

@@ -68,6 +68,13 @@ func DroppedPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", DroppedPrefix, 
 // ErasedKey says that all of a table's objects are garbage. It stays for good.
 func ErasedKey(id ID) string { return fmt.Sprintf("%s%d.erased", DroppedPrefix, id) }
 
+// RevokedPrefix holds an empty object for each token that a user has revoked, named after the token's hash, so
+// that no restore brings the token back.
+const RevokedPrefix = "revoked-tokens/"
+
+// SetAsidePrefix holds copies of what a restore has left out. Nothing reads them, and only an operator deletes them.
+const SetAsidePrefix = "set-aside/"
+
 // NewObjectKey names a new object of a table, such as tables/17/data/EPOCH-RANDOM.parquet.
 // No key is ever written with two different contents.
 func NewObjectKey(id ID, folder string, e Epoch, extension string) string {
@@ -98,7 +105,7 @@ func MarkedVersion(key string) (version uint64, ok bool) { return versionIn(mark
 // changeFolder holds a copy of each recent change to a table's columns, name or retention, for a restore.
 const changeFolder = "changes"
 
-// NewChangeKey names the copy of the change that landed in a version. It is collected as a marker is.
+// NewChangeKey names the copy of a change that can land in a version or a later one. It is collected as a marker is.
 func NewChangeKey(id ID, e Epoch, version uint64) string {
 	return NewObjectKey(id, changeFolder, e, strconv.FormatUint(version, 10))
 }

@@ -24,6 +24,14 @@ const rejectIDs RowID = 1 << 62
 // Earlier returns the ids that its table gave out for the same content before id.
 func (id RowID) Earlier() RowSet { return RowRange(id&rejectIDs, id) }
 
+// Content tells the id of a row from that of a reject.
+func (id RowID) Content() Content {
+	if id >= rejectIDs {
+		return OfRejects
+	}
+	return OfRows
+}
+
 // FirstRejectField is above any field id that a table gives out.
 const FirstRejectField FieldID = 2_147_483_490
 

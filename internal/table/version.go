@@ -126,6 +126,9 @@ type Record struct {
 	Change Change // unless Kind is Append
 }
 
+// Restorer is the Node of a version that a restore has made.
+const Restorer = "restore"
+
 // Change is what a version other than an Append does to the table's root.
 type Change struct {
 	Kind Kind

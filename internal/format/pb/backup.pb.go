@@ -31,6 +31,13 @@ type Backup struct {
 	LastTable     uint64                 `protobuf:"varint,4,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
 	Settings      []*Backup_Setting      `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty"`
 	Format        uint32                 `protobuf:"varint,6,opt,name=format,proto3" json:"format,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revision      int64                  `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	Quiet         bool                   `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	RestoredIn    uint64                 `protobuf:"varint,10,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
+	Groups        uint32                 `protobuf:"varint,11,opt,name=groups,proto3" json:"groups,omitempty"`
+	Traces        [][]byte               `protobuf:"bytes,12,rep,name=traces,proto3" json:"traces,omitempty"`
+	Unreadable    []uint64               `protobuf:"varint,13,rep,packed,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +112,55 @@ func (x *Backup) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *Backup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Backup) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Backup) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
+func (x *Backup) GetRestoredIn() uint64 {
+	if x != nil {
+		return x.RestoredIn
+	}
+	return 0
+}
+
+func (x *Backup) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+func (x *Backup) GetTraces() [][]byte {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
+func (x *Backup) GetUnreadable() []uint64 {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
 }
 
 type Backup_Table struct {
@@ -231,7 +287,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\tturntable\x1a\vtable.proto\"\x83\x03\n" +
+	"\fbackup.proto\x12\tturntable\x1a\vtable.proto\"\xbc\x04\n" +
 	"\x06Backup\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12/\n" +
@@ -239,7 +295,18 @@ const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"last_table\x18\x04 \x01(\x04R\tlastTable\x125\n" +
 	"\bsettings\x18\x05 \x03(\v2\x19.turntable.Backup.SettingR\bsettings\x12\x16\n" +
-	"\x06format\x18\x06 \x01(\rR\x06format\x1ay\n" +
+	"\x06format\x18\x06 \x01(\rR\x06format\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x03R\brevision\x12\x14\n" +
+	"\x05quiet\x18\t \x01(\bR\x05quiet\x12\x1f\n" +
+	"\vrestored_in\x18\n" +
+	" \x01(\x04R\n" +
+	"restoredIn\x12\x16\n" +
+	"\x06groups\x18\v \x01(\rR\x06groups\x12\x16\n" +
+	"\x06traces\x18\f \x03(\fR\x06traces\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\r \x03(\x04R\n" +
+	"unreadable\x1ay\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +

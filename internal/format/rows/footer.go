@@ -79,23 +79,50 @@ func ParseFooter(f *table.DataFile, data []byte) (*Footer, error) {
 
 // GroupsOf returns the row groups of a data file of which only the size is known. They cannot use its index.
 func GroupsOf(size int64, get func(offset, length int64) ([]byte, error)) ([]Group, error) {
+	footer, _, err := findFooter(size, get)
+	if err != nil {
+		return nil, err
+	}
+	return footer.Groups, nil
+}
+
+// Describe says enough of such a file to read it: all but its Object, its Checksum, and the bounds of its columns.
+func Describe(size int64, get func(offset, length int64) ([]byte, error)) (f table.DataFile, _ error) {
+	footer, data, err := findFooter(size, get)
+	if err != nil {
+		return f, err
+	}
+	first, last, filters := &footer.Groups[0], &footer.Groups[len(footer.Groups)-1], 0
+	f = table.DataFile{Size: size, First: first.First, Last: last.Last, FirstRow: first.FirstRow}
+	f.Footer = table.Extent{Offset: size - int64(trailerSize+len(data)), Length: int64(len(data)), Checksum: table.Checksum(data)}
+	for _, c := range footer.schema[:len(footer.schema)-len(lineage)] {
+		f.Columns = append(f.Columns, table.ColumnStats{Field: c.ID})
+	}
+	for i := range footer.Groups {
+		f.Rows, filters = f.Rows+int64(footer.Groups[i].Rows), filters+footer.Groups[i].FilterSize
+	}
+	f.Holes, f.Stripes, f.StripeSize = int64(last.EndRow-first.FirstRow)-f.Rows, stripesFor(filters), checksumSize
+	for i := range footer.Groups {
+		_, length := share(footer.Groups[i].FilterSize, 0, f.Stripes)
+		f.StripeSize += int64(length)
+	}
+	return f, nil
+}
+
+func findFooter(size int64, get func(offset, length int64) ([]byte, error)) (_ *Footer, data []byte, _ error) {
 	const usualFooter = 64 << 10
 	end, err := get(max(size-usualFooter, 0), min(size, usualFooter))
 	if n := footerSize(end) + int64(trailerSize); err == nil && n > int64(len(end)) && n <= size {
 		end, err = get(size-n, n)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	data, err := footerOf(end)
-	if err != nil {
-		return nil, err
+	if data, err = footerOf(end); err != nil {
+		return nil, nil, err
 	}
 	footer, err := parseFooter(data, size)
-	if err != nil {
-		return nil, err
-	}
-	return footer.Groups, nil
+	return footer, data, err
 }
 
 func parseFooter(data []byte, fileSize int64) (*Footer, error) {

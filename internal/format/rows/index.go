@@ -51,14 +51,20 @@ func share(filterSize, stripe, stripes int) (offset, length int) {
 // place scales a key to one of n places, as the library does to pick a key's block.
 func place(key uint64, n int) int { return int(key >> 32 * uint64(n) >> 32) }
 
+// stripesFor takes the size of all of a file's filters.
+func stripesFor(size int) int {
+	if size >= minStripedSize {
+		return maxStripes
+	}
+	return 1
+}
+
 func writeIndex(s *splicer, filters [][]byte) (stripes int, stripeSize int64, err error) {
 	size := 0
 	for _, f := range filters {
 		size += len(f)
 	}
-	if stripes = 1; size >= minStripedSize {
-		stripes = maxStripes
-	}
+	stripes = stripesFor(size)
 	var stripe []byte
 	for i := 0; i < stripes && err == nil; i++ {
 		stripe = stripe[:0]

@@ -4,6 +4,11 @@
 // refers to, and later its data files. But it deletes only what a newer manifest has replaced,
 // and a manifest describes a table completely. So Restore rolls each table forward to its newest
 // manifest, and takes from the backup only what that lacks. A backup never goes stale.
+//
+// A restore first only reads. It chooses each table's newest state (roll.go), and looks in the store for all
+// that this would leave out (table.go, notes.go, deletes.go, packs.go). If there is anything, it stops there
+// unless the operator accepts the loss. Then it sets aside what it leaves out (aside.go), gives up just the lost
+// rows (repair.go), and fills the catalog.
 package backup
 
 import (
@@ -25,6 +30,19 @@ type Backup struct {
 	// LastTable is the highest id that the catalog had given to a table.
 	LastTable table.ID
 	Settings  map[string][]byte
+
+	// A backup of an earlier release has none of the fields below.
+
+	// Position is the catalog's when the reading began.
+	Position table.Position
+	// Quiet says that no node was a member, so that no write was under way.
+	Quiet bool
+	// RestoredIn is the epoch of the catalog's last restore, or 0.
+	RestoredIn table.Epoch
+	Groups     int
+	Traces     []string // see catalog.Client.Traces
+	// Unreadable is the tables that are missing here because the catalog's copy of them is damaged.
+	Unreadable []table.ID
 }
 
 // Take reads a backup. Nodes may be writing meanwhile.
@@ -36,27 +54,46 @@ func Take(ctx context.Context, c *catalog.Client) (*Backup, error) {
 	if state.Cluster == "" {
 		return nil, errors.New("the catalog is empty: no node has ever started on it")
 	}
-	b := &Backup{Cluster: state.Cluster, Time: time.Now()}
-	roots, err := c.Roots(ctx)
+	b := &Backup{Cluster: state.Cluster, Time: time.Now(), Position: state.Position, LastTable: state.LastTable}
+	ids, err := c.TableIDs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, root := range roots {
-		switch t, err := c.ReadID(ctx, root.ID, 0); {
+	for _, id := range ids {
+		switch t, err := c.ReadID(ctx, id, 0); {
 		case err == nil:
 			b.Tables = append(b.Tables, t)
+		case errors.Is(err, catalog.ErrUnreadable):
+			b.Unreadable = append(b.Unreadable, id)
 		case !errors.Is(err, table.ErrNotFound): // or else it has just been erased
 			return nil, err
 		}
-	}
-	if b.LastTable, _, err = c.LastID(ctx); err != nil {
-		return nil, err
+		b.LastTable = max(b.LastTable, id)
 	}
 	if b.Settings, err = c.Settings(ctx, ""); err != nil {
 		return nil, err
 	}
+	if b.Traces, err = c.Traces(ctx); err != nil {
+		return nil, err
+	}
+	if b.Groups, err = c.Groups(ctx); err != nil {
+		return nil, err
+	}
 	// Read last, so that nothing in the backup is newer.
 	view, err := c.View(ctx)
-	b.Format = view.Format
+	if err != nil {
+		return nil, err
+	}
+	b.Format, b.RestoredIn = view.Format, restoredIn(view.Issued)
+	after, err := c.State(ctx)
+	b.Quiet = len(view.Members) == 0 && after.Position == state.Position
 	return b, err
+}
+
+// position is Position, or for a backup of an earlier release the start of the epoch in which it was taken.
+func (b *Backup) position() table.Position {
+	if b.Position == (table.Position{}) && len(b.Tables) > 0 {
+		return table.Position{Epoch: b.Tables[0].Epoch}
+	}
+	return b.Position
 }

@@ -12,26 +12,17 @@ import (
 //
 // Each left a marker in the store before its commit. A marker is kept for 42 epochs or more, and
 // by then a checkpoint has put the delete where a restore finds it.
-func (r *roller) lostDeletes(ctx context.Context, t *table.Snapshot, objects map[string]bool) (int, error) {
+func (r *roller) lostDeletes(ctx context.Context, t *rolled) (int, error) {
 	markers, after := map[string]bool{}, uint64(math.MaxUint64)
-	for key := range objects {
-		if seen, ok := table.MarkedVersion(key); ok {
+	for key := range t.objects {
+		if seen, ok := table.MarkedVersion(key); ok && !r.accountedFor(t, key, seen) {
 			markers[key], after = true, min(after, seen)
 		}
 	}
 	if len(markers) == 0 {
 		return 0, nil
 	}
-	trimmed, err := r.archive.Trimmed(ctx, t.Root)
-	if err != nil {
-		return 0, err
-	}
-	for key := range markers {
-		if seen, _ := table.MarkedVersion(key); seen < trimmed {
-			delete(markers, key) // all the rows that it saw have gone
-		}
-	}
-	for record, err := range r.archive.History(ctx, *t, max(after, trimmed)) {
+	for record, err := range r.history(ctx, t, after) {
 		if err != nil {
 			return 0, err
 		}

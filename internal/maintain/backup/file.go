@@ -50,6 +50,14 @@ func Parse(file []byte) (*Backup, error) {
 
 func (b *Backup) proto() *pb.Backup {
 	p := &pb.Backup{Cluster: b.Cluster, Time: b.Time.UnixMicro(), LastTable: uint64(b.LastTable), Format: uint32(b.Format)}
+	p.Epoch, p.Revision, p.Quiet = uint64(b.Position.Epoch), b.Position.Revision, b.Quiet
+	p.RestoredIn, p.Groups = uint64(b.RestoredIn), uint32(b.Groups)
+	for _, key := range b.Traces {
+		p.Traces = append(p.Traces, []byte(key))
+	}
+	for _, id := range b.Unreadable {
+		p.Unreadable = append(p.Unreadable, uint64(id))
+	}
 	for _, t := range b.Tables {
 		stored := &pb.Backup_Table{Id: uint64(t.ID), Epoch: uint64(t.Epoch), Root: t.Root.Proto()}
 		for i := range t.Tail {
@@ -69,6 +77,14 @@ func fromProto(p *pb.Backup) (*Backup, error) {
 		if err := b.Format.Check("its cluster"); err != nil {
 			return nil, err
 		}
+	}
+	b.Position, b.Quiet = table.Position{Epoch: table.Epoch(p.Epoch), Revision: p.Revision}, p.Quiet
+	b.RestoredIn, b.Groups = table.Epoch(p.RestoredIn), int(p.Groups)
+	for _, key := range p.Traces {
+		b.Traces = append(b.Traces, string(key))
+	}
+	for _, id := range p.Unreadable {
+		b.Unreadable = append(b.Unreadable, table.ID(id))
 	}
 	for _, stored := range p.Tables {
 		t, err := tableFromProto(stored)

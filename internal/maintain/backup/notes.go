@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,23 +11,23 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// noteWait bounds how long a request that has landed waits for the store.
+// noteWait bounds how long a request waits for the store.
 const noteWait = 2 * time.Second
 
 // Notes tells the store of new tables and of changes to them, which otherwise only the catalog
-// knows until the next checkpoint. A restore can then name what it has lost. A note is written
-// after the fact, so a store that is down costs the note and fails no request.
+// knows until the next checkpoint. A restore can then name what it would lose.
 type Notes struct {
 	Catalog *catalog.Client
 	Store   store.Store
 	Log     *slog.Logger
 }
 
-// Created notes a table that has just been created.
+// Created notes the name of a table that has just been created. If that fails, rollback markers still have its id.
 func (n Notes) Created(ctx context.Context, name string) {
 	n.leave(ctx, name, func(ctx context.Context) error {
 		t, err := n.Catalog.Read(ctx, name, catalog.NoTail)
@@ -37,15 +38,60 @@ func (n Notes) Created(ctx context.Context, name string) {
 	})
 }
 
-// Changed notes a change to t that has landed in a version. Garbage collection deletes the note
-// after the grace period, and by then a checkpoint has put the change where a restore finds it.
-func (n Notes) Changed(ctx context.Context, t *table.Snapshot, c table.Change, version uint64) {
+// Changing notes a change to t, which must not be made if that fails. The caller withdraws the note if the
+// change is sure not to land. Garbage collection deletes it after the grace period, and by then a checkpoint
+// has put the change where a restore finds it.
+func (n Notes) Changing(ctx context.Context, t *table.Snapshot, c table.Change) (withdraw func(), _ error) {
 	if c.Kind == table.DropTable {
-		return // see table.DroppedKey
+		return func() {}, nil // See table.DroppedKey. A drop is also how a full store is emptied.
 	}
-	n.leave(ctx, t.Root.Name, func(ctx context.Context) error {
-		return n.Store.Put(ctx, table.NewChangeKey(t.ID, t.Epoch, version), table.Marshal(c.Proto()))
-	})
+	key := table.NewChangeKey(t.ID, t.Epoch, t.Head.Version+1)
+	withdraw = func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteWait)
+		defer cancel()
+		_ = n.Store.Delete(ctx, []string{key}) // If it stays, a restore may ask for --accept-loss without cause.
+	}
+	put, cancel := context.WithTimeout(ctx, noteWait)
+	defer cancel()
+	if err := n.Store.Put(put, key, table.Marshal(c.Proto())); err != nil {
+		return nil, fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
+	}
+	return withdraw, nil
+}
+
+// Revoked notes the hash of a revoked token. A revocation must work while the store is down, so the note comes
+// after it, and is then tried again until ctx ends. At most every token that there is can be waiting.
+func (n Notes) Revoked(ctx context.Context, hash string) {
+	put := func() error {
+		ctx, cancel := context.WithTimeout(ctx, noteWait)
+		defer cancel()
+		return n.Store.Put(ctx, table.RevokedPrefix+hash, nil)
+	}
+	err := put()
+	if err == nil {
+		return
+	}
+	n.Log.Warn("until the store answers, a restore from an earlier backup would bring a revoked token back", "error", err)
+	go func() {
+		for ticks := time.Tick(noteWait); err != nil; err = put() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+		}
+	}()
+}
+
+func listRevoked(ctx context.Context, s store.Store) (map[string]bool, error) {
+	hashes := map[string]bool{}
+	for o, err := range s.List(ctx, table.RevokedPrefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		hashes[strings.TrimPrefix(o.Key, table.RevokedPrefix)] = true
+	}
+	return hashes, nil
 }
 
 func (n Notes) leave(ctx context.Context, name string, put func(context.Context) error) {
@@ -72,24 +118,42 @@ func listCreated(ctx context.Context, s store.Store) (map[table.ID]string, error
 	return names, nil
 }
 
-// changesAfter returns the noted changes of the versions above after, oldest first.
-func (r *roller) changesAfter(ctx context.Context, after uint64, objects map[string]bool) (changes []table.Change, _ error) {
-	keys := map[uint64]string{}
-	for key := range objects {
-		if version, ok := table.ChangedVersion(key); ok && version > after {
-			keys[version] = max(keys[version], key) // the later epoch, if a restore has used the version again
-		}
+// lostChanges returns the noted changes that t's history lacks, and that may have landed, oldest first.
+func (r *roller) lostChanges(ctx context.Context, t *rolled) (lost []table.Change, _ error) {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(t.objects)), func(key string) bool {
+		version, ok := table.ChangedVersion(key)
+		return !ok || r.accountedFor(t, key, version-1)
+	})
+	if len(keys) == 0 {
+		return nil, nil
 	}
-	for _, version := range slices.Sorted(maps.Keys(keys)) {
-		note, err := r.store.Get(ctx, keys[version], 0, -1)
+	versionOf := func(key string) uint64 {
+		version, _ := table.ChangedVersion(key)
+		return version
+	}
+	slices.SortFunc(keys, func(a, b string) int { return cmp.Compare(versionOf(a), versionOf(b)) })
+	// A repeated request leaves several notes of one change, and one landing accounts for all that came before it.
+	landed, told := map[string]uint64{}, map[string]bool{}
+	for record, err := range r.history(ctx, t, versionOf(keys[0])-1) {
 		if err != nil {
 			return nil, err
 		}
-		// A damaged note leaves a change of no known kind. It must not stand in the way of a restore.
-		change, _ := table.Unmarshal(note, table.ChangeFromProto)
-		changes = append(changes, change)
+		landed[undone(record.Change)] = record.Version
 	}
-	return changes, nil
+	for _, key := range keys {
+		note, err := r.store.Get(ctx, key, 0, -1)
+		if err != nil && !archive.IsDamage(err) {
+			return nil, err
+		}
+		// A damaged note leaves a change of no known kind. It must not stand in the way of a restore.
+		change, damage := table.Unmarshal(note, table.ChangeFromProto)
+		// A change lands only in the generation that it was made for, and the history has all of those that are over.
+		over := err == nil && damage == nil && change.Generation < t.Root.Generation
+		if what := fmt.Sprint(change.Generation, undone(change)); !over && landed[undone(change)] < versionOf(key) && !told[what] {
+			lost, told[what] = append(lost, change), true
+		}
+	}
+	return lost, nil
 }
 
 // undone tells an operator what it means that a change is lost.

@@ -1,6 +1,10 @@
 package backup
 
 import (
+	"cmp"
+	"fmt"
+	"strings"
+
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -11,6 +15,12 @@ type Report struct {
 	Format  table.Format `json:"format"`
 	// FormatRaised says that only the store knew of that format, so the release before is now refused.
 	FormatRaised bool `json:"format_raised,omitempty"`
+	// LostPacks counts the packs that are newer than the backup, if some of their rows are in no checkpoint.
+	LostPacks int `json:"lost_packs,omitempty"`
+	// SetAside is the folder of the store that has copies of what was left out.
+	SetAside string `json:"set_aside,omitempty"`
+	// Revoked names the tokens of the backup that have been revoked since, and are not restored.
+	Revoked []string `json:"revoked_tokens,omitempty"`
 }
 
 // Outcome tells what became of one table.
@@ -29,6 +39,8 @@ type Outcome struct {
 	LostDeletes int `json:"lost_deletes,omitempty"`
 	// LostChanges describes the lost changes to its columns, name and retention, oldest first.
 	LostChanges []string `json:"lost_changes,omitempty"`
+	// Losses describes the objects and the versions that it has lost.
+	Losses []string `json:"losses,omitempty"`
 	// Retention is the rule that the backup or the store had for it.
 	Retention *Rule `json:"retention,omitempty"`
 	// Rescue is the name of its rescue column, which stays on.
@@ -49,4 +61,53 @@ type LeftOut struct {
 	ID     table.ID `json:"id"`
 	Table  string   `json:"table,omitempty"` // the last name that the store knows, if any
 	Reason string   `json:"reason"`
+	// Already says that the backup did without it too, so that it is not lost by this restore.
+	Already bool `json:"already,omitempty"`
+}
+
+// Losses describes all that clients may have been told was saved, and that the restore leaves out or undoes.
+func (r *Report) Losses() (losses []string) {
+	for _, o := range r.Tables {
+		losses = append(losses, o.allLosses()...)
+	}
+	for _, t := range r.LeftOut {
+		if !t.Already {
+			losses = append(losses, t.String())
+		}
+	}
+	if r.LostPacks > 0 {
+		losses = append(losses, fmt.Sprintf("the store has %d packs that may be newer than the backup, with rows that no checkpoint accounts for. "+
+			"Those writes may have been acknowledged, but only the lost catalog knew their tables and their order.", r.LostPacks))
+	}
+	return losses
+}
+
+func (t LeftOut) String() string {
+	return fmt.Sprintf("the table %s (id %d) is left out. It is in no backup given, and %s.", cmp.Or(t.Table, "of unknown name"), t.ID, t.Reason)
+}
+
+func (o *Outcome) allLosses() (losses []string) {
+	for _, loss := range o.Losses {
+		losses = append(losses, fmt.Sprintf("in %s, %s.", o.Table, loss))
+	}
+	if o.DroppedIn != 0 {
+		losses = append(losses, fmt.Sprintf("this brings back a dropped table. %s was dropped in version %d, which is lost. Drop it again.", o.Table, o.DroppedIn))
+	}
+	if o.LostDeletes > 0 {
+		losses = append(losses, fmt.Sprintf("this restore may bring deleted rows back. Deletes that were begun on %s and are lost: %d. "+
+			"Send its recent deletes again; their conditions are stored nowhere.", o.Table, o.LostDeletes))
+	}
+	for _, change := range o.LostChanges {
+		losses = append(losses, fmt.Sprintf("in %s, %s.", o.Table, change))
+	}
+	return losses
+}
+
+// LossError is the refusal of a restore whose losses the operator has not accepted.
+type LossError struct{ Losses []string }
+
+func (e *LossError) Error() string {
+	return "nothing has been changed, because this restore would lose data:\n  - " + strings.Join(e.Losses, "\n  - ") +
+		"\nPut back what is missing if you can: a newer backup, the catalog's disk, the objects, or the --pack-stores that the packs were moved to. " +
+		"Otherwise run this again with --accept-loss, which keeps everything else."
 }

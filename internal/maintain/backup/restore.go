@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,21 +9,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/catalog"
-	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
-	// quietFor is how long no node may have renewed itself. They do so twice a second.
-	quietFor = 2 * time.Second
 	// incarnationsPerEpoch makes the new epoch, which no earlier restore had, the source of
 	// incarnations that no node had: that would take a million joins in every half minute.
 	incarnationsPerEpoch = 1_000_000
@@ -37,18 +31,20 @@ const (
 type Options struct {
 	// Overwrite allows a catalog that is not empty.
 	Overwrite bool
+	// AcceptLoss allows a restore that has Report.Losses.
+	AcceptLoss bool
 	// KeepRetention leaves retention rules on. Otherwise they are turned off, since a rule that was
 	// lifted in a lost version would take rows as soon as a node starts.
 	KeepRetention bool
-	// Groups need not be what it was, since nothing in the store depends on it.
+	// Groups, unless it is zero, replaces the number that the cluster had. Nothing in the store depends on it.
 	Groups int
 	// PackStores, if set, makes the store lead to the cluster's packs. It is given the last known
 	// table.PackStoresSetting, and returns the one that the catalog is to have.
 	PackStores func(ctx context.Context, cluster, known string) ([]byte, error)
 }
 
-// Restore fills the catalog from b and the store. With b nil it uses the store alone, and
-// loses the tokens and each table that has had no checkpoint. No node may be running.
+// Restore fills the catalog from the store, from b unless that is nil, and from what the catalog holds now.
+// No node may be running. Unless Options.AcceptLoss is set, it fails with a *LossError rather than leave anything out.
 func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o Options) (*Report, error) {
 	state, err := c.State(ctx)
 	if err != nil {
@@ -86,113 +82,116 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, fmt.Errorf("the catalog belongs to another cluster, %s: check --catalog", state.Cluster)
 	case !o.Overwrite:
 		return nil, errors.New("the catalog is not empty: take a backup of it, and then pass --overwrite")
-	default:
-		if err := CheckNoNodeRuns(ctx, c); err != nil {
-			return nil, err
-		}
 	}
-
-	settings := map[string][]byte{}
-	maps.Copy(settings, b.Settings)
-	if o.PackStores != nil {
-		known := cmp.Or(state.PackStores, string(settings[table.PackStoresSetting]))
-		if settings[table.PackStoresSetting], err = o.PackStores(ctx, b.Cluster, known); err != nil {
-			return nil, err
-		}
-	}
-	maps.DeleteFunc(settings, func(key string, value []byte) bool {
-		return value == nil && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
-	})
-
-	epoch, err := unusedEpoch(ctx, s, b, table.Position{Epoch: max(state.Epoch, last.Epoch)})
+	from, err := gather(ctx, c, s, b, markers)
 	if err != nil {
 		return nil, err
 	}
-	first := table.Incarnation(epoch) * incarnationsPerEpoch
-	contents := catalog.Contents{
-		Cluster: b.Cluster, Epoch: epoch, View: member.View{ID: uint64(first), Issued: first, Format: report.Format},
-		Settings: settings, Groups: o.Groups,
-	}
-	// A new table with a used id would take over what the store still holds under it.
-	lastID := max(b.LastTable, state.LastTable)
-	for _, m := range markers {
-		lastID = max(lastID, m.LastTable)
-	}
-	r := &roller{store: s, archive: archive.New(s), epoch: epoch, incarnation: first, keepRetention: o.KeepRetention}
-	all, err := r.restoreAll(ctx, b, lastID)
+
+	contents, err := from.contents(ctx, s, o, report)
 	if err != nil {
 		return nil, err
 	}
-	contents.LastTable = lastID
+
+	r := newRoller(s, contents.Epoch)
+	r.sources, r.keepRetention = from, o.KeepRetention
+	all, err := r.surveyAll(ctx, contents.LastTable)
+	if err != nil {
+		return nil, err
+	}
+	packs, err := r.lostPacks(ctx, all)
+	if err != nil {
+		return nil, err
+	}
+	report.LostPacks = len(packs)
+	report.describe(all)
+	losses := report.Losses()
+	if len(losses) > 0 && !o.AcceptLoss {
+		return nil, &LossError{losses}
+	}
+
+	if len(losses) > 0 {
+		if report.SetAside, err = r.setAside(ctx, all, packs); err != nil {
+			return nil, fmt.Errorf("setting aside what is left out: %w", err)
+		}
+	}
+	if err := eachTable(ctx, all, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, len(packs) > 0) }); err != nil {
+		return nil, err
+	}
+	report.describe(all)
+	var undone []string
 	for _, t := range all {
-		contents.LastTable = max(contents.LastTable, t.id)
-		if t.table != nil {
-			contents.Tables = append(contents.Tables, *t.table)
-		}
-		if t.leftOut != "" {
-			report.LeftOut = append(report.LeftOut, LeftOut{ID: t.id, Table: t.Table, Reason: t.leftOut})
-		} else if t.table != nil || t.Saved != nil {
-			report.Tables = append(report.Tables, t.Outcome)
+		if contents.LastTable = max(contents.LastTable, t.id); t.table != nil {
+			contents.Tables = append(contents.Tables, t.table.Snapshot)
+			// Engines know a snapshot by its version. This says that the ids up to the head's may be in use.
+			contents.Settings[table.PublicationSetting(t.id)] = []byte(table.NewIcebergKey(t.id, 0, t.Version))
+			undone = append(undone, r.drops.after(t.id, t.table.reached)...)
 		}
 	}
-	slices.SortFunc(report.Tables, func(a, b Outcome) int { return strings.Compare(a.Table, b.Table) })
-	// From here on the lost catalog counts as too old, should it ever turn up again.
-	marker := rollback.Marker{Position: table.Position{Epoch: epoch}, Cluster: b.Cluster, LastTable: contents.LastTable}
-	if err := rollback.Leave(ctx, s, marker); err != nil {
+	if err := from.replace(ctx, c, s, contents); err != nil {
 		return nil, err
 	}
-	return report, c.Overwrite(ctx, contents)
+	_ = s.Delete(ctx, undone) // If those notes stay, a later restore asks for --accept-loss without cause.
+	return report, nil
 }
 
-// CheckNoNodeRuns fails if a node answers.
-func CheckNoNodeRuns(ctx context.Context, c *catalog.Client) error {
-	runs, err := c.AnyNodeRuns(ctx, quietFor)
-	if runs {
-		return errors.New("nodes are using this catalog: stop them all first")
+// describe lists what has become of the tables so far.
+func (r *Report) describe(all []restored) {
+	r.Tables, r.LeftOut = nil, nil
+	for _, t := range all {
+		if t.leftOut != "" {
+			r.LeftOut = append(r.LeftOut, LeftOut{ID: t.id, Table: t.Table, Reason: t.leftOut, Already: t.already})
+		} else if t.table != nil || t.Saved != nil {
+			r.Tables = append(r.Tables, t.Outcome)
+		}
 	}
-	return err
+	slices.SortFunc(r.Tables, func(a, b Outcome) int { return strings.Compare(a.Table, b.Table) })
 }
+
+// restoredIn returns the epoch of the last restore before an incarnation was given out, or 0 if there was none.
+func restoredIn(i table.Incarnation) table.Epoch { return table.Epoch(i / incarnationsPerEpoch) }
+
+// isRestore reports whether an incarnation is a restore's own, and no node's.
+func isRestore(i table.Incarnation) bool { return i != 0 && i%incarnationsPerEpoch == 0 }
 
 // unusedEpoch returns an epoch in which everything uploaded so far is closed. It is no higher
 // than that, because the names of writes are forgotten by epochs.
-func unusedEpoch(ctx context.Context, s store.Store, b *Backup, seen table.Position) (table.Epoch, error) {
-	for _, t := range b.Tables {
-		seen.Epoch = max(seen.Epoch, t.Epoch)
-	}
+func unusedEpoch(ctx context.Context, s store.Store, seen table.Epoch) (table.Epoch, error) {
 	for {
-		next := table.Position{Epoch: seen.Epoch + 1}
+		next := table.Position{Epoch: seen + 1}
 		above, err := rollback.PackAbove(ctx, s, next)
 		if err != nil || above == next {
-			return seen.Epoch + table.OpenEpochs, err
+			return seen + table.OpenEpochs, err
 		}
-		seen = above
+		seen = above.Epoch
 	}
 }
 
-// listTables returns the keys under each table's prefix.
-func listTables(ctx context.Context, s store.Store) (map[table.ID]map[string]bool, error) {
-	objects := map[table.ID]map[string]bool{}
+// listTables returns the keys under each table's prefix, with their sizes. It leaves out what is published for
+// engines, which is made again, and in whose names engines have a say.
+func listTables(ctx context.Context, s store.Store) (map[table.ID]map[string]int64, error) {
+	objects := map[table.ID]map[string]int64{}
 	for o, err := range s.List(ctx, table.TablesPrefix, "") {
 		if err != nil {
 			return nil, err
 		}
 		digits, _, _ := strings.Cut(strings.TrimPrefix(o.Key, table.TablesPrefix), "/")
 		n, err := strconv.ParseUint(digits, 10, 64)
-		if err != nil || strings.HasSuffix(o.Key, table.StrayDeletesSuffix) {
+		if err != nil || strings.HasSuffix(o.Key, table.StrayDeletesSuffix) || strings.HasPrefix(o.Key, table.IcebergPrefix(table.ID(n))) {
 			continue // not ours
 		}
 		id := table.ID(n)
 		if objects[id] == nil {
-			objects[id] = map[string]bool{}
+			objects[id] = map[string]int64{}
 		}
-		objects[id][o.Key] = true
+		objects[id][o.Key] = o.Size
 	}
 	return objects, nil
 }
 
-// restoreAll deals with every table that the backup or the store knows, in order of id. That
+// surveyAll looks at every table that a backup or the store knows, in order of id. That
 // includes each id up to last that was given out after the backup, even if nothing else is known of it.
-func (r *roller) restoreAll(ctx context.Context, b *Backup, last table.ID) ([]restored, error) {
+func (r *roller) surveyAll(ctx context.Context, last table.ID) ([]restored, error) {
 	objects, err := listTables(ctx, r.store)
 	if err != nil {
 		return nil, err
@@ -203,36 +202,44 @@ func (r *roller) restoreAll(ctx context.Context, b *Backup, last table.ID) ([]re
 	if r.created, err = listCreated(ctx, r.store); err != nil {
 		return nil, err
 	}
-	saved := map[table.ID]*table.Snapshot{}
-	for i, t := range b.Tables {
-		saved[t.ID] = &b.Tables[i]
+	saved := map[table.ID][]*table.Snapshot{}
+	for _, b := range r.sources.all {
+		for i, t := range b.Tables {
+			saved[t.ID] = append(saved[t.ID], &b.Tables[i])
+		}
 	}
-	var ids []table.ID
+	ids := slices.Clone(r.sources.newest().Unreadable)
 	for _, known := range []iter.Seq[table.ID]{maps.Keys(objects), maps.Keys(saved), maps.Keys(r.created), maps.Keys(r.drops.erased)} {
 		ids = slices.AppendSeq(ids, known)
 	}
-	for id := b.LastTable + 1; id <= last; id++ {
+	for id := r.sources.newest().LastTable + 1; id <= last; id++ {
 		ids = append(ids, id)
 	}
 	slices.Sort(ids)
-	ids = slices.Compact(ids)
+	var all []restored
+	for _, id := range slices.Compact(ids) {
+		all = append(all, restored{id: id})
+	}
+	err = eachTable(ctx, all, func(ctx context.Context, t *restored) (err error) {
+		*t, err = r.survey(ctx, t.id, saved[t.id], objects[t.id])
+		return err
+	})
+	separateNames(all)
+	return all, err
+}
 
-	all := make([]restored, len(ids))
+func eachTable(ctx context.Context, all []restored, do func(context.Context, *restored) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(tablesAtOnce)
-	for i, id := range ids {
-		group.Go(func() (err error) {
-			if all[i], err = r.restore(ctx, id, saved[id], objects[id]); err != nil {
-				return fmt.Errorf("the table %s under %s: %w", all[i].Table, table.Prefix(id), err)
+	for i := range all {
+		group.Go(func() error {
+			if err := do(ctx, &all[i]); err != nil {
+				return fmt.Errorf("the table %s under %s: %w", all[i].Table, table.Prefix(all[i].id), err)
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	separateNames(all)
-	return all, nil
+	return group.Wait()
 }
 
 // separateNames gives each of tables, which are in order of id, a name of its own. Two can have

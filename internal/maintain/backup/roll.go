@@ -1,10 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -20,113 +22,241 @@ import (
 const (
 	manifestSuffix = ".manifest"
 	requestsAtOnce = 8 // for each table
-	// restorer stands in the history where the holder's name would.
-	restorer = "restore"
 )
 
 // roller brings tables as far forward as the store allows.
 type roller struct {
 	store       store.Store
 	archive     *archive.Archive
+	scanner     *scan.Scanner
 	epoch       table.Epoch
 	incarnation table.Incarnation
+	sources     *sources
 	drops       drops
 	created     map[table.ID]string
 
 	keepRetention bool
 }
 
-// roll returns a table's newest state of which nothing is lost for good, or nil if there is none.
-// saved may be nil. objects holds the keys under the table's prefix.
-func (r *roller) roll(ctx context.Context, id table.ID, saved *table.Snapshot, objects map[string]bool) (*table.Snapshot, error) {
-	key, manifest, err := r.newestManifest(ctx, objects)
-	switch {
-	case err != nil:
-		return nil, err
-	case saved != nil && saved.Root.Through > manifest.Through:
-		return nil, fmt.Errorf("the store has lost objects: it is whole only up to version %d, and had been up to %d",
-			manifest.Through, saved.Root.Through)
-	case saved == nil && key == "":
-		return nil, nil
+func newRoller(s store.Store, epoch table.Epoch) *roller {
+	a := archive.New(s)
+	return &roller{
+		store: s, archive: a, scanner: scan.New(scan.Config{Store: s, Archive: a}),
+		epoch: epoch, incarnation: table.Incarnation(epoch) * incarnationsPerEpoch, sources: &sources{all: []*Backup{{}}},
 	}
+}
 
-	t := &table.Snapshot{ID: id, Root: manifest.Root(key), Head: manifest.Head}
-	if key == "" {
-		t.Root = firstRoot(saved)
+// stock is all that a restore has of one table.
+type stock struct {
+	id      table.ID
+	saved   []*table.Snapshot // in the sources, newest source first
+	objects map[string]int64  // the sizes of those under its prefix
+	// manifests are those that can be read, by key, and unreadable is the others.
+	manifests  map[string]*archive.Manifest
+	unreadable []string
+}
+
+func (s *stock) lacks(object string) bool {
+	_, ok := s.objects[object]
+	return !ok
+}
+
+// state is one that a table has had: a manifest, and the records that follow it.
+type state struct {
+	key      string
+	manifest *archive.Manifest
+	tail     []table.Record
+	saved    *table.Snapshot // where the tail is from, if anywhere
+	// rebuilt says that the manifest stands in for a lost one. See standIn.
+	rebuilt  bool
+	progress progress
+}
+
+// progress says how far a history has come. One that nodes have carried on since a later
+// restore is further, however short it is: that restore has abandoned the other.
+type progress struct {
+	restoredIn table.Epoch
+	version    uint64
+}
+
+func (p progress) compare(q progress) int {
+	return cmp.Or(cmp.Compare(p.restoredIn, q.restoredIn), cmp.Compare(p.version, q.version))
+}
+
+// measure sets s.progress. It leaves out the versions that a restore has added, since no client was told of them.
+func (r *roller) measure(ctx context.Context, s *state) error {
+	head := s.manifest.Head
+	note := func(record *table.Record) {
+		if !isRestore(record.Ticket.Incarnation) {
+			head = record.Head()
+		}
 	}
+	if isRestore(head.Ticket.Incarnation) && !s.rebuilt {
+		const lookBack = 64 // versions, of which one restore adds at most six
+		archived := &rolled{Snapshot: table.Snapshot{Root: s.manifest.Root(s.key), Head: head}, manifest: s.manifest}
+		for record, err := range r.history(ctx, archived, head.Version-min(head.Version, lookBack)) {
+			if err != nil {
+				return err
+			}
+			note(&record)
+		}
+	}
+	for i := range s.tail {
+		note(&s.tail[i])
+	}
+	s.progress = progress{restoredIn(head.Ticket.Incarnation), head.Version}
+	return nil
+}
 
-	tail, err := r.stillStored(ctx, continuation(saved, t.Head))
+// rolled is a table at its chosen state.
+type rolled struct {
+	table.Snapshot
+	*stock
+	manifest *archive.Manifest // as the root names it, but without what has been given up
+	reached  uint64            // the head's version before this restore adds any
+	progress progress
+	damage
+}
+
+// roll returns a table's newest state, or nil if it has none. It only reads.
+func (r *roller) roll(ctx context.Context, s *stock) (*rolled, error) {
+	states, err := r.states(ctx, s)
 	if err != nil {
 		return nil, err
 	}
-	// A manifest is always followed by the version that brought it in. Maintenance relies on that.
-	landed := key == ""
-	for i := range tail {
-		record := &tail[i]
-		if record.Kind == table.AddColumn || record.Kind.Alters() || record.Kind == table.SetRetention {
-			if t.Root, err = t.Root.Apply(record.Change); err != nil {
-				return nil, fmt.Errorf("version %d: %w", record.Version, err)
+	// The first will do unless it has lost something. Then another may reach as far by other objects.
+	var best *rolled
+	for _, candidate := range states {
+		if best != nil && (len(best.losses) == 0 || candidate.progress != best.progress) {
+			break
+		}
+		// Without those, any row of the table may be one that a user has deleted.
+		if slices.ContainsFunc(candidate.manifest.RowLists(), s.lacks) {
+			continue
+		}
+		t, err := r.assemble(ctx, s, candidate)
+		if err != nil {
+			return nil, err
+		}
+		if best == nil || len(t.losses) == 0 {
+			best = t
+		}
+	}
+	if best == nil {
+		return nil, nil
+	}
+	return best, r.findAbandoned(ctx, best, states)
+}
+
+// states returns every state that the stock can make, the furthest first.
+func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error) {
+	if err := r.readManifests(ctx, s); err != nil {
+		return nil, err
+	}
+	for _, saved := range s.saved {
+		if key := saved.Root.Manifest; key == "" {
+			states = append(states, &state{manifest: &archive.Manifest{}, tail: saved.Tail, saved: saved})
+		} else if s.manifests[key] == nil && len(saved.Tail) > 0 {
+			states = append(states, &state{key: key, manifest: s.standIn(saved), tail: saved.Tail, saved: saved, rebuilt: true})
+		}
+		for key, m := range s.manifests {
+			if tail := continuation(saved, m.Head, s.manifests[saved.Root.Manifest]); tail != nil {
+				states = append(states, &state{key: key, manifest: m, tail: tail, saved: saved})
 			}
 		}
-		landed = landed || record.Change.Manifest == key
-		t.Head = record.Head()
 	}
-	t.Tail = tail
-	if !landed {
-		r.extend(t, table.Change{Kind: table.Checkpoint, Manifest: t.Root.Manifest, Through: t.Root.Through, Unerased: t.Root.Unerased})
+	// A manifest need not have landed: it was made from versions that had.
+	for key, m := range s.manifests {
+		states = append(states, &state{key: key, manifest: m})
 	}
-	return t, nil
-}
-
-// newestManifest returns the manifest that reaches furthest among those that are usable, or an
-// empty one. It need not have landed: it was made from versions that had.
-func (r *roller) newestManifest(ctx context.Context, objects map[string]bool) (key string, newest *archive.Manifest, _ error) {
-	newest, fewest := &archive.Manifest{}, 0
-	err := r.eachManifest(ctx, objects, func(candidate string, m *archive.Manifest) {
-		lost, usable := missing(m, objects)
-		if usable && (m.Through > newest.Through || m.Through == newest.Through && len(lost) < fewest) {
-			key, newest, fewest = candidate, m, len(lost)
+	for _, each := range states {
+		if err := r.measure(ctx, each); err != nil {
+			return nil, err
 		}
+	}
+	standing := func(s *state) int {
+		switch {
+		case s.rebuilt:
+			return 2
+		case s.saved != nil && s.key == s.saved.Root.Manifest:
+			return 0
+		}
+		return 1
+	}
+	source := func(of *state) int { return slices.Index(append(slices.Clip(s.saved), nil), of.saved) }
+	slices.SortFunc(states, func(a, b *state) int {
+		return cmp.Or(b.progress.compare(a.progress), cmp.Compare(source(a), source(b)),
+			cmp.Compare(b.manifest.Through, a.manifest.Through), cmp.Compare(standing(a), standing(b)), strings.Compare(b.key, a.key))
 	})
-	return key, newest, err
+	return states, nil
 }
 
-// missing returns the objects of m that the store lacks. m is usable if all of them can be made again.
-func missing(m *archive.Manifest, objects map[string]bool) (lost []string, usable bool) {
-	for object := range m.Objects() {
-		if !objects[object] {
-			lost = append(lost, object)
-		}
-	}
-	slices.Sort(lost)
-	rebuildable := m.Rebuildable()
-	lost = slices.Compact(lost)
-	return lost, !slices.ContainsFunc(lost, func(object string) bool { return !rebuildable[object] })
-}
-
-// eachManifest calls visit with each of the manifests among objects, one at a time and in no order.
-func (r *roller) eachManifest(ctx context.Context, objects map[string]bool, visit func(key string, m *archive.Manifest)) error {
+// readManifests fills in s.manifests and s.unreadable.
+func (r *roller) readManifests(ctx context.Context, s *stock) error {
 	var mu sync.Mutex
+	s.manifests = map[string]*archive.Manifest{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
-	for candidate := range objects {
-		if !strings.HasSuffix(candidate, manifestSuffix) {
+	for key := range s.objects {
+		if _, ours := table.EpochOf(key); !ours || !strings.HasSuffix(key, manifestSuffix) {
 			continue
 		}
 		group.Go(func() error {
-			m, err := r.archive.Manifest(ctx, table.Root{Manifest: candidate})
-			if errors.Is(err, store.ErrNotFound) {
-				return nil // its manifest chunk has been deleted
-			} else if err != nil {
-				return err
-			}
+			m, err := r.archive.Manifest(ctx, table.Root{Manifest: key})
 			mu.Lock()
 			defer mu.Unlock()
-			visit(candidate, m)
+			switch {
+			case archive.IsDamage(err):
+				s.unreadable = append(s.unreadable, key)
+			case err != nil:
+				return err
+			case m.Through > 0: // or else it is a manifest chunk
+				s.manifests[key] = m
+			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// continuation returns the saved records that follow head. There are none if the backup is of a history that an
+// earlier restore has abandoned, and so does not pass through head. own is the backup's manifest, if that can be read.
+func continuation(saved *table.Snapshot, head table.Head, own *archive.Manifest) []table.Record {
+	if saved.Head.Version <= head.Version || saved.Root.Through > head.Version {
+		return nil
+	}
+	covered := head.Version - saved.Root.Through
+	switch next := &saved.Tail[covered]; {
+	case covered > 0 && saved.Tail[covered-1].Head() != head, covered == 0 && own != nil && own.Head != head:
+		return nil
+	case next.Ticket.Less(head.Ticket) || next.FirstRow != head.NextRow:
+		return nil
+	}
+	return saved.Tail[covered:]
+}
+
+// assemble makes a table of a state, and finds what that has lost.
+func (r *roller) assemble(ctx context.Context, s *stock, from *state) (_ *rolled, err error) {
+	t := &rolled{stock: s, manifest: from.manifest, progress: from.progress}
+	t.Snapshot = table.Snapshot{ID: s.id, Root: from.manifest.Root(from.key), Head: from.manifest.Head, Tail: from.tail}
+	if from.key == "" {
+		t.Root = firstRoot(from.saved)
+	}
+	for i := range t.Tail {
+		record := &t.Tail[i]
+		if record.Kind == table.AddColumn || record.Kind.Alters() || record.Kind == table.SetRetention {
+			t.Root.Generation = record.Change.Generation // which a restore may have raised by more than one
+			if t.Root, err = t.Root.Apply(record.Change); err != nil {
+				return nil, fmt.Errorf("version %d: %w", record.Version, err)
+			}
+		}
+		t.Head = record.Head()
+	}
+	if from.rebuilt {
+		t.Root = from.saved.Root // Not all of it can be worked back to the manifest's version.
+	}
+	t.reached = t.Head.Version
+	return t, r.findDamage(ctx, t, from.rebuilt)
 }
 
 // firstRoot returns the root at version 0 of a table that has had no checkpoint.
@@ -137,55 +267,38 @@ func firstRoot(saved *table.Snapshot) table.Root {
 	return root
 }
 
-// continuation returns the saved records that follow head. There are none if the backup is of
-// a history that an earlier restore has abandoned, and so does not pass through head.
-func continuation(saved *table.Snapshot, head table.Head) []table.Record {
-	if saved == nil || saved.Head.Version <= head.Version {
-		return nil
+// history yields those of t's records above after that it still has.
+func (r *roller) history(ctx context.Context, t *rolled, after uint64) iter.Seq2[table.Record, error] {
+	return func(yield func(table.Record, error) bool) {
+		for record, err := range r.archive.History(ctx, t.Snapshot, max(after, t.manifest.Trimmed)) {
+			// A damaged part counts as lacking what is looked for, which errs on the side of a refusal.
+			if archive.IsDamage(err) || !yield(record, err) {
+				return
+			}
+		}
 	}
-	covered := head.Version - saved.Root.Through
-	if covered > 0 && saved.Tail[covered-1].Ticket != head.Ticket || saved.Tail[covered].Ticket.Less(head.Ticket) {
-		return nil
-	}
-	return saved.Tail[covered:]
 }
 
-// stillStored cuts a tail before the first record with a pack that is gone. That too happens only
-// to an abandoned history: in any other, packs outlive the checkpoint that covers them.
-func (r *roller) stillStored(ctx context.Context, tail []table.Record) ([]table.Record, error) {
-	gone := make([]bool, len(tail))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(requestsAtOnce)
-	for i := range tail {
-		group.Go(func() error {
-			for _, w := range tail[i].Writes {
-				if w.File.Length == 0 {
-					continue
-				}
-				_, err := r.store.Get(ctx, w.File.Object, w.File.Offset, 1)
-				if gone[i] = errors.Is(err, store.ErrNotFound); gone[i] {
-					return nil
-				} else if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+// land makes the tail's last checkpoint that of the root's manifest, as maintenance expects.
+func (r *roller) land(t *table.Snapshot) {
+	var last string
+	for i := range t.Tail {
+		last = cmp.Or(t.Tail[i].Change.Manifest, last)
 	}
-	err := group.Wait()
-	if i := slices.Index(gone, true); i >= 0 {
-		tail = tail[:i]
+	if last != t.Root.Manifest {
+		r.extend(t, table.Change{Kind: table.Checkpoint, Manifest: t.Root.Manifest, Through: t.Root.Through, Unerased: t.Root.Unerased})
 	}
-	return tail, err
 }
 
 // extend gives t a version of the restore's own, with a change that its root already has.
 func (r *roller) extend(t *table.Snapshot, change table.Change) {
 	record := table.Record{
 		Kind: change.Kind, Change: change, Time: time.Now().UnixMicro(),
-		Ticket: table.Ticket{Counter: t.Head.Ticket.Counter + 1, Incarnation: r.incarnation}, Node: restorer, Epoch: r.epoch,
-		Writes: []table.Write{{Name: table.Name{Kind: table.ByNode, Key: rand.Text()}, Attempt: table.Attempt{Origin: r.incarnation}}},
+		Ticket: table.Ticket{Counter: t.Head.Ticket.Counter + 1, Incarnation: r.incarnation}, Node: table.Restorer, Epoch: r.epoch,
+		Writes: []table.Write{{Name: unusedName(), Attempt: table.Attempt{Origin: r.incarnation}}},
 	}
 	record.Follow(t.Head)
 	t.Tail, t.Head = append(slices.Clip(t.Tail), record), record.Head()
 }
+
+func unusedName() table.Name { return table.Name{Kind: table.ByNode, Key: rand.Text()} }

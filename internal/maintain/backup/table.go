@@ -14,58 +14,79 @@ import (
 type restored struct {
 	Outcome
 	id      table.ID
-	table   *table.Snapshot // nil if it is erased or left out
-	leftOut string          // the reason, if it is
+	table   *rolled        // nil if it is erased or left out
+	leftOut string         // the reason, if it is
+	already bool           // see LeftOut
+	changes []table.Change // that it has lost
+	saved   []*table.Snapshot
 }
 
-// restore brings one table back, and finds out what it has lost. Its arguments are those of roll.
-func (r *roller) restore(ctx context.Context, id table.ID, saved *table.Snapshot, objects map[string]bool) (restored, error) {
-	result := restored{id: id, Outcome: Outcome{Table: r.created[id], Erased: r.drops.erased[id]}}
-	if saved != nil {
-		result.Table, result.Saved = saved.Root.Name, &saved.Head.Version
+// survey finds out what one table comes back as, and what it has lost. It only reads.
+func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapshot, objects map[string]int64) (restored, error) {
+	result := restored{id: id, saved: saved, Outcome: Outcome{Table: r.created[id], Erased: r.drops.erased[id]}}
+	if len(saved) > 0 {
+		result.Table, result.Saved = saved[0].Root.Name, &saved[0].Head.Version
 	}
 	if result.Erased {
 		return result, nil
 	}
-	t, err := r.roll(ctx, id, saved, objects)
+	s := &stock{id: id, saved: saved, objects: objects}
+	t, err := r.roll(ctx, s)
 	if err != nil {
 		return result, err
 	}
 	if t == nil {
-		return result, r.leaveOut(ctx, &result, objects)
+		return result, r.leaveOut(ctx, &result, s)
 	}
-
-	reached := r.reached(t)
-	lost, err := r.changesAfter(ctx, reached, objects)
-	if err != nil {
+	if slices.Contains(r.sources.newest().Unreadable, id) {
+		t.lose("the catalog's copy of the table is damaged, so any version after %d is lost", t.reached)
+	}
+	if result.changes, err = r.lostChanges(ctx, t); err != nil {
 		return result, err
 	}
-	for _, c := range lost {
+	for _, c := range result.changes {
 		result.LostChanges = append(result.LostChanges, undone(c))
 	}
-	if result.LostDeletes, err = r.lostDeletes(ctx, t, objects); err != nil {
+	if result.LostDeletes, err = r.lostDeletes(ctx, t); err != nil {
 		return result, err
 	}
-	manifest, err := r.archive.Manifest(ctx, t.Root)
-	if err != nil {
-		return result, err
-	}
-	result.LostIndexes, _ = missing(manifest, objects)
-	result.Retention, result.Rescue = r.settleRetention(t, lost), t.Root.RescueColumn()
-	result.table, result.Table, result.Version, result.Rows = t, t.Root.Name, t.Head.Version, t.Head.Rows
-	result.Dropped = t.Root.Dropped != 0
-	if !result.Dropped && r.drops.newest[id] > reached {
+	result.table, result.Table, result.Dropped = t, t.Root.Name, t.Root.Dropped != 0
+	result.Losses, result.LostIndexes, result.Rescue = t.losses, missing(t.manifest, s), t.Root.RescueColumn()
+	if !result.Dropped && r.drops.newest[id] > t.reached {
 		result.DroppedIn = r.drops.newest[id]
 	}
+	// All tables are held at once, and only a repair needs any of their manifests again.
+	s.manifests = nil
 	return result, nil
 }
 
-// reached returns the last version of t that a node made. The restore's own takes the number of a lost one.
-func (r *roller) reached(t *table.Snapshot) uint64 {
-	if t.Head.Ticket.Incarnation == r.incarnation {
-		return t.Head.Version - 1
+// finish gives a table the restore's own versions. lostWrites says that some table has lost writes, and it is not known which.
+func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) error {
+	t := result.table
+	if t == nil {
+		return nil
 	}
-	return t.Head.Version
+	if t.needsRepair {
+		if err := r.repair(ctx, t); err != nil {
+			return err
+		}
+	}
+	r.land(&t.Snapshot)
+	result.Retention = r.settleRetention(&t.Snapshot, result.changes)
+	if (lostWrites || len(result.allLosses()) > 0) && !result.Dropped {
+		r.renew(&t.Snapshot)
+	}
+	result.Version, result.Rows = t.Head.Version, t.Head.Rows
+	return nil
+}
+
+// renew gives t a generation that it has never had, by an edit that changes nothing. A reader or a writer that goes on
+// from a lost version names a generation of the lost history, and is then told that the table is no longer the same.
+func (r *roller) renew(t *table.Snapshot) {
+	unused := max(uint64(r.incarnation), t.Root.Generation)
+	change := table.Change{Kind: table.EditTable, Generation: unused, Edit: &table.Edit{Annotations: t.Root.Annotations, Former: t.Root.Annotations}}
+	change.OldName, t.Root.Generation = t.Root.Name, unused+1
+	r.extend(t, change)
 }
 
 // settleRetention turns t's rule off, unless the operator has confirmed rules and no lost change is
@@ -88,23 +109,25 @@ func (r *roller) settleRetention(t *table.Snapshot, lost []table.Change) *Rule {
 	return &Rule{Column: t.Root.Schema[i].Name, Keep: rule.Keep.String(), On: on}
 }
 
-// leaveOut says why a table that the backup lacks can't be had from the store, and finds its last name.
-func (r *roller) leaveOut(ctx context.Context, result *restored, objects map[string]bool) error {
+// leaveOut says why a table can't be had, and finds its last name.
+func (r *roller) leaveOut(ctx context.Context, result *restored, s *stock) error {
+	newest := r.sources.newest()
 	result.leftOut = "the store has no checkpoint of it"
-	if result.Table == "" && len(objects) == 0 {
+	result.already = s.id <= newest.LastTable && len(s.saved) == 0 && !slices.Contains(newest.Unreadable, s.id)
+	switch {
+	case result.Table == "" && len(s.objects) == 0:
 		result.leftOut = "the store has nothing of it, and its creation may have failed"
+	case len(s.unreadable) > 0:
+		result.leftOut = slices.Max(s.unreadable) + " is damaged"
 	}
 	var through uint64
-	err := r.eachManifest(ctx, objects, func(_ string, m *archive.Manifest) {
+	for _, m := range s.manifests {
 		if m.Through > through {
-			lost, _ := missing(m, objects)
+			lost := missing(m, s)
 			through, result.Table, result.leftOut = m.Through, m.Name, "the store has lost "+strings.Join(lost[:min(len(lost), 3)], ", ")
 		}
-	})
-	if err != nil {
-		return err
 	}
-	changes, err := r.changesAfter(ctx, through, objects)
+	changes, err := r.lostChanges(ctx, &rolled{stock: s, manifest: &archive.Manifest{}})
 	for _, c := range changes {
 		result.Table = cmp.Or(c.Name, result.Table)
 	}

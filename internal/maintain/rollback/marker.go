@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -95,4 +96,18 @@ func PackAbove(ctx context.Context, s store.Store, p table.Position) (table.Posi
 func confirm(ctx context.Context, s store.Store, key string) error {
 	_, err := s.Get(ctx, key, 0, 0)
 	return err
+}
+
+// Youngest returns the key of the highest marker, and the least age of any.
+func Youngest(ctx context.Context, s store.Store) (highest string, age time.Duration, _ error) {
+	for o, err := range s.List(ctx, prefix, "") {
+		if err != nil {
+			return "", 0, err
+		}
+		if highest == "" || o.Age < age {
+			age = o.Age
+		}
+		highest = o.Key
+	}
+	return highest, age, nil
 }

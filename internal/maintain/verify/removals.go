@@ -16,6 +16,8 @@ type rowLedger struct {
 	manifest *archive.Manifest
 	// erased says that the files may lack some rows of their versions.
 	erased bool
+	// trimmed is the last version that the history lacks. It cannot account for a file that has rows of one.
+	trimmed uint64
 	// inFile is how many rows the history has for each file, and file is how far it has got.
 	inFile []int64
 	file   int
@@ -36,7 +38,7 @@ func (c *checker) openLedger(ctx context.Context, whole *archive.Manifest, conte
 	snap, m := c.snap.Of(content), whole.Of(content)
 	l := &rowLedger{
 		head: snap.Head, manifest: m, erased: m.Removed.Erased > 0 || m.Removed.ExpiredAt > 0,
-		inFile: make([]int64, len(m.Files)), exact: whole.Trimmed == 0,
+		inFile: make([]int64, len(m.Files)), exact: whole.Trimmed == 0, trimmed: whole.Trimmed,
 	}
 	scanner := scan.New(scan.Config{Store: c.store, Archive: c.archive})
 	var stored table.RowSetBuilder
@@ -109,7 +111,7 @@ func (c *checker) checkRemoval(l *rowLedger, r *table.Record) {
 // closeLedger checks that each row was removed once, and that none is missing without cause.
 func (c *checker) closeLedger(l *rowLedger) {
 	for i, f := range l.manifest.Files {
-		if f.Rows != l.inFile[i] && (!l.erased || l.hasIDs) {
+		if f.Rows != l.inFile[i] && f.First > l.trimmed && (!l.erased || l.hasIDs) {
 			c.problemf("%s: is listed with %d rows, but versions %d to %d have %d", f.Object, f.Rows, f.First, f.Last, l.inFile[i])
 		}
 	}
@@ -145,7 +147,7 @@ func (c *checker) checkPlace(l *rowLedger, r *table.Record) {
 		return
 	}
 	switch f := &files[l.file]; {
-	case !l.erased && l.inFile[l.file] == 0 && f.FirstRow != first:
+	case !l.erased && l.inFile[l.file] == 0 && f.FirstRow != first && f.First > l.trimmed:
 		c.problemf("%s: is listed as starting at row id %d, but version %d starts at %d", f.Object, f.FirstRow, r.Version, first)
 	case l.erased && (first < f.FirstRow || end > f.EndRow()):
 		c.problemf("version %d: its rows are not in the data file that is listed for it", r.Version)

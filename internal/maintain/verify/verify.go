@@ -226,7 +226,7 @@ func (c *checker) checkChain(ctx context.Context, m *archive.Manifest) {
 			c.problemf("%s: has the head %+v, but the history leads to %+v", c.snap.Root.Manifest, m.Head, head)
 		}
 		if r.Kind.Alters() {
-			if trimmed {
+			if trimmed || r.Node == table.Restorer { // A restore skips the generations that lost versions may have had.
 				generation, trimmed = r.Change.Generation, false
 			}
 			if r.Change.Generation != generation {

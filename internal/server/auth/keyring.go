@@ -38,6 +38,8 @@ type Keyring struct {
 	// SlowestClock decides whether an expired token may be deleted, so that one clock that runs ahead
 	// destroys none. It starts as this node's own clock, and may be replaced before the Keyring is used.
 	SlowestClock func(context.Context) time.Time
+	// OnRevoked, if it is set before the Keyring is used, is given the hash of each token that a user has or may have revoked.
+	OnRevoked func(hash string)
 
 	admin    AdminToken
 	key      markKey

@@ -140,13 +140,16 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 
 // Revoke removes a token. Within MaxAge no node accepts it.
 func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
-	expired := false
+	expired, revoked := false, ""
 	err := k.change(ctx, by, ErrNoSuchToken, func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
 		return k.catalog.RevokeToken(ctx, asker, name, func(hash string) bool {
-			expired = k.expiredBy(time.Now())(hash)
+			expired, revoked = k.expiredBy(time.Now())(hash), hash
 			return true // By the other nodes' clocks it may still be valid.
 		})
 	})
+	if k.OnRevoked != nil && revoked != "" && (err == nil || errors.Is(err, table.ErrOutcomeUnknown)) {
+		k.OnRevoked(revoked)
+	}
 	if err == nil && expired {
 		return ErrNoSuchToken
 	}

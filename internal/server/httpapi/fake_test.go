@@ -305,5 +305,7 @@ func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
 
 type noNotes struct{}
 
-func (noNotes) Created(context.Context, string)                                {}
-func (noNotes) Changed(context.Context, *table.Snapshot, table.Change, uint64) {}
+func (noNotes) Created(context.Context, string) {}
+func (noNotes) Changing(context.Context, *table.Snapshot, table.Change) (func(), error) {
+	return func() {}, nil
+}

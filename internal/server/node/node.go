@@ -111,7 +111,17 @@ type Node struct {
 }
 
 // Run serves until ctx ends, and then drains.
-func Run(ctx context.Context, c Config) error { return new(Node).run(ctx, c) }
+//
+// A node that has slept through a restore starts afresh, since nothing that it remembers can be trusted.
+func Run(ctx context.Context, c Config) error {
+	for {
+		if err := new(Node).run(ctx, c); !errors.Is(err, catalog.ErrRestored) {
+			return err
+		} else if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
 
 func (n *Node) run(ctx context.Context, c Config) (err error) {
 	socket.ReserveDescriptors()
@@ -169,6 +179,9 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	select {
 	case <-ctx.Done():
 	case err = <-failed:
+	case <-n.catalog.Restored():
+		err = catalog.ErrRestored
+		n.log.Warn("starting afresh", "reason", err)
 	}
 
 	n.drain(server)
@@ -268,6 +281,7 @@ func (n *Node) connect() (err error) {
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
 	notes := backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log}
+	n.keyring.OnRevoked = func(hash string) { notes.Revoked(n.ctx, hash) }
 	exports := iceberg.New(iceberg.Config{
 		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,

@@ -33,10 +33,10 @@ type Catalog interface {
 	CheckRoom(ctx context.Context) error
 }
 
-// Notes tells a later restore of what has landed. See backup.Notes.
+// Notes tells a later restore of what it could undo. See backup.Notes.
 type Notes interface {
 	Created(ctx context.Context, name string)
-	Changed(ctx context.Context, t *table.Snapshot, c table.Change, version uint64)
+	Changing(ctx context.Context, t *table.Snapshot, c table.Change) (withdraw func(), _ error)
 }
 
 // Alterer commits changes.
@@ -80,13 +80,19 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 		if change.Kind == table.DropTable {
 			oldest = change.Epoch // so that it lands in about the epoch that it records, or not at all
 		}
+		withdraw, err := a.Notes.Changing(ctx, &snap, change)
+		if err != nil {
+			return snap, err
+		}
 		version, err := a.Writes.Change(ctx, snap.ID, change, oldest)
+		if err != nil && !errors.Is(table.AfterSubmitting(err), table.ErrOutcomeUnknown) {
+			withdraw()
+		}
 		if errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrExists) {
 			continue
 		} else if err != nil {
 			return snap, table.AfterSubmitting(err)
 		}
-		a.Notes.Changed(ctx, &snap, change, version)
 		snap.Root, snap.Head.Version = root, version
 		return snap, nil
 	}

@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"maps"
+	"strings"
+)
+
+// These work on settings as Client.Settings returns them, for a restore.
+
+func asSetting(key string) string { return strings.TrimPrefix(key, settingPrefix) }
+
+// AddOlderSettings gives settings the tokens and namespaces that only older has. A token whose name has passed to another is left out.
+func AddOlderSettings(settings, older map[string][]byte) {
+	page := asSetting(tokenPageKey)
+	if string(older[page]) > string(settings[page]) {
+		settings[page] = older[page]
+	}
+	for key, value := range older {
+		switch _, has := settings[key]; {
+		case has:
+		case strings.HasPrefix(key, asSetting(tokenNamePrefix)) && len(value) > hashDigits:
+			record := asSetting(tokenRecordPrefix) + string(value[hashDigits:])
+			settings[key], settings[record] = value, older[record]
+		case strings.HasPrefix(key, asSetting(revocationPrefix)), strings.HasPrefix(key, asSetting(declaredPrefix)):
+			settings[key] = value
+		}
+	}
+}
+
+// RemoveTokens takes out the tokens with these hashes, and any that settings itself lists as revoked. It returns their names.
+func RemoveTokens(settings map[string][]byte, hashes map[string]bool) (names []string) {
+	hashes = maps.Clone(hashes)
+	for key := range settings {
+		if rest, ok := strings.CutPrefix(key, asSetting(revocationPrefix)); ok && len(rest) > pageDigits {
+			hashes[rest[pageDigits:]] = true
+		}
+	}
+	for key, value := range settings {
+		if name, ok := strings.CutPrefix(key, asSetting(tokenNamePrefix)); ok && len(value) > hashDigits && hashes[string(value[:hashDigits])] {
+			delete(settings, key)
+			delete(settings, asSetting(tokenRecordPrefix)+string(value[hashDigits:]))
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// This file takes out of a manifest what the store has lost for good. Only a restore does that.
+
+// KeepRemoved leaves only rows that are among stored in the lists of removed rows of m, which is one content's part of a manifest.
+func (a *Archive) KeepRemoved(ctx context.Context, m *Manifest, stored table.RowSet, newKey func() string) error {
+	for _, l := range m.Removed.lists() {
+		old, err := a.rowList(ctx, l)
+		if err != nil {
+			return err
+		}
+		lost := old.all.Without(stored)
+		if lost.IsEmpty() {
+			continue
+		}
+		next := &rowList{versions: old.versions, all: old.all.Without(lost)}
+		for _, encoded := range old.sets {
+			set, err := table.ParseRowSet(encoded)
+			if err != nil {
+				return err
+			}
+			next.sets = append(next.sets, set.Without(lost).Bytes())
+		}
+		if err := a.saveRowList(ctx, l, next, newKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GiveUpHistory makes the history start after the last segment whose object is lost, and drops the lost runs of
+// the dedup index that could only be made again from what lies before. It returns whether it changed anything.
+func (m *Manifest) GiveUpHistory(lost func(object string) bool) (changed bool) {
+	for i, p := range slices.Backward(m.Segments[History]) {
+		if lost(p.Object) {
+			m.Trimmed, m.Segments[History], changed = p.Last, m.Segments[History][i+1:], true
+			break
+		}
+	}
+	for _, s := range []Series{Keys, Producers} {
+		runs := len(m.Segments[s])
+		m.Segments[s] = slices.DeleteFunc(m.Segments[s], func(p Segment) bool { return p.First <= m.Trimmed && lost(p.Object) })
+		changed = changed || len(m.Segments[s]) < runs
+	}
+	if changed {
+		m.Unchunk()
+	}
+	return changed
+}
+
+// RowLists returns the objects that hold ids of removed rows.
+func (m *Manifest) RowLists() (objects []string) {
+	for _, content := range table.Contents {
+		for _, l := range m.Of(content).Removed.lists() {
+			if l.Object != "" {
+				objects = append(objects, l.Object)
+			}
+		}
+	}
+	return objects
+}
+
+// IsDamage tells an error that says something about an object from one that says something about the store.
+func IsDamage(err error) bool { return isDamage(err) }
+
+// StandIn returns a manifest to take the place of the lost one of snap, whose tail must not be empty. m is an earlier one of
+// the same table, or an empty one. The result has no history, and neither the files nor the removals of the versions in between.
+func (m *Manifest) StandIn(snap *table.Snapshot) *Manifest {
+	next := &snap.Tail[0]
+	before := table.Record{Version: next.Version - 1, Ticket: next.Ticket, Time: next.Time, FirstRow: next.FirstRow}
+	before.TableRows, before.Rejects = next.TableRows-next.Rows()+next.Removed(), next.Rejects
+	rejected := next.Of(table.OfRejects)
+	before.Rejects.Received -= rejected.Rows()
+	before.Rejects.Held -= rejected.Rows() - rejected.Removed()
+
+	s := m.Clone()
+	s.Unchunk()
+	s.Extend(&table.Snapshot{ID: snap.ID, Root: snap.Root, Tail: append([]table.Record{before}, snap.Tail...)}, 1, nil, Addition{})
+	s.Trimmed, s.Segments[History] = s.Through, nil
+	if int(s.LastField)-len(s.Schema) > int(m.LastField)-len(m.Schema) { // A column was dropped in between.
+		s.Removed.ColumnsSince = cmp.Or(s.Removed.ColumnsSince, next.Epoch+1)
+	}
+	return s
+}

@@ -1,0 +1,354 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// leadEpochs is how far ahead maintenance names its objects, by default. A restore skips fewer epochs than that, so only
+// a data file that is named so far after a restore is sure not to be of the history which that restore abandoned.
+const leadEpochs = 8
+
+// damage is what a table's state lacks.
+type damage struct {
+	// losses are what nothing can make up for, in words for the operator.
+	losses []string
+	// needsRepair says that the state cannot be used as it is, whether or not it has losses.
+	needsRepair bool
+	// lostWrites is those of the tail whose bytes are gone or damaged.
+	lostWrites map[table.File]bool
+	// strays is the data files that are known only from their footers.
+	strays map[string]bool
+}
+
+func (d *damage) lose(format string, args ...any) {
+	d.losses = append(d.losses, fmt.Sprintf(format, args...))
+}
+
+// findDamage gives t a manifest that lists only what the store has, and notes what that costs.
+func (r *roller) findDamage(ctx context.Context, t *rolled, rebuilt bool) error {
+	t.manifest = t.manifest.Clone()
+	if rebuilt {
+		if err := r.adoptFiles(ctx, t); err != nil {
+			return err
+		}
+	}
+	lost := missing(t.manifest, t.stock)
+	if t.manifest.GiveUpHistory(t.lacks) {
+		t.needsRepair = true
+		lost = slices.DeleteFunc(lost, func(key string) bool { return path.Ext(key) == ".parquet" })
+		t.lose("the store has lost %s. Its history now starts after version %d, and a repeat of a write up to there may land again",
+			strings.Join(lost, ", "), t.manifest.Trimmed)
+	}
+	for _, content := range table.Contents {
+		of := t.manifest.Of(content)
+		var files []table.DataFile
+		for _, f := range of.Files {
+			if f.Live != nil && t.lacks(f.Live.Object) {
+				f.Live, t.needsRepair = nil, true
+			}
+			if !t.lacks(f.Object) {
+				files = append(files, f)
+				continue
+			}
+			copies := t.copiesOf(&f, content)
+			files, t.needsRepair = append(files, copies...), true
+			if n := f.Rows - rowsIn(copies); n > 0 {
+				t.lose("the store has lost %s, and with it %d rows of the versions %d to %d", f.Object, n, f.First, f.Last)
+			}
+		}
+		of.Files = files
+	}
+	return r.findLostWrites(ctx, t)
+}
+
+// missing returns the objects of m that the store lacks.
+func missing(m *archive.Manifest, s *stock) (lost []string) {
+	for object := range m.Objects() {
+		if s.lacks(object) {
+			lost = append(lost, object)
+		}
+	}
+	slices.Sort(lost)
+	return slices.Compact(lost)
+}
+
+func rowsIn(files []table.DataFile) (n int64) {
+	for i := range files {
+		n += files[i].Rows
+	}
+	return n
+}
+
+// copiesOf returns other files with rows of a lost one: those that it was compacted from, or else its live copy.
+func (t *rolled) copiesOf(lost *table.DataFile, content table.Content) []table.DataFile {
+	var inputs []table.DataFile
+	for _, m := range t.manifests {
+		// The inputs of a file with holes have the erased rows too, and nothing says any more which those are.
+		if lost.Holes > 0 || restoredIn(m.Head.Ticket.Incarnation) != restoredIn(t.manifest.Head.Ticket.Incarnation) {
+			continue
+		}
+		for _, f := range m.Of(content).Files {
+			if !t.lacks(f.Object) && f.FirstRow >= lost.FirstRow && f.EndRow() <= lost.EndRow() {
+				f.Filter, f.Live = table.FilterPlace{}, nil
+				inputs = append(inputs, f)
+			}
+		}
+	}
+	if inputs = tile(inputs); lost.Live != nil && rowsIn(inputs) < lost.Rows {
+		return []table.DataFile{*lost.Live}
+	}
+	return inputs
+}
+
+// tile returns some of files that do not overlap, in order. It prefers those that reach furthest.
+func tile(files []table.DataFile) (tiles []table.DataFile) {
+	slices.SortStableFunc(files, func(a, b table.DataFile) int {
+		return cmp.Or(cmp.Compare(a.FirstRow, b.FirstRow), cmp.Compare(b.EndRow(), a.EndRow()), cmp.Compare(b.Rows, a.Rows))
+	})
+	for _, f := range files {
+		if n := len(tiles); n == 0 || f.FirstRow >= tiles[n-1].EndRow() {
+			tiles = append(tiles, f)
+		}
+	}
+	return tiles
+}
+
+// findLostWrites reads the tail's writes.
+func (r *roller) findLostWrites(ctx context.Context, t *rolled) error {
+	var mu sync.Mutex
+	t.lostWrites = map[table.File]bool{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for i := range t.Tail {
+		for _, w := range t.Tail[i].Writes {
+			if w.File.Length == 0 {
+				continue
+			}
+			group.Go(func() error {
+				check := func(b []byte) error {
+					if table.Checksum(b) != w.File.Checksum {
+						return store.ErrDamaged
+					}
+					return nil
+				}
+				b, err := r.store.Get(store.WithCheck(ctx, check), w.File.Object, w.File.Offset, w.File.Length)
+				if err = cmp.Or(err, check(b)); !archive.IsDamage(err) {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				t.lostWrites[w.File] = true
+				return nil
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	const maxNamed = 20
+	named := 0
+	for i := range t.Tail {
+		for _, w := range t.Tail[i].Writes {
+			if !t.lostWrites[w.File] {
+				continue
+			}
+			switch t.needsRepair, named = true, named+1; {
+			case w.Rows+w.Rejects == 0:
+				t.lose("%s is lost or damaged, so the rows that version %d removed are back", w.File.Object, t.Tail[i].Version)
+			case named <= maxNamed:
+				t.lose("%s is lost or damaged, and with it the %d rows of the write %q in version %d", w.File.Object, w.Rows+w.Rejects, w.Name, t.Tail[i].Version)
+			}
+		}
+	}
+	if named > maxNamed {
+		t.lose("%d writes in all are lost in that way", named)
+	}
+	return nil
+}
+
+// standIn makes up for the lost manifest of a saved table, from the tail that follows it and the last one before it.
+// That gives all but the history, and what the versions in between added and removed. See adoptFiles.
+func (s *stock) standIn(saved *table.Snapshot) *archive.Manifest {
+	next, m := &saved.Tail[0], &archive.Manifest{}
+	for _, earlier := range s.manifests {
+		if earlier.Through < saved.Root.Through && earlier.Through > m.Through && !next.Ticket.Less(earlier.Head.Ticket) &&
+			restoredIn(earlier.Head.Ticket.Incarnation) == restoredIn(next.Ticket.Incarnation) && !slices.ContainsFunc(earlier.RowLists(), s.lacks) {
+			m = earlier
+		}
+	}
+	return m.StandIn(saved)
+}
+
+// adoptFiles gives a stand-in the data files that the lost manifest must have listed. Each says which rows it has.
+func (r *roller) adoptFiles(ctx context.Context, t *rolled) error {
+	t.needsRepair = true
+	t.lose("the store has lost %s, or it is damaged. The rows are taken from the data files, but its history now starts after version %d, "+
+		"and a repeat of a write up to there may land again", t.Root.Manifest, t.manifest.Through)
+	found, err := r.unlisted(ctx, t, t.manifest)
+	if err != nil {
+		return err
+	}
+	t.strays = map[string]bool{}
+	for _, content := range table.Contents {
+		of := t.manifest.Of(content)
+		files := slices.DeleteFunc(of.Files, func(f table.DataFile) bool { return t.lacks(f.Object) })
+		for _, f := range found {
+			if f.Last <= t.manifest.Through && f.FirstRow.Content() == content {
+				files, t.strays[f.Object] = append(files, f), true
+			}
+		}
+		of.Files = tile(files)
+		live, _, err := r.liveRows(ctx, of)
+		if err != nil {
+			return err
+		}
+		if n := live - of.Head.Rows; n > 0 {
+			t.lose("at least %d rows that had been deleted are back", n)
+		} else if n < 0 {
+			t.lose("at least %d rows are in no data file", -n)
+		}
+	}
+	return nil
+}
+
+// liveRows counts the rows in m's files that it does not list as removed, and returns the ids of all rows in them.
+func (r *roller) liveRows(ctx context.Context, m *archive.Manifest) (live int64, stored table.RowSet, _ error) {
+	var all table.RowSetBuilder
+	for i := range m.Files {
+		ids, err := r.scanner.RowIDs(ctx, &m.Files[i])
+		if err != nil {
+			return 0, stored, err
+		}
+		all.AddSet(ids)
+	}
+	stored = all.Finish()
+	removed, err := r.archive.RemovedAt(ctx, m, m.Head.Version+1)
+	live = stored.Len()
+	for _, set := range removed {
+		live -= set.And(stored).Len()
+	}
+	return live, stored, err
+}
+
+// unlisted describes the data files of t's history that none of some manifests lists.
+func (r *roller) unlisted(ctx context.Context, t *rolled, manifests ...*archive.Manifest) (files []table.DataFile, _ error) {
+	listed := map[string]bool{}
+	for _, m := range manifests {
+		for object := range m.Objects() {
+			listed[object] = true
+		}
+	}
+	restored := r.lastRestore(t)
+	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
+		epoch, ours := table.EpochOf(key)
+		if !ours || listed[key] || path.Base(path.Dir(key)) != table.DataFolder || restored > 0 && epoch < restored+leadEpochs {
+			continue
+		}
+		var failed error
+		f, err := rows.Describe(t.objects[key], func(offset, length int64) (b []byte, _ error) {
+			b, failed = r.store.Get(ctx, key, offset, length)
+			return b, failed
+		})
+		if failed != nil && !errors.Is(failed, store.ErrDamaged) {
+			return nil, failed
+		}
+		if f.Object = key; err == nil {
+			files = append(files, f)
+		}
+	}
+	return files, nil
+}
+
+// lastRestore returns the epoch of the last restore that is known to have come before this one, or 0.
+func (r *roller) lastRestore(t *rolled) table.Epoch {
+	return max(r.sources.newest().RestoredIn, restoredIn(t.Head.Ticket.Incarnation))
+}
+
+// findAbandoned looks for signs of versions that clients were told of, and that t lacks.
+func (r *roller) findAbandoned(ctx context.Context, t *rolled, states []*state) error {
+	if further := states[0]; t.progress.compare(further.progress) < 0 {
+		lost := slices.DeleteFunc(further.manifest.RowLists(), func(key string) bool { return !t.lacks(key) })
+		t.lose("the store has lost %s, which said which rows are deleted. The table goes back from version %d to version %d",
+			strings.Join(lost, ", "), further.progress.version, t.reached)
+		return nil
+	}
+	for _, saved := range t.saved {
+		if forks, err := r.forks(ctx, t, saved); err != nil {
+			return err
+		} else if forks {
+			t.lose("a backup has versions up to %d which an earlier restore left out. Nodes have since given their numbers to others, which are kept", saved.Head.Version)
+		}
+	}
+	own, _ := table.EpochOf(t.Root.Manifest)
+	known := slices.Collect(maps.Values(t.manifests))
+	for _, key := range t.unreadable {
+		// Unless a backup names it or its successor, only its epoch tells whether it came later.
+		if epoch, _ := table.EpochOf(key); epoch >= own && key != t.Root.Manifest && !r.knowsAllOf(t) &&
+			!slices.Contains(slices.Collect(t.manifest.Objects()), key) {
+			t.lose("%s is damaged, and may have had versions after %d", key, t.reached)
+		}
+	}
+	files, err := r.unlisted(ctx, t, known...)
+	for _, f := range files {
+		if f.Last > t.reached {
+			t.lose("%s has rows of the versions %d to %d, but no manifest lists it, and the table ends at version %d", f.Object, f.First, f.Last, t.reached)
+		}
+	}
+	return err
+}
+
+// knowsAllOf reports whether the catalog that is being overwritten is up to date, and has t.
+func (r *roller) knowsAllOf(t *rolled) bool {
+	return r.sources.settled && r.sources.newest() == r.sources.present && !slices.Contains(r.sources.present.Unreadable, t.id)
+}
+
+// forks reports whether the last thing that a client did in a saved table is not in t's history.
+func (r *roller) forks(ctx context.Context, t *rolled, saved *table.Snapshot) (bool, error) {
+	if restoredIn(saved.Head.Ticket.Incarnation) == restoredIn(t.Head.Ticket.Incarnation) {
+		return false, nil
+	}
+	for _, last := range slices.Backward(saved.Tail) {
+		if last.Kind == table.Checkpoint || isRestore(last.Ticket.Incarnation) {
+			continue
+		}
+		if last.Version <= t.manifest.Trimmed {
+			return false, nil
+		}
+		for record, err := range r.history(ctx, t, last.Version-1) {
+			return record.Ticket != last.Ticket, err
+		}
+		return true, nil
+	}
+	return false, nil
+}
+
+// accountedFor reports whether a note of a change or a delete, which was begun when its table
+// was at the version seen, can be passed over without a look at the history.
+func (r *roller) accountedFor(t *rolled, key string, seen uint64) bool {
+	epoch, ours := table.EpochOf(key)
+	switch {
+	case !ours || epoch < r.lastRestore(t): // That restore has dealt with it.
+		return true
+	case seen < t.manifest.Trimmed:
+		return true
+	}
+	// It had landed or failed by the time that the newest source was taken.
+	newest := r.sources.newest()
+	i := slices.IndexFunc(newest.Tables, func(saved table.Snapshot) bool { return saved.ID == t.id })
+	return r.sources.settled && i >= 0 && seen < min(newest.Tables[i].Head.Version, t.reached)
+}

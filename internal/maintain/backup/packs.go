@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A write that came after both the backup and its table's last checkpoint has left nothing but its rows in a pack.
+// A pack does not say whose rows it has, and the history does not say in which pack a write was. So a restore counts: if
+// the packs from some epoch on have more rows than the restored tables got from that epoch on, the rest may have been
+// acknowledged. They may also be a repeat, or a write that failed, and then the restore is refused without cause.
+
+const packsAtOnce = 32
+
+// pack is one that is not empty, and in which a write may have landed after the newest source was taken.
+type pack struct {
+	key string
+	table.Position
+}
+
+// lostPacks returns all such packs, unless the restored tables account for every row in them.
+func (r *roller) lostPacks(ctx context.Context, all []restored) (keys []string, _ error) {
+	packs, err := r.laterPacks(ctx)
+	if err != nil || len(packs) == 0 {
+		return nil, err
+	}
+	placed, landed, err := r.landedRows(ctx, all, packs[0].Epoch)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range packs {
+		keys = append(keys, p.key)
+	}
+	// A slow upload is sent again in another pack, which is named after the same position unless the catalog has moved.
+	type copyOf struct {
+		table.Position
+		checksum uint32
+	}
+	seen := map[copyOf]bool{}
+	for key, files := range placed {
+		position, _ := table.ParsePosition(strings.TrimPrefix(key, table.PackPrefix))
+		for _, f := range files {
+			seen[copyOf{position, f.Checksum}] = true
+		}
+	}
+	var uploaded int64
+	slices.Reverse(packs) // What is lost is the newest, so this seldom reads far.
+	for some := range slices.Chunk(packs, packsAtOnce) {
+		bodies, err := r.readPacks(ctx, some)
+		if archive.IsDamage(err) {
+			return keys, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for i, p := range some {
+			files, ok := rows.SplitPack(without(bodies[i], placed.in(p.key)))
+			if !ok {
+				return keys, nil
+			}
+			for _, f := range files {
+				if c := (copyOf{p.Position, table.Checksum(f.Bytes)}); !seen[c] {
+					seen[c], uploaded = true, uploaded+f.Records
+				}
+			}
+			if uploaded > landed.since(p.Epoch) {
+				return keys, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// laterPacks lists those packs, oldest first.
+func (r *roller) laterPacks(ctx context.Context) (packs []pack, _ error) {
+	taken := r.sources.newest().position()
+	for o, err := range r.store.List(ctx, table.PackPrefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		position, ok := table.ParsePosition(strings.TrimPrefix(o.Key, table.PackPrefix))
+		if ok && o.Size > 0 && !position.Epoch.ClosedAt(taken.Epoch) && (!r.sources.settled || taken.Less(position)) {
+			packs = append(packs, pack{o.Key, position})
+		}
+	}
+	return packs, nil
+}
+
+func (r *roller) readPacks(ctx context.Context, packs []pack) ([][]byte, error) {
+	bodies := make([][]byte, len(packs))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, p := range packs {
+		group.Go(func() (err error) {
+			bodies[i], err = r.store.Get(ctx, p.key, 0, -1)
+			return err
+		})
+	}
+	return bodies, group.Wait()
+}
+
+// without returns a pack without some of its files, which are in order.
+func without(body []byte, files []table.File) (rest []byte) {
+	var at int64
+	for _, f := range files {
+		if f.Offset >= at && f.Offset+f.Length <= int64(len(body)) {
+			rest, at = append(rest, body[at:f.Offset]...), f.Offset+f.Length
+		}
+	}
+	return append(rest, body[at:]...)
+}
+
+// rowsByEpoch counts the rows and rejects of archived versions.
+type rowsByEpoch map[table.Epoch]int64
+
+func (counts rowsByEpoch) since(first table.Epoch) (n int64) {
+	for epoch, count := range counts {
+		if epoch >= first {
+			n += count
+		}
+	}
+	return n
+}
+
+// landedRows returns where the writes of the restored tails are, and counts the rows
+// of the archived versions that may have come from packs of an epoch or a later one.
+func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (places, rowsByEpoch, error) {
+	placed, landed, taken := places{}, rowsByEpoch{}, map[table.ID]uint64{}
+	if r.sources.settled { // The packs of its versions are not among the later ones.
+		for _, t := range r.sources.newest().Tables {
+			taken[t.ID] = t.Head.Version
+		}
+	}
+	for _, result := range all {
+		t := result.table
+		if t == nil {
+			continue
+		}
+		placed.add(t.Tail)
+		segments := t.manifest.Segments[archive.History]
+		i := slices.IndexFunc(segments, func(s archive.Segment) bool { return s.Epoch >= first })
+		if i < 0 {
+			continue
+		}
+		for record, err := range r.history(ctx, t, max(segments[i].First-1, taken[t.id])) {
+			if err != nil {
+				return nil, nil, err
+			}
+			for _, w := range record.Writes {
+				if record.Version <= t.Root.Through && w.Name.Kind != table.ByPart {
+					landed[record.Epoch] += w.Rows + w.Rejects
+				}
+			}
+		}
+	}
+	return placed, landed, nil
+}
+
+// places holds the files of writes, by their objects.
+type places map[string][]table.File
+
+func (p places) add(tail []table.Record) {
+	for i := range tail {
+		for _, w := range tail[i].Writes {
+			if w.File.Length > 0 {
+				p[w.File.Object] = append(p[w.File.Object], w.File)
+			}
+		}
+	}
+}
+
+func (p places) in(key string) []table.File {
+	return slices.SortedFunc(slices.Values(p[key]), func(a, b table.File) int { return int(a.Offset - b.Offset) })
+}

@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A repair gives up just the rows that are lost. It makes a checkpoint of the whole tail, and then a version that
+// deletes those rows. The table is then as if they had been deleted and erased, which every reader knows how to deal
+// with, and no other row changes its id or its version. A repair only adds objects, so one that is cut short costs nothing.
+
+func (r *roller) namer(id table.ID, folder, extension string) func() string {
+	return func() string { return table.NewObjectKey(id, folder, r.epoch, extension) }
+}
+
+// repair gives t a new manifest, which lists nothing that the store has lost.
+func (r *roller) repair(ctx context.Context, t *rolled) error {
+	m, snap := t.manifest, &t.Snapshot
+	m.Unchunk()
+	r.land(snap)
+	forgetLostWrites(t)
+	live := map[table.Content]int64{}
+	// The first Extend makes the manifest's part for rejects. It is made again below, once the counts are known.
+	trial := m.Clone()
+	trial.Extend(snap, len(snap.Tail), nil, archive.Addition{})
+	for _, content := range table.Contents {
+		var err error
+		if live[content], err = r.archiveTail(ctx, t, trial.Of(content), content); err != nil {
+			return err
+		}
+	}
+	for _, content := range table.Contents {
+		if n := snap.Head.Of(content).Rows - live[content]; n > 0 {
+			// The ids of a large removal are not in the history, so this one need not know them.
+			r.extend(snap, table.Change{Kind: table.Delete, Generation: snap.Root.Generation, Removal: &table.Removal{
+				Content: content, Large: true, Count: n, Seen: snap.Head.Version,
+			}})
+		} else if n < 0 { // They were deleted in versions whose history is lost.
+			for i := range snap.Tail {
+				addRows(&snap.Tail[i], content, -n)
+			}
+			snap.Head = snap.Tail[len(snap.Tail)-1].Head()
+		}
+	}
+
+	m.Extend(snap, len(snap.Tail), nil, archive.NewAddition(snap.Tail))
+	m.Intake = snap.Root.Intake
+	for _, content := range table.Contents {
+		of := m.Of(content)
+		if of.Files, of.Removed = trial.Of(content).Files, trial.Of(content).Removed; len(t.losses) > 0 {
+			of.Removed.Erased = snap.Head.Version
+		}
+	}
+	key, err := r.archive.Save(ctx, m, r.namer(t.id, "manifests", "manifest"))
+	if err != nil {
+		return err
+	}
+	snap.Root.Manifest, snap.Root.Through, snap.Root.Unerased, snap.Tail = key, m.Through, m.Unerased(), nil
+	r.land(snap)
+	return nil
+}
+
+func addRows(r *table.Record, content table.Content, n int64) {
+	if content == table.OfRejects {
+		r.Rejects.Held += n
+	} else {
+		r.TableRows += n
+	}
+}
+
+// forgetLostWrites takes the names from the tail's lost writes, so that they land if they are sent
+// again. A removal whose ids are lost is made to remove nothing.
+func forgetLostWrites(t *rolled) {
+	t.Tail = slices.Clone(t.Tail)
+	for i := range t.Tail {
+		record := &t.Tail[i]
+		record.Writes = slices.Clone(record.Writes)
+		for j := range record.Writes {
+			w := &record.Writes[j]
+			if !t.lostWrites[w.File] {
+				continue
+			}
+			w.Name = unusedName()
+			if d := record.Change.Removal; d != nil && j == 0 {
+				for later := i; later < len(t.Tail); later++ {
+					addRows(&t.Tail[later], d.Content, d.Count)
+				}
+				record.Change.Removal = &table.Removal{Content: d.Content, Seen: d.Seen}
+			}
+		}
+	}
+	t.Head = t.Tail[len(t.Tail)-1].Head()
+}
+
+// archiveTail adds what is left of the tail's rows and removals to one content's part of a manifest, and counts its rows.
+func (r *roller) archiveTail(ctx context.Context, t *rolled, m *archive.Manifest, content table.Content) (live int64, err error) {
+	of, newFile, newList := t.Of(content), r.namer(t.id, table.DataFolder, "parquet"), r.namer(t.id, "removed", "ids")
+	for i, f := range m.Files {
+		if t.strays[f.Object] { // Its footer does not tell all that a manifest says of a file.
+			if m.Files[i], err = r.scanner.Compact(ctx, t.id, of.Root, newFile, []table.DataFile{f}, nil); err != nil {
+				return 0, err
+			}
+		}
+	}
+	// Each write gets a record to itself here, so that its rows keep their ids beside those of a lost one.
+	var sound []table.Record
+	for _, record := range of.Tail {
+		next := record.FirstRow
+		for _, w := range record.Writes {
+			if w.Rows > 0 && !t.lostWrites[w.File] {
+				sound = append(sound, table.Record{Version: record.Version, FirstRow: next, Writes: []table.Write{w}})
+			}
+			next += table.RowID(w.Rows)
+		}
+	}
+	if len(sound) > 0 {
+		f, err := r.scanner.Compact(ctx, t.id, of.Root, newFile, nil, sound)
+		if err != nil {
+			return 0, err
+		}
+		m.Files = append(m.Files, f)
+	}
+
+	removals, err := r.scanner.Removals(ctx, t.id, of.Tail)
+	if err != nil {
+		return 0, err
+	}
+	hidden, err := r.archive.Hidden(ctx, m)
+	if err != nil {
+		return 0, err
+	}
+	was := hidden
+	// With the shortest periods, no row is erased before its time.
+	if err := r.archive.AddRemovals(ctx, m, &hidden, removals, archive.Periods{Length: 1}, newList); err != nil {
+		return 0, err
+	}
+	if err := r.archive.SaveHidden(ctx, m, was, hidden, newList); err != nil {
+		return 0, err
+	}
+	live, stored, err := r.liveRows(ctx, m)
+	if err != nil {
+		return 0, err
+	}
+	return live, r.archive.KeepRemoved(ctx, m, stored, newList)
+}

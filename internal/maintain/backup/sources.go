@@ -1,0 +1,189 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// quietFor is how long no node may have renewed itself. They do so twice a second.
+	quietFor = 2 * time.Second
+	// markersQuietFor is how long no node may have left a rollback marker. One does every two seconds.
+	markersQuietFor = 4 * time.Second
+	// overwrittenPrefix holds a backup of a catalog while a restore overwrites it. If that is cut short, the next finds it there.
+	overwrittenPrefix = "overwritten-catalogs/"
+)
+
+var errNodesElsewhere = errors.New("nodes are using this store with another catalog, and a restore would end their work: " +
+	"stop them all first. To rehearse a restore, use a copy of the store")
+
+// sources is every account of the catalog that a restore has.
+type sources struct {
+	all []*Backup // newest first, and never empty
+	// settled says that no write or change was under way when the newest was taken, or else none has landed since.
+	settled bool
+
+	present *Backup  // the catalog that is to be overwritten, if it is not empty
+	since   int64    // the revision at which that was read
+	kept    []string // the keys of those under overwrittenPrefix
+	markers []rollback.Marker
+}
+
+func (s *sources) newest() *Backup { return s.all[0] }
+
+// gather makes sure that no node runs, and collects the sources.
+func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup, markers []rollback.Marker) (*sources, error) {
+	if err := CheckNoNodeRuns(ctx, c); err != nil {
+		return nil, err
+	}
+	state, err := c.State(ctx)
+	if err != nil {
+		return nil, err
+	}
+	from := &sources{since: state.Revision, markers: markers}
+	if state.Cluster != "" {
+		if from.present, err = Take(ctx, c); err != nil {
+			return nil, fmt.Errorf("reading the catalog that is to be overwritten: %w", err)
+		}
+		from.all = append(from.all, from.present)
+	}
+	behind := state.Cluster == "" || state.Less(markers[len(markers)-1].Position)
+	if behind {
+		if err := checkNoMarkersAppear(ctx, s); err != nil {
+			return nil, err
+		}
+	}
+	for o, err := range s.List(ctx, overwrittenPrefix, "") {
+		var file []byte
+		if err == nil {
+			file, err = s.Get(ctx, o.Key, 0, -1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if b, err := Parse(file); err != nil {
+			return nil, fmt.Errorf("%s: %w; delete that object to do without it", o.Key, err)
+		} else if b.Cluster == given.Cluster {
+			from.all, from.kept = append(from.all, b), append(from.kept, o.Key)
+		}
+	}
+	from.all = append(from.all, given)
+	slices.SortStableFunc(from.all, func(a, b *Backup) int {
+		return cmp.Or(cmp.Compare(b.position().Epoch, a.position().Epoch), cmp.Compare(b.position().Revision, a.position().Revision))
+	})
+	from.settled = from.newest().Quiet || from.newest() == from.present && !behind
+	return from, nil
+}
+
+// CheckNoNodeRuns fails if a node answers.
+func CheckNoNodeRuns(ctx context.Context, c *catalog.Client) error {
+	runs, err := c.AnyNodeRuns(ctx, quietFor)
+	if runs {
+		return errors.New("nodes are using this catalog: stop them all first")
+	}
+	return err
+}
+
+// checkNoMarkersAppear finds nodes that run with another catalog than the one that is being restored.
+// Idle nodes write the same marker again and again, so it goes by their ages.
+func checkNoMarkersAppear(ctx context.Context, s store.Store) error {
+	before, age, err := rollback.Youngest(ctx, s)
+	if err != nil || age >= markersQuietFor {
+		return err
+	}
+	select {
+	case <-time.After(markersQuietFor - age):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	// Ages are in whole seconds. A store that does not tell them leaves only the names.
+	const slack = time.Second
+	after, now, err := rollback.Youngest(ctx, s)
+	if err == nil && (after != before || now != 0 && now < markersQuietFor-slack) {
+		return errNodesElsewhere
+	}
+	return err
+}
+
+// contents returns all that the restored catalog is to have but its tables.
+func (s *sources) contents(ctx context.Context, objects store.Store, o Options, report *Report) (all catalog.Contents, err error) {
+	newest := s.newest()
+	all = catalog.Contents{Cluster: newest.Cluster, Groups: o.Groups, Settings: map[string][]byte{}, Traces: newest.Traces, Since: s.since}
+	maps.Copy(all.Settings, newest.Settings)
+	for _, b := range s.all {
+		// What an older one has and the newest lacks has been removed, unless a restore in between has lost it.
+		if b.RestoredIn < newest.RestoredIn {
+			catalog.AddOlderSettings(all.Settings, b.Settings)
+			all.Traces = slices.Concat(all.Traces, b.Traces)
+		}
+		all.Groups, all.LastTable = cmp.Or(all.Groups, b.Groups), max(all.LastTable, b.LastTable)
+		all.Epoch = max(all.Epoch, b.Position.Epoch)
+		for _, t := range b.Tables {
+			all.Epoch = max(all.Epoch, t.Epoch)
+		}
+	}
+	for _, m := range s.markers {
+		// A new table with a used id would take over what the store still holds under it.
+		all.Epoch, all.LastTable = max(all.Epoch, m.Epoch), max(all.LastTable, m.LastTable)
+	}
+	revoked, err := listRevoked(ctx, objects)
+	if err != nil {
+		return all, err
+	}
+	report.Revoked = catalog.RemoveTokens(all.Settings, revoked)
+	slices.Sort(report.Revoked)
+
+	if o.PackStores != nil {
+		if all.Settings[table.PackStoresSetting], err = o.PackStores(ctx, all.Cluster, string(all.Settings[table.PackStoresSetting])); err != nil {
+			return all, err
+		}
+	}
+	maps.DeleteFunc(all.Settings, func(key string, value []byte) bool {
+		return value == nil && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
+	})
+	all.Epoch, err = unusedEpoch(ctx, objects, all.Epoch)
+	first := table.Incarnation(all.Epoch) * incarnationsPerEpoch
+	all.View = member.View{ID: uint64(first), Issued: first, Format: report.Format}
+	return all, err
+}
+
+// replace fills the catalog, unless a node has started since the sources were gathered.
+func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.Store, all catalog.Contents) error {
+	markers, err := rollback.List(ctx, objects)
+	if err != nil {
+		return err
+	}
+	if n := len(markers); n > 0 && s.markers[len(s.markers)-1].Less(markers[n-1].Position) {
+		return errors.New("a node has used the store meanwhile: stop them all, and run this again")
+	}
+	if s.present != nil {
+		key := overwrittenPrefix + s.present.Position.String()
+		if err := objects.Put(ctx, key, s.present.Marshal()); err != nil {
+			return fmt.Errorf("saving the catalog before it is overwritten: %w", err)
+		}
+		s.kept = append(s.kept, key)
+	}
+	if err := c.Overwrite(ctx, all); err != nil {
+		return err
+	}
+	// From here on the lost catalog counts as too old, should it ever turn up again. This comes
+	// last, so that a restore which fails leaves the catalog that it found usable.
+	marker := rollback.Marker{Position: table.Position{Epoch: all.Epoch}, Cluster: all.Cluster, LastTable: all.LastTable}
+	if err := rollback.Leave(ctx, objects, marker); err != nil {
+		return fmt.Errorf("the catalog is restored, but the store has not been told; run this again with --overwrite: %w", err)
+	}
+	_ = objects.Delete(ctx, s.kept) // If they stay, the next restore has one more old backup.
+	return nil
+}
