@@ -22,7 +22,7 @@ type world struct {
 	*roller
 	t       *testing.T
 	records []table.Record
-	objects map[string]bool
+	objects map[string]int64
 }
 
 func must(t *testing.T, err error) {
@@ -34,7 +34,7 @@ func must(t *testing.T, err error) {
 
 func newWorld(t *testing.T) *world {
 	s := &store.Memory{}
-	w := &world{roller: &roller{store: s, archive: archive.New(s), epoch: 9, incarnation: 900}, t: t, objects: map[string]bool{}}
+	w := &world{roller: newRoller(s, 9), t: t, objects: map[string]int64{}}
 	var head table.Head
 	for v := uint64(1); v <= 6; v++ {
 		write := table.Write{Name: table.Name{Kind: table.ByProducer, Key: "depot", Sequence: v}}
@@ -42,7 +42,7 @@ func newWorld(t *testing.T) *world {
 		if v == 4 {
 			r.Change = table.Change{Kind: table.AddColumn, Column: note}
 		} else {
-			r.Kind, write.Rows, write.File = table.Append, 1, table.File{Object: w.newKey("pack")(), Length: 1}
+			r.Kind, write.Rows, write.File = table.Append, 1, table.File{Object: w.newKey("pack")(), Length: 1, Checksum: table.Checksum([]byte{1})}
 			must(t, s.Put(t.Context(), write.File.Object, []byte{1}))
 		}
 		r.Writes = []table.Write{write}
@@ -55,7 +55,7 @@ func newWorld(t *testing.T) *world {
 func (w *world) newKey(extension string) func() string {
 	return func() string {
 		key := table.NewObjectKey(scans, "folder", 1, extension)
-		w.objects[key] = true
+		w.objects[key] = 1
 		return key
 	}
 }
@@ -78,7 +78,7 @@ func (w *world) manifest(through int) string {
 	m.Extend(then, through, []table.DataFile{file}, archive.NewAddition(then.Tail))
 	key, err := w.archive.Save(w.t.Context(), m, func() string { return table.NewObjectKey(scans, "manifests", 1, "manifest") })
 	must(w.t, err)
-	w.objects[key] = true
+	w.objects[key] = 1
 	return file.Object
 }
 
@@ -93,25 +93,22 @@ func TestRoll(t *testing.T) {
 		"an older backup":   {func(w *world) *table.Snapshot { w.manifest(2); w.manifest(5); return w.saved(1) }, result{5, 6, 4, 2}},
 		"a newer backup":    {func(w *world) *table.Snapshot { w.manifest(2); return w.saved(6) }, result{2, 7, 5, 2}},
 		"one version newer": {func(w *world) *table.Snapshot { w.manifest(5); return w.saved(6) }, result{5, 7, 5, 2}},
-		"a manifest whose file is gone": {func(w *world) *table.Snapshot {
-			w.manifest(2)
-			delete(w.objects, w.manifest(5))
-			return w.saved(1)
-		}, result{2, 3, 2, 1}},
-		"a pack that is gone, before the added column": {func(w *world) *table.Snapshot {
-			must(w.t, w.store.Delete(w.t.Context(), []string{w.records[2].Writes[0].File.Object}))
-			return w.saved(6)
-		}, result{0, 2, 2, 1}},
 		"a backup of an abandoned history": {func(w *world) *table.Snapshot {
+			w.records[2].Ticket.Incarnation += incarnationsPerEpoch // The manifest's history went on after a restore.
 			w.manifest(3)
-			w.records[2].Ticket.Incarnation++
+			w.records[2].Ticket.Incarnation -= incarnationsPerEpoch
 			return w.saved(6)
 		}, result{3, 4, 3, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			s, err := w.roll(t.Context(), scans, c.prepare(w), w.objects)
+			from := &stock{id: scans, objects: w.objects}
+			if saved := c.prepare(w); saved != nil {
+				from.saved = append(from.saved, saved)
+			}
+			s, err := w.roll(t.Context(), from)
 			must(t, err)
+			w.land(&s.Snapshot)
 			if got := (result{int(s.Root.Through), int(s.Head.Version), int(s.Head.Rows), len(s.Root.Schema)}); got != c.want {
 				t.Errorf("got %+v, want %+v", got, c.want)
 			}
@@ -132,9 +129,9 @@ func TestRollRefusesAStoreThatIsOlderThanTheBackup(t *testing.T) {
 	w := newWorld(t)
 	w.manifest(2)
 	saved := w.saved(6)
-	saved.Root.Through, saved.Tail = 5, saved.Tail[5:]
-	if _, err := w.roll(t.Context(), scans, saved, w.objects); err == nil {
-		t.Error("it went on")
+	saved.Root.Manifest, saved.Root.Through, saved.Tail = "lost.manifest", 5, saved.Tail[5:]
+	if got, err := w.survey(t.Context(), scans, []*table.Snapshot{saved}, w.objects); err != nil || len(got.Losses) == 0 {
+		t.Errorf("it would go on: %v", err)
 	}
 }
 

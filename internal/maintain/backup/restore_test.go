@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -43,7 +44,7 @@ func TestARestoreNeverGivesAnIDAgain(t *testing.T) {
 		must(t, rollback.Leave(t.Context(), w.store, rollback.Marker{Cluster: "c", LastTable: tc.marker}))
 		must(t, c.Overwrite(t.Context(), catalog.Contents{Cluster: "c", LastTable: tc.catalog}))
 
-		_, err := Restore(t.Context(), c, w.store, &Backup{Cluster: "c", LastTable: tc.saved}, Options{Overwrite: true})
+		_, err := Restore(t.Context(), c, w.store, &Backup{Cluster: "c", LastTable: tc.saved}, Options{Overwrite: true, AcceptLoss: true})
 		must(t, err)
 		// The backup has no table, so the name and the root can only be the manifest's.
 		if got, err := c.Read(t.Context(), "scans", 0); err != nil || got.ID != scans || got.Head.Rows != 3 {
@@ -91,15 +92,16 @@ func TestARestoreDoesWithoutALookupIndexButNamesATableWithoutItsData(t *testing.
 	must(t, err)
 	saved.Root.Manifest, saved.Root.Through, saved.Tail = key, 5, saved.Tail[5:]
 
-	report, err := Restore(t.Context(), c, w.store, &Backup{Cluster: "c", LastTable: scans - 2}, Options{})
-	must(t, err)
-	if out := report.LeftOut; len(report.Tables) != 0 || len(out) != 2 || out[0].ID != scans-1 || out[1].Table != "scans" || !strings.Contains(out[1].Reason, data) {
-		t.Errorf("without the data file: %+v", report)
+	_, err = Restore(t.Context(), c, w.store, &Backup{Cluster: "c", LastTable: scans - 2}, Options{})
+	if refusal, ok := errors.AsType[*LossError](err); !ok || len(refusal.Losses) != 2 ||
+		!strings.Contains(refusal.Losses[0], "in scans, the store has lost "+data) || !strings.Contains(refusal.Losses[1], "(id 6) is left out") {
+		t.Errorf("without the data file: %v", err)
 	}
 
 	must(t, w.store.Put(t.Context(), data, nil))
-	for rows, b := range map[int64]*Backup{4: nil, 5: {Cluster: "c", Tables: []table.Snapshot{*saved}}} {
-		report, err := Restore(t.Context(), c, w.store, b, Options{Overwrite: true})
+	for i, b := range []*Backup{nil, {Cluster: "c", Tables: []table.Snapshot{*saved}}} {
+		rows := int64(4 + i)
+		report, err := Restore(t.Context(), c, w.store, b, Options{Overwrite: true, AcceptLoss: b == nil})
 		must(t, err)
 		if got := report.Tables; len(got) != 1 || got[0].Rows != rows || !slices.Equal(got[0].LostIndexes, []string{index.Object}) {
 			t.Errorf("want %d rows: %+v", rows, report)
@@ -111,7 +113,9 @@ func TestTheRestoresOwnVersionHidesNoLostDrop(t *testing.T) {
 	w := newWorld(t)
 	w.manifest(3)
 	w.drops.newest = map[table.ID]uint64{scans: 4}
-	if got, err := w.restore(t.Context(), scans, nil, w.objects); err != nil || got.Version != 4 || got.DroppedIn != 4 {
+	got, err := w.survey(t.Context(), scans, nil, w.objects)
+	must(t, err)
+	if err := w.finish(t.Context(), &got, false); err != nil || got.Version < 4 || got.DroppedIn != 4 {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

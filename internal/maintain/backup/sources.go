@@ -20,11 +20,12 @@ import (
 const (
 	// quietFor is how long no node may have renewed itself. They do so twice a second.
 	quietFor = 2 * time.Second
-	// markersQuietFor is how long no node may have left a rollback marker. One does every two seconds.
-	markersQuietFor = 4 * time.Second
 	// overwrittenPrefix holds a backup of a catalog while a restore overwrites it. If that is cut short, the next finds it there.
 	overwrittenPrefix = "overwritten-catalogs/"
 )
+
+// markersQuietFor is how long no node may have left a rollback marker. One does every two seconds. Tests make it shorter.
+var markersQuietFor = 4 * time.Second
 
 var errNodesElsewhere = errors.New("nodes are using this store with another catalog, and a restore would end their work: " +
 	"stop them all first. To rehearse a restore, use a copy of the store")
