@@ -28,7 +28,8 @@ paths:
                 required: [tables]
                 properties:
                   tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
-        "401": &refused {$ref: "#/components/responses/Refused"}
+        "400": &refused {$ref: "#/components/responses/Refused"}
+        "401": *refused
         "403": *refused
         "503": &later {$ref: "#/components/responses/Later"}
 
@@ -373,8 +374,14 @@ paths:
           in: query
           description: >-
             With follow, send the line {"_turntable_mark": V} whenever all rows up to version V
-            have been sent. after=V then carries on exactly, on any node.
+            have been sent. after=V with Turntable-Generation then carries on exactly, on any node, or gets 410.
           schema: {type: boolean}
+        - name: from_row
+          in: query
+          description: >-
+            With version, continues a read that was broken off, with the rows from this id on. A read with the
+            header "Turntable-Row-Ids: true" has each row's id in a last column, _turntable_row.
+          schema: *count
       responses:
         "200":
           description: The rows, in the order in which they landed.
@@ -504,6 +511,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
+        "400": *refused
         "401": *refused
         "403": *refused
         "503": *later
@@ -531,6 +539,7 @@ paths:
       description: Its shape follows the page, and may change from one release to the next.
       responses:
         "200": {description: The cluster as this node sees it., content: {application/json: {}}}
+        "400": *refused
         "401": *refused
         "403": *refused
         "503": *later
@@ -567,6 +576,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}}}
+        "400": *refused
         "401": *refused
         "403": *refused
         "503": *later
@@ -582,6 +592,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [revoked], properties: {revoked: {type: string}}}
+        "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
