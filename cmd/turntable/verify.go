@@ -2,11 +2,13 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/maintain/verify"
 )
 
@@ -32,9 +34,12 @@ func verifyCommand() *cobra.Command {
 				return err
 			}
 			at.describePacks(cmd.ErrOrStderr())
+			var unreadable error
 			if len(names) == 0 {
 				all, err := at.catalog.Tables(cmd.Context())
-				if err != nil {
+				if errors.Is(err, catalog.ErrUnreadable) {
+					unreadable = err // The other tables are checked first.
+				} else if err != nil {
 					return err
 				}
 				for i := range all {
@@ -54,9 +59,9 @@ func verifyCommand() *cobra.Command {
 				}
 			}
 			if damaged > 0 {
-				return fmt.Errorf("found problems in %d of %d tables", damaged, len(names))
+				return errors.Join(fmt.Errorf("found problems in %d of %d tables", damaged, len(names)), unreadable)
 			}
-			return nil
+			return unreadable
 		},
 	}
 	flags.register(cmd.Flags())

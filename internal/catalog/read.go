@@ -195,15 +195,27 @@ func (c *Client) Names(ctx context.Context) ([]string, error) {
 
 // Heads returns these tables without their tails or their columns, leaving out any that does
 // not exist. Each is read atomically, but not all at the same moment.
+//
+// Like the lists below, it returns the others together with an *UnreadableTables if the catalog's copy of some is damaged.
 func (c *Client) Heads(ctx context.Context, ids []table.ID) ([]table.Snapshot, error) {
 	return c.heads(ctx, ids, noColumns)
 }
+
+// UnreadableTables is the error of a list that lacks some tables. Whoever deletes by such a list must not go on.
+type UnreadableTables struct {
+	IDs   []table.ID
+	first error
+}
+
+func (e *UnreadableTables) Error() string { return e.first.Error() }
+func (e *UnreadableTables) Unwrap() error { return e.first }
 
 func noColumns(*table.Root) bool { return false }
 
 // heads lets go of unwanted columns as it reads, because all tables' columns may not fit into memory.
 func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
 	all := make([]table.Snapshot, 0, len(ids))
+	var unreadable UnreadableTables
 	for chunk := range slices.Chunk(ids, maxOperations/2) {
 		operations := []*pb.RequestOp{get(epochKey)}
 		for _, id := range chunk {
@@ -221,9 +233,12 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns func(*ta
 				}
 				all = append(all, s)
 			case !errors.Is(err, table.ErrNotFound):
-				return nil, err
+				unreadable.IDs, unreadable.first = append(unreadable.IDs, id), cmp.Or(unreadable.first, err)
 			}
 		}
+	}
+	if unreadable.IDs != nil {
+		return all, &unreadable
 	}
 	return all, nil
 }
@@ -251,17 +266,11 @@ func (c *Client) list(ctx context.Context, withColumns func(*table.Root) bool) (
 		return nil, err
 	}
 	defer release()
-	keys := getAll(rootPrefix)
-	keys.GetRequestRange().KeysOnly = true
-	resp, err := c.do(ctx, keys)
+	ids, err := c.TableIDs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var ids []table.ID
-	for _, kv := range found(resp, 0) {
-		ids = append(ids, tableOfRoot(kv))
-	}
-	all, err := c.heads(ctx, slices.Compact(ids), withColumns)
+	all, err := c.heads(ctx, ids, withColumns)
 	all = slices.DeleteFunc(all, func(s table.Snapshot) bool { return s.Root.Erased })
 	slices.SortStableFunc(all, func(a, b table.Snapshot) int { return cmp.Compare(a.Root.Name, b.Root.Name) })
 	return all, err

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/table"
@@ -63,7 +64,9 @@ func (m *Maintainer) poll(ctx context.Context) error {
 		}
 	}
 	snaps, err := m.Catalog.Heads(ctx, ids)
-	if err != nil {
+	if errors.Is(err, catalog.ErrUnreadable) {
+		m.note("poll", 0, err) // The other tables go on.
+	} else if err != nil {
 		return err
 	}
 	var suspect []*table.Snapshot

@@ -116,8 +116,8 @@ func TestAnEnginesStatementIsOneVersionThatSurvivesCheckpointsAndRestores(t *tes
 		must(s.command("", "verify"))
 	}
 	restore := func() {
-		s.Stop()
-		must(s.command("", "restore", saved, "--overwrite"))
+		s.loseCatalog()
+		must(s.command("", "restore", saved))
 		s = startIn(t, s.dir)
 		check()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -131,9 +132,9 @@ func TestARestoreKnowsOfDropsAndRenames(t *testing.T) {
 	s.insist(s.any, "PATCH", "young", `{"name":"younger"}`)
 	must(s.command("", "backup", saved+"2"))
 	s.insist(s.any, "DELETE", "lost", "")
-	s.Stop()
+	s.loseCatalog()
 
-	out := must(s.command("", "restore", saved+"2", "--overwrite"))
+	out := must(s.command("", "restore", saved+"2", "--accept-loss"))
 	if !strings.Contains(out, "brings back a dropped table. lost ") || !strings.Contains(out, "The table dropped at version 3 is dropped") {
 		t.Error(out)
 	}
@@ -146,12 +147,18 @@ func TestARestoreKnowsOfDropsAndRenames(t *testing.T) {
 	s.insist(s.any, "POST", "dropped/undrop", `{"name":"back"}`)
 	s.rowsAre("back/rows", `{"id":"x","n":1,"note":"y"}`+"\n")
 	must(s.command("", "verify"))
-	s.Stop()
+	s.loseCatalog()
 
-	if out = must(s.command("", "restore", saved, "--overwrite")); !strings.Contains(out, "The table erased of the backup has since been dropped and erased") {
+	if out = must(s.command("", "restore", saved, "--accept-loss")); !strings.Contains(out, "The table erased of the backup has since been dropped and erased") {
 		t.Error(out)
 	}
 	s = startIn(t, s.dir)
 	s.expect(404, "GET", "erased", "")
 	s.rowsAre("other/rows", `{"id":"x","n":1}`+"\n")
+}
+
+// loseCatalog stops the cluster, and removes its catalog.
+func (s *site) loseCatalog() {
+	s.Stop()
+	must(0, os.RemoveAll(s.Part("catalog-1").Dir))
 }

@@ -120,9 +120,9 @@ func TestARestoreKeepsTheRescueColumnAndEarlierNames(t *testing.T) {
 	s.insist(s.any, "PATCH", "a/columns/extra", `{"name":"rest"}`)
 	must(s.command("", "backup", saved))
 	s.insist(s.any, "PATCH", "a", `{"rescue":null}`)
-	s.Stop()
+	s.loseCatalog()
 
-	out := must(s.command("", "restore", saved, "--overwrite"))
+	out := must(s.command("", "restore", saved, "--accept-loss"))
 	if !strings.Contains(out, "The rescue column of a is rest.") || !strings.Contains(out, "its rescue column had been turned off") {
 		t.Error(out)
 	}

@@ -24,7 +24,8 @@ func TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches(t *testing.T) {
 	command("backup", backup)
 	c.send(batch(id, 0, 1, 1)).expect(ok)
 	s.Kill("node-1")
-	command("restore", backup, "--overwrite", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+	s.EmptyCatalog()
+	command("restore", backup, "--accept-loss", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 		"--secret-file", filepath.Join(dir, "secret"))
 	s.Restart("node-1")
 	s.AwaitReady(patience, "node-1")

@@ -2,6 +2,7 @@ package removal
 
 import (
 	"bufio"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
@@ -145,7 +146,8 @@ func TestARestoreSaysWhenItBringsDeletedRowsBack(t *testing.T) {
 		rows int64
 	}{{after, 1}, {before, 2}} {
 		info := s.Info()
-		out, err := s.command("", "restore", c.file, "--overwrite", "--keep-retention", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+		s.EmptyCatalog()
+		out, err := s.command("", "restore", c.file, fmt.Sprint("--accept-loss=", c.file == before), "--keep-retention", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 			"--secret-file", filepath.Join(s.dir, "secret"))
 		snap := s.snapshot()
 		if err != nil || snap.Head.Rows != c.rows || snap.Root.Retention.IsZero() || strings.Contains(out, "deleted rows back") != (c.file == before) {

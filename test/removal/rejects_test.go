@@ -111,7 +111,8 @@ func TestRejectsSurviveCompactionCollectionAndARestore(t *testing.T) {
 	backup, info := filepath.Join(t.TempDir(), "backup"), s.Info()
 	must(s.command("", "backup", backup))
 	s.Terminate("node-1")
-	out, err := s.command("", "restore", backup, "--overwrite", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+	s.EmptyCatalog()
+	out, err := s.command("", "restore", backup, "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 		"--secret-file", filepath.Join(s.dir, "secret"))
 	if err != nil {
 		t.Fatal(out)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
@@ -150,7 +151,10 @@ func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 		return p.err
 	}
 	snaps, err := list(ctx)
-	if err != nil {
+	answer := map[string]any{}
+	if lacking, ok := errors.AsType[*catalog.UnreadableTables](err); ok {
+		answer["unreadable"] = lacking.IDs
+	} else if err != nil {
 		return err
 	}
 	tables := []description{}
@@ -159,7 +163,8 @@ func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 			tables = append(tables, describe(snap))
 		}
 	}
-	sendJSON(w, http.StatusOK, jsonType, map[string]any{"tables": tables})
+	answer["tables"] = tables
+	sendJSON(w, http.StatusOK, jsonType, answer)
 	return nil
 }
 

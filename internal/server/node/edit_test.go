@@ -352,7 +352,8 @@ func TestARestoreKeepsAnUpdateInItsTailAndWarnsOfALaterOne(t *testing.T) {
 	must(s.edit("lost", table.RowRange(1, 2), s.batches(5, 1)))
 	s.stop()
 	s.Terminate("node-1", "node-2")
-	out := s.command("restore", file, "--overwrite", "--catalog", s.Info().Catalog.Endpoints[0], "--store", s.Info().Store.Endpoint,
+	s.EmptyCatalog()
+	out := s.command("restore", file, "--accept-loss", "--catalog", s.Info().Catalog.Endpoints[0], "--store", s.Info().Store.Endpoint,
 		"--secret-file", filepath.Join(s.dir, "secret"))
 	if !strings.Contains(out, "are lost: 1.") {
 		t.Error(out)
