@@ -425,3 +425,5 @@ An engineer who made none of them read each one.
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. | The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. It awaits its independent check. |
+| `TestRoll`, `TestRollRefusesAStoreThatIsOlderThanTheBackup`, `TestARestoreDoesWithoutALookupIndex…`, `TestTheRestoresOwnVersionHidesNoLostDrop`, `TestARestoreNeverGivesAnIDAgain` | Two rows of `TestRoll` demanded that a restore go back past a lost file or pack, which was the bug. `loss_test.go` replaces them. The others call the new functions, and expect a refusal or give `AcceptLoss` where something is lost. | The new tests demand every row that has a copy. It awaits its independent check. |
+| the tests of restores in `test/removal`, `test/alter`, `test/kafka`, `test/upgrade`, `test/operating` and `server/node` | They lost versions by `restore --overwrite` of a sound catalog, which now keeps them. They now empty the catalog first, and give `--accept-loss` where something is lost. | They demand the same words and rows, and `TestRestoreBringsBackTheTail` also the refusal. It awaits its independent check. |

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,10 +27,12 @@ func backupCommand() *cobra.Command {
 				return err
 			}
 			defer at.close()
+			packs := listPacks(cmd.Context(), at)
 			b, err := backup.Take(cmd.Context(), at.catalog)
 			if err != nil {
 				return err
 			}
+			b.Packs = packs
 			file := b.Marshal()
 			if err := up.WritePrivate(args[0], file); err != nil {
 				return err
@@ -43,4 +47,15 @@ func backupCommand() *cobra.Command {
 	}
 	flags.register(cmd.Flags())
 	return cmd
+}
+
+// listPacks does without a store that does not answer. A restore may then ask for --accept-loss without cause.
+func listPacks(ctx context.Context, at *backends) map[uint64]bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	if at.packs.Borrow(ctx) != nil {
+		return nil
+	}
+	packs, _ := backup.ListPacks(ctx, at.catalog, at.store)
+	return packs
 }

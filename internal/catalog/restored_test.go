@@ -2,10 +2,12 @@ package catalog_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 func TestANodeThatSleptThroughARestoreCanNeitherReadNorWrite(t *testing.T) {
@@ -35,5 +37,17 @@ func TestANodeThatSleptThroughARestoreCanNeitherReadNorWrite(t *testing.T) {
 		if value, err := connect(true).Setting(ctx, "k"); value != nil || err != nil {
 			t.Errorf("a node that starts afterwards reads %q, %v", value, err)
 		}
+	}
+}
+
+func TestAnUnreadableRootCostsOnlyItsTable(t *testing.T) {
+	c := open(t, etcdtest.Start(t))
+	// A table with a manifest has at least the version that brought it in.
+	bad, good := table.Snapshot{ID: 1, Root: table.NewRoot("bad", schema)}, table.Snapshot{ID: 2, Root: table.NewRoot("good", schema)}
+	bad.Root.Manifest = "manifest"
+	must(t, c.Overwrite(t.Context(), catalog.Contents{Cluster: "c", Tables: []table.Snapshot{bad, good}}))
+	all, err := c.Tables(t.Context())
+	if lacking, ok := errors.AsType[*catalog.UnreadableTables](err); !ok || !slices.Equal(lacking.IDs, []table.ID{1}) || len(all) != 1 || all[0].ID != 2 {
+		t.Errorf("got %+v, %v", all, err)
 	}
 }

@@ -159,7 +159,8 @@ func TestRestoreBringsBackTheTail(t *testing.T) {
 	must(t, err)
 	must(t, os.WriteFile(file+".cut", whole[:len(whole)-1], 0o600))
 	fails(t, "damaged", nil, "restore", file+".cut", "--dir", dir)
-	succeeds(t, nil, "restore", file, "--dir", dir)
+	fails(t, "--accept-loss", nil, "restore", file, "--dir", dir) // for the writes after the backup
+	succeeds(t, nil, "restore", file, "--dir", dir, "--accept-loss")
 
 	c = cluster.Start(t, up.Config{Nodes: 2, Dir: dir})
 	d.URLs, unused.URLs, d.attempts = c.Info().NodeURLs(), c.Info().NodeURLs(), d.attempts[:5]
@@ -250,4 +251,22 @@ func TestRestoreAfterGarbageCollectionHasDeletedWhatTheBackupRefersTo(t *testing
 		succeeds(t, nil, "verify", "--dir", dir)
 		c.Stop()
 	}
+}
+
+func TestANodeThatSleptThroughARestoreStartsAfresh(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, up.Config{Nodes: 1})
+	d, file := depotOf(t, c, "scans"), filepath.Join(t.TempDir(), "backup")
+	d.write(3)
+	succeeds(t, nil, "backup", file, "--dir", c.Config().Dir)
+	d.expect(t, http.StatusCreated, http.MethodPost, "/v1/tables/scans/columns", `{"name": "lost", "type": "string"}`)
+	c.Pause("node-1")
+	c.EmptyCatalog()
+	env, restore := remotely(c, c.Info().Store.Endpoint, "restore", file, "--accept-loss")
+	succeeds(t, env, restore...)
+	c.Resume("node-1")
+	awaitLog(t, c.Part("node-1").Log, "starting afresh")
+	d.resumes()
+	d.expect(t, http.StatusBadRequest, http.MethodPost, "/v1/tables/scans/rows", `{"id": 99, "lost": "x"}`)
+	d.check()
 }

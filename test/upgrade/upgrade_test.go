@@ -173,10 +173,10 @@ func (s *site) checkCommandsOfOldRelease(earlyBackup string) {
 	if after := s.contents(); after != before {
 		t.Errorf("there was %s, and there is %s", before, after)
 	}
-	must(t, s.prints(s.next, "scans", direct("restore", earlyBackup)...))
+	must(t, s.prints(s.next, "scans", direct("restore", earlyBackup, "--accept-loss")...))
 	must(t, s.refuses(s.old, tooOld, direct("verify")...))
 	s.loseCatalog()
-	must(t, s.prints(s.next, "now at format 4, which only the store knew of", direct("restore", earlyBackup)...))
+	must(t, s.prints(s.next, "now at format 4, which only the store knew of", direct("restore", earlyBackup, "--accept-loss")...))
 	must(t, s.startAs("node-1", s.next))
 	if got := s.Metric("node-1", "turntable_cluster_format"); got != 4 {
 		t.Errorf("the restored cluster is at format %v", got)

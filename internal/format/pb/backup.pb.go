@@ -38,6 +38,7 @@ type Backup struct {
 	Groups        uint32                 `protobuf:"varint,11,opt,name=groups,proto3" json:"groups,omitempty"`
 	Traces        [][]byte               `protobuf:"bytes,12,rep,name=traces,proto3" json:"traces,omitempty"`
 	Unreadable    []uint64               `protobuf:"varint,13,rep,packed,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Packs         *Backup_Packs          `protobuf:"bytes,14,opt,name=packs,proto3" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,13 @@ func (x *Backup) GetUnreadable() []uint64 {
 	return nil
 }
 
+func (x *Backup) GetPacks() *Backup_Packs {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
 type Backup_Table struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -231,6 +239,50 @@ func (x *Backup_Table) GetTail() []*Record {
 	return nil
 }
 
+type Backup_Packs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       []uint64               `protobuf:"fixed64,1,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backup_Packs) Reset() {
+	*x = Backup_Packs{}
+	mi := &file_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup_Packs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup_Packs) ProtoMessage() {}
+
+func (x *Backup_Packs) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup_Packs.ProtoReflect.Descriptor instead.
+func (*Backup_Packs) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{0, 1}
+}
+
+func (x *Backup_Packs) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 type Backup_Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -241,7 +293,7 @@ type Backup_Setting struct {
 
 func (x *Backup_Setting) Reset() {
 	*x = Backup_Setting{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +305,7 @@ func (x *Backup_Setting) String() string {
 func (*Backup_Setting) ProtoMessage() {}
 
 func (x *Backup_Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +318,7 @@ func (x *Backup_Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup_Setting.ProtoReflect.Descriptor instead.
 func (*Backup_Setting) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{0, 1}
+	return file_backup_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *Backup_Setting) GetKey() []byte {
@@ -287,7 +339,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\tturntable\x1a\vtable.proto\"\xbc\x04\n" +
+	"\fbackup.proto\x12\tturntable\x1a\vtable.proto\"\x8e\x05\n" +
 	"\x06Backup\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12/\n" +
@@ -306,12 +358,15 @@ const file_backup_proto_rawDesc = "" +
 	"\x06traces\x18\f \x03(\fR\x06traces\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\r \x03(\x04R\n" +
-	"unreadable\x1ay\n" +
+	"unreadable\x12-\n" +
+	"\x05packs\x18\x0e \x01(\v2\x17.turntable.Backup.PacksR\x05packs\x1ay\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\x04root\x18\x03 \x01(\v2\x0f.turntable.RootR\x04root\x12%\n" +
-	"\x04tail\x18\x04 \x03(\v2\x11.turntable.RecordR\x04tail\x1a1\n" +
+	"\x04tail\x18\x04 \x03(\v2\x11.turntable.RecordR\x04tail\x1a!\n" +
+	"\x05Packs\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\x06R\adigests\x1a1\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05valueB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
@@ -328,24 +383,26 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_backup_proto_goTypes = []any{
 	(*Backup)(nil),         // 0: turntable.Backup
 	(*Backup_Table)(nil),   // 1: turntable.Backup.Table
-	(*Backup_Setting)(nil), // 2: turntable.Backup.Setting
-	(*Root)(nil),           // 3: turntable.Root
-	(*Record)(nil),         // 4: turntable.Record
+	(*Backup_Packs)(nil),   // 2: turntable.Backup.Packs
+	(*Backup_Setting)(nil), // 3: turntable.Backup.Setting
+	(*Root)(nil),           // 4: turntable.Root
+	(*Record)(nil),         // 5: turntable.Record
 }
 var file_backup_proto_depIdxs = []int32{
 	1, // 0: turntable.Backup.tables:type_name -> turntable.Backup.Table
-	2, // 1: turntable.Backup.settings:type_name -> turntable.Backup.Setting
-	3, // 2: turntable.Backup.Table.root:type_name -> turntable.Root
-	4, // 3: turntable.Backup.Table.tail:type_name -> turntable.Record
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: turntable.Backup.settings:type_name -> turntable.Backup.Setting
+	2, // 2: turntable.Backup.packs:type_name -> turntable.Backup.Packs
+	4, // 3: turntable.Backup.Table.root:type_name -> turntable.Root
+	5, // 4: turntable.Backup.Table.tail:type_name -> turntable.Record
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -360,7 +417,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

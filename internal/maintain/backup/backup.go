@@ -43,6 +43,8 @@ type Backup struct {
 	Traces     []string // see catalog.Client.Traces
 	// Unreadable is the tables that are missing here because the catalog's copy of them is damaged.
 	Unreadable []table.ID
+	// Packs, unless it is nil, has the table.Digest of the key of each recent pack that was stored before the backup. See ListPacks.
+	Packs map[uint64]bool
 }
 
 // Take reads a backup. Nodes may be writing meanwhile.

@@ -220,7 +220,7 @@ func (r *roller) adoptFiles(ctx context.Context, t *rolled) error {
 		if n := live - of.Head.Rows; n > 0 {
 			t.lose("at least %d rows that had been deleted are back", n)
 		} else if n < 0 {
-			t.lose("at least %d rows are in no data file", -n)
+			t.lose("at least %d rows are in no data file, and rows that had been deleted may be back", -n)
 		}
 	}
 	return nil

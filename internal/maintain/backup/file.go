@@ -52,6 +52,9 @@ func (b *Backup) proto() *pb.Backup {
 	p := &pb.Backup{Cluster: b.Cluster, Time: b.Time.UnixMicro(), LastTable: uint64(b.LastTable), Format: uint32(b.Format)}
 	p.Epoch, p.Revision, p.Quiet = uint64(b.Position.Epoch), b.Position.Revision, b.Quiet
 	p.RestoredIn, p.Groups = uint64(b.RestoredIn), uint32(b.Groups)
+	if b.Packs != nil {
+		p.Packs = &pb.Backup_Packs{Digests: slices.Sorted(maps.Keys(b.Packs))}
+	}
 	for _, key := range b.Traces {
 		p.Traces = append(p.Traces, []byte(key))
 	}
@@ -80,6 +83,12 @@ func fromProto(p *pb.Backup) (*Backup, error) {
 	}
 	b.Position, b.Quiet = table.Position{Epoch: table.Epoch(p.Epoch), Revision: p.Revision}, p.Quiet
 	b.RestoredIn, b.Groups = table.Epoch(p.RestoredIn), int(p.Groups)
+	if p.Packs != nil {
+		b.Packs = map[uint64]bool{}
+		for _, digest := range p.Packs.Digests {
+			b.Packs[digest] = true
+		}
+	}
 	for _, key := range p.Traces {
 		b.Traces = append(b.Traces, string(key))
 	}

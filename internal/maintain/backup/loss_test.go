@@ -116,6 +116,26 @@ func TestAMoveLosesNothingAndAddsNoVersion(t *testing.T) {
 	}
 }
 
+func TestAWriteThatFailedBeforeTheBackupIsNoLoss(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	failed := *s
+	failed.holder = map[table.RowID]string{}
+	failed.write(2)
+	must(t, s.catalog.Overwrite(t.Context(), catalog.Contents{Cluster: "c", Epoch: 1}))
+	b := s.backup()
+	var err error
+	b.Packs, err = ListPacks(t.Context(), s.catalog, s.store)
+	must(t, err)
+	b, err = Parse(b.Marshal())
+	must(t, err)
+	s.loseCatalog()
+	if packs, err := ListPacks(t.Context(), s.catalog, s.store); packs != nil || err != nil {
+		t.Errorf("a catalog that is older than the packs vouches for %v, %v", packs, err)
+	}
+	s.restore(b, false)
+}
+
 func TestALostDeleteOrChangeIsRefused(t *testing.T) {
 	s := newSite(t, openCatalog(t))
 	s.write(3)

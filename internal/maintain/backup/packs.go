@@ -7,8 +7,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -18,6 +21,33 @@ import (
 // acknowledged. They may also be a repeat, or a write that failed, and then the restore is refused without cause.
 
 const packsAtOnce = 32
+
+// ListPacks returns Backup.Packs for a backup that is about to be taken, so that a restore need not suspect the repeats and
+// the failed writes from before it. It returns nil if the store has seen more than the catalog has, whose packs it must suspect.
+func ListPacks(ctx context.Context, c *catalog.Client, s store.Store) (map[uint64]bool, error) {
+	state, err := c.State(ctx)
+	if err != nil {
+		return nil, err
+	}
+	markers, err := rollback.List(ctx, s)
+	if err != nil || len(markers) == 0 {
+		return nil, err
+	}
+	digests, highest := map[uint64]bool{}, markers[len(markers)-1].Position
+	for o, err := range s.List(ctx, table.PackPrefix, table.PackPrefixOf(state.Epoch-min(state.Epoch, table.OpenEpochs))) {
+		if err != nil {
+			return nil, err
+		}
+		if position, ok := table.ParsePosition(strings.TrimPrefix(o.Key, table.PackPrefix)); ok && highest.Less(position) {
+			highest = position
+		}
+		digests[table.Digest([]byte(o.Key))] = true
+	}
+	if state, err = c.State(ctx); err != nil || state.Less(highest) {
+		return nil, err
+	}
+	return digests, nil
+}
 
 // pack is one that is not empty, and in which a write may have landed after the newest source was taken.
 type pack struct {
@@ -79,13 +109,14 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) (keys []string, 
 
 // laterPacks lists those packs, oldest first.
 func (r *roller) laterPacks(ctx context.Context) (packs []pack, _ error) {
-	taken := r.sources.newest().position()
+	taken, earlier := r.sources.newest().position(), r.sources.newest().Packs
 	for o, err := range r.store.List(ctx, table.PackPrefix, "") {
 		if err != nil {
 			return nil, err
 		}
 		position, ok := table.ParsePosition(strings.TrimPrefix(o.Key, table.PackPrefix))
-		if ok && o.Size > 0 && !position.Epoch.ClosedAt(taken.Epoch) && (!r.sources.settled || taken.Less(position)) {
+		if ok && o.Size > 0 && !earlier[table.Digest([]byte(o.Key))] &&
+			!position.Epoch.ClosedAt(taken.Epoch) && (!r.sources.settled || taken.Less(position)) {
 			packs = append(packs, pack{o.Key, position})
 		}
 	}
@@ -131,7 +162,7 @@ func (counts rowsByEpoch) since(first table.Epoch) (n int64) {
 // of the archived versions that may have come from packs of an epoch or a later one.
 func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (places, rowsByEpoch, error) {
 	placed, landed, taken := places{}, rowsByEpoch{}, map[table.ID]uint64{}
-	if r.sources.settled { // The packs of its versions are not among the later ones.
+	if r.sources.settled || r.sources.newest().Packs != nil { // The packs of its versions are not among the later ones.
 		for _, t := range r.sources.newest().Tables {
 			taken[t.ID] = t.Head.Version
 		}
