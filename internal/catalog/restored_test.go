@@ -41,7 +41,7 @@ func TestANodeThatSleptThroughARestoreCanNeitherReadNorWrite(t *testing.T) {
 }
 
 func TestAnUnreadableRootCostsOnlyItsTable(t *testing.T) {
-	c := open(t, etcdtest.Start(t))
+	c := open(t)
 	// A table with a manifest has at least the version that brought it in.
 	bad, good := table.Snapshot{ID: 1, Root: table.NewRoot("bad", schema)}, table.Snapshot{ID: 2, Root: table.NewRoot("good", schema)}
 	bad.Root.Manifest = "manifest"

@@ -68,9 +68,6 @@ func (m *Manifest) RowLists() (objects []string) {
 	return objects
 }
 
-// IsDamage tells an error that says something about an object from one that says something about the store.
-func IsDamage(err error) bool { return isDamage(err) }
-
 // StandIn returns a manifest to take the place of the lost one of snap, whose tail must not be empty. m is an earlier one of
 // the same table, or an empty one. The result has no history, and neither the files nor the removals of the versions in between.
 func (m *Manifest) StandIn(snap *table.Snapshot) *Manifest {
