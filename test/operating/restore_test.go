@@ -159,7 +159,9 @@ func TestRestoreBringsBackTheTail(t *testing.T) {
 	must(t, err)
 	must(t, os.WriteFile(file+".cut", whole[:len(whole)-1], 0o600))
 	fails(t, "damaged", nil, "restore", file+".cut", "--dir", dir)
-	fails(t, "--accept-loss", nil, "restore", file, "--dir", dir) // for the writes after the backup
+	if out, err := turntable(t, nil, "restore", file, "--dir", dir); err == nil || !strings.Contains(out, "--accept-loss") {
+		t.Fatalf("a restore without the writes after the backup ended with %v: %s", err, out)
+	}
 	succeeds(t, nil, "restore", file, "--dir", dir, "--accept-loss")
 
 	c = cluster.Start(t, up.Config{Nodes: 2, Dir: dir})
