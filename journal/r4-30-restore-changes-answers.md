@@ -4,7 +4,7 @@
 
 **The cause.** A backup lacked former names, namespaces and the number of groups, and a restore dropped the pointers that say which ids of snapshots are used. The store had no note of revocations, and that of a change came after the change and could fail. A restored table kept its generation.
 
-**The fix.** A backup has those three, and a restore leaves a pointer for each table. A revocation is noted in the store, and retried if the store is down. A change is noted first, and refused if that fails. A table that may have lost versions gets a generation that it has never had, by an edit that changes nothing.
+**The fix.** A backup has those three, and a restore leaves a pointer for each table. A revocation is noted in the store, and retried if the store is down. A change is noted first, and refused if that fails. A table that may have lost versions gets a generation that it has never had, by an edit that changes nothing, and from then on its snapshots' ids are drawn at random.
 
 The costs: no table can be altered while the store takes no uploads, though it can be dropped. Each revocation leaves an empty object for good. After a restore that lost writes, readers of every table must start again. The last release's `verify` reports the jump of the generation.
 

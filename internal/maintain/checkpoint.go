@@ -92,13 +92,18 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	}
 
 	parts, taken := m.Limits.parts(snap.Tail, len(snap.Root.Schema))
-	if err := m.archiveTail(ctx, &snap, extraLead, parts, taken, next); err != nil {
+	var lost table.RowSet
+	if err = m.archiveTail(ctx, &snap, extraLead, parts, taken, next); archive.IsDamage(err) {
+		taken = len(snap.Tail)
+		lost, err = m.archiveWithoutLost(ctx, &snap, extraLead, next, err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	forget(next, snap.Epoch)
 	for _, content := range table.Contents {
 		of := snap.Of(content)
-		if done.hidden[content], err = m.advanceErasure(ctx, &of, of.Tail[:taken], next, content, applied); err != nil {
+		if done.hidden[content], err = m.advanceErasure(ctx, &of, of.Tail[:taken], next, content, applied, lost); err != nil {
 			return nil, err
 		}
 	}

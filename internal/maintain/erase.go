@@ -61,9 +61,9 @@ func (m *Maintainer) periods(id table.ID) archive.Periods {
 }
 
 // advanceErasure brings one content of a manifest up to date with the removals in the records that it has just
-// archived, and with the rows that compactions have left out.
+// archived, and with the rows that compactions have left out. lost is from archiveWithoutLost.
 func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, archived []table.Record, whole *archive.Manifest,
-	content table.Content, applied []*compaction,
+	content table.Content, applied []*compaction, lost table.RowSet,
 ) (h archive.Hidden, err error) {
 	next := whole.Of(content)
 	r := &next.Removed
@@ -84,6 +84,13 @@ func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, a
 	}
 	if err := m.Archive.AddRemovals(ctx, next, &h, removals, periods, newKey); err != nil {
 		return h, err
+	}
+	if !lost.IsEmpty() {
+		h.Forget(lost)
+		r.Erased = next.Head.Version
+		if err := m.Archive.ForgetRemoved(ctx, next, lost, newKey); err != nil {
+			return h, err
+		}
 	}
 	if r.Erasing.Since == 0 && periods.Due(r.Since(), snap.Epoch) {
 		if err := m.Archive.BeginErasure(ctx, next, &h, periods, snap.Epoch); err != nil {

@@ -129,6 +129,9 @@ type Record struct {
 // Restorer is the Node of a version that a restore has made.
 const Restorer = "restore"
 
+// RestoredGenerations is at most the generation of a table that has lost versions in a restore, and above any other's.
+const RestoredGenerations = 1_000_000
+
 // Change is what a version other than an Append does to the table's root.
 type Change struct {
 	Kind Kind
@@ -167,6 +170,21 @@ func (r *Record) Rows() (n int64) {
 		n += r.Writes[i].Rows
 	}
 	return n
+}
+
+// Apart returns a record for each write of some records that has rows, with only its version and its first
+// row's id besides. So some writes can be left out, and the rows of the others keep their ids.
+func Apart(records []Record) (apart []Record) {
+	for i := range records {
+		next := records[i].FirstRow
+		for _, w := range records[i].Writes {
+			if w.Rows > 0 {
+				apart = append(apart, Record{Version: records[i].Version, FirstRow: next, Writes: []Write{w}})
+			}
+			next += RowID(w.Rows)
+		}
+	}
+	return apart
 }
 
 // Follow makes r, whose writes are set, the version after h.

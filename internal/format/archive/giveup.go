@@ -5,20 +5,20 @@ import (
 	"context"
 	"slices"
 
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// This file takes out of a manifest what the store has lost for good. Only a restore does that.
+// This file takes out of a manifest what the store has lost for good.
 
-// KeepRemoved leaves only rows that are among stored in the lists of removed rows of m, which is one content's part of a manifest.
-func (a *Archive) KeepRemoved(ctx context.Context, m *Manifest, stored table.RowSet, newKey func() string) error {
+// ForgetRemoved takes rows that are in no file out of the lists of removed rows of m, which is one content's part of a manifest.
+func (a *Archive) ForgetRemoved(ctx context.Context, m *Manifest, lost table.RowSet, newKey func() string) error {
 	for _, l := range m.Removed.lists() {
 		old, err := a.rowList(ctx, l)
 		if err != nil {
 			return err
 		}
-		lost := old.all.Without(stored)
-		if lost.IsEmpty() {
+		if old.all.And(lost).IsEmpty() {
 			continue
 		}
 		next := &rowList{versions: old.versions, all: old.all.Without(lost)}
@@ -86,4 +86,23 @@ func (m *Manifest) StandIn(snap *table.Snapshot) *Manifest {
 		s.Removed.ColumnsSince = cmp.Or(s.Removed.ColumnsSince, next.Epoch+1)
 	}
 	return s
+}
+
+// IsLost reports whether the store says that a write's bytes are gone or damaged.
+func (a *Archive) IsLost(ctx context.Context, f table.File) (bool, error) {
+	check := func(b []byte) error {
+		if table.Checksum(b) != f.Checksum {
+			return store.ErrDamaged
+		}
+		return nil
+	}
+	var err error
+	for range readAttempts { // The damage may have happened on the way.
+		var b []byte
+		b, err = a.store.Get(store.WithCheck(ctx, check), f.Object, f.Offset, f.Length)
+		if err = cmp.Or(err, check(b)); !IsDamage(err) {
+			return false, err
+		}
+	}
+	return true, nil
 }

@@ -127,6 +127,20 @@ func (s *Selection) MatchesFile(f *table.DataFile) bool {
 	})
 }
 
+// MatchesVersion reports whether all rows of a version match, if the conditions are on nothing else.
+func (s *Selection) MatchesVersion(version uint64) (matches, known bool) {
+	v := newVector(s.source[s.versions()].Type)
+	v.addSeries(int64(version), 0, 1)
+	matches = true
+	for i := range s.conditions {
+		if s.conditions[i].column != s.versions() {
+			return false, false
+		}
+		matches = matches && s.conditions[i].holds(v, 0)
+	}
+	return matches, true
+}
+
 // Stripes returns the parts of a data file's index that NeedsGroup must be given.
 func (s *Selection) Stripes(f *table.DataFile) (stripes []table.Extent) {
 	for _, c := range s.conditions {

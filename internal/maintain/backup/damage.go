@@ -140,14 +140,7 @@ func (r *roller) findLostWrites(ctx context.Context, t *rolled) error {
 				continue
 			}
 			group.Go(func() error {
-				check := func(b []byte) error {
-					if table.Checksum(b) != w.File.Checksum {
-						return store.ErrDamaged
-					}
-					return nil
-				}
-				b, err := r.store.Get(store.WithCheck(ctx, check), w.File.Object, w.File.Offset, w.File.Length)
-				if err = cmp.Or(err, check(b)); !archive.IsDamage(err) {
+				if lost, err := r.archive.IsLost(ctx, w.File); !lost {
 					return err
 				}
 				mu.Lock()

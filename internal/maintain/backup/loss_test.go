@@ -87,7 +87,7 @@ func TestWritesAfterTheBackupAreNamedAndSetAside(t *testing.T) {
 		t.Errorf("%s is not among %v", pack, s.keys(table.SetAsidePrefix))
 	}
 	// A reader of the lost history may know any generation that alterations can have led to.
-	if snap, err := s.catalog.Read(t.Context(), "scans", 0); err != nil || snap.Root.Generation < incarnationsPerEpoch {
+	if snap, err := s.catalog.Read(t.Context(), "scans", 0); err != nil || snap.Root.Generation < table.RestoredGenerations {
 		t.Errorf("the generation is %d (%v)", snap.Root.Generation, err)
 	}
 }

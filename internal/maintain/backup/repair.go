@@ -105,17 +105,7 @@ func (r *roller) archiveTail(ctx context.Context, t *rolled, m *archive.Manifest
 			}
 		}
 	}
-	// Each write gets a record to itself here, so that its rows keep their ids beside those of a lost one.
-	var sound []table.Record
-	for _, record := range of.Tail {
-		next := record.FirstRow
-		for _, w := range record.Writes {
-			if w.Rows > 0 && !t.lostWrites[w.File] {
-				sound = append(sound, table.Record{Version: record.Version, FirstRow: next, Writes: []table.Write{w}})
-			}
-			next += table.RowID(w.Rows)
-		}
-	}
+	sound := slices.DeleteFunc(table.Apart(of.Tail), func(r table.Record) bool { return t.lostWrites[r.Writes[0].File] })
 	if len(sound) > 0 {
 		f, err := r.scanner.Compact(ctx, t.id, of.Root, newFile, nil, sound)
 		if err != nil {
@@ -144,5 +134,5 @@ func (r *roller) archiveTail(ctx context.Context, t *rolled, m *archive.Manifest
 	if err != nil {
 		return 0, err
 	}
-	return live, r.archive.KeepRemoved(ctx, m, stored, newList)
+	return live, r.archive.ForgetRemoved(ctx, m, of.Head.NextRow.Earlier().Without(stored), newList)
 }

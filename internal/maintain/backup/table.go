@@ -83,7 +83,7 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 // renew gives t a generation that it has never had, by an edit that changes nothing. A reader or a writer that goes on
 // from a lost version names a generation of the lost history, and is then told that the table is no longer the same.
 func (r *roller) renew(t *table.Snapshot) {
-	unused := max(uint64(r.incarnation), t.Root.Generation)
+	unused := max(uint64(r.epoch)*table.RestoredGenerations, t.Root.Generation)
 	change := table.Change{Kind: table.EditTable, Generation: unused, Edit: &table.Edit{Annotations: t.Root.Annotations, Former: t.Root.Annotations}}
 	change.OldName, t.Root.Generation = t.Root.Name, unused+1
 	r.extend(t, change)

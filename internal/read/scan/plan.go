@@ -225,10 +225,11 @@ func (p *plan) writes(yield func(rows.Place, *table.Write) bool) {
 		}
 		place := rows.Place{Version: r.Version, FirstRow: r.FirstRow}
 		for j := range r.Writes {
-			if r.Writes[j].Rows > 0 && !yield(place, &r.Writes[j]) {
+			end := place.FirstRow + table.RowID(r.Writes[j].Rows)
+			if end > place.FirstRow && !p.allRemoved(place.FirstRow, end) && !yield(place, &r.Writes[j]) {
 				return
 			}
-			place.FirstRow += table.RowID(r.Writes[j].Rows)
+			place.FirstRow = end
 		}
 	}
 }

@@ -232,6 +232,18 @@ func (r *Result) find(ctx context.Context, maxBytes int) (Found, error) {
 			done.AddRange(f.FirstRow, f.EndRow())
 		}
 	}
+	// The ids of a version are in its record, so one whose pack is lost can still be deleted.
+	for i := range r.source.Tail {
+		record := &r.source.Tail[i]
+		matches, known := r.selection.MatchesVersion(record.Version)
+		if !known {
+			break
+		}
+		first, end := record.FirstRow, record.Head().NextRow
+		if done.AddRange(first, end); matches {
+			ids.AddSet(table.RowRange(first, end).Without(r.removed.Within(first, end)))
+		}
+	}
 	r.removed, r.Schema = append(slices.Clip(r.removed), done.Finish()), r.selection.Schema()
 	matches, checkAt := 0, checkSizeEvery
 	r.found = func(id table.RowID) {

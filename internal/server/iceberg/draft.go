@@ -33,6 +33,9 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		Schema: columnsOf(&snap.Root), Properties: snap.Root.Annotations.Properties, LastField: snap.Root.LastField, Generation: snap.Root.Generation,
 		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0),
 	}}
+	if snap.Root.Generation >= table.RestoredGenerations {
+		id = drawID() // Engines may know its version as that of a lost snapshot.
+	}
 	var after table.Head // as far as the listed snapshots reach
 	if parent != nil {
 		if d.inherit(parent, snap.Epoch); len(d.Snapshots) > 0 {
