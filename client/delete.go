@@ -70,15 +70,16 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 type Retention struct {
 	Column string `json:"column"`
 	Keep   string `json:"keep"`
-	// Generation is as in Delete. A table's description leaves it empty.
+	// Generation is as in Delete, but must be a Table's, which also shows whether the rule has changed since.
+	// A table's description leaves it empty.
 	Generation string `json:"-"`
 }
 
 // SetRetention sets a table's rule, or with nil turns it off.
 func (c *Client) SetRetention(ctx context.Context, table string, rule *Retention) (Table, error) {
-	t := Table{Name: table}
-	if rule != nil {
-		t.Generation = rule.Generation
+	change := map[string]any{"retention": rule}
+	if rule == nil || rule.Generation == "" {
+		return c.alterAsItIs(ctx, table, http.MethodPatch, "", change)
 	}
-	return c.alter(ctx, t, http.MethodPatch, "", map[string]any{"retention": rule})
+	return c.alter(ctx, Table{Name: table, Generation: rule.Generation}, http.MethodPatch, "", change)
 }

@@ -147,8 +147,8 @@ func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 			return true // By the other nodes' clocks it may still be valid.
 		})
 	})
-	if k.OnRevoked != nil && revoked != "" && (err == nil || errors.Is(err, table.ErrOutcomeUnknown)) {
-		k.OnRevoked(revoked)
+	if k.NoteRevocation != nil && revoked != "" && (err == nil || errors.Is(err, table.ErrOutcomeUnknown)) {
+		k.NoteRevocation(revoked)
 	}
 	if err == nil && expired {
 		return ErrNoSuchToken
@@ -230,6 +230,8 @@ func (k *Keyring) change(ctx context.Context, by string, nameRefused error, appl
 		return nameRefused
 	case outcome == catalog.TokenAskerRevoked:
 		return ErrUnauthenticated
+	case outcome == catalog.TokenOvertaken:
+		return table.ErrOvertaken
 	case outcome == catalog.TokenContended:
 		return fmt.Errorf("%w: others keep changing the tokens", table.ErrBusy)
 	}

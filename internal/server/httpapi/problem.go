@@ -12,6 +12,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
@@ -33,11 +34,15 @@ type problemKind struct {
 	advice string
 }
 
+const lateAdvice = "send it again if its first attempt was less than 15 minutes ago, and otherwise look first whether that has landed"
+
 // problemKinds is searched in order. An unknown outcome comes first, because whatever
 // else it wraps, it must never be reported as not written.
 var problemKinds = []problemKind{
+	{table.ErrForgotten, http.StatusGatewayTimeout, "key_forgotten", lateAdvice},
 	{table.ErrOutcomeUnknown, http.StatusGatewayTimeout, "outcome_unknown", "send it again under the same name, to any node"},
 	{table.ErrBusy, http.StatusTooManyRequests, "overloaded", "wait, or try another node"},
+	{table.ErrTooLate, http.StatusServiceUnavailable, "too_late", lateAdvice},
 	{table.ErrUnavailable, http.StatusServiceUnavailable, "unavailable", "wait, or try another node"},
 	{table.ErrInvalid, http.StatusBadRequest, "invalid_request", ""},
 	{errIncomplete, http.StatusBadRequest, "incomplete_body", "send it again"},
@@ -46,6 +51,7 @@ var problemKinds = []problemKind{
 	{table.ErrNoRoom, http.StatusForbidden, "catalog_full", "if that lasts, raise its quota, or drop tables and wait until they are erased"},
 	{table.ErrNotFound, http.StatusNotFound, "table_not_found", "create it with PUT /v1/tables/{table}"},
 	{table.ErrExpired, http.StatusGone, "version_expired", ""},
+	{write.ErrErased, http.StatusGone, "table_erased", "no one can tell whether an earlier attempt had landed in it"},
 	{auth.ErrNoSuchToken, http.StatusNotFound, "token_not_found", ""},
 	{auth.ErrTokenExists, http.StatusConflict, "token_exists", "revoke it first, or choose another name"},
 	{errNoRoute, http.StatusNotFound, "not_found", ""},
@@ -53,6 +59,7 @@ var problemKinds = []problemKind{
 	{table.ErrExists, http.StatusConflict, "table_exists", "GET the table to see its columns"},
 	{errNoColumn, http.StatusBadRequest, "column_not_found", "GET the table to see its columns"},
 	{scan.ErrAltered, http.StatusConflict, "table_altered", "GET the table to see what it is now"},
+	{table.ErrOvertaken, http.StatusConflict, "overtaken", "look at what has the name now"},
 	{alter.ErrColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
 	{interchange.ErrTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", "send the rows as several writes"},
 	{errTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", ""},

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
@@ -107,12 +108,14 @@ type conn struct {
 	idle      atomic.Bool
 	unwatch   func() bool // the server's shutdown
 	afterPost bool
-	began     time.Time // of the current request
+	began     time.Time   // of the current request
+	epoch     table.Epoch // had begun before that request was sent
 
 	// These count what the parser has been given of a request's head, and perhaps of what follows.
 	inHead, tooLong      bool
 	headBytes, headLines int
 	chargedLines         int
+	lengths              lengths
 	// headerBytes is about how much memory the current request's headers hold.
 	headerBytes int
 }
@@ -176,7 +179,7 @@ func (c *conn) end() {
 
 // serveRequest reports whether the connection can take another.
 func (c *conn) serveRequest() bool {
-	c.began = time.Now()
+	c.began, c.epoch = time.Now(), c.Began()
 	_ = c.SetWriteDeadline(c.began.Add(c.server.WriteTimeout))
 	r, status := c.readRequest()
 	if r == nil {
@@ -250,6 +253,7 @@ var errLongHead = errors.New("the request's headers are too long")
 func (c *conn) countHead(p []byte) {
 	if c.inHead {
 		c.headBytes, c.headLines = c.headBytes+len(p), c.headLines+bytes.Count(p, []byte("\n"))
+		c.lengths.scan(p)
 	}
 }
 
@@ -270,7 +274,7 @@ func (c *conn) checkHead() error {
 
 // readRequest returns a request, or the status that refuses it, or neither if the client has gone or is too slow.
 func (c *conn) readRequest() (*http.Request, int) {
-	c.inHead, c.headBytes, c.headLines, c.chargedLines = true, 0, 0, 0
+	c.inHead, c.headBytes, c.headLines, c.chargedLines, c.lengths = true, 0, 0, 0, lengths{}
 	buffered, _ := c.In.Peek(c.In.Buffered())
 	c.countHead(buffered)
 	if c.afterPost { // Old clients send an empty line after its body.
@@ -291,6 +295,7 @@ func (c *conn) readRequest() (*http.Request, int) {
 		return nil, http.StatusBadRequest
 	}
 	c.afterPost = r.Method == http.MethodPost
+	r.Close = r.Close || c.lengths.isAmbiguous(r)
 	if status := c.vet(r); status != 0 {
 		return nil, status
 	}
@@ -316,6 +321,8 @@ func (c *conn) vet(r *http.Request) (status int) {
 		return http.StatusHTTPVersionNotSupported
 	case r.Host == "" && r.ProtoAtLeast(1, 1), !httpguts.ValidHostHeader(r.Host):
 		return http.StatusBadRequest
+	case r.Method == http.MethodConnect: // A ServeMux would not clean its path.
+		return http.StatusNotImplemented
 	case lines > maxHeaderLines:
 		return http.StatusRequestHeaderFieldsTooLarge
 	case expect != "" && !slices.Contains(strings.FieldsFunc(strings.ToLower(expect), isSeparator), "100-continue"):
