@@ -43,7 +43,7 @@ func ListPacks(ctx context.Context, c *catalog.Client, s store.Store) (map[uint6
 		}
 		digests[table.Digest([]byte(o.Key))] = true
 	}
-	if state, err = c.State(ctx); err != nil || state.Less(highest) {
+	if state, err = c.State(ctx); err != nil || state.Less(highest) || rollback.Behind(state, markers) {
 		return nil, err
 	}
 	return digests, nil

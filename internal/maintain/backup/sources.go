@@ -60,7 +60,7 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 		}
 		from.all = append(from.all, from.present)
 	}
-	behind := state.Cluster == "" || state.Less(markers[len(markers)-1].Position)
+	behind := rollback.Behind(state, markers)
 	if behind {
 		if err := checkNoMarkersAppear(ctx, s); err != nil {
 			return nil, err
@@ -84,7 +84,10 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 	slices.SortStableFunc(from.all, func(a, b *Backup) int {
 		return cmp.Or(cmp.Compare(b.position().Epoch, a.position().Epoch), cmp.Compare(b.position().Revision, a.position().Revision))
 	})
-	from.settled = from.newest().Quiet || from.newest() == from.present && !behind
+	// The revision of an old catalog may have been raised past those of the writes that it has forgotten.
+	if from.settled = from.newest().Quiet; from.newest() == from.present {
+		from.settled = !behind
+	}
 	return from, nil
 }
 

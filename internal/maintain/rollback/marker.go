@@ -15,10 +15,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -119,4 +121,11 @@ func Youngest(ctx context.Context, s store.Store) (highest string, age time.Dura
 		highest = o.Key
 	}
 	return highest, age, nil
+}
+
+// Behind reports whether markers, which were listed before state was read, show that its catalog is empty or has been further.
+func Behind(state catalog.State, markers []Marker) bool {
+	return state.Cluster == "" || slices.ContainsFunc(markers, func(m Marker) bool {
+		return state.Less(m.Position) || m.Epoch == state.Epoch && m.Count > recordedIn(state).Count+1
+	})
 }
