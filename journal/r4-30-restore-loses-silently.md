@@ -4,7 +4,7 @@
 
 **The cause.** It chose the newest manifest of which nothing was missing, cut the tail at the first missing pack, and had no way to give up one object.
 
-**The fix.** A restore first only reads. It chooses each table's furthest state whether or not that is whole, and lists what it lacks. With any loss it changes nothing unless it has `--accept-loss`. It then copies what it leaves out to `set-aside/`, and makes a checkpoint and a delete that leave the table as if the lost rows had been erased, so no other row changes its id or its version. A lost manifest is made up for by the footers of the data files. Writes after the backup are found by counting the rows in packs.
+**The fix.** A restore first only reads. It chooses each table's furthest state whether or not that is whole, and lists what it lacks. With any loss it changes nothing unless it has `--accept-loss`. It then copies what it leaves out to `set-aside/`, and makes a checkpoint and a delete that leave the table as if the lost rows had been erased, so no other row changes its id or its version. A lost manifest is made up for by the footers of the data files. Writes after the backup are found by counting the rows in packs, and a move of the packs leaves a note in the main store.
 
 The costs: a restore reads every write of the tails, and with a loss it copies the recent packs. A script that restores an old backup needs the flag. A repeat after the backup looks like a loss. A gap in the history also gives up the history before it. A backup lists the recent packs, and has new fields that the last release ignores.
 

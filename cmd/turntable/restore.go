@@ -31,7 +31,7 @@ func restoreCommand() *cobra.Command {
 			"If that would lose or undo anything, it names each loss, changes nothing, and fails. With --accept-loss it\n" +
 			"goes on: it keeps every row that still has a copy and a known place, and copies what it leaves out to the\n" +
 			"store's set-aside/ folder. That is also how to give up a lost object, so that its table works again.\n\n" +
-			"Pack stores must all answer. Give --pack-stores if there is no FILE, or if they have changed since.\n\n" +
+			"Pack stores must all answer. Give --pack-stores if there is no FILE, or if one has been replaced or lost since.\n\n" +
 			"It names each retention rule, and turns it off until you confirm it with `turntable retain`.",
 		Example: "  turntable restore catalog.backup --dir ./turntable-data\n" +
 			"  turntable restore catalog.backup --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",

@@ -73,6 +73,10 @@ func ErasedKey(id ID) string { return fmt.Sprintf("%s%d.erased", DroppedPrefix, 
 // that no restore brings the token back.
 const RevokedPrefix = "revoked-tokens/"
 
+// PackMovesPrefix holds the PackStoresSetting that each move of the packs has led to, named after the catalog's
+// Position, so that a restore from an earlier backup looks for them in the right place.
+const PackMovesPrefix = "pack-moves/"
+
 // SetAsidePrefix holds copies of what a restore has left out. Nothing reads them, and only an operator deletes them.
 const SetAsidePrefix = "set-aside/"
 

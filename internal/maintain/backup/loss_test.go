@@ -136,6 +136,20 @@ func TestAWriteThatFailedBeforeTheBackupIsNoLoss(t *testing.T) {
 	s.restore(b, false)
 }
 
+func TestARestoreFollowsAMoveOfThePacksAfterTheBackup(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	must(t, s.store.Put(t.Context(), table.PackMovesPrefix+table.Position{Epoch: 7}.String(), []byte("moved")))
+	for epoch, want := range map[table.Epoch]string{1: "moved", 7: "saved"} {
+		b := s.backup()
+		b.Position, b.Settings = table.Position{Epoch: epoch, Revision: 5}, map[string][]byte{table.PackStoresSetting: []byte("saved")}
+		s.loseCatalog()
+		s.restore(b, false)
+		if got, err := s.catalog.Setting(t.Context(), table.PackStoresSetting); string(got) != want {
+			t.Errorf("a backup of epoch %d leads to %q, %v", epoch, got, err)
+		}
+	}
+}
+
 func TestALostDeleteOrChangeIsRefused(t *testing.T) {
 	s := newSite(t, openCatalog(t))
 	s.write(3)

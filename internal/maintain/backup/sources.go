@@ -149,13 +149,23 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	report.Revoked = catalog.RemoveTokens(all.Settings, revoked)
 	slices.Sort(report.Revoked)
 
+	for move, err := range objects.List(ctx, table.PackMovesPrefix, table.PackMovesPrefix+newest.position().String()) {
+		if err == nil {
+			all.Settings[table.PackStoresSetting], err = objects.Get(ctx, move.Key, 0, -1)
+		}
+		if err != nil {
+			return all, err
+		}
+		moved, _ := table.ParsePosition(strings.TrimPrefix(move.Key, table.PackMovesPrefix))
+		all.Epoch = max(all.Epoch, moved.Epoch)
+	}
 	if o.PackStores != nil {
 		if all.Settings[table.PackStoresSetting], err = o.PackStores(ctx, all.Cluster, string(all.Settings[table.PackStoresSetting])); err != nil {
 			return all, err
 		}
 	}
 	maps.DeleteFunc(all.Settings, func(key string, value []byte) bool {
-		return value == nil && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
+		return len(value) == 0 && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
 	})
 	all.Epoch, err = unusedEpoch(ctx, objects, all.Epoch)
 	first := table.Incarnation(all.Epoch) * incarnationsPerEpoch
