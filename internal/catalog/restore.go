@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
@@ -37,13 +39,14 @@ var ErrInUse = errors.New("a node or another restore has used the catalog meanwh
 // tracePrefixes start the keys without values that tables leave behind when they lose a name.
 var tracePrefixes = []string{formerPrefix, namespacePrefix}
 
-// Traces returns the keys that remember namespaces, and which tables have had which names.
+// Traces returns the keys that remember namespaces, and which tables have had which names, the latter oldest first.
 func (c *Client) Traces(ctx context.Context) (keys []string, _ error) {
 	for _, prefix := range tracePrefixes {
 		resp, err := c.do(ctx, getAll(prefix))
 		if err != nil {
 			return nil, err
 		}
+		slices.SortStableFunc(found(resp, 0), func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 		for _, kv := range found(resp, 0) {
 			keys = append(keys, string(kv.Key[len(Prefix):]))
 		}
@@ -130,9 +133,16 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 			puts = append(puts, put(groupKey(table.Group(g)), encodeGroupHead(head)))
 		}
 	}
+	// The revisions of one name's notes tell which table had it last, so each of those begins a transaction.
+	begins, names := map[*pb.RequestOp]bool{}, map[string]bool{}
 	for _, trace := range all.Traces {
 		if key := Prefix + trace; !written[key] {
-			puts, written[key] = append(puts, put(key, nil)), true
+			p := put(key, nil)
+			if rest, ok := strings.CutPrefix(key, formerPrefix); ok {
+				name, _, _ := strings.Cut(rest, "/")
+				begins[p], names[name] = names[name], true
+			}
+			puts, written[key] = append(puts, p), true
 		}
 	}
 	puts = append(puts, put(idBaseKey, number(uint64(all.LastTable))), putFormer(everyName, 0, all.Epoch))
@@ -146,7 +156,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 	for len(puts) > 0 {
 		n, size := 1, len(puts[0].GetRequestPut().Value)
 		for ; n < min(len(puts), maxLoadOperations); n++ {
-			if size += len(puts[n].GetRequestPut().Value); size > maxLoadBytes {
+			if size += len(puts[n].GetRequestPut().Value); size > maxLoadBytes || begins[puts[n]] {
 				break
 			}
 		}

@@ -51,3 +51,16 @@ func TestAnUnreadableRootCostsOnlyItsTable(t *testing.T) {
 		t.Errorf("got %+v, %v", all, err)
 	}
 }
+
+func TestARestoreKeepsTheOrderInWhichTablesGaveUpAName(t *testing.T) {
+	c, ctx := open(t), t.Context()
+	for _, id := range []table.ID{2, 3, 1} {
+		must(t, c.NoteFormerTable(ctx, "scans", id, 1))
+	}
+	traces, err := c.Traces(ctx)
+	must(t, err)
+	must(t, c.Overwrite(ctx, catalog.Contents{Cluster: "c", Traces: traces}))
+	if at, err := c.LastReleased(ctx, "scans"); err != nil || at[2] == 0 || at[2] >= at[3] || at[3] >= at[1] {
+		t.Errorf("got %v, %v", at, err)
+	}
+}

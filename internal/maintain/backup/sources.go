@@ -130,7 +130,7 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		// What an older one has and the newest lacks has been removed, unless a restore in between has lost it.
 		if b.RestoredIn < newest.RestoredIn {
 			catalog.AddOlderSettings(all.Settings, b.Settings)
-			all.Traces = slices.Concat(all.Traces, b.Traces)
+			all.Traces = slices.Concat(b.Traces, all.Traces)
 		}
 		all.Groups, all.LastTable = cmp.Or(all.Groups, b.Groups), max(all.LastTable, b.LastTable)
 		all.Epoch = max(all.Epoch, b.Position.Epoch)

@@ -28,6 +28,7 @@ paths:
                 required: [tables]
                 properties:
                   tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+                  unreadable: {type: array, items: {type: integer}, description: The ids of tables that are missing here because the catalog's copy of them is damaged.}
         "400": &refused {$ref: "#/components/responses/Refused"}
         "401": *refused
         "403": *refused
