@@ -307,8 +307,10 @@ func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
 
 type noNotes struct{}
 
-func (noNotes) Created(context.Context, string)                                {}
-func (noNotes) Changed(context.Context, *table.Snapshot, table.Change, uint64) {}
+func (noNotes) Created(context.Context, string) {}
+func (noNotes) Changing(context.Context, *table.Snapshot, table.Change) (func(), error) {
+	return func() {}, nil
+}
 
 func (*fake) Renamed(context.Context, write.Write) ([]write.Earlier, error) { return nil, nil }
 

@@ -165,7 +165,10 @@ func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 		return p.err
 	}
 	snaps, err := list(ctx)
-	if err != nil {
+	answer := map[string]any{}
+	if lacking, ok := errors.AsType[*catalog.UnreadableTables](err); ok {
+		answer["unreadable"] = lacking.IDs
+	} else if err != nil {
 		return err
 	}
 	tables, namesakes := []description{}, map[string][]table.Snapshot{}
@@ -188,7 +191,8 @@ func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 	for i := range tables {
 		tables[i].DroppedLast = last[tables[i].Generation]
 	}
-	sendJSON(w, http.StatusOK, jsonType, map[string]any{"tables": tables})
+	answer["tables"] = tables
+	sendJSON(w, http.StatusOK, jsonType, answer)
 	return nil
 }
 
