@@ -173,20 +173,28 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
+- [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)
+- [A node that slept through a restore went on with its old memory](r4-30-node-sleeps-through-restore.md)
 - [A node that slept, or a raised revision, got past the guard against an old catalog](r4-30-old-catalog-outruns-guard.md)
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
+- [A restore changed answers without a word](r4-30-restore-changes-answers.md)
+- [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)
+- [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
 - [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)
 - [A flipped bit in a catalog member's database was served](r4-30-rot-in-the-catalog-was-served.md)
 - [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
+- [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
 - [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
 - [One Arrow write of 35 KB exhausted a node](r4-33-arrow-shared-offsets.md)
 - [A manifest list of 600 bytes stopped every commit on a node, or killed it](r4-33-avro-schema.md)
+- [An admin of one table exhausted the catalog's memory](r4-33-catalog-memory.md)
+- [An admin of one table filled the catalog for five days](r4-33-catalog-room.md)
 - [Chosen values stalled other tables' loads](r4-33-colliding-values.md)
 - [Ambiguous framing kept its connection, and panics were not contained](r4-33-connections.md)
 - [An empty or null list of tables gave a token for all tables](r4-33-empty-means-all.md)
