@@ -438,3 +438,4 @@ An engineer who made none of them read each one.
 | `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. This awaits its independent check. |
 | `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. This awaits its independent check. |
 | `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. This awaits its independent check. |
+| `TestEditsAgreeWithAModel`, and the checker's replay of deletes in `bench/history` | The model demanded that a delete of an updated row lands, and now demands the conflict. The checker let a delete leave the rows of an overlapping write, and now does not. | Both allowed [the bug](r4-31-deletes.md), and nothing else in them changed. This awaits its independent check. |

@@ -212,3 +212,5 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [A delete left an updated row, or a matching row of an earlier version](r4-31-deletes.md)
+- [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)

@@ -20,7 +20,7 @@ var (
 	// generation of a stream did.
 	ErrSuperseded = errors.New("another checkpoint, or a later generation of the stream, landed first")
 	// ErrConflict: a row that an update replaces has been changed or deleted; run the statement again.
-	ErrConflict = errors.New("a row that this commit updates has been changed or deleted since it was read")
+	ErrConflict = errors.New("a row that this commit updates or deletes has been changed or deleted since it was read")
 	// ErrExpired: retention has trimmed that version from the history; ask for a later one.
 	ErrExpired = errors.New("the version has expired")
 	// ErrNoRoom: the catalog takes no more tables, columns or tokens; an operator must make room.

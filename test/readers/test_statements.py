@@ -233,6 +233,18 @@ def test_two_updates_of_one_row_conflict_and_two_deletes_do_not(site, writer):
     assert rows_in(node, table) == [(0, 0, 1), (1, 0, 2), TEN[2], (3, 0, 1003), (4, 0, 1104), (5, 0, 1005), TEN[6]]
 
 
+def test_a_delete_of_a_row_that_was_updated_meanwhile_is_refused(site, writer):
+    table, node = new_table(site)
+    other = writers.DuckDB(site, site.urls[1])
+    with Proxy(site.urls[0], before=lambda: other.update(table, "n = 4", 100)) as proxy:
+        engine = type(writer)(site, proxy.url)
+        with pytest.raises(Exception, match="changed or deleted since it was read"):
+            engine.delete(table, "n >= 3 AND n <= 5")
+        assert rows_in(node, table) == [*TEN[:4], (4, 0, 104), *TEN[5:]]
+        engine.delete(table, "n >= 3 AND n <= 5")
+    assert rows_in(node, table) == [*TEN[:3], *TEN[6:]]
+
+
 def test_spark_overwrites_and_truncates(site):
     table, node = new_table(site)
     spark = writers.Spark(site, site.urls[0])

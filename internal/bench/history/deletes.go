@@ -1,7 +1,5 @@
 package history
 
-import "time"
-
 // Selection is the rows that a delete asks for: in the writes from First to End-1, the row
 // with this number, or with a Row of -1 all of them.
 type Selection struct {
@@ -16,9 +14,7 @@ type liveWrite struct {
 	deleted map[int32]bool
 }
 
-// checkDelete replays a version of kind delete. A delete removes the rows that matched at some
-// version before its own, so its count tells which: the oldest so many that are left. They must
-// end with a version, and include all that were acknowledged before the delete was first sent.
+// checkDelete replays a version of kind delete. It must remove every matching row of the versions before its own.
 func (t *tableCheck) checkDelete(v Version, total *Tally) {
 	l := t.writes[v.Key]
 	if l == nil || t.record.Writes[l.write].Deletes == nil {
@@ -31,14 +27,13 @@ func (t *tableCheck) checkDelete(v Version, total *Tally) {
 		t.report(Doubled, "delete %s is in versions %d and %d", v.Key, l.version, v.Version)
 	}
 	l.version = v.Version
-	began := never
 	for _, attempt := range l.attempts {
-		if began = min(began, attempt.Sent); attempt.Outcome.Acknowledged() && attempt.Rows != v.Removed {
+		if attempt.Outcome.Acknowledged() && attempt.Rows != v.Removed {
 			t.report(Miscounted, "delete %s was told %d rows, but version %d removes %d", v.Key, attempt.Rows, v.Version, v.Removed)
 		}
 	}
 
-	s, left, lastTaken := t.record.Writes[l.write].Deletes, v.Removed, uint64(0)
+	s, left := t.record.Writes[l.write].Deletes, v.Removed
 	for _, w := range t.live {
 		if w.write < s.First || w.write >= s.End {
 			continue
@@ -50,8 +45,8 @@ func (t *tableCheck) checkDelete(v Version, total *Tally) {
 				var one Tally
 				one.Add(w.write, row)
 				total.Count, total.Sum = total.Count-1, total.Sum-one.Sum
-				w.deleted[row], left, lastTaken = true, left-1, w.version
-			case w.version == lastTaken || w.acknowledged() < began:
+				w.deleted[row], left = true, left-1
+			default:
 				t.report(Miscounted, "delete %s removes %d rows in version %d, which leaves one of write %s", v.Key, v.Removed, v.Version, t.key(w.write))
 				return
 			}
@@ -60,9 +55,4 @@ func (t *tableCheck) checkDelete(v Version, total *Tally) {
 	if left > 0 {
 		t.report(Miscounted, "delete %s removes %d rows in version %d, but only %d matched", v.Key, v.Removed, v.Version, v.Removed-left)
 	}
-}
-
-func (l *landing) acknowledged() time.Duration {
-	s, _ := l.step()
-	return s.end
 }

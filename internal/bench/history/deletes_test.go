@@ -34,9 +34,12 @@ func TestDeletesAreReplayed(t *testing.T) {
 		spoil func(*run)
 		want  Broken
 	}{
-		"correct":                    {func(*run) {}, ""},
-		"a row is counted twice":     {func(r *run) { r.chain[3].Removed, r.record.Attempts[3].Rows = 3, 3 }, Miscounted},
-		"an acknowledged row stays":  {func(r *run) { r.chain[2].Removed, r.record.Attempts[2].Rows = 1, 1 }, Miscounted},
+		"correct":                   {func(*run) {}, ""},
+		"a row is counted twice":    {func(r *run) { r.chain[3].Removed, r.record.Attempts[3].Rows = 3, 3 }, Miscounted},
+		"an acknowledged row stays": {func(r *run) { r.chain[2].Removed, r.record.Attempts[2].Rows = 1, 1 }, Miscounted},
+		"an overlapping row stays": {func(r *run) {
+			r.record.Attempts[1].Answered, r.chain[2].Removed, r.record.Attempts[2].Rows = 6, 1, 1
+		}, Miscounted},
 		"the answer has a wrong sum": {func(r *run) { r.record.Attempts[2].Rows = 1 }, Miscounted},
 		"no one asked":               {func(r *run) { r.chain[3].Key = "other" }, Unasked},
 		"a deleted row is read":      {func(r *run) { r.read.Rows.Add(0, 0) }, Doubled},

@@ -546,6 +546,9 @@ type CommitMessage_Entry struct {
 	ResumesBefore uint64                 `protobuf:"varint,17,opt,name=resumes_before,json=resumesBefore,proto3" json:"resumes_before,omitempty"`
 	Parts         []*Write               `protobuf:"bytes,65,rep,name=parts,proto3" json:"parts,omitempty"`
 	Began         uint64                 `protobuf:"varint,29,opt,name=began,proto3" json:"began,omitempty"`
+	ByConditions  bool                   `protobuf:"varint,70,opt,name=by_conditions,json=byConditions,proto3" json:"by_conditions,omitempty"`
+	SearchedBelow int64                  `protobuf:"varint,71,opt,name=searched_below,json=searchedBelow,proto3" json:"searched_below,omitempty"`
+	Hold          int64                  `protobuf:"varint,72,opt,name=hold,proto3" json:"hold,omitempty"` // nanoseconds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +649,27 @@ func (x *CommitMessage_Entry) GetParts() []*Write {
 func (x *CommitMessage_Entry) GetBegan() uint64 {
 	if x != nil {
 		return x.Began
+	}
+	return 0
+}
+
+func (x *CommitMessage_Entry) GetByConditions() bool {
+	if x != nil {
+		return x.ByConditions
+	}
+	return false
+}
+
+func (x *CommitMessage_Entry) GetSearchedBelow() int64 {
+	if x != nil {
+		return x.SearchedBelow
+	}
+	return 0
+}
+
+func (x *CommitMessage_Entry) GetHold() int64 {
+	if x != nil {
+		return x.Hold
 	}
 	return 0
 }
@@ -768,7 +792,7 @@ const file_write_proto_rawDesc = "" +
 	"\aoffsets\x18\x06 \x03(\x03R\aoffsets\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x12\n" +
 	"\x04load\x18\b \x01(\x03R\x04load\x12\x1a\n" +
-	"\brequests\x18\t \x01(\x04R\brequestsJ\x04\b\x04\x10\x05\"\x8f\t\n" +
+	"\brequests\x18\t \x01(\x04R\brequestsJ\x04\b\x04\x10\x05\"\xef\t\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -788,7 +812,7 @@ const file_write_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.turntable.CommitMessage.EntryR\aentries\x12\x1f\n" +
 	"\vholder_gone\x18\x03 \x01(\bR\n" +
-	"holderGone\x1a\xd6\x02\n" +
+	"holderGone\x1a\xb6\x03\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12&\n" +
 	"\x05write\x18\x02 \x01(\v2\x10.turntable.WriteR\x05write\x12)\n" +
@@ -802,7 +826,10 @@ const file_write_proto_rawDesc = "" +
 	"last_field\x18\f \x01(\x05R\tlastField\x12%\n" +
 	"\x0eresumes_before\x18\x11 \x01(\x04R\rresumesBefore\x12&\n" +
 	"\x05parts\x18A \x03(\v2\x10.turntable.WriteR\x05parts\x12\x14\n" +
-	"\x05began\x18\x1d \x01(\x04R\x05beganJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1a[\n" +
+	"\x05began\x18\x1d \x01(\x04R\x05began\x12#\n" +
+	"\rby_conditions\x18F \x01(\bR\fbyConditions\x12%\n" +
+	"\x0esearched_below\x18G \x01(\x03R\rsearchedBelow\x12\x12\n" +
+	"\x04hold\x18H \x01(\x03R\x04holdJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1a[\n" +
 	"\aResults\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\x04R\aserials\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\rR\boutcomes\x12\x1a\n" +

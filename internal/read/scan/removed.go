@@ -180,6 +180,8 @@ type Found struct {
 	Version    uint64
 	Epoch      table.Epoch
 	Rows       table.RowSet
+	// NextRow is the id that the next row was to get when the table was last searched.
+	NextRow table.RowID
 	// Partial means that the search stopped at table.MaxRemovalBytes of ids, and more rows may match.
 	Partial bool
 }
@@ -195,9 +197,11 @@ func (s *Scanner) Find(ctx context.Context, name, generation string, content tab
 	return s.search(ctx, name, generation, content, where, table.MaxRemovalBytes)
 }
 
+const unboundedIDs = math.MaxInt
+
 // FindAll is Find, but never stops short. Its result can take a bit for each row of the table.
 func (s *Scanner) FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
-	return s.search(ctx, name, generation, content, where, math.MaxInt)
+	return s.search(ctx, name, generation, content, where, unboundedIDs)
 }
 
 func (s *Scanner) search(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error), maxBytes int,
@@ -220,7 +224,8 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 
 func (r *Result) find(ctx context.Context, maxBytes int) (Found, error) {
 	found := Found{Table: r.source.ID, Content: r.source.content, Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
-	whole, err := r.scanner.idsIn(ctx, r.source.manifest.Files, r.selection.MatchesFile)
+	found.NextRow = r.source.Head.NextRow
+	whole, err := r.scanner.idsIn(ctx, r.source.manifest.Files, func(f *table.DataFile) bool { return f.Last > r.after && r.selection.MatchesFile(f) })
 	if err != nil {
 		return found, err
 	}

@@ -181,6 +181,7 @@ func TestEditsAgreeWithAModel(t *testing.T) {
 	}
 	states := []state{{s.append(0, 4), []int64{0, 1, 2, 3}, 4}}
 	history, outcomes := map[uint64]string{}, map[string]int{}
+	var updated table.RowSet
 	for step := range 120 {
 		now, seen := states[len(states)-1], states[max(len(states)-1-random.IntN(30), 0)]
 		var picked table.RowSetBuilder
@@ -194,9 +195,9 @@ func TestEditsAgreeWithAModel(t *testing.T) {
 
 		var line string
 		switch {
-		case added > 0 && removed < ids.Len():
+		case added > 0 && removed < ids.Len() || !ids.And(updated).IsEmpty():
 			if outcomes["conflict"]++; !errors.Is(err, table.ErrConflict) {
-				t.Fatalf("%s updates a row that is gone, and gets %+v, %v", key, receipt, err)
+				t.Fatalf("%s updates a row that is gone, or deletes one that was updated, and gets %+v, %v", key, receipt, err)
 			}
 			continue
 		case ids.IsEmpty():
@@ -205,6 +206,7 @@ func TestEditsAgreeWithAModel(t *testing.T) {
 			line = fmt.Sprintf("delete by analyst -%d []", removed)
 		default:
 			line = fmt.Sprintf("update by analyst -%d [{%s %d}]", removed, key, added)
+			updated = updated.Or(ids)
 		}
 		if repeat, again := s.edit(key, ids, s.batches(now.next, added)); err != nil || again != nil || repeat != (table.Receipt{Version: receipt.Version, Duplicate: true}) {
 			t.Fatalf("%s gets %+v, %v, and its repeat %+v, %v", key, receipt, err, repeat, again)

@@ -29,6 +29,7 @@ type draft struct {
 	queue   *queue
 	copies  *copies
 	lookups *lookups
+	holds   holds
 	maySwap bool
 	naming  bool
 
@@ -41,6 +42,8 @@ type draft struct {
 	// These are of the table at hand: the names that are in the swap, and the versions after its removals.
 	names          map[table.Name]bool
 	writes, change version
+	// outdated is its removals that wait for a hold, and go back to their origins once they have one.
+	outdated []*waiting
 }
 
 func (d *draft) full() bool {
@@ -68,6 +71,7 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 	}
 	j := &judge{env: d.copies.env, tableCopy: t, readEpoch: d.copies.readEpoch}
 	clear(d.names)
+	d.outdated = nil
 	d.writes, d.change = version{table: t, change: table.Change{Kind: table.Append}}, version{table: t}
 	for _, w := range q.ready {
 		for next := w.state == ready; next && !d.full() && d.consider(q, j, w) && w.Write.Name.Kind == table.ByStream; {
@@ -76,6 +80,11 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 		}
 	}
 	q.ready = slices.DeleteFunc(q.ready, func(w *waiting) bool { return w.state != ready })
+	// A classic turn is kept for one table's hold at a time, or holds that overlap could keep it for ever.
+	if len(d.outdated) > 0 && d.maySwap && d.holds[t.id] == nil && (j.Mode == Shared || len(d.holds) == 0) {
+		d.holds.begin(d.outdated)
+		d.unchecked = true // The answer to this swap, or else to a check, brings the draft that sends them back.
+	}
 	for _, v := range []version{d.writes, d.change} {
 		if len(v.entries) > 0 {
 			d.versions = append(d.versions, v)
@@ -92,10 +101,16 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	if d.names[w.Write.Name] {
 		return false // The next draft finds that it is a repeat.
 	}
+	if d.maySwap && d.holds.keepsBack(w) {
+		return false
+	}
 	switch r := j.rule(w); {
 	case r.action == admit:
 		return d.maySwap && d.add(j, w, r.change)
 	case w.state == parked:
+	case r.action == postpone:
+	case r.outcome == Outdated && w.Hold > 0 && !d.holds.isFor(w):
+		d.outdated = append(d.outdated, w)
 	case r.action == lookUp:
 		d.lookups.add(w, r.name, &j.index)
 	case r.action == reload:
@@ -109,6 +124,9 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	default:
 		d.results = append(d.results, Result{Attempt: w.Write.Attempt, Outcome: r.outcome, Version: r.version})
 		d.queue.drop(w)
+		if r.outcome != Outdated {
+			d.holds.release(w)
+		}
 	}
 	return false
 }

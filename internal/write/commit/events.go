@@ -150,6 +150,11 @@ type Entry struct {
 	// ResumesBefore lets a stream's write land in any place, if the stream has had no write in this
 	// version or a later one. So 0 never allows that, and 1 only for a stream that the table does not know.
 	ResumesBefore uint64
+	// ByConditions marks a delete whose origin has searched the rows below SearchedBelow. It lands only if the table has no other.
+	ByConditions  bool
+	SearchedBelow table.RowID
+	// Hold, unless it is 0, is how long a removal's origin may need to bring it up to date. See holds.go.
+	Hold time.Duration
 }
 
 // lengthensTail reports whether a table whose tail is too long must do without the entry.
@@ -174,7 +179,8 @@ const (
 	Invalid      // a change that no root could take
 	Backlogged   // the table's checkpoints are too far behind
 	Stale        // the table has been altered, or the name that it was to get has been taken
-	// Outdated is for a removal that is too old for the holder to tell which of its rows are left.
+	// Outdated is for a removal that is too old for the holder to tell which of its rows are left,
+	// or for a delete that has not seen rows which it may have to remove.
 	// Its origin works that out, and tries again under the same name: another holder that was
 	// sent the same entry may know more, and land it.
 	Outdated

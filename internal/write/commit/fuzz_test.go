@@ -37,7 +37,7 @@ func sampleMessages() (samples []Message) {
 
 func FuzzMessage(f *testing.F) {
 	late := sampleEntry(table.Attempt{Origin: 2, Serial: 1})
-	late.Began = 7
+	late.Began, late.ByConditions, late.SearchedBelow, late.Hold = 7, true, 9, time.Second
 	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto, append(sampleMessages(),
 		Message{From: 2, To: 1, Kind: Forward, Entries: []Entry{late}},
 		Message{From: 2, To: 1, Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Forgotten}}},

@@ -44,7 +44,7 @@ func newGroup(e *env, id table.Group, r *roles, t *trial) group {
 		queue:   queue{entries: map[table.Attempt]*waiting{}, tables: map[table.ID]*tableQueue{}},
 		lookups: lookups{env: e, tables: map[table.ID]*tableLookups{}},
 		copies:  copies{env: e, group: id, tables: map[table.ID]*tableCopy{}},
-		holder:  holder{names: map[table.Name]bool{}},
+		holder:  holder{names: map[table.Name]bool{}, holds: holds{}},
 	}
 }
 
@@ -223,9 +223,17 @@ func (g *group) advanceClassic() {
 		g.turns.enter()
 	}
 	g.serve()
+	if g.keepsClassicTurn() {
+		return
+	}
 	if g.flight == nil && (g.membership != active || !g.needsTurn()) {
 		g.turns.release()
 	}
+}
+
+// keepsClassicTurn reports whether a hold needs the turn, since the next in line would not know of it.
+func (g *group) keepsClassicTurn() bool {
+	return g.Mode == Classic && g.membership == active && len(g.holds) > 0
 }
 
 func (g *group) needsTurn() bool {

@@ -27,6 +27,7 @@ type holder struct {
 	// namingDue says that the next draft is for a change of a name. Two are never in a row while anything else waits.
 	namingDue bool
 	names     map[table.Name]bool // a buffer
+	holds     holds
 }
 
 type flight struct {
@@ -78,6 +79,7 @@ func (g *group) serve() {
 		return
 	}
 	g.gathered = 0
+	g.holds.advance(g.now)
 	g.turns.outbid(g.copies.head.Ticket)
 	d := g.choose(g.turns.holding() && g.membership == active && g.badView != g.view.ID)
 	if len(d.versions) > 0 {
@@ -98,6 +100,7 @@ func (g *group) serve() {
 // next one may be far off. If this node may swap, it also returns the draft of that swap.
 func (g *group) choose(maySwap bool) draft {
 	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: g.names}
+	d.holds = g.holds
 	d.fill()
 	if len(d.versions) == 0 && d.passedOver { // It is still empty, so it can be of the other sort.
 		d.naming, d.passedOver = !d.naming, false
@@ -196,6 +199,7 @@ func (g *group) onLanded(f *flight) {
 		for _, w := range v.entries {
 			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number})
 			g.queue.drop(w)
+			g.holds.release(w)
 		}
 		if r := v.entries[0].Change.Removal; r != nil && r.Large && !r.Coarse {
 			v.table.index.removals.supply(number, r.Rows)
@@ -206,7 +210,9 @@ func (g *group) onLanded(f *flight) {
 		g.landed = f.Swap
 	}
 	g.conclude(results)
-	g.turns.onLanded()
+	if !g.keepsClassicTurn() {
+		g.turns.onLanded()
+	}
 }
 
 // onRefused puts a swap's entries back. An earlier copy of it may be what moved the head;

@@ -28,6 +28,8 @@ const (
 	lookUp
 	// reload: the table must be loaded first, to learn the epoch with it.
 	reload
+	// postpone: it cannot be judged until the swap that is being drafted has had its answer.
+	postpone
 )
 
 func refuse(o Outcome) ruling { return ruling{action: answer, outcome: o} }
@@ -44,6 +46,9 @@ type judge struct {
 	ends     map[string]table.Place
 	removals int
 	removing table.RowSet
+	// updating says that one of them is an update, and replacing which rows those remove.
+	updating  bool
+	replacing table.RowSet
 }
 
 // rule first makes the checks that all entries need, and then those of the entry's own kind.
@@ -185,6 +190,9 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	case !j.index.removals.reserve(w, j.now):
 		return ruling{action: block}
 	}
+	if r := j.onNewRows(w); r.action != admit {
+		return r
+	}
 	taken, known := j.index.removals.taken(asked.Rows, asked.Seen)
 	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update || asked.Coarse
 	switch {
@@ -211,12 +219,28 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	return refuse(Outdated)
 }
 
+// onNewRows admits a removal, unless it is a delete that has not seen rows which it may have to remove:
+// any new row if it goes by conditions, and otherwise the new form of one of its own.
+func (j *judge) onNewRows(w *waiting) ruling {
+	switch asked := w.Change.Removal; {
+	case w.Change.Kind != table.Delete:
+	case w.ByConditions && w.SearchedBelow != j.head.Of(asked.Content).NextRow || j.index.removals.replaced(asked.Rows, asked.Seen):
+		return refuse(Outdated)
+	case w.ByConditions && j.updating || !asked.Rows.And(j.replacing).IsEmpty():
+		return ruling{action: postpone}
+	}
+	return ruling{}
+}
+
 func removalBytes(r *table.Removal) int { return len(r.Rows.Bytes()) + len(r.Except.Bytes()) }
 
 // note takes an entry that has been put into the swap.
 func (j *judge) note(w *waiting) {
 	if r := w.Change.Removal; r != nil {
 		j.removals, j.removing = j.removals+1+len(w.Parts), j.removing.Or(r.Rows)
+	}
+	if w.Change.Kind == table.Update {
+		j.updating, j.replacing = true, j.replacing.Or(w.Change.Removal.Rows)
 	}
 	if w.Write.Name.Kind == table.ByStream {
 		if j.ends == nil {

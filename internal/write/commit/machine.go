@@ -12,6 +12,7 @@
 //   - turns.go has its claims. roles.go says who should claim, and trial.go who may.
 //   - queue.go has the writes that wait for its next swap, and lookups.go their reads of the store.
 //   - copies.go has what it knows of each table.
+//   - holds.go has the tables whose writes wait for a delete.
 //   - backlog.go has the tables that take no more writes.
 //
 // judge.go decides about one write, given its table's copy, and draft.go fills a swap with those that pass.

@@ -3,6 +3,7 @@ package commit
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
@@ -98,6 +99,7 @@ func (m *Message) forwardProto() *pb.CommitMessage_Forward {
 		entry.Epoch, entry.ResumesBefore, p.Entries[i] = uint64(e.Epoch), e.ResumesBefore, entry
 		entry.Generation, entry.LastField, entry.Inquiry = e.Generation, int32(e.LastField), e.Inquiry
 		entry.Began = uint64(e.Began)
+		entry.ByConditions, entry.SearchedBelow, entry.Hold = e.ByConditions, int64(e.SearchedBelow), int64(e.Hold)
 		e.Write.FillProto(entry.Write, &p.Objects)
 		for j := range e.Parts {
 			entry.Parts = append(entry.Parts, new(pb.Write))
@@ -163,6 +165,7 @@ func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 		e.Table, e.Epoch, e.ResumesBefore = table.ID(entry.Table), table.Epoch(entry.Epoch), entry.ResumesBefore
 		e.Generation, e.LastField, e.Inquiry = entry.Generation, table.FieldID(entry.LastField), entry.Inquiry
 		e.Began = table.Epoch(entry.Began)
+		e.ByConditions, e.SearchedBelow, e.Hold = entry.ByConditions, table.RowID(entry.SearchedBelow), time.Duration(entry.Hold)
 		var changeErr error
 		e.Write, err = table.WriteFromProto(entry.Write, p.Objects)
 		for _, stored := range entry.Parts {

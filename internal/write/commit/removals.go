@@ -10,7 +10,8 @@ import (
 // A delete's origin finds its rows at some version, outside the turn. Other removals may land
 // between that version and its own, and take some of the same rows. The holder leaves those out,
 // from the records that it has anyway. So a delete need not be tried again because of another,
-// and each row is counted once.
+// and each row is counted once. A row that an update has taken is not gone, though, so
+// a delete never leaves that out.
 
 // maxRemovalsKept bounds the bytes of row ids that a holder keeps for one table.
 const maxRemovalsKept = 4 * table.MaxRemovalBytes
@@ -47,6 +48,8 @@ type landedRemoval struct {
 	rows    table.RowSet
 	// known is false for a large one that another holder landed, since its ids are in the store.
 	known bool
+	// replaced says that it was an update, so its rows live on under other ids.
+	replaced bool
 }
 
 func (x *removals) remember(r *table.Record) {
@@ -54,7 +57,7 @@ func (x *removals) remember(r *table.Record) {
 		x.reservedUntil = 0
 	}
 	if d := r.Change.Removal; d != nil && d.Count > 0 {
-		x.list = append(x.list, landedRemoval{r.Version, d.Rows, !d.Large})
+		x.list = append(x.list, landedRemoval{r.Version, d.Rows, !d.Large, r.Kind == table.Update})
 		x.grow(d.Rows)
 	}
 }
@@ -78,6 +81,11 @@ func (x *removals) forget(through uint64) {
 		x.dropped, x.bytes = x.list[0].version, x.bytes-x.list[0].rows.Size()
 		x.list[0], x.list = landedRemoval{}, x.list[1:]
 	}
+}
+
+// replaced reports whether an update above seen is known to have removed any of rows.
+func (x *removals) replaced(rows table.RowSet, seen uint64) bool {
+	return slices.ContainsFunc(x.list, func(r landedRemoval) bool { return r.replaced && r.version > seen && !rows.And(r.rows).IsEmpty() })
 }
 
 // taken returns those of rows that versions above seen have removed, if it can tell.

@@ -57,7 +57,8 @@ type Edit struct {
 // Edit lands an edit in one version, at most once under its name, and returns that version.
 //
 //   - One that only adds, or does nothing, is a write in a version of kind append. It never conflicts.
-//   - One that only removes is a version of kind delete, which leaves out rows that are already gone.
+//   - One that only removes is a version of kind delete, which leaves out rows that have been deleted or have expired.
+//     If any has been updated, it fails as an update does.
 //   - One that does both is a version of kind update. If any row that it removes is gone, it fails with
 //     table.ErrConflict, and no try at it has landed or ever will.
 //
@@ -105,7 +106,7 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, e commit.Entry) (t
 			return table.Receipt{}, err
 		}
 		e.Change.Kind = table.Append
-		return r.commit(ctx, edit.TableName, found, e)
+		return r.commit(ctx, edit.TableName, found, nil, e)
 	}
 	// The ids are foreign input, and the holder relies on their being in the table at some recent version.
 	found, err := r.Scanner.Refresh(ctx, edit.TableName, found)
@@ -115,11 +116,15 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, e commit.Entry) (t
 	e.Change = table.Change{Kind: table.Delete, Removal: &table.Removal{}}
 	if len(e.Parts) > 0 {
 		e.Change.Kind = table.Update
-		if found.Rows.Len() < edit.Remove.Len() {
-			return r.unlessLanded(&e, table.ErrConflict)
-		}
 	}
-	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, edit.Authorize, e)
+	conflict, err := r.conflicts(ctx, edit.TableName, e.Change.Kind, edit.Remove, found)
+	if err != nil {
+		return table.Receipt{}, err
+	}
+	if conflict {
+		return r.unlessLanded(&e, table.ErrConflict)
+	}
+	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, nil, edit.Authorize, e)
 	return receipt, err
 }
 
@@ -149,7 +154,7 @@ func (r *Remover) upload(ctx context.Context, edit *Edit, epoch table.Epoch) (pa
 	return parts, size, nil
 }
 
-// unlessLanded refuses an edit at which no try can land any more, since a row that it updates is gone or
+// unlessLanded refuses an edit at which no try can land any more, since it conflicts or
 // the table has been altered. A try may have landed before that, and may be what removed the row.
 func (r *Remover) unlessLanded(e *commit.Entry, refusal error) (table.Receipt, error) {
 	receipt, err := r.recall(e)

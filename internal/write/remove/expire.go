@@ -46,7 +46,7 @@ func (r *Remover) expire(ctx context.Context, tableName string, content table.Co
 		if removal.Recoverable && older.Len() < found.Rows.Len() {
 			found.Rows, found.Partial = older, true
 		}
-		_, err = r.commit(ctx, tableName, found, commit.Entry{
+		_, err = r.commit(ctx, tableName, found, nil, commit.Entry{
 			Write: table.Write{Digest: removalDigest}, Change: table.Change{Kind: table.Expire, Removal: &removal},
 		})
 		expired = expired || err == nil

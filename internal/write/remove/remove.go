@@ -3,8 +3,8 @@
 // rows that they remove, and may add others (edit.go).
 //
 // The search is an ordinary read, and takes no turn. Only the ids of the rows that it finds are
-// committed, so the conditions stay in this node's memory. Erasing the values is left to package
-// maintain.
+// committed, so the conditions stay in this node's memory. Rows that land meanwhile are searched
+// too (catchup.go). Erasing the values is left to package maintain.
 package remove
 
 import (
@@ -33,6 +33,8 @@ type Scanner interface {
 	Find(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (scan.Found, error)
 	FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (scan.Found, error)
 	Refresh(ctx context.Context, name string, old scan.Found) (scan.Found, error)
+	FindNewer(ctx context.Context, name string, old scan.Found, where []string) (scan.Found, error)
+	Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error)
 }
 
 // Writes is what it needs of *write.Service.
@@ -85,8 +87,8 @@ func New(c Config) *Remover {
 }
 
 const (
-	// maxAttempts is far more than is needed: an attempt is outdated only if a checkpoint or a new
-	// holder came between it and the look at the table just before.
+	// maxAttempts is far more than is needed: once the holder keeps new rows back for it, an attempt is
+	// outdated only if it is slow, or a checkpoint or a new holder came between it and the look at the table just before.
 	maxAttempts = 20
 	// answerWait bounds what is left to do once a version has landed.
 	answerWait = 4 * time.Second
@@ -164,7 +166,7 @@ func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) 
 		return result, err
 	}
 	key := []byte(rand.Text())
-	receipt, landed, err := r.commitMarked(ctx, q.Table, found, key, q.Authorize, commit.Entry{
+	receipt, landed, err := r.commitMarked(ctx, q.Table, found, q.Where, key, q.Authorize, commit.Entry{
 		Write:  table.Write{Name: q.Name, Digest: removalDigest},
 		Change: table.Change{Kind: table.Delete, Removal: &table.Removal{Predicate: digest(key, q.Where)}},
 	})
@@ -180,7 +182,8 @@ func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) 
 }
 
 // commitMarked is commit for a removal that a user has asked for. It also returns the record that has e's name.
-func (r *Remover) commitMarked(ctx context.Context, tableName string, found scan.Found, key []byte, authorize func() (string, error), e commit.Entry,
+func (r *Remover) commitMarked(ctx context.Context, tableName string, found scan.Found, where []string, key []byte,
+	authorize func() (string, error), e commit.Entry,
 ) (receipt table.Receipt, landed table.Record, err error) {
 	// The marker also tells a restore that this removal was begun, so it comes before the commit.
 	marker := table.NewMarkerKey(found.Table, max(found.Epoch, r.Writes.Epoch()), found.Version)
@@ -190,7 +193,7 @@ func (r *Remover) commitMarked(ctx context.Context, tableName string, found scan
 	e.Change.Removal.Marker = marker
 	e.Change.By, err = authorize()
 	if err == nil {
-		receipt, err = r.commit(ctx, tableName, found, e)
+		receipt, err = r.commit(ctx, tableName, found, where, e)
 	}
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
@@ -212,7 +215,8 @@ func errNotStored(cause error) error {
 }
 
 // commit lands e, with a removal of those of the rows found that are still there. For an update, that must be all of them.
-func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, e commit.Entry) (table.Receipt, error) {
+// Unless where is nil, it also removes the rows that match it and have landed since.
+func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, where []string, e commit.Entry) (table.Receipt, error) {
 	if e.Write.Name == (table.Name{}) {
 		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
 	} else {
@@ -227,8 +231,18 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 	}
 	defer sending.Release(weight)
 	e.Table, e.Generation = found.Table, found.Generation
-	asked := found.Rows.Len()
+	if e.ByConditions = where != nil; e.ByConditions {
+		var err error
+		if found, err = r.closeIn(ctx, tableName, found, where); err != nil {
+			return table.Receipt{}, err
+		}
+	}
 	for attempt := 1; ; attempt++ {
+		// A stream of writes would outdate a delete by conditions every time, and a stream of small deletes a large removal.
+		if e.ByConditions || found.Rows.Size() > table.MaxInlineRows && attempt > 1 {
+			e.SearchedBelow, e.Hold = found.NextRow, holdFor(attempt)
+		}
+		asked := found.Rows
 		if d := e.Change.Removal; d != nil {
 			e.Change.Generation, d.Content, d.Rows, d.Seen = found.Generation, found.Content, found.Rows, found.Version
 		}
@@ -237,13 +251,17 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 			return receipt, err
 		}
 		if errors.Is(err, write.ErrOutdated) && attempt < maxAttempts {
-			found, err = r.Scanner.Refresh(ctx, tableName, found)
+			found, err = r.catchUp(ctx, tableName, found, where)
+		}
+		var conflict bool
+		if err == nil && where == nil {
+			conflict, err = r.conflicts(ctx, tableName, e.Change.Kind, asked, found)
 		}
 		if err != nil {
 			// An outdated attempt may still be in another holder's queue.
 			return table.Receipt{}, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 		}
-		if e.Change.Kind == table.Update && found.Rows.Len() < asked {
+		if conflict {
 			return r.unlessLanded(&e, table.ErrConflict)
 		}
 	}
