@@ -172,3 +172,30 @@ func TestFollowCarriesOnFromInsideAVersion(t *testing.T) {
 	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Limit: 5}), `{"a":1} 2 3 4 5`,
 		"limit=5", "after=3&follow=true&limit=4&marks=true", "after=4&follow=true&limit=3&marks=true")
 }
+
+func TestFollowBeginsAfterAVersionOnANodeThatCannotResume(t *testing.T) {
+	answer := func(w http.ResponseWriter, r *http.Request) {
+		switch query := r.URL.Query(); {
+		case query.Has("from_row"):
+			refuse(400, "", "")(w, r)
+		case query.Has("follow"):
+			stream("3", "", true)(w, r)
+		default:
+			stream("3", "1 2 ", true)(w, r)
+		}
+	}
+	c, s := play(t, 1, Config{}, answer)
+	expectResumed(t, s, c.Follow(t.Context(), "t", Query{After: 1, Limit: 2}), "1 2",
+		"after=1&follow=true&limit=0", "after=1&from_row=0&limit=2&version=3", "after=1&limit=2&version=3")
+}
+
+func TestAResumedReadNeverStartsOver(t *testing.T) {
+	c, s := play(t, 1, Config{}, stream("4", withID(0), false), refuse(400, "", ""), stream("4", withID(0), true))
+	var last error
+	for _, err := range c.Rows(t.Context(), "t", Query{}) {
+		last = err
+	}
+	if asked := s.seen(func(r *http.Request) string { return r.URL.RawQuery }); Code(last) != "c400" || len(asked) != 2 {
+		t.Errorf("got %v after %q", last, asked)
+	}
+}

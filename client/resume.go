@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"strconv"
 )
 
@@ -45,6 +46,11 @@ func (c *Client) rows(ctx context.Context, table string, p *progress) iter.Seq2[
 			values.Set("from_row", strconv.FormatInt(p.nextRow, 10))
 		}
 		stream, err := c.open(ctx, tablePath(table)+"/rows", values, header, &p.Generation)
+		if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusBadRequest && p.begun && p.nextRow == 0 {
+			// An earlier release does not know from_row. No row has come yet, so it need not.
+			values.Del("from_row")
+			stream, err = c.open(ctx, tablePath(table)+"/rows", values, header, &p.Generation)
+		}
 		if err == nil {
 			p.Version, p.begun = &stream.Version, true
 		}
