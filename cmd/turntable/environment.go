@@ -15,12 +15,14 @@ import (
 var typedOnly = []string{"where", "columns", "limit", "version", "after", "generation"}
 
 // alternatives are flags that say the same thing in another way than the flag that they are listed under. When that
-// one is typed, their variables describe some other cluster or secret, and are not read.
+// one is typed, their variables describe some other cluster, secret or output, and are not read.
 var alternatives = map[string][]string{
 	"dir":         {"url", "urls", "cluster", "catalog", "store", "pack-stores"},
 	"cluster":     {"urls"},
 	"secret":      {"secret-file"},
 	"secret-file": {"secret"},
+	"json":        {"format", "csv"},
+	"csv":         {"json"},
 }
 
 // credentials go with TURNTABLE_URL, if that is set.

@@ -19,6 +19,9 @@ func TestWhatIsTypedWinsOverVariables(t *testing.T) {
 		{"pack-stores=3", "up --dir trial", "pack-stores=3"},
 		{"secret-file=prod", "node --secret trial", "secret-file="},
 		{"version=3 limit=1 where=id=1 format=csv", "read", "version=0 limit=0 where=[] format=csv"},
+		{"format=csv", "read --json", "format="},
+		{"csv=true", "sql --json", "csv=false"},
+		{"json=true", "sql --csv", "json=false"},
 	} {
 		t.Run(c.line, func(t *testing.T) {
 			for _, pair := range strings.Fields(c.variables) {
