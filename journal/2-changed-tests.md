@@ -425,3 +425,14 @@ An engineer who made none of them read each one.
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. | The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. It awaits its independent check. |
+
+| test | what changed, and why | independent check |
+| --- | --- | --- |
+| `TestAfterALongFreezeANodeRefusesKeyedWritesForASecond` | It went with its timer, [which was the bug](r4-29-repeat-outlived-its-key.md). `TestRulings`, `TestRequestsThatLayUnreadKeepTheirEpoch` and `TestSeedsWithLateRequests` test the rule that replaces it. | awaits its independent check |
+| the simulator's model of a manifest | It forgets keys after `KeyEpochs`, as the real one now does, and its key has its epoch. `TestSeedsWithLateRequests` lets that many epochs pass. | awaits its independent check |
+| the scripted server of `client/client_test.go` | It answers the `OPTIONS` before a first write outside its script. No assertion changed. | awaits its independent check |
+| the cluster of `test/readers/test_model.py` | It is started again with longer epochs, which now needs `--change-settings`. | awaits its independent check |
+| `TestMaintenanceRaces` | It demands that a key is kept for `KeyEpochs`, which is stricter. Its storm is longer by as much, so that some are still forgotten. | awaits its independent check |
+| `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. This awaits its independent check. |
+| `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. This awaits its independent check. |
+| `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. This awaits its independent check. |
