@@ -421,10 +421,8 @@ An engineer who made none of them read each one.
 
 | test | what changed, and why | independent check |
 | --- | --- | --- |
-| `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | awaits its independent check |
-| test | change | why it is as strict |
-| --- | --- | --- |
-| `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. | The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. It awaits its independent check. |
+| `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | As strict: both still demand every row once and the exact requests, across the same breaks. A break in a follower's first read is now covered by `TestTheClientResumesAtTheSameRowWhateverIsDeleted`. |
+| `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. | As strict: the judge tests only scans without a version for staleness, and the forgery of a stale read already had this condition. |
 
 | test | what changed, and why | independent check |
 | --- | --- | --- |

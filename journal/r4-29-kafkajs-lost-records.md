@@ -9,3 +9,6 @@ One leader for every client would have been simpler, but Java's producer keeps o
 The cost: such clients on one host with one token all send through one node.
 
 **The tests.** `TestKafkajsIsGivenOneLeaderForAllTopics`, and the case `kafkajs-loses-acknowledged-records-when-a-node-stops`.
+
+**The attack.** Six producers, with and without idempotence and keys, each sent to two topics at once while every node was killed twice. None lost an acknowledged record.
+Idempotent ones without keys, or with several sends at once, met [another bug](r4-29-kafkajs-retries-differ.md).

@@ -8,3 +8,5 @@ The holder takes only the generation after the stream's end, so every retry was 
 **The fix.** A refusal starts a stream with a new name, and so does the wrap. The cost is one more stream in the dedup index each time, of about 50 bytes.
 
 **The tests.** `TestANumberedBatchCanAlwaysLandAndIsNeverARepeat`, and the cases `kafka-default-producer-stuck-after-alteration`, `kafka-acks1-producer-stuck-after-node-cut` and `kafka-plain-producer-loses-repeated-values`.
+
+**The attack.** Plain kafkajs producers went through six kills with no record lost or refused. The unit test fails without either half of the fix.

@@ -10,3 +10,5 @@ A question names its cluster, and `--store` without `--catalog` is refused, wher
 The cost: a script that set `--where`, `--columns`, `--limit`, `--version`, `--after` or `--generation` by a variable must type it, and is told so.
 
 **The tests.** `TestWhatIsTypedWinsOverVariables`, and the case `an-exported-url-overrides-the-dir-flag`.
+
+**The attack.** Going through the flags showed that `TURNTABLE_FORMAT=csv` still beat a typed `--json`. That is fixed, as is the clash between `--csv` and `--json` in `sql`, and the test has these cases.

@@ -8,3 +8,5 @@
 The cost: a client that added parameters of its own to a write now gets 400.
 
 **The tests.** `TestEveryRouteRefusesWhatItWouldIgnore`, and the case `a-where-on-a-column-drops-it-for-all-rows`.
+
+**The attack.** Repeated parameters, a semicolon, a trailing slash, a body on a `GET` and unknown fields in JSON bodies were all refused. The Iceberg routes were not tried.

@@ -10,3 +10,5 @@ The manifest's bounds alone would refuse a follower for good whenever one file h
 The cost: a follower that is behind retention now gets 410, and its user must choose where to go on. One that crosses a checkpoint on a table with recent expiries costs a read of the history.
 
 **The tests.** `TestAFollowerThatComesBackGetsEveryRowOrIsRefused`, and the cases `slow-follower-silently-misses-expired-rows` and `follower-misses-rows-when-its-node-stalls`.
+
+**The attack.** On a table with deletes, expiries and erasures, 1,455 followers began after random versions, half of them with a generation. Each got exactly its rows or a 410, and none got a 410 unless a later row had been deleted or was due to expire.

@@ -11,3 +11,6 @@ The cost: about 25 bytes a row on the wire for `Rows`, and one or two more reque
 The manifest knows only the highest expired id, so a resumed read can be refused although its own rows are all there, as on a table that keeps receiving rows which are already too old.
 
 **The tests.** `TestTheClientResumesAtTheSameRowWhateverIsDeleted`, `TestRowsWithoutIdsAreNotResumed`, and the cases `read-skips-rows-after-an-expiry`, `follower-skips-rows-after-a-delete` and `read-resumes-past-rows-after-erasure`.
+
+**The attack.** On a table with deletes, expiries and erasures, 237 reads were resumed at random rows and all were right; 1,218 more got 410, since rows kept expiring among the newest.
+The fix had one new bug: `Follow` with `After` sent `from_row=0`, and so failed at once on a node of 08d015a. It now asks again without it (`TestFollowBeginsAfterAVersionOnANodeThatCannotResume`).

@@ -7,3 +7,5 @@
 **The fix.** It takes the names from the first row. It costs nothing.
 
 **The tests.** The case `old-version-shows-null-for-a-renamed-column`.
+
+**The attack.** A first row with a null keeps all its columns in the header. Nothing else was tried.

@@ -9,3 +9,5 @@ A variable of its own would have been cleaner, but a cluster that had replaced i
 The cost: `up` and `node` don't start from such a shell until the variable is unset.
 
 **The tests.** `TestAClientsTokenNeverBecomesTheFirst`, and the case `clients-token-becomes-admin-on-restart`.
+
+**The attack.** `up` refused a client's token at once, with its advice. So does `bench` when it starts its own cluster, which adds to the cost.

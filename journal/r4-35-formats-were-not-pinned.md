@@ -14,3 +14,5 @@ had already made the tables of older builds unreadable.
 
 **The tests.** `TestFieldsStay`, each fuzzer that uses `pbtest`, and [test/formats](../test/formats/formats_test.go), which opens the cluster before and after
 `finish-upgrade`, restores the backup, and repeats every write.
+
+**The attack.** The seven changes were made again, one at a time, and test/formats failed for each.

@@ -1,0 +1,18 @@
+# Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer
+
+**How it showed.** kafkajs 2.2.4 sent one record without a key, and its connection broke after the record had landed. The send succeeded, and the table had the record twice.
+With 17 such records the retry got `INVALID_RECORD`, and so did every later send. A producer with keys and three sends at once got such refusals too, after a node was killed.
+
+**The cause.** kafkajs builds a retry from scratch. Records without keys go to the next partitions in turn, and a send that was waiting may take the failed one's numbers.
+So the retry either looks new, or has other records under numbers that are used. kafkajs takes its numbers back after each refusal, and never asks for a new id.
+
+**Why it is not fixed.** These were worked through against kafkajs's source, and none was built.
+
+- A node can't recognize the retry. Byte for byte, it could be a new send of an equal value, and dropping that would lose a record.
+- With one partition, a retry would equal the first try. But kafkajs silently drops a record that names a partition which the metadata lacks, and reports success.
+- With one partition that counts as available and 15 under a negative broker id, records without keys would stay put. But keyed sends would again span two brokers, and a retry would double them.
+- Acknowledging other records under used numbers would lose them, and landing them would double those that the first try had landed.
+
+To avoid it, give every record a key and await each send. With keys, both cases below hold. Without idempotence a retry may land twice, but nothing was lost or refused.
+
+**The tests.** The cases `kafkajs-doubles-a-record-without-a-key` and `kafkajs-fails-for-good-after-a-lost-answer`, which are expected to fail. Concurrent sends have no case of their own.
