@@ -14,3 +14,4 @@ The manifest knows only the highest expired id, so a resumed read can be refused
 
 **The attack.** On a table with deletes, expiries and erasures, 237 reads were resumed at random rows and all were right; 1,218 more got 410, since rows kept expiring among the newest.
 The fix had one new bug: `Follow` with `After` sent `from_row=0`, and so failed at once on a node of 08d015a. It now asks again without it (`TestFollowBeginsAfterAVersionOnANodeThatCannotResume`).
+The test of followers now also demands the 410 of a resumed read, which the client's test did not notice being removed.

@@ -58,6 +58,10 @@ func TestAFollowerThatComesBackGetsEveryRowOrIsRefused(t *testing.T) {
 	s.expectRead(fmt.Sprint("follow=true&limit=2&after=", mark), http.StatusOK, []int32{5, 6})
 	s.expectRead(fmt.Sprint("follow=true&limit=3&after=", mark), http.StatusOK, []int32{4, 5, 6}, resuming...)
 	s.expectRead("follow=true&limit=2&after=0", http.StatusOK, []int32{1, 3})
+
+	// A read that is resumed is refused too, but only if it had yet to get that row.
+	s.expectRead(fmt.Sprint("from_row=1&version=", mark), http.StatusGone, nil)
+	s.expectRead(fmt.Sprint("from_row=2&version=", mark), http.StatusOK, []int32{3})
 }
 
 // breaking is a transport whose every read of rows breaks after three of them. It calls between before the next.
