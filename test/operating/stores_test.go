@@ -87,3 +87,19 @@ func TestANodeThatSleptRefusesAnOlderCatalog(t *testing.T) {
 	sleeper.expect(t, http.StatusServiceUnavailable, http.MethodGet, "/v1/tables/scans/rows", "")
 	awaitLog(t, c.Part("node-3").Log, "the catalog is older than it has been")
 }
+
+func TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, up.Config{Nodes: 1})
+	depotOf(t, c, "scans").write(3)
+	c.Terminate("node-1")
+	c.Pause("store")
+	old := copyOf(t, c.Part("store").Dir)
+	c.Resume("store")
+	env, restore := remotely(c, c.Info().Store.Endpoint, "restore", "--overwrite")
+	succeeds(t, env, restore...)
+	c.Kill("store")
+	putBack(t, c.Part("store").Dir, old)
+	c.Restart("store", "node-1")
+	awaitLog(t, c.Part("node-1").Log, "put the right disk back")
+}

@@ -198,6 +198,12 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 	if err := rollback.Leave(ctx, objects, marker); err != nil {
 		return fmt.Errorf("the catalog is restored, but the store has not been told; run this again with --overwrite: %w", err)
 	}
+	// And so does every copy of the store that was made before now. A node that has started meanwhile has recorded its own.
+	if all.View.Format.Allows(table.FormatGuarded) {
+		if _, err := c.RecordMarker(ctx, "", marker.Key()); err != nil {
+			return fmt.Errorf("the catalog is restored, but does not name the store's marker; run this again with --overwrite: %w", err)
+		}
+	}
 	_ = objects.Delete(ctx, s.kept) // If they stay, the next restore has one more old backup.
 	return nil
 }
