@@ -46,7 +46,7 @@ type Client struct {
 	nodes []*node
 	next  int
 	// See start.go.
-	epoch       string
+	epoch       uint64
 	heard       time.Time
 	generations map[string]string // by table
 }

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 )
 
 // An attempt that the client has given up on may still arrive, at any later time. So every request
 // that changes something says what it was meant for, and the cluster refuses it once that has passed:
 //
-//   - Each carries the last epoch that the client has heard of, which bounds how late it can land.
+//   - Each carries the newest epoch that the client has heard of, which bounds how late it can land.
 //   - One that is about a table carries that table's generation.
 //   - One that is about a name, which may have no table or token yet, carries the catalog's revision.
 
@@ -29,17 +30,17 @@ const (
 func (c *Client) hear(header http.Header) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.heard = time.Now(); header.Get(epochHeader) != "" {
-		c.epoch = header.Get(epochHeader)
-	}
+	// A node that is cut off tells an old epoch, which would get the next attempt refused.
+	epoch, _ := strconv.ParseUint(header.Get(epochHeader), 10, 63)
+	c.heard, c.epoch = time.Now(), max(c.epoch, epoch)
 }
 
 // stamp adds the epoch to an attempt that changes something.
 func (c *Client) stamp(attempt *http.Request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.epoch != "" && attempt.Method != http.MethodGet && attempt.Method != http.MethodOptions {
-		attempt.Header.Set(epochHeader, c.epoch)
+	if c.epoch != 0 && attempt.Method != http.MethodGet && attempt.Method != http.MethodOptions {
+		attempt.Header.Set(epochHeader, strconv.FormatUint(c.epoch, 10))
 	}
 }
 

@@ -7,7 +7,7 @@ A large write that was repeated on a slow link landed twice, with no fault at al
 that keeps a repeat from landing once its key is forgotten. A guard of one second after waking covered some of that time, and no delete.
 
 **The fix.** A request carries the epoch in which it began (`table.Start`). The door takes the epoch that the node knew when it last saw the socket empty, which needs no clock.
-Both clients also send the last epoch that they have heard of, which covers time in a proxy. A table keeps a key for 48 epochs longer, and the holder refuses
+Both clients also send the newest epoch that they have heard of, which covers time in a proxy. A table keeps a key for 48 epochs longer, and the holder refuses
 an entry whose key a checkpoint may have forgotten since it began. Any other change is refused after 48 epochs too. The timed guard is gone.
 
 It costs 2.4 times the space for keys, in the store and in the holder's filters, and history is trimmed that much later. An idle connection is woken every other epoch.

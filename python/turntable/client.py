@@ -161,7 +161,7 @@ class Client:
         # They are numbered and not keyed, since a key might be forgotten before the last one is sent.
         spelt = json.dumps({part: str(value) for part, value in name.items()}, sort_keys=True)
         series, duplicate = "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], True
-        name = {**name, "in_pieces": True}
+        name, former = {**name, "in_pieces": True}, False
         for sequence, (landed, body) in enumerate(frames.pieces(frame), 1):
             piece = _with_generation({"series": series, "sequence": sequence}, generation)
             try:
@@ -172,10 +172,12 @@ class Client:
                 if not landed and not isinstance(error, OutcomeUnknown):
                     raise
                 if isinstance(error, Refused):
+                    # Nothing is in doubt, and if the table is made anew for the corrected frame, all of it must land there.
+                    name.pop("generation", None)
                     raise PartlyWritten(name, landed, error) from error
                 raise OutcomeUnknown(name, f"its first {landed} rows have landed, and then: {error}") from error
-            duplicate = duplicate and receipt.duplicate
-        return Receipt(receipt.table, receipt.version, frame.num_rows, duplicate)
+            duplicate, former = duplicate and receipt.duplicate, former or receipt.former
+        return Receipt(receipt.table, receipt.version, frame.num_rows, duplicate, former=former)
 
     def _write(self, table, content_type, body, name, query="", made_up=False):
         """Returns a Receipt, and leaves in name the generation that the write was sent to.

@@ -37,7 +37,7 @@ class Nodes:
         self._rest_until = dict.fromkeys(self._urls, 0.0)
         self._lock = threading.Lock()
         self._token = token
-        self._epoch, self._heard = None, None
+        self._epoch, self._heard = 0, None
         self._try_timeout = try_timeout
         self._retry_for = retry_for
         self._pool = urllib3.PoolManager(num_pools=len(urls), maxsize=16, retries=False, ca_certs=ca_file)
@@ -102,7 +102,7 @@ class Nodes:
 
     def _try(self, method, url, headers, body, timeout):
         if self._epoch and method not in ("GET", "OPTIONS"):  # It bounds how late this attempt can land.
-            headers = {**headers, "Turntable-Epoch": self._epoch}
+            headers = {**headers, "Turntable-Epoch": str(self._epoch)}
         try:
             response = self._pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False)
         except urllib3.exceptions.NewConnectionError as error:
@@ -111,7 +111,9 @@ class Nodes:
             raise _Passing(str(error), may_land=True, rest=_SILENT_REST if len(self._urls) > 1 else 0) from error
         except urllib3.exceptions.HTTPError as error:
             raise _Passing(str(error), may_land=True) from error
-        self._epoch, self._heard = response.headers.get("Turntable-Epoch", self._epoch), (time.monotonic(), time.time())
+        self._heard = time.monotonic(), time.time()
+        if (epoch := response.headers.get("Turntable-Epoch", "")).isdecimal():
+            self._epoch = max(self._epoch, int(epoch))  # A node that is cut off tells an old one.
         if response.status < 300:
             return response
         is_problem = response.headers.get("Content-Type") == "application/problem+json"
