@@ -55,6 +55,7 @@ type Config struct {
 // Server is an open store.
 type Server struct {
 	disk       *disk.Disk
+	suspects   suspects
 	accounts   map[string]*account
 	sessionKey []byte // from which temporary keys are derived
 	latency    time.Duration
@@ -214,8 +215,11 @@ func (s *Server) hasRequired(c *call) bool {
 	if key == "" {
 		return true
 	}
-	_, ok := s.disk.Stat(key)
-	return ok && c.may(store.ActionGet, key)
+	if _, ok := s.disk.Stat(key); !ok || !c.may(store.ActionGet, key) {
+		return false
+	}
+	c.w.Header().Set(store.CheckedHeader, "true")
+	return true
 }
 
 func (s *Server) routeBucket(c *call) error {
@@ -223,6 +227,9 @@ func (s *Server) routeBucket(c *call) error {
 	case method == http.MethodHead, method == http.MethodPut:
 		return nil // It exists, and creating it again is no error.
 	case method == http.MethodPost && c.query.Has("delete"):
+		if !s.hasRequired(c) {
+			return errWrongDisk
+		}
 		return s.deleteMany(c)
 	case method == http.MethodGet && c.query.Has("location"):
 		return c.answer("LocationConstraint", struct{}{})
@@ -274,7 +281,7 @@ func (c *call) readXML(v any) error {
 
 func (c *call) refuse(err error) {
 	e := asRefusal(err)
-	if e == errInternal {
+	if e == errInternal || e == errDamaged {
 		c.log(err)
 	}
 	maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return name != store.BundledHeader })
