@@ -113,6 +113,7 @@ type Config struct {
 	Page    http.Handler // / and /ui/, open to all: it must hold no data itself
 
 	MaxBody    int64                 // of a write; DefaultMaxBody if zero
+	Clock      func() time.Time      // stamps rejects; optional
 	Watchlist  *door.Watchlist       // optional
 	Refusals   *refusals.Log         // optional
 	Registerer prometheus.Registerer // optional
@@ -148,6 +149,9 @@ func newHandler(c Config) *handler {
 	c.MaxBody = cmp.Or(c.MaxBody, DefaultMaxBody)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Watchlist = cmp.Or(c.Watchlist, &door.Watchlist{Auth: c.Auth})
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
 	h := &handler{
 		Config:   c,
 		alterer:  alter.Alterer{Writes: c.Writes, Catalog: c.Catalog, Notes: c.Notes},

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -111,7 +110,7 @@ func (h *handler) parseOptions(r *http.Request, f *form) (err error) {
 		return err
 	}
 	sender, err := h.Auth.Identify(bearer(r))
-	f.options = append(f.options, rows.Divert(sender.TokenName(), time.Now()))
+	f.options = append(f.options, rows.Divert(sender.TokenName(), h.Clock()))
 	return err
 }
 

@@ -62,6 +62,7 @@ type Config struct {
 	Secret []byte
 
 	MaxBody    int64                 // of a batch, compressed or not
+	Clock      func() time.Time      // stamps rejects; optional
 	Refusals   *refusals.Log         // optional
 	Registerer prometheus.Registerer // optional
 	Log        *slog.Logger          // optional
@@ -87,6 +88,9 @@ type Server struct {
 // New returns a server that does nothing until Serve is called.
 func New(c Config) *Server {
 	c.Log = cmp.Or(c.Log, slog.Default())
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
 	s := &Server{
 		Config: c, ids: producerIDs{catalog: c.Catalog},
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),

@@ -161,7 +161,7 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission
 		return write.Write{}, err
 	}
 	// A batch that failed for a bad record would make its producer lose or double good ones.
-	divert := rows.Divert(sender.TokenName(), time.Now())
+	divert := rows.Divert(sender.TokenName(), c.Clock())
 	w, err := c.Writes.Prepare(c.on(name), name, func(root table.Root) (rows.File, error) {
 		done, err := c.Account.Parse(c.ctx, charge.Client, len(body), int64(records.NumRecords)*int64(len(root.Schema)), false)
 		if err != nil {

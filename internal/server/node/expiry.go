@@ -26,3 +26,13 @@ func expiryTime(own, agreed, stores time.Time, members int) time.Time {
 	}
 	return now
 }
+
+// receivedAt is the time of a reject, by which it expires. One clock that is behind must not make it old from the start.
+func (n *Node) receivedAt() time.Time { return later(time.Now(), n.bucket.Clock()) }
+
+func later(own, stores time.Time) time.Time {
+	if stores.After(own) {
+		return stores
+	}
+	return own
+}
