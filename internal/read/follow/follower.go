@@ -11,6 +11,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/interchange"
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -93,7 +94,7 @@ func (f *follower) start(ctx context.Context, r Request) error {
 		return err
 	}
 	// It joins first, so that the feed has what lands while the first answer is being sent.
-	if f.feed, err = f.hub.join(result.Prepare(r.Query), result.Version, began); err != nil {
+	if f.feed, err = f.hub.join(limit.ClientOf(ctx), result.Prepare(r.Query), result.Version, began); err != nil {
 		return err
 	}
 	f.version, f.first = r.Query.After, result.Version

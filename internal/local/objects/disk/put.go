@@ -40,10 +40,10 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 	if key == "" || len(key) > MaxKey || size < 0 {
 		return Info{}, fmt.Errorf("cannot store %d bytes under a key of %d", size, len(key))
 	}
-	if left := d.free.Load() - size; left < reserve && (size > 0 || left < lastReserve) {
+	// So far the size is only a claim. Space is taken for the bytes that have come, or claims could fill the disk.
+	if !fits(size, d.free.Load()) {
 		return Info{}, ErrFull
 	}
-	d.free.Add(-size)
 
 	ch := change{record: record{kind: smallObject, key: key}}
 	if condition != nil {
@@ -52,7 +52,9 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 	in := intake{body: body, left: size, md5: md5.New()}
 	var err error
 	if size <= maxSmall {
-		ch.blocks, err = in.next(make([]byte, blocksLength(size)))
+		if ch.blocks, err = in.next(make([]byte, blocksLength(size))); err == nil {
+			err = d.takeSpace(size)
+		}
 	} else {
 		ch.kind, ch.large = largeObject, rand.Uint64()|1
 		err = d.writeLarge(ch.large, &in)
@@ -66,6 +68,21 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 		}
 	}
 	return ch.Info, err
+}
+
+func fits(size, free int64) bool { return free-size >= reserve || size == 0 && free >= lastReserve }
+
+// takeSpace counts bytes that are about to be written, unless they would reach into the reserve.
+func (d *Disk) takeSpace(size int64) error {
+	for {
+		free := d.free.Load()
+		if !fits(size, free) {
+			return ErrFull
+		}
+		if d.free.CompareAndSwap(free, free-size) {
+			return nil
+		}
+	}
 }
 
 func (d *Disk) writeLarge(id uint64, in *intake) (err error) {
@@ -83,6 +100,9 @@ func (d *Disk) writeLarge(id uint64, in *intake) (err error) {
 	for leftAtSync := in.left; in.left > 0; {
 		blocks, err := in.next(buffer[:])
 		if err != nil {
+			return err
+		}
+		if err := d.takeSpace(int64(len(blocks))); err != nil {
 			return err
 		}
 		if _, err := f.Write(blocks); err != nil {
