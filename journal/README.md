@@ -214,3 +214,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [A delete left an updated row, or a matching row of an earlier version](r4-31-deletes.md)
 - [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)
+- [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
