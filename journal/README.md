@@ -215,3 +215,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A delete left an updated row, or a matching row of an earlier version](r4-31-deletes.md)
 - [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)
 - [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
+- [A few scattered deletes took every node past 1 GiB](r4-33-scattered-deletes.md)

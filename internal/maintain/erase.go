@@ -78,12 +78,14 @@ func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, a
 		h.Forget(c.without)
 	}
 	periods := m.periods(snap.ID)
-	removals, err := m.Rows.Removals(ctx, snap.ID, archived)
-	if err != nil {
-		return h, err
-	}
-	if err := m.Archive.AddRemovals(ctx, next, &h, removals, periods, newKey); err != nil {
-		return h, err
+	for _, batch := range archive.InBatches(archived) {
+		removals, err := m.Rows.Removals(ctx, snap.ID, batch)
+		if err != nil {
+			return h, err
+		}
+		if err := m.Archive.AddRemovals(ctx, next, &h, removals, periods, newKey); err != nil {
+			return h, err
+		}
 	}
 	if !lost.IsEmpty() {
 		h.Forget(lost)

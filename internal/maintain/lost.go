@@ -18,18 +18,14 @@ func (m *Maintainer) archiveWithoutLost(ctx context.Context, snap *table.Snapsho
 	var counts [len(table.Contents)]int64
 	for _, content := range table.Contents {
 		tail := snap.Of(content).Tail
-		var removed table.RowSetBuilder
-		for i := range tail {
-			if tail[i].Removed() == 0 {
-				continue
-			}
-			removals, err := m.Rows.Removals(ctx, snap.ID, tail[i:i+1])
+		var gone table.RowSet
+		for _, batch := range archive.InBatches(tail) {
+			removals, err := m.Rows.Removals(ctx, snap.ID, batch)
 			if err != nil {
 				return lost, err
 			}
-			removed.AddSet(removals[0].Rows)
+			gone = gone.Or(archive.UnionOf(removals))
 		}
-		gone := removed.Finish()
 		for _, r := range table.Apart(tail) {
 			if ids := table.RowRange(r.FirstRow, r.Head().NextRow); ids.Without(gone).IsEmpty() {
 				if isLost, err := m.Archive.IsLost(ctx, r.Writes[0].File); err != nil {

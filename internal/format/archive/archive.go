@@ -66,6 +66,7 @@ type Archive struct {
 	buckets   *cache[bucket]
 	rowLists  *cache[*rowList] // by object
 	rowSets   *SharedSets      // what reads need of those
+	unions    *SharedSets      // of the full lists; apart, so that no small set pushes out one that is slow to make
 	damaged   *lru.Cache[place, struct{}]
 }
 
@@ -76,6 +77,7 @@ func New(s store.Store) *Archive {
 		manifests: newCache[*Manifest](manifestCacheBytes),
 		rowLists:  newCache[*rowList](rowListCacheBytes),
 		rowSets:   NewSharedSets(),
+		unions:    NewSharedSets(),
 		buckets:   newCache[bucket](bucketCacheBytes),
 		chunks:    newCache[*Manifest](chunkCacheBytes),
 		summaries: summaryCache{limit: summaryCacheBytes, runs: map[place]weak.Pointer[run]{}},

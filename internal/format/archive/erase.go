@@ -24,6 +24,15 @@ type Removal struct {
 	Recoverable bool
 }
 
+// UnionOf returns the rows of some removals.
+func UnionOf(removals []Removal) table.RowSet {
+	var all table.RowSetBuilder
+	for _, r := range removals {
+		all.AddSet(r.Rows)
+	}
+	return all.Finish()
+}
+
 // Periods divides the epochs. One of Removed.Deleted has the removals of only one period.
 type Periods struct{ Length, Offset table.Epoch }
 
@@ -72,7 +81,22 @@ func (a *Archive) SaveHidden(ctx context.Context, m *Manifest, was, h Hidden, ne
 	return save(&m.Removed.Erasing, was.Erasing, h.Erasing)
 }
 
-// AddRemovals adds the removals of newly archived versions, which must be in order.
+// InBatches splits records so that the ids of each batch's removals can be in memory together. Every batch but the
+// last has just enough of them for a full list. The last has fewer, and may be empty.
+func InBatches(records []table.Record) (batches [][]table.Record) {
+	from, size := 0, int64(0)
+	for i := range records {
+		if r := &records[i]; r.Removed() > 0 && r.Change.Removal.Large {
+			size += r.Writes[0].File.Length
+		}
+		if size >= FullListBytes {
+			batches, from, size = append(batches, records[from:i+1]), i+1, 0
+		}
+	}
+	return append(batches, records[from:])
+}
+
+// AddRemovals adds the removals of newly archived versions, which must be in order. See InBatches.
 func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, removals []Removal, p Periods, newKey func() string) error {
 	for from, to := 0, 1; to <= len(removals); to++ {
 		if to < len(removals) && p.of(removals[to].Epoch+1) <= p.of(removals[from].Epoch+1) {
@@ -117,12 +141,15 @@ func (a *Archive) addPeriod(ctx context.Context, r *Removed, h *Hidden, removals
 	if n := len(r.Deleted); n > 0 {
 		list.Since = max(list.Since, r.Deleted[n-1].Since) // A record's epoch may lag, and lists must fall due in order.
 	}
-	// The new list takes in those of its period that are not over twice its size. So there are few
+	// The new list takes in those of its period that are not over twice its size, nor full. So there are few
 	// lists, and a row id is written few times, however many deletes wait for their erasure.
 	size := int64(added.weight())
 	for n := len(r.Deleted); n > 0; n-- {
 		last := &r.Deleted[n-1]
 		if p.of(last.Since) < p.of(list.Since) || last.Object != "" && (size <= maxInlineRowList || last.Size > 2*size) {
+			break
+		}
+		if last.isFull() {
 			break
 		}
 		earlier, err := a.rowList(ctx, last)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -61,6 +62,12 @@ type rowList struct {
 // maxInlineRowList is the most bytes of a list that a manifest holds.
 const maxInlineRowList = 8 << 10
 
+// FullListBytes is the size from which a list of deleted rows is full, and never becomes part of another. A list has each
+// version's set, and each set can take a bit for each row of the table, so merging without a limit would outgrow a node's memory.
+const FullListBytes = 4 << 20
+
+func (l *RowList) isFull() bool { return l.Size >= FullListBytes }
+
 func (l *rowList) weight() int {
 	n := 2 * l.all.Size()
 	for _, set := range l.sets {
@@ -101,13 +108,15 @@ func (a *Archive) rowList(ctx context.Context, l *RowList) (*rowList, error) {
 	case l.Object == "":
 		return l.parsed, nil
 	}
-	return a.rowLists.load(ctx, l.Object, func(ctx context.Context) (*rowList, error) {
-		blocks, err := a.read(ctx, l.Object, 0, l.Size)
-		if err != nil {
-			return nil, err
-		}
-		return parseRowList(blocks[0], l.Rows)
-	})
+	return a.rowLists.load(ctx, l.Object, func(ctx context.Context) (*rowList, error) { return a.fetchRowList(ctx, l) })
+}
+
+func (a *Archive) fetchRowList(ctx context.Context, l *RowList) (*rowList, error) {
+	blocks, err := a.read(ctx, l.Object, 0, l.Size)
+	if err != nil {
+		return nil, err
+	}
+	return parseRowList(blocks[0], l.Rows)
 }
 
 // saveRowList makes l hold contents, and uploads them if they are large.
@@ -123,45 +132,77 @@ func (a *Archive) saveRowList(ctx context.Context, l *RowList, contents *rowList
 	if err := a.store.Put(ctx, l.Object, data); err != nil {
 		return err
 	}
-	a.rowLists.put(l.Object, contents)
+	if !l.isFull() || len(contents.sets) == 0 { // No checkpoint reads a full list of deleted rows again.
+		a.rowLists.put(l.Object, contents)
+	}
 	return nil
 }
 
 // RemovedAt returns the rows in m's files that a read of a version must leave out. Version 0 gives
 // those that no version shows.
 func (a *Archive) RemovedAt(ctx context.Context, m *Manifest, version uint64) (table.RowSets, error) {
-	lists := m.Removed.lists()
-	if version == 0 {
-		lists = lists[:2]
-	}
-	sets := make([]table.RowSets, len(lists))
+	var expired, erasing, deleted table.RowSets
 	var group errgroup.Group
-	for i, l := range lists {
+	group.Go(func() (err error) {
+		expired, err = a.allOf(ctx, &m.Removed.Expired)
+		return err
+	})
+	group.Go(func() (err error) {
+		erasing, err = a.allOf(ctx, &m.Removed.Erasing)
+		return err
+	})
+	if version > 0 {
 		group.Go(func() (err error) {
-			if i < 2 || l.Last <= version {
-				sets[i], err = a.allOf(ctx, l)
-			} else {
-				sets[i], err = a.removedThrough(ctx, l, version)
-			}
+			deleted, err = a.deletedThrough(ctx, m.Removed.Deleted, version)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("reading the ids of removed rows: %w", err)
 	}
-	return slices.DeleteFunc(slices.Concat(sets...), table.RowSet.IsEmpty), nil
+	return slices.DeleteFunc(slices.Concat(expired, erasing, deleted), table.RowSet.IsEmpty), nil
 }
 
 // Deleted returns the removed rows that earlier versions still show. No row is in two of the sets.
-func (a *Archive) Deleted(ctx context.Context, m *Manifest) (sets table.RowSets, _ error) {
-	for i := range m.Removed.Deleted {
-		all, err := a.allOf(ctx, &m.Removed.Deleted[i])
-		if err != nil {
-			return nil, err
+func (a *Archive) Deleted(ctx context.Context, m *Manifest) (table.RowSets, error) {
+	return a.deletedThrough(ctx, m.Removed.Deleted, math.MaxUint64)
+}
+
+// deletedThrough returns the rows that some lists, which are in order, have for the versions up to one.
+func (a *Archive) deletedThrough(ctx context.Context, lists []RowList, version uint64) (table.RowSets, error) {
+	sets := make([]table.RowSets, len(lists))
+	var (
+		group errgroup.Group
+		full  []*RowList
+		keys  []string
+	)
+	for i := range lists {
+		l := &lists[i]
+		if l.Last <= version && l.isFull() {
+			full, keys = append(full, l), append(keys, l.Object)
+			continue
 		}
-		sets = append(sets, all...)
+		group.Go(func() (err error) {
+			if l.Last <= version {
+				sets[i], err = a.allOf(ctx, l)
+			} else {
+				sets[i], err = a.removedThrough(ctx, l, version)
+			}
+			return err
+		})
+		if l.Last > version {
+			break
+		}
 	}
-	return sets, nil
+	union, err := a.unions.Union(ctx, keys, func(ctx context.Context, i int) (table.RowSet, error) {
+		contents, err := a.fetchRowList(ctx, full[i])
+		if err != nil {
+			return table.RowSet{}, err
+		}
+		return contents.all, nil
+	})
+	err = cmp.Or(group.Wait(), err)
+	return append(slices.Concat(sets...), union), err
 }
 
 // share gives all readers the same copy of some part of a list. One without an object is too small to matter.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
@@ -33,10 +34,8 @@ func NewSharedSets() *SharedSets {
 // Load calls fetch only if the set is nowhere in memory. A key must always name the same set.
 func (s *SharedSets) Load(ctx context.Context, key string, fetch func(context.Context) (table.RowSet, error)) (table.RowSet, error) {
 	set, err := s.recent.load(ctx, key, func(ctx context.Context) (weighedSet, error) {
-		if held, ok := s.inUse.Get(key); ok {
-			if set := held(); !set.IsEmpty() {
-				return weighedSet{set}, nil
-			}
+		if set := s.held(key); !set.IsEmpty() {
+			return weighedSet{set}, nil
 		}
 		set, err := fetch(ctx)
 		if err == nil {
@@ -45,4 +44,42 @@ func (s *SharedSets) Load(ctx context.Context, key string, fetch func(context.Co
 		return weighedSet{set}, err
 	})
 	return set.RowSet, err
+}
+
+// held returns a set if it is in memory, and otherwise the empty one.
+func (s *SharedSets) held(key string) table.RowSet {
+	if set, ok := s.inUse.Get(key); ok {
+		return set()
+	}
+	return table.RowSet{}
+}
+
+// Union returns the union of the sets that keys name. Each of them can take a bit for each row of the table, and
+// so does the union, so it fetches them one at a time and keeps none. If the union of the first
+// few is in memory, it goes on from there, which is what a read finds after one more delete.
+func (s *SharedSets) Union(ctx context.Context, keys []string, fetch func(ctx context.Context, i int) (table.RowSet, error)) (table.RowSet, error) {
+	prefixes, digest := make([]string, len(keys)), sha256.New()
+	for i, key := range keys {
+		digest.Write(append([]byte(key), 0))
+		prefixes[i] = string(digest.Sum(nil))
+	}
+	var union table.RowSet
+	for done := 0; done < len(keys); done++ {
+		// This is asked at every step, since another read may have got further meanwhile.
+		for i := len(keys) - 1; i > done; i-- {
+			if further := s.held(prefixes[i]); !further.IsEmpty() {
+				union, done = further, i
+			}
+		}
+		before, i := union, done
+		var err error
+		union, err = s.Load(ctx, prefixes[i], func(ctx context.Context) (table.RowSet, error) {
+			set, err := fetch(ctx, i)
+			return before.Or(set), err
+		})
+		if err != nil {
+			return table.RowSet{}, err
+		}
+	}
+	return union, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
@@ -61,6 +62,56 @@ func TestEachVersionOfALargeListHasItsOwnRows(t *testing.T) {
 		sets, err := a.RemovedAt(t.Context(), m, r.Version)
 		if got := sets.Within(0, versions*span); err != nil || got.Len() != want.Len() || !sets.Cover(want) {
 			t.Errorf("version %d has %d removed rows, want %d: %v", r.Version, got.Len(), want.Len(), err)
+		}
+	}
+}
+
+// Each delete takes one row in 16, all over the table, so its set is as large as the union of them all.
+func TestScatteredDeletesTakeAboutABitARowToCheckpointAndToRead(t *testing.T) {
+	const deletes, rows = 7, 8 * archive.FullListBytes / 2
+	objects, m, names := new(store.Memory), new(archive.Manifest), 0
+	a, newKey := archive.New(objects), func() string { names++; return fmt.Sprint("ids-", names) }
+	for v := range table.RowID(deletes) {
+		var b table.RowSetBuilder
+		for id := v; id < rows; id += 16 {
+			b.Add(id)
+		}
+		removals := []archive.Removal{{Kind: table.Delete, Version: uint64(v + 1), Rows: b.Finish()}}
+		if err := a.AddRemovals(t.Context(), m, new(archive.Hidden), removals, archive.Periods{Length: 10}, newKey); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, l := range m.Removed.Deleted {
+		if l.Size > 3*rows/8 {
+			t.Errorf("a list has grown to %d bytes", l.Size)
+		}
+	}
+	for _, version := range []int64{deletes, 2, 5, deletes} {
+		sets, err := a.RemovedAt(t.Context(), m, uint64(version))
+		size := 0
+		for _, set := range sets {
+			size += set.Size()
+		}
+		if n := sets.CountWithin(0, rows); err != nil || n != version*rows/16 || sets.CountWithin(0, table.RowID(version)) != version || size > 2*rows/8 {
+			t.Errorf("version %d has %d removed rows in %d bytes: %v", version, n, size, err)
+		}
+	}
+}
+
+func TestAUnionGoesOnFromTheOneBefore(t *testing.T) {
+	sets, fetched := archive.NewSharedSets(), 0
+	for _, c := range []struct {
+		keys          string
+		rows, fetched int
+	}{{"0 1 2", 3, 3}, {"0 1 2 3", 4, 4}, {"0 1", 2, 4}, {"1 2", 2, 6}} {
+		keys := strings.Fields(c.keys)
+		union, err := sets.Union(t.Context(), keys, func(_ context.Context, i int) (table.RowSet, error) {
+			fetched++
+			id := table.RowID(keys[i][0])
+			return table.RowRange(id, id+1), nil
+		})
+		if err != nil || union.Len() != int64(c.rows) || fetched != c.fetched {
+			t.Errorf("the union of %s has %d rows after %d fetches: %v", c.keys, union.Len(), fetched, err)
 		}
 	}
 }

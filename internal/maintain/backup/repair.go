@@ -114,18 +114,20 @@ func (r *roller) archiveTail(ctx context.Context, t *rolled, m *archive.Manifest
 		m.Files = append(m.Files, f)
 	}
 
-	removals, err := r.scanner.Removals(ctx, t.id, of.Tail)
-	if err != nil {
-		return 0, err
-	}
 	hidden, err := r.archive.Hidden(ctx, m)
 	if err != nil {
 		return 0, err
 	}
 	was := hidden
-	// With the shortest periods, no row is erased before its time.
-	if err := r.archive.AddRemovals(ctx, m, &hidden, removals, archive.Periods{Length: 1}, newList); err != nil {
-		return 0, err
+	for _, batch := range archive.InBatches(of.Tail) {
+		removals, err := r.scanner.Removals(ctx, t.id, batch)
+		if err != nil {
+			return 0, err
+		}
+		// With the shortest periods, no row is erased before its time.
+		if err := r.archive.AddRemovals(ctx, m, &hidden, removals, archive.Periods{Length: 1}, newList); err != nil {
+			return 0, err
+		}
 	}
 	if err := r.archive.SaveHidden(ctx, m, was, hidden, newList); err != nil {
 		return 0, err

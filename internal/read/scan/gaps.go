@@ -36,15 +36,15 @@ func (src *source) firstRowUpTo(version uint64) (from table.RowID) {
 // CheckNoneExpired returns a table.ErrExpired if r leaves out a row that has expired or been erased.
 func (r *Result) CheckNoneExpired(ctx context.Context) error {
 	src := &r.source
-	removals, err := r.scanner.Removals(ctx, src.ID, src.Tail)
+	var expiries []table.Record
+	for i := range src.Tail {
+		if src.Tail[i].Kind == table.Expire {
+			expiries = append(expiries, src.Tail[i])
+		}
+	}
+	lost, err := r.scanner.removedIn(ctx, src.ID, expiries)
 	if err != nil {
 		return err
-	}
-	var lost table.RowSets
-	for _, removal := range removals {
-		if removal.Kind == table.Expire {
-			lost = append(lost, removal.Rows)
-		}
 	}
 	// A manifest keeps expired rows from before their rule among the deleted ones. If there may be such rows, all count.
 	var asOf uint64

@@ -62,11 +62,30 @@ func (s *Scanner) Removed(ctx context.Context, snap *table.Snapshot, m *archive.
 		}
 	}
 	n := sort.Search(len(snap.Tail), func(i int) bool { return snap.Tail[i].Version > version })
-	removals, err := s.Removals(ctx, snap.ID, snap.Tail[:n])
+	recent, err := s.removedIn(ctx, snap.ID, snap.Tail[:n])
+	return append(sets, recent...), err
+}
+
+// removedIn returns the rows that some records of a tail have removed. However many there are, that takes about a bit for each row of the table at most.
+func (s *Scanner) removedIn(ctx context.Context, id table.ID, records []table.Record) (table.RowSets, error) {
+	batches := archive.InBatches(records)
+	keys := make([]string, len(batches)-1)
+	for i := range keys {
+		keys[i] = keyOfRemovals(batches[i])
+	}
+	union, err := s.unions.Union(ctx, keys, func(ctx context.Context, i int) (table.RowSet, error) {
+		removals, err := s.Removals(ctx, id, batches[i])
+		return archive.UnionOf(removals), err
+	})
 	if err != nil {
 		return nil, err
 	}
-	// A union is a copy, so the large sets, which all reads share, stay as they are.
+	// A union is a copy, so the last batch's large sets, which all reads share, stay as they are.
+	removals, err := s.Removals(ctx, id, batches[len(keys)])
+	if err != nil {
+		return nil, err
+	}
+	sets := table.RowSets{union}
 	var small table.RowSetBuilder
 	for _, r := range removals {
 		if r.Rows.Size() > table.MaxInlineRows {
@@ -76,6 +95,17 @@ func (s *Scanner) Removed(ctx context.Context, snap *table.Snapshot, m *archive.
 		}
 	}
 	return slices.DeleteFunc(append(sets, small.Finish()), table.RowSet.IsEmpty), nil
+}
+
+// keyOfRemovals names the rows that some records have removed. Their versions would not do, since a restore uses those again.
+func keyOfRemovals(records []table.Record) string {
+	digest := sha256.New()
+	for i := range records {
+		if r := &records[i]; r.Removed() > 0 {
+			_, _ = fmt.Fprintln(digest, r.Version, r.Writes[0].Attempt, keyOf(&r.Writes[0].File))
+		}
+	}
+	return fmt.Sprintf("%x", digest.Sum(nil))
 }
 
 // again repeats a look at a table whose objects were replaced and deleted in the middle of it.

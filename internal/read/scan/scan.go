@@ -67,6 +67,7 @@ type Scanner struct {
 	fetcher  *fetcher
 	peers    PeerCache
 	removals *archive.SharedSets // the large ones in tails
+	unions   *archive.SharedSets // of many of those
 	spare    *semaphore.Weighted // see ahead
 	// See room.go.
 	fetched, decoded, compacted, footers, wide *limit.Limit
@@ -83,6 +84,7 @@ func New(c Config) *Scanner {
 		fetcher:         &fetcher{store: c.Store, cache: newCache(c.CacheBytes)},
 		peers:           c.Peers,
 		removals:        archive.NewSharedSets(),
+		unions:          archive.NewSharedSets(),
 		spare:           semaphore.NewWeighted(spareBytes),
 		fetched:         newRoom(fetchedBytes),
 		decoded:         newRoom(decodedBytes),
