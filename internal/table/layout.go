@@ -89,6 +89,9 @@ func NewObjectKey(id ID, folder string, e Epoch, extension string) string {
 // partFolder holds the rows of outside engines' commits until a checkpoint, as packs do those of other writes.
 const partFolder = "parts"
 
+// PartLeadEpochs is how far ahead of its commit's start a part is named.
+const PartLeadEpochs = 16
+
 // NewPartKey names the object of one part of a write. See Name.Part.
 func NewPartKey(id ID, e Epoch) string { return NewObjectKey(id, partFolder, e, "rows") }
 

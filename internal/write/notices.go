@@ -27,7 +27,8 @@ func (s *Service) announce(id table.ID, c *table.Change, version uint64) {
 	if c.Kind == table.DropTable {
 		all.Go(func() {
 			if err := s.config.Store.Put(ctx, table.DroppedKey(id, version), nil); err != nil {
-				s.config.Log.Warn("a restore will know of this drop only after the table's next checkpoint", "table", c.OldName, "error", err)
+				s.config.Log.Warn("a restore will know of this drop only once the store answers", "table", c.OldName, "error", err)
+				go s.keepPutting(table.DroppedKey(id, version))
 			}
 		})
 	}
@@ -40,6 +41,17 @@ func (s *Service) announce(id table.ID, c *table.Change, version uint64) {
 		}
 	}
 	all.Wait()
+}
+
+// keepPutting stores an empty object as soon as it can. At most one waits for each drop.
+func (s *Service) keepPutting(key string) {
+	for ticks := time.Tick(noticeWait); s.config.Store.Put(s.ctx, key, nil) != nil; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
 }
 
 // tell repeats a notice until the peer has answered it, or ctx ends.

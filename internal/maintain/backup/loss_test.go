@@ -150,6 +150,21 @@ func TestARestoreFollowsAMoveOfThePacksAfterTheBackup(t *testing.T) {
 	}
 }
 
+func TestAnEnginesCommitAfterTheBackupIsNamedUnlessACheckpointHasIt(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	b := s.backup()
+	pack := s.write(2)[0]
+	part := &s.snap.Tail[1].Writes[0]
+	part.Name, part.File.Object = part.Name.Part(0), table.NewPartKey(scans, 1+table.PartLeadEpochs)
+	must(t, copyObject(t.Context(), s.store, pack, part.File.Object, -1))
+	s.lose(pack)
+	s.refuses(b, "an outside engine")
+	s.checkpoint(0)
+	s.restore(b, false)
+	s.hasAllBut()
+}
+
 func TestALostDeleteOrChangeIsRefused(t *testing.T) {
 	s := newSite(t, openCatalog(t))
 	s.write(3)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
 
@@ -146,10 +147,10 @@ func without(body []byte, files []table.File) (rest []byte) {
 	return append(rest, body[at:]...)
 }
 
-// rowsByEpoch counts the rows and rejects of archived versions.
-type rowsByEpoch map[table.Epoch]int64
+// countsByEpoch holds a number for each epoch.
+type countsByEpoch map[table.Epoch]int64
 
-func (counts rowsByEpoch) since(first table.Epoch) (n int64) {
+func (counts countsByEpoch) since(first table.Epoch) (n int64) {
 	for epoch, count := range counts {
 		if epoch >= first {
 			n += count
@@ -160,8 +161,8 @@ func (counts rowsByEpoch) since(first table.Epoch) (n int64) {
 
 // landedRows returns where the writes of the restored tails are, and counts the rows
 // of the archived versions that may have come from packs of an epoch or a later one.
-func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (places, rowsByEpoch, error) {
-	placed, landed, taken := places{}, rowsByEpoch{}, map[table.ID]uint64{}
+func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (places, countsByEpoch, error) {
+	placed, landed, taken := places{}, countsByEpoch{}, map[table.ID]uint64{}
 	if r.sources.settled || r.sources.newest().Packs != nil { // The packs of its versions are not among the later ones.
 		for _, t := range r.sources.newest().Tables {
 			taken[t.ID] = t.Head.Version
@@ -173,23 +174,34 @@ func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epo
 			continue
 		}
 		placed.add(t.Tail)
-		segments := t.manifest.Segments[archive.History]
-		i := slices.IndexFunc(segments, func(s archive.Segment) bool { return s.Epoch >= first })
-		if i < 0 {
-			continue
-		}
-		for record, err := range r.history(ctx, t, max(segments[i].First-1, taken[t.id])) {
+		for record, err := range r.archivedSince(ctx, t, first, taken[t.id]) {
 			if err != nil {
 				return nil, nil, err
 			}
 			for _, w := range record.Writes {
-				if record.Version <= t.Root.Through && w.Name.Kind != table.ByPart {
+				if w.Name.Kind != table.ByPart {
 					landed[record.Epoch] += w.Rows + w.Rejects
 				}
 			}
 		}
 	}
 	return placed, landed, nil
+}
+
+// archivedSince yields those of t's archived records above after that may be of an epoch or a later one.
+func (r *roller) archivedSince(ctx context.Context, t *rolled, first table.Epoch, after uint64) iter.Seq2[table.Record, error] {
+	return func(yield func(table.Record, error) bool) {
+		segments := t.manifest.Segments[archive.History]
+		i := slices.IndexFunc(segments, func(s archive.Segment) bool { return s.Epoch >= first })
+		if i < 0 {
+			return
+		}
+		for record, err := range r.history(ctx, t, max(segments[i].First-1, after)) {
+			if record.Version > t.Root.Through || !yield(record, err) {
+				return
+			}
+		}
+	}
 }
 
 // places holds the files of writes, by their objects.

@@ -44,6 +44,11 @@ type sources struct {
 
 func (s *sources) newest() *Backup { return s.all[0] }
 
+// wentOn reports whether a node has run since the newest was taken.
+func (s *sources) wentOn() bool {
+	return slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return s.newest().position().Less(m.Position) })
+}
+
 // gather makes sure that no node runs, and collects the sources.
 func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup, markers []rollback.Marker) (*sources, error) {
 	if err := CheckNoNodeRuns(ctx, c); err != nil {

@@ -41,6 +41,9 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	if slices.Contains(r.sources.newest().Unreadable, id) {
 		t.lose("the catalog's copy of the table is damaged, so any version after %d is lost", t.reached)
 	}
+	if err := r.findLostParts(ctx, t); err != nil {
+		return result, err
+	}
 	if result.changes, err = r.lostChanges(ctx, t); err != nil {
 		return result, err
 	}

@@ -23,7 +23,7 @@ const (
 	// leadEpochs is how much longer than a write an edit may take, from its start to its swap. As with a
 	// checkpoint's objects, its parts are named after an epoch that is still to come. That epoch closes
 	// well before the table forgets the name of another try that landed after this one began.
-	leadEpochs = 16
+	leadEpochs = table.PartLeadEpochs
 )
 
 var (
