@@ -317,6 +317,7 @@ func TestAnyOneObjectCostsAtMostItsOwnRows(t *testing.T) {
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, random := newSite(t, c), rand.New(rand.NewPCG(seed, 0))
+			s.rejects = seed%2 == 1
 			var objects []string // in an order that does not depend on their names
 			for range 1 + random.IntN(8) {
 				objects = append(objects, s.write([]int{1 + random.IntN(3), 1, 2}[:1+random.IntN(3)]...)...)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
@@ -27,6 +28,7 @@ type site struct {
 	catalog  *catalog.Client
 	snap     table.Snapshot
 	revision int64
+	rejects  bool // each write has one
 	// holder says which object has the only listed copy of each row that has not been deleted.
 	holder map[table.RowID]string
 }
@@ -67,11 +69,14 @@ func (s *site) write(counts ...int) (packs []string) {
 			body, s.holder[next] = fmt.Appendf(body, "{\"id\":%d}\n", next), key
 			next++
 		}
-		f, err := rows.FromNDJSON(s.snap.Root.Schema, body)
+		if s.rejects {
+			body = append(body, "{\"id\":\"no number\"}\n"...)
+		}
+		f, err := rows.FromNDJSON(s.snap.Root.Schema, body, rows.Divert("depot", time.Now()))
 		must(s.t, err)
 		must(s.t, s.store.Put(s.t.Context(), key, f.Bytes))
 		file := table.File{Object: key, Length: int64(len(f.Bytes)), Checksum: table.Checksum(f.Bytes)}
-		writes, packs = append(writes, table.Write{Name: table.Name{Kind: table.ByProducer, Key: "depot", Sequence: uint64(next)}, Rows: f.Rows, File: file}), append(packs, key)
+		writes, packs = append(writes, table.Write{Name: table.Name{Kind: table.ByProducer, Key: "depot", Sequence: uint64(next)}, Rows: f.Rows, Rejects: f.Rejects, File: file}), append(packs, key)
 	}
 	s.land(table.Change{Kind: table.Append}, writes...)
 	return packs
@@ -95,6 +100,11 @@ func (s *site) checkpoint(files int) string {
 	must(s.t, err)
 	m.Files = m.Files[:kept]
 	m.Extend(&s.snap, len(s.snap.Tail), []table.DataFile{f}, archive.NewAddition(s.snap.Tail))
+	if of := s.snap.Of(table.OfRejects); s.rejects {
+		f, err := s.scanner.Compact(ctx, scans, of.Root, s.namer(scans, table.DataFolder, "parquet"), nil, of.Tail)
+		must(s.t, err)
+		m.Of(table.OfRejects).Files = append(m.Of(table.OfRejects).Files, f)
+	}
 	removals, err := s.scanner.Removals(ctx, scans, s.snap.Tail)
 	must(s.t, err)
 	must(s.t, s.archive.AddRemovals(ctx, m, &archive.Hidden{}, removals, archive.Periods{Length: 9}, nil))
