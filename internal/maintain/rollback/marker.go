@@ -15,9 +15,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -104,4 +107,25 @@ func PackAbove(ctx context.Context, s store.Store, p table.Position) (table.Posi
 func confirm(ctx context.Context, s store.Store, key string) error {
 	_, err := s.Get(ctx, key, 0, 0)
 	return err
+}
+
+// Youngest returns the key of the highest marker, and the least age of any.
+func Youngest(ctx context.Context, s store.Store) (highest string, age time.Duration, _ error) {
+	for o, err := range s.List(ctx, prefix, "") {
+		if err != nil {
+			return "", 0, err
+		}
+		if highest == "" || o.Age < age {
+			age = o.Age
+		}
+		highest = o.Key
+	}
+	return highest, age, nil
+}
+
+// Behind reports whether markers, which were listed before state was read, show that its catalog is empty or has been further.
+func Behind(state catalog.State, markers []Marker) bool {
+	return state.Cluster == "" || slices.ContainsFunc(markers, func(m Marker) bool {
+		return state.Less(m.Position) || m.Epoch == state.Epoch && m.Count > recordedIn(state).Count+1
+	})
 }

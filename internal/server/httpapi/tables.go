@@ -11,7 +11,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
@@ -80,6 +82,17 @@ func readTable(ctx context.Context, catalog Catalog, name string, after uint64) 
 	return catalog.Read(ctx, name, after)
 }
 
+// scoped tells the catalog which names a token covers, if it is limited to some.
+func (h *handler) scoped(ctx context.Context, token string) context.Context {
+	if h.Auth.Authorize(token, auth.Any, auth.AllTables) == nil {
+		return ctx
+	}
+	return catalog.WithScope(ctx, func(name string) bool {
+		name, _, _ = strings.Cut(name, " ") // An unfinished table has a remark after its name.
+		return h.Auth.Authorize(token, auth.Admin, name) == nil
+	})
+}
+
 func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	name, err := tableName(r)
 	if err != nil {
@@ -96,7 +109,7 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
 	defer cancel()
-	created, err := h.Catalog.Create(ctx, name, request.Columns)
+	created, err := h.Catalog.Create(h.scoped(ctx, bearer(r)), name, request.Columns)
 	switch {
 	case errors.Is(err, table.ErrExists):
 		return fmt.Errorf("table %s %w", name, table.ErrExists)
@@ -152,7 +165,10 @@ func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 		return p.err
 	}
 	snaps, err := list(ctx)
-	if err != nil {
+	answer := map[string]any{}
+	if lacking, ok := errors.AsType[*catalog.UnreadableTables](err); ok {
+		answer["unreadable"] = lacking.IDs
+	} else if err != nil {
 		return err
 	}
 	tables, namesakes := []description{}, map[string][]table.Snapshot{}
@@ -175,7 +191,8 @@ func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 	for i := range tables {
 		tables[i].DroppedLast = last[tables[i].Generation]
 	}
-	sendJSON(w, http.StatusOK, jsonType, map[string]any{"tables": tables})
+	answer["tables"] = tables
+	sendJSON(w, http.StatusOK, jsonType, answer)
 	return nil
 }
 

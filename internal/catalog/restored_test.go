@@ -1,0 +1,66 @@
+package catalog_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func TestANodeThatSleptThroughARestoreCanNeitherReadNorWrite(t *testing.T) {
+	etcd, ctx := etcdtest.Start(t), t.Context()
+	connect := func(node bool) *catalog.Client {
+		c, err := catalog.Open(catalog.Config{Endpoints: etcd.Endpoints, TLS: etcd.TLS, Held: node})
+		must(t, err)
+		t.Cleanup(c.Close)
+		_, err = c.State(ctx)
+		must(t, err)
+		c.Release()
+		return c
+	}
+	command := connect(false)
+	must(t, command.Christen(ctx, "c", nil))
+	// The first restore, and then a second.
+	for _, all := range []catalog.Contents{{Cluster: "c", Epoch: 5}, {Cluster: "c", Epoch: 9}} {
+		reader, writer := connect(true), connect(true)
+		must(t, command.Overwrite(ctx, all))
+		if _, err := reader.Names(ctx); !errors.Is(err, catalog.ErrRestored) {
+			t.Errorf("a read: %v", err)
+		}
+		if _, err := writer.SwapSetting(ctx, "k", nil, []byte("v")); !errors.Is(err, catalog.ErrRestored) {
+			t.Fatalf("a write: %v", err)
+		}
+		<-writer.Restored()
+		if value, err := connect(true).Setting(ctx, "k"); value != nil || err != nil {
+			t.Errorf("a node that starts afterwards reads %q, %v", value, err)
+		}
+	}
+}
+
+func TestAnUnreadableRootCostsOnlyItsTable(t *testing.T) {
+	c := open(t)
+	// A table with a manifest has at least the version that brought it in.
+	bad, good := table.Snapshot{ID: 1, Root: table.NewRoot("bad", schema)}, table.Snapshot{ID: 2, Root: table.NewRoot("good", schema)}
+	bad.Root.Manifest = "manifest"
+	must(t, c.Overwrite(t.Context(), catalog.Contents{Cluster: "c", Tables: []table.Snapshot{bad, good}}))
+	all, err := c.Tables(t.Context())
+	if lacking, ok := errors.AsType[*catalog.UnreadableTables](err); !ok || !slices.Equal(lacking.IDs, []table.ID{1}) || len(all) != 1 || all[0].ID != 2 {
+		t.Errorf("got %+v, %v", all, err)
+	}
+}
+
+func TestARestoreKeepsTheOrderInWhichTablesGaveUpAName(t *testing.T) {
+	c, ctx := open(t), t.Context()
+	for _, id := range []table.ID{2, 3, 1} {
+		must(t, c.NoteFormerTable(ctx, "scans", id, 1))
+	}
+	traces, err := c.Traces(ctx)
+	must(t, err)
+	must(t, c.Overwrite(ctx, catalog.Contents{Cluster: "c", Traces: traces}))
+	if at, err := c.LastReleased(ctx, "scans"); err != nil || at[2] == 0 || at[2] >= at[3] || at[3] >= at[1] {
+		t.Errorf("got %v, %v", at, err)
+	}
+}
