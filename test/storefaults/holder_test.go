@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -52,8 +54,23 @@ func TestCheckpointsGoOnWhenOnlyTheHolderHasLostTheStore(t *testing.T) {
 	}
 }
 
-// The owner is the one that should make them. Its standby, another node in each epoch, must step in.
+// The owner is the one that should make them. It refuses writes, and so loses its tables.
 func TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore(t *testing.T) {
+	checkpointsGoOnWithoutTheOwner(t, answer(http.StatusServiceUnavailable), false)
+}
+
+// Its probes pass, so it stays the owner. Its standby, another node in each epoch, must step in.
+func TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint(t *testing.T) {
+	checkpointsGoOnWithoutTheOwner(t, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method != http.MethodGet && strings.Contains(r.URL.Path, "/"+table.TablesPrefix) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	}, true)
+}
+
+func checkpointsGoOnWithoutTheOwner(t *testing.T, fault behaviour, staysOwner bool) {
 	r, proxies := startWithAProxyEach(t)
 	for n, untried := 0, slices.Clone(nodes); len(untried) > 0; n++ {
 		r.AwaitReady(30*time.Second, nodes...)
@@ -66,7 +83,7 @@ func TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore(t *testing.T) {
 		}
 		untried = slices.DeleteFunc(untried, func(node string) bool { return node == owner })
 		other := nodes[(slices.Index(nodes, owner)+1)%len(nodes)]
-		proxies[owner].set(answer(http.StatusServiceUnavailable))
+		proxies[owner].set(fault)
 		r.expect(http.StatusOK, other, "POST", path+"/rows", "first", row("first"))
 		cluster.Eventually(t, 30*time.Second, func() error {
 			if _, versions := r.expect(http.StatusOK, other, "GET", path+"/versions", "", ""); !bytes.Contains(versions, []byte("checkpoint")) {
@@ -74,7 +91,7 @@ func TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore(t *testing.T) {
 			}
 			return nil
 		})
-		if r.owner(name) != owner {
+		if staysOwner && r.owner(name) != owner {
 			t.Fatal("the table has changed owners, which proves nothing")
 		}
 		proxies[owner].set(honest)

@@ -22,7 +22,7 @@ import (
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 
-const tooOld = "has been upgraded beyond format 3, so this release of Turntable can't use it"
+const tooOld = "has been upgraded beyond format 4, so this release of Turntable can't use it"
 
 var errTooEarly = errors.New("the new format was used before the cluster allowed it")
 
@@ -48,7 +48,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 	t.Logf("%+v", report.Counts)
 	for _, node := range nodes {
-		if got := s.Metric(node, "turntable_cluster_format"); got != 4 {
+		if got := s.Metric(node, "turntable_cluster_format"); got != 5 {
 			t.Errorf("%s is at format %v", node, got)
 		}
 	}
@@ -87,7 +87,7 @@ func (s *site) upgradeAllButNode4() error {
 			return fmt.Errorf("%w, by %v", errTooEarly, writers)
 		}
 		err = errors.Join(
-			s.prints(s.old, "at format 3; a newer release runs on", "status", "--dir", s.Config().Dir),
+			s.prints(s.old, "at format 4; a newer release runs on", "status", "--dir", s.Config().Dir),
 			s.refuses(s.next, "node-4", "finish-upgrade", "--dir", s.Config().Dir),
 			s.allReady(),
 		)
@@ -118,13 +118,13 @@ func (s *site) finishWithoutNode4(backup string) error {
 			return err
 		}
 		err := eventually(func() error {
-			return s.prints(s.next, "at format 3; all run a newer release", append([]string{"status"}, at...)...)
+			return s.prints(s.next, "at format 4; all run a newer release", append([]string{"status"}, at...)...)
 		})
 		if err != nil {
 			return err
 		}
 		for range 2 { // it is safe to repeat
-			if err := s.prints(s.next, "the cluster is at format 4", append([]string{"finish-upgrade"}, at...)...); err != nil {
+			if err := s.prints(s.next, "the cluster is at format 5", append([]string{"finish-upgrade"}, at...)...); err != nil {
 				return err
 			}
 		}
@@ -176,9 +176,9 @@ func (s *site) checkCommandsOfOldRelease(earlyBackup string) {
 	must(t, s.prints(s.next, "scans", direct("restore", earlyBackup, "--accept-loss")...))
 	must(t, s.refuses(s.old, tooOld, direct("verify")...))
 	s.loseCatalog()
-	must(t, s.prints(s.next, "now at format 4, which only the store knew of", direct("restore", earlyBackup, "--accept-loss")...))
+	must(t, s.prints(s.next, "now at format 5, which only the store knew of", direct("restore", earlyBackup, "--accept-loss")...))
 	must(t, s.startAs("node-1", s.next))
-	if got := s.Metric("node-1", "turntable_cluster_format"); got != 4 {
+	if got := s.Metric("node-1", "turntable_cluster_format"); got != 5 {
 		t.Errorf("the restored cluster is at format %v", got)
 	}
 }
