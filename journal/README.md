@@ -159,6 +159,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 ## Round 4: one entry for each bug
 
 - [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
+- [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
 - [A late first attempt undid a later change](r4-29-late-attempt-undid-a-change.md)
 - [One wrong clock expired young rows for good](r4-29-one-clock-expired-young-rows.md)
 - [One node's flags shortened a promise for the whole cluster](r4-29-one-node-changed-settings.md)
@@ -212,4 +213,3 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
-- [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
