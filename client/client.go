@@ -110,6 +110,8 @@ type Column struct {
 
 // Table describes a table at its newest version.
 type Table struct {
+	// ID tells the table from every other, in any cluster, whatever it is called. Only Columns fills it in.
+	ID      string   `json:"id,omitempty"`
 	Name    string   `json:"name"`
 	Columns []Column `json:"columns"`
 	Version uint64   `json:"version"`

@@ -58,6 +58,8 @@ type Receipt struct {
 	Rejects int64 `json:"rejects,omitempty"`
 	// Duplicate means that an earlier attempt had landed already, in Version.
 	Duplicate bool `json:"duplicate"`
+	// Retried means that this call had made an attempt which may have landed, so that a duplicate may be its own.
+	Retried bool `json:"-"`
 	// Former means that this was in a table which has given up the name since. Table is what that is called now.
 	Former bool `json:"former,omitempty"`
 	// Uncounted means that Rows and Rejected are not known, because that version has left the history.
@@ -79,12 +81,17 @@ func (e *UnknownOutcomeError) Error() string {
 func (e *UnknownOutcomeError) Unwrap() error { return e.Err }
 
 // Append writes rows as one write. A row is anything that encoding/json turns into an
-// object, such as a struct or a map.
+// object, such as a struct or a map. A string that is not valid UTF-8 is refused.
 func Append[Row any](ctx context.Context, c *Client, table string, rows []Row) (Receipt, error) {
 	var body bytes.Buffer
 	encoder := json.NewEncoder(&body)
 	for i := range rows {
-		if err := encoder.Encode(&rows[i]); err != nil {
+		start := body.Len()
+		err := encoder.Encode(&rows[i])
+		if err == nil {
+			err = keepExact(&body, start, &rows[i])
+		}
+		if err != nil {
 			return Receipt{}, fmt.Errorf("row %d: %w", i+1, err)
 		}
 	}
@@ -139,6 +146,7 @@ func (c *Client) writeToOneTable(ctx context.Context, table string, header http.
 		r.path += "?bad_rows=divert"
 	}
 	err = c.do(ctx, r)
+	receipt.Retried = receipt.Duplicate && r.mayLand
 	// A generation that was kept may have been over before this call began. A producer that has started
 	// again in the new table must not be told that its rows are duplicates of those in the old one.
 	if err == nil && receipt.Former && !meant && callersName {
@@ -161,7 +169,7 @@ func (c *Client) LastSequence(ctx context.Context, table, producer string) (uint
 	return answer["last_sequence"], err
 }
 
-// Columns is Table for a token that may only append. It fills in only Name, Columns, Rescue, EarlierNames and Generation.
+// Columns is Table for a token that may only append. It fills in only ID, Name, Version, Columns, Rescue, EarlierNames and Generation.
 func (c *Client) Columns(ctx context.Context, table string) (Table, error) {
 	return call[Table](ctx, c, http.MethodOptions, tablePath(table)+"/rows", nil)
 }

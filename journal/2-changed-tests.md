@@ -421,6 +421,7 @@ An engineer who made none of them read each one.
 
 | test | what changed, and why | independent check |
 | --- | --- | --- |
+| `testLoadOfFilesThatLookAlike` | It demanded that a look-alike in another folder add nothing and exit 0 while the first file was still there, which was the bug. That must now fail, and a file that is really moved must add nothing. | awaits its independent check |
 | `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | awaits its independent check |
 | test | change | why it is as strict |
 | --- | --- | --- |

@@ -204,3 +204,12 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [The documented way to reload rejects destroyed them](r4-32-rejects-were-lost-when-reloaded.md)
+- [`load` stored wrong numbers from DuckDB's Parquet, and took a shortened file for whole](r4-32-parquet-was-misread.md)
+- [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
+- [`load` doubled a corrected file, and skipped a look-alike](r4-32-load-mistook-one-file-for-another.md)
+- [`load` stored a line that a pipe had cut off](r4-32-load-stored-a-cut-line.md)
+- [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
+- [Large floats gained invented digits](r4-32-floats-gained-digits.md)
+- [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
+- [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)

@@ -31,18 +31,24 @@ func rescueCommand() *cobra.Command {
 
 func rejectsCommand() *cobra.Command {
 	var q client.Query
-	var records bool
+	var records, resend bool
 	cmd := &cobra.Command{
 		Use:         "rejects TABLE",
 		Short:       "Show the records that were acknowledged but could not be rows",
-		Example:     "  turntable rejects scans --after 800\n  turntable rejects scans --records > again.ndjson",
+		Example:     "  turntable rejects scans --after 800\n  turntable rejects scans --resend",
 		Args:        arguments(1, 1),
 		Annotations: namesATable,
 	}
 	cmd.Flags().Uint64Var(&q.After, "after", 0, "only those of the versions above this")
 	cmd.Flags().Int64Var(&q.Limit, "limit", 0, "at most so many; 0 for all")
-	cmd.Flags().BoolVar(&records, "records", false, "print only the records as they were sent, each followed by a newline")
+	cmd.Flags().BoolVar(&records, "records", false, "print only the records, each followed by a newline, and CSV below its header")
+	cmd.Flags().BoolVar(&resend, "resend", false, "send them again, and delete those that have landed as rows or as new rejects")
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
+		if resend && (records || q.Limit != 0) {
+			return errors.New("--resend goes with neither --records nor --limit")
+		} else if resend {
+			return s.Resend(ctx, args[0], q.After)
+		}
 		return s.Rejects(ctx, args[0], q, records)
 	})
 }

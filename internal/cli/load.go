@@ -31,10 +31,11 @@ func tableFor(paths []string) (string, error) {
 
 // LoadOptions is the flags of the command load.
 type LoadOptions struct {
-	Table, As, Delimiter string
-	BadRows              string // "divert", or else "refuse" or nothing
-	Nulls                []string
-	PartitionColumns     bool
+	Table, As, Delimiter           string
+	BadRows                        string // "divert", or else "refuse" or nothing
+	Nulls                          []string
+	PartitionColumns               bool
+	AllowRounding, LastLineIsWhole bool
 	// DryRun only shows the columns that a new table would get, and so needs no Client.
 	DryRun bool
 }
@@ -65,7 +66,11 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 	var printErr error
 	loader := load.Loader{
 		Client: s.Client, Table: name, As: o.As, Stdin: stdin, PartitionColumns: o.PartitionColumns, Divert: o.BadRows == "divert",
-		Dialect:   load.Dialect{Delimiter: delimiter, Nulls: o.Nulls},
+		Dialect:       load.Dialect{Delimiter: delimiter, Nulls: o.Nulls},
+		AllowRounding: o.AllowRounding, LastLineIsWhole: o.LastLineIsWhole,
+		NoNotes: func(err error) {
+			fmt.Fprintf(s.Err, "A later load cannot be checked against this one. Set XDG_STATE_HOME to a directory for its notes: %v\n", err)
+		},
 		Inferring: func(file string) { bar.print("Reading " + file + " to infer the columns") },
 		Created: func(t client.Table) {
 			bar.restart()
@@ -105,6 +110,7 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 			return printGrid(s.Out, columns, func(c client.Column) []string { return []string{c.Name, c.Type} }, "COLUMN", "TYPE")
 		})
 	}
+	loader.NotesDir = load.NotesDir()
 	if err := loader.Load(ctx, paths); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import base64
 import dataclasses
 import datetime
 import hashlib
+import itertools
 import json
 import pathlib
 import uuid
@@ -142,40 +143,82 @@ class Client:
         made_up, name = not name, name or {"key": uuid.uuid4().hex}
         frame = frames.as_table(rows)
         if frame is None or divert:
-            body = as_ndjson(rows if frame is None else self._as_dicts(table, frame))
+            if in_pieces and frame is not None:
+                raise ValueError("divert sends one write, which would repeat the pieces that have landed: leave out one of the two")
+            rows = self._as_dicts(table, frame) if frame is not None else [rows] if isinstance(rows, dict) else list(rows)
+            body = as_ndjson(rows)
+            self._check_bytes(table, rows)
             return self._write(table, NDJSON, body, _with_generation(name, generation), "?bad_rows=divert" if divert else "", made_up)
         if not (in_pieces and frame.num_rows) and (body := frames.as_one_body(frame)):
             return self._write(table, ARROW, body, _with_generation(name, generation), made_up=made_up)
         return self._write_pieces(table, frame, name, generation)
 
-    def _as_dicts(self, table, frame):
-        # As dicts, a frame's JSON text would land as a string, and its objects would have each other's fields.
+    def _types(self, table):
+        """Returns a table's types, by each name that a write may use."""
         shape = self._json("OPTIONS", _path(table) + "/rows")
         types = {column["name"]: column["type"] for column in shape["columns"]}
+        return types | {earlier: types.get(present) for earlier, present in shape.get("earlier_names", {}).items()}
+
+    def _as_dicts(self, table, frame):
+        # As dicts, a frame's JSON text would land as a string, and its objects would have each other's fields.
+        types = self._types(table)
         for field in frame.schema:
-            if field.type.num_fields or types.get(shape.get("earlier_names", {}).get(field.name, field.name)) == "json":
+            if field.type.num_fields or types.get(field.name) == "json" or frame.column_names.count(field.name) > 1:
                 raise ValueError(f"divert cannot keep the values of the frame's column {field.name!r} as they are: give dicts")
         return frame.to_pylist()
 
-    def _write_pieces(self, table, frame, name, generation):
+    def _check_bytes(self, table, rows):
+        # JSON spells bytes in base64, which a string column would take for the text.
+        names = {name for row in rows for name, value in row.items() if isinstance(value, (bytes, bytearray, memoryview))}
+        try:
+            types = self._types(table) if names else {}
+        except Refused:
+            return  # The write is refused too, unless it repeats one that has landed.
+        for name in names:
+            if types.get(name) == "string":
+                raise ValueError(f"column {name!r} is a string, and was given bytes: decode them first")
+
+    def _write_pieces(self, table, frame, own, generation):
         # They are numbered and not keyed, since a key might be forgotten before the last one is sent.
-        spelt = json.dumps({part: str(value) for part, value in name.items()}, sort_keys=True)
-        series, duplicate = "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], True
-        name = {**name, "in_pieces": True}
-        for sequence, (landed, body) in enumerate(frames.pieces(frame), 1):
-            piece = _with_generation({"series": series, "sequence": sequence}, generation)
+        spelt = json.dumps({part: str(value) for part, value in own.items()}, sort_keys=True)
+        series = "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32]
+        name, receipts = {**own, "in_pieces": True}, []
+
+        def send(start, end, piece):
+            piece = _with_generation(piece, generation)
             try:
-                receipt = self._write(table, ARROW, body, piece)
-                name = _with_generation(name, generation or piece.get("generation"))
+                receipts.append(self._write(table, ARROW, frames.piece(frame, start, end), piece))
             except (OutcomeUnknown, Unavailable, Refused) as error:
-                name = _with_generation(name, generation or piece.get("generation"))
-                if not landed and not isinstance(error, OutcomeUnknown):
+                name.update(_with_generation(name, generation or piece.get("generation")))
+                if not start and not isinstance(error, OutcomeUnknown):
                     raise
                 if isinstance(error, Refused):
-                    raise PartlyWritten(name, landed, error) from error
-                raise OutcomeUnknown(name, f"its first {landed} rows have landed, and then: {error}") from error
-            duplicate = duplicate and receipt.duplicate
-        return Receipt(receipt.table, receipt.version, frame.num_rows, duplicate)
+                    raise PartlyWritten(name, start, error) from error
+                raise OutcomeUnknown(name, f"its first {start} rows have landed, and then: {error}") from error
+            name.update(_with_generation(name, generation or piece.get("generation")))
+
+        # A producer's last rows go under its own number, so that last_sequence counts the frame once all of it has landed.
+        # They are taken from the end of a piece that is sent first, and so is refused if they have landed as part of it.
+        spans = list(itertools.pairwise(frames.cuts(frame)))
+        shortened = max((i for i, (start, end) in enumerate(spans) if end - start > 1 and end >= frame.num_rows - 1), default=None)
+        for i, (start, end) in enumerate(spans):
+            piece = {"series": series, "sequence": i + 1}
+            if i == shortened and "producer" in own and self._lands(send, start, end - 1, piece):
+                send(end - 1, frame.num_rows, dict(own))
+                break
+            send(start, end, piece)
+        return Receipt(receipts[-1].table, receipts[-1].version, frame.num_rows, all(r.duplicate for r in receipts))
+
+    @staticmethod
+    def _lands(send, *piece):
+        """Returns False if another body has the piece's name, as it has if an earlier release sent the frame."""
+        try:
+            send(*piece)
+        except (Refused, PartlyWritten) as error:
+            if getattr(error.__cause__ if isinstance(error, PartlyWritten) else error, "code", None) != "key_reused":
+                raise
+            return False
+        return True
 
     def _write(self, table, content_type, body, name, query="", made_up=False):
         """Returns a Receipt, and leaves in name the generation that the write was sent to.

@@ -49,7 +49,8 @@ def _from_numpy(v):
     if v.ndim:
         return list(v)
     if v.dtype.kind == "f":
-        return float(str(v))  # A float32's 0.1 is 0.1, and not 0.10000000149011612.
+        # A float32's 0.1 is 0.1, and not 0.10000000149011612. But its 1073741952 is not 1073742000.
+        return float(v) if float(v).is_integer() else float(str(v))
     if v.dtype.kind in "Mm" and isinstance(v.item(), int):
         # NumPy gives a bare count for what Python's own types cannot hold, such as nanoseconds.
         rounded = v.astype(f"{v.dtype.kind}8[us]").item()

@@ -31,11 +31,40 @@ def as_table(rows):
     """Returns a frame as a pyarrow.Table, or None if rows is no frame."""
     pandas = sys.modules.get("pandas")  # if it was never imported, rows is no DataFrame
     if pandas and isinstance(rows, pandas.DataFrame):
+        for name, values in rows.items():
+            _check_kinds(name, values.cat.categories if values.dtype == "category" else values)
         frame, rows = rows, pa.Table.from_pandas(rows, preserve_index=False)
         for i, (field, (_, values)) in enumerate(zip(rows.schema, frame.items())):
             if pa.types.is_timestamp(field.type) and values.dtype == object:
                 rows = rows.set_column(i, field.name, rows[i].cast(_time_type(field, values.dropna())))
+    polars = sys.modules.get("polars")
+    if polars and isinstance(rows, polars.DataFrame):
+        for name, kind in rows.schema.items():
+            if kind == polars.Object:  # Arrow would get their addresses in memory
+                raise ValueError(f"column {name!r} holds Python objects: turn them into strings or numbers first")
     return pa.table(rows).replace_schema_metadata() if hasattr(rows, "__arrow_c_stream__") else None
+
+
+def _check_kinds(name, values):
+    """Arrow turns a column's other objects into the kind of its first: a time into a date, or a number into a time."""
+    if values.dtype == object:
+        kinds = {_kind_of(t) for t in set(map(type, values.dropna()))}
+        if len(kinds) > 1 and kinds not in ({"int", "float"}, {"int", "Decimal"}):
+            raise ValueError(f"column {name!r} mixes values of the kinds {', '.join(sorted(kinds))}: convert them to one first")
+
+
+def _kind_of(t):
+    numpy = sys.modules["numpy"]  # pandas has imported it
+    kinds = {
+        "bool": (bool, numpy.bool_),
+        "timedelta": (datetime.timedelta, numpy.timedelta64),
+        "int": (int, numpy.integer),
+        "float": (float, numpy.floating),
+        "datetime": (datetime.datetime, numpy.datetime64),
+        "str": str,
+        "bytes": (bytes, bytearray, memoryview),
+    }
+    return next((kind for kind, types in kinds.items() if issubclass(t, types)), t.__name__)
 
 
 def _time_type(field, times):
@@ -84,17 +113,23 @@ def as_one_body(table):
     if (pc.sum(_row_sizes(table, per_value=1)).as_py() or 0) > MAX_BODY:  # as a node counts
         return None
     body = _body(table)
+    if len(body) > MAX_BODY:  # A slice keeps the whole of its frame's categories.
+        body = _body(table, decode=True)
     return body if len(body) <= MAX_BODY else None
 
 
-def pieces(table):
-    """Yields (rows before it, body). Where it cuts depends only on the values up to there."""
-    start = 0
-    while start < table.num_rows:
-        ends = pc.cumulative_sum(_row_sizes(table.slice(start, PIECE_ROWS), per_value=16))
-        count = max(1, bisect.bisect_right(ends, PIECE_BYTES, key=lambda end: end.as_py()))
-        yield start, _body(table.slice(start, count), decode=True)
-        start += count
+def cuts(table):
+    """Returns each piece's first row, and the table's end. Where it cuts depends only on the values up to there."""
+    starts = [0]
+    while starts[-1] < table.num_rows:
+        ends = pc.cumulative_sum(_row_sizes(table.slice(starts[-1], PIECE_ROWS), per_value=16))
+        starts.append(starts[-1] + max(1, bisect.bisect_right(ends, PIECE_BYTES, key=lambda end: end.as_py())))
+    return starts
+
+
+def piece(table, start, end):
+    """Returns the body of a write with those rows."""
+    return _body(table.slice(start, end - start), decode=True)
 
 
 def _row_sizes(table, per_value):

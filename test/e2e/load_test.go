@@ -62,15 +62,19 @@ func testLoadOfPartitions(t *testing.T, s site) {
 
 func testLoadOfFilesThatLookAlike(t *testing.T, s site) {
 	sh := s.shell()
-	for dir, content := range map[string]string{"jan": "n\n1\n", "feb": "n\n1\n", "mar": "n\n1\n2\n", "moved": "n\n1\n"} {
+	for dir, content := range map[string]string{"jan": "n\n1\n", "feb": "n\n1\n", "mar": "n\n1\n2\n", "copy": "n\n1\n"} {
 		writeBelow(t, sh, dir+"/part.csv", content)
 	}
 	for range 2 {
 		sh.prints("load --table alike jan/part.csv feb/part.csv ./jan/part.csv mar/part.csv", "mar/part.csv: loaded")
 		sh.prints("describe alike", "alike: 4 rows")
 	}
-	sh.prints("load --table alike moved/part.csv", "loaded nothing")
+	sh.fails("load --table alike copy/part.csv", "--as NAME")
 	sh.fails("load --table alike mar/part.csv jan/part.csv", "--as NAME")
+	if err := os.Rename(filepath.Join(sh.dir, "jan"), filepath.Join(sh.dir, "moved")); err != nil {
+		t.Fatal(err)
+	}
+	sh.prints("load --table alike moved/part.csv", "loaded nothing")
 	sh.prints("describe alike", "alike: 4 rows")
 }
 

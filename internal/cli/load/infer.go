@@ -48,12 +48,13 @@ type guess struct {
 	name     string
 	declared string
 	seen     bool
-	marker   string // one of usualMarkers that it has, which the candidates have not been shown
+	// hasCode and hasNanos say that it has a value such as 007, or a time finer than a microsecond.
+	hasCode, hasNanos bool
+	marker            string // one of usualMarkers that it has, which the candidates have not been shown
 	// The node's own parser judges the values, so it never refuses what was inferred.
 	candidates []candidate
 	// whole and scale are the most digits that a number has before its point, and after it.
 	whole, scale int
-	settled      bool // the table has been created with the first candidate
 }
 
 type candidate struct {
@@ -106,24 +107,11 @@ func (g *inference) settle() error {
 			return fmt.Errorf("%w. Rename it in the input", err)
 		}
 		fitsDouble := slices.ContainsFunc(c.candidates, func(t candidate) bool { return t.kind == table.Double })
-		if (c.declared == "float" || c.declared == "double") && !fitsDouble || c.declared != "" && c.best().Primitive == table.JSON {
+		changed := c.hasCode && (c.declared == "int" || c.declared == "long" || strings.HasPrefix(c.declared, "decimal")) ||
+			c.hasNanos && strings.HasPrefix(c.declared, "timestamp")
+		if changed || (c.declared == "float" || c.declared == "double") && !fitsDouble || c.declared != "" && c.best().Primitive == table.JSON {
 			return fmt.Errorf("no one type holds both a Parquet file's %s and the other values of column %q. Create the table first", c.declared, c.name)
 		}
-		c.settled = true
-	}
-	return nil
-}
-
-// checkDigits refuses a batch that the inference has not seen, if a column that it made a double
-// would round one of its numbers. A node refuses all else that does not fit. g may be nil.
-func (g *inference) checkDigits(in *input, b batch) error {
-	isDouble := func(c *guess) bool { return c.settled && c.best().Primitive == table.Double }
-	if g == nil || in.declared != nil || !slices.ContainsFunc(g.columns, isDouble) {
-		return nil
-	}
-	if err := g.add(in, b); err != nil {
-		return fmt.Errorf("%w\nRows before line %d are loaded. The columns were inferred from the start of the input: "+
-			"create a table first to choose their types", err, b.linesBefore+in.headerLines+1)
 	}
 	return nil
 }
@@ -224,6 +212,8 @@ func (g *inference) addCSV(body []byte) error {
 		record, err := reader.Next()
 		if errors.Is(err, io.EOF) {
 			return nil
+		} else if g.diverts && reader.Line > 1 && interchange.IsTooWide(err) {
+			continue
 		} else if err != nil {
 			return err
 		}
@@ -300,20 +290,15 @@ func (c *guess) narrowJSON(value json.RawMessage) bool {
 
 // misfit is the error for a value that has left the column no type.
 func (c *guess) misfit(line int, text []byte) error {
-	switch {
-	case !utf8.Valid(text):
+	if !utf8.Valid(text) {
 		return fmt.Errorf("line %d: column %q is not valid UTF-8", line, c.name)
-	case c.settled:
-		return fmt.Errorf("line %d: column %q is a double, which would round %.40s", line, c.name, text)
 	}
 	return fmt.Errorf("line %d: no one type holds both %.40s and the earlier values of column %q", line, text, c.name)
 }
 
 // narrow drops the types that are not allowed or can't hold text, and reports whether any is left.
 func (c *guess) narrow(text []byte, allowed []table.Primitive) bool {
-	if c.settled {
-		return c.best().Primitive != table.Double || keepsDigits(text)
-	}
+	c.hasCode, c.hasNanos = c.hasCode || isCode(text) && changes("long", text) != "", c.hasNanos || finerThanMicros(text)
 	kept := c.candidates[:0]
 	for i := range c.candidates {
 		if t := &c.candidates[i]; slices.Contains(allowed, t.kind) && c.holds(t, text) {
@@ -331,7 +316,8 @@ func (c *guess) holds(t *candidate, text []byte) bool {
 		return true
 	case slices.Contains(numbers, t.kind) && !isQuantity(text),
 		t.kind == table.Long && !isWhole(text), // A long would take 1.0, but later files may have 1.5.
-		t.kind == table.Double && !keepsDigits(text):
+		t.kind == table.Double && !keepsDigits(text),
+		(t.kind == table.Timestamp || t.kind == table.Timestamptz) && finerThanMicros(text):
 		return false
 	case t.kind == table.Decimal:
 		n := parseNumber(text)

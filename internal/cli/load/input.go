@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,19 +25,22 @@ const (
 	maxRecord = 64 << 20
 )
 
+const gzipMagic = "\x1f\x8b"
+
 var errLongRecord = fmt.Errorf("the row is longer than %d MiB: is a quote left open?", maxRecord>>20)
 
 // input is a file or a stream, seen as one batch after another.
 type input struct {
 	name       string
 	location   string      // its absolute path; empty for a stream
+	info       fs.FileInfo // nil for a stream
 	partitions []partition // that are to become columns
 	format     client.Format
 	unit       string          // what a position is counted in, such as "line"
 	declared   []client.Column // if the input names its own types
 	zoned      []string        // the declared columns whose times have another zone than UTC
-	guess      *inference      // if a new table's columns were inferred from only the input's first batch
 	parquet    *parquetFile    // nil for text
+	pipe       *pipe           // nil unless its last line may have been cut off
 	geoJSON    *documents      // nil for all else
 	// appendRecord appends one text record with its line end, or returns io.EOF.
 	appendRecord func(dst []byte) ([]byte, error)
@@ -56,6 +60,9 @@ type batch struct {
 	body        []byte
 	linesBefore int   // added to a line of the body, gives the line of the input
 	nans        int64 // that have become nulls
+	// These are for Parquet, whose body is no text.
+	firstRows []byte // spelt as lines; only in the first batch
+	inexact   error  // about the first value that an inferred type would change
 }
 
 // next returns a batch with at least one row, or io.EOF.
@@ -98,6 +105,9 @@ func (in *input) readRecords(read func([]byte) ([]byte, error)) {
 	in.appendRecord = func(dst []byte) ([]byte, error) {
 		start := len(dst)
 		dst, err := read(dst)
+		if err == nil && in.pipe.endsIn(in, dst[start:]) {
+			return dst, errCutOff
+		}
 		if len(in.firstRow) == 0 {
 			in.firstRow = bytes.Clone(bytes.TrimSpace(dst[start:]))
 		}
@@ -142,19 +152,19 @@ func openFile(path string, d Dialect) (*input, error) {
 	if err != nil {
 		return nil, err
 	}
-	in, err := openOpened(f, d.forFile(path))
+	info, err := f.Stat()
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	in, err := openOpened(f, info, d.forFile(path))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), f.Close())
 	}
-	in.name, in.location, in.close = path, location, f.Close
+	in.name, in.location, in.info, in.close = path, location, info, f.Close
 	return in, nil
 }
 
-func openOpened(f *os.File, d Dialect) (*input, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
-	}
+func openOpened(f *os.File, info fs.FileInfo, d Dialect) (*input, error) {
 	if !info.Mode().IsRegular() {
 		// It may be opened twice, to infer and to send, and a pipe would lose rows between the two.
 		return nil, errors.New("not a regular file: give a stream on standard input instead")
@@ -195,7 +205,7 @@ func startsWith(r *bufio.Reader, prefix string) bool {
 
 // openText takes JSON, which starts with a brace, or else CSV. Either may be gzipped.
 func openText(r *bufio.Reader, d Dialect) (*input, error) {
-	if startsWith(r, "\x1f\x8b") {
+	if startsWith(r, gzipMagic) {
 		unzipped, err := gzip.NewReader(r)
 		if err != nil {
 			return nil, err

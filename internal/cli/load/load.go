@@ -1,9 +1,10 @@
 // Package load sends CSV, JSON and Parquet files to a table, so that every row lands
 // once however often the loading is killed and started again.
 //
-// It keeps no state. An input is cut into batches at places that depend only on its
+// An input is cut into batches at places that depend only on its
 // contents, and batch N goes out as sequence N of a series named after the input. A second
 // run sends the same writes under the same names, and the cluster knows which it has.
+// That needs no state on this machine. The notes that are kept here only stop a load that would go wrong.
 package load
 
 import (
@@ -12,9 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/turntable-db/turntable/client"
 )
@@ -34,9 +33,16 @@ type Loader struct {
 	Dialect          Dialect
 	// Divert keeps the bad rows of CSV and NDJSON as rejects, and goes on.
 	Divert bool
+	// AllowRounding treats the types that were inferred as if the user had chosen them.
+	AllowRounding bool
+	// LastLineIsWhole takes a pipe's last line even if it has no line end.
+	LastLineIsWhole bool
+	// NotesDir is where notes are kept from one run to the next. Without it there are none.
+	NotesDir string
 
 	Inferring func(file string)  // called before an input is read for a new table's columns
 	Created   func(client.Table) // called if the table had to be created
+	NoNotes   func(error)        // called if a note could not be kept
 	Progress  func(Progress)     // called after each batch
 }
 
@@ -57,10 +63,25 @@ type Progress struct {
 // Load sends the inputs one after another. If there is no such table, it is created with
 // the columns that they suggest.
 func (l *Loader) Load(ctx context.Context, paths []string) error {
-	open := l.opener()
+	open := l.opener(ctx)
+	var created client.Table
 	t, err := l.Client.Columns(ctx, l.Table)
 	if client.Code(err) == "table_not_found" {
-		t, err = l.create(ctx, paths, open)
+		if created, err = l.create(ctx, paths, open); err == nil {
+			t, err = l.Client.Columns(ctx, l.Table)
+		}
+	}
+	r := run{Loader: l, table: t, notes: openNotes(l.NotesDir, t.ID), newest: t.Version}
+	defer func() {
+		if r.notes.err != nil {
+			l.NoNotes(r.notes.err)
+		}
+	}()
+	if created.Columns != nil || r.notes.get("inferred", &created.Columns) {
+		r.notes.put("inferred", created.Columns) // also so that it does not grow old
+	}
+	if !l.AllowRounding {
+		r.inferred = inferredIn(t, created.Columns)
 	}
 	if err == nil && t.Rescue == "" && slices.Contains(t.Columns, rescueColumn) {
 		err = l.startRescuing(ctx)
@@ -68,14 +89,14 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 	if err != nil {
 		return err
 	}
-	names := producers{as: l.As, paths: map[string][]string{}}
+	r.names = producers{as: l.As, paths: map[string][]string{}}
 	for _, path := range paths {
 		in, err := open(path)
 		if err != nil {
 			return err
 		}
 		if err = cmp.Or(in.checkTypes(t), in.fillPartitions(t)); err == nil {
-			err = l.send(ctx, in, t, names)
+			err = r.send(ctx, in)
 		}
 		if err := errors.Join(err, in.close()); err != nil {
 			return fmt.Errorf("%s: %w", in.name, err)
@@ -86,7 +107,7 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 
 // opener returns the same input each time for standard input, which can be opened only once
 // for both inferring and sending.
-func (l *Loader) opener() func(path string) (*input, error) {
+func (l *Loader) opener(ctx context.Context) func(path string) (*input, error) {
 	var stdin *input
 	return func(path string) (in *input, err error) {
 		if path != Stdin {
@@ -96,7 +117,7 @@ func (l *Loader) opener() func(path string) (*input, error) {
 			return in, err
 		}
 		if stdin == nil {
-			stdin, err = openStream("standard input", l.Stdin, l.Dialect)
+			stdin, err = l.openStdin(ctx)
 		}
 		return stdin, err
 	}
@@ -104,7 +125,7 @@ func (l *Loader) opener() func(path string) (*input, error) {
 
 // Infer returns the columns that Load would give a new table. It needs no Client.
 func (l *Loader) Infer(ctx context.Context, paths []string) ([]client.Column, error) {
-	return l.infer(ctx, paths, l.opener())
+	return l.infer(ctx, paths, l.opener(ctx))
 }
 
 // infer reads the whole of each file, since a wrong type is hard to change later, and the
@@ -118,7 +139,7 @@ func (l *Loader) infer(ctx context.Context, paths []string, open func(string) (*
 		}
 		l.Inferring(in.name)
 		if path == Stdin {
-			in.guess, err = &guess, guess.addFirst(in)
+			err = guess.addFirst(in)
 		} else {
 			err = errors.Join(guess.addAll(ctx, in), guess.addPartitions(in), in.close())
 		}
@@ -158,86 +179,4 @@ func (l *Loader) startRescuing(ctx context.Context) error {
 		return nil
 	}
 	return err
-}
-
-// send writes one batch at a time, so the rows land in the input's order, and all that
-// follows a bad row is unsent when the row is corrected.
-func (l *Loader) send(ctx context.Context, in *input, t client.Table, names producers) error {
-	if in.parquet != nil {
-		if l.Divert {
-			return errors.New("--bad-rows divert is for CSV and NDJSON: a row of Parquet has no bytes of its own to keep")
-		}
-		in.parquet.start(t, in.partitions)
-		defer in.parquet.stop()
-	}
-	progress, producer := Progress{File: in.name}, ""
-	for sequence := uint64(1); ; sequence++ {
-		b, err := in.next()
-		if errors.Is(err, io.EOF) && sequence == 1 {
-			err = cmp.Or(in.checkHeader(t), err)
-		}
-		if errors.Is(err, io.EOF) {
-			if in.geoJSON != nil {
-				progress.LeftOut = in.geoJSON.leftOut
-			}
-			progress.Fraction, progress.Done = 1, true
-			l.Progress(progress)
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if sequence == 1 {
-			producer = names.of(in)
-		} else if err := in.guess.checkDigits(in, b); err != nil {
-			return err
-		}
-		receipt, err := l.Client.Write(ctx, l.Table, client.Write{
-			Body: b.body, Format: in.format, Series: producer, Sequence: sequence, Divert: l.Divert,
-		})
-		if err != nil {
-			return explain(err, in, b)
-		}
-		if receipt.Duplicate {
-			progress.Repeated += receipt.Rows
-			progress.Resent = true
-		} else {
-			progress.Rows += receipt.Rows
-			progress.NaNs += b.nans
-		}
-		progress.Rejected += receipt.Rejected
-		progress.Version, progress.Fraction = receipt.Version, in.fraction()
-		l.Progress(progress)
-	}
-}
-
-func explain(err error, in *input, b batch) error {
-	switch client.Code(err) {
-	case "key_reused":
-		var orTable string
-		if in.parquet != nil {
-			orTable = ", or a column's type has changed since"
-		}
-		return fmt.Errorf("it starts like an input of this name that was loaded before, but differs somewhere from %s %d on%s. "+
-			"Nothing from there on was loaded now. If it is new data, load all of it with --as NAME", in.unit, b.linesBefore+1, orTable)
-	case "invalid_request":
-		if b.linesBefore > 0 {
-			return fmt.Errorf("%w\nRows before %s %d are loaded. Correct this one and run the same command again",
-				in.locate(err, b), in.unit, b.linesBefore+in.headerLines+1)
-		}
-		return in.locate(err, b)
-	}
-	return fmt.Errorf("%w\nRun the same command again to carry on: no row will land twice", err)
-}
-
-var linePattern = regexp.MustCompile(`^(?:line|row) (\d+)`)
-
-// locate turns the line of a batch, at the start of an error, into the line of the input.
-func (in *input) locate(err error, b batch) error {
-	match := linePattern.FindStringSubmatch(err.Error())
-	if match == nil {
-		return err
-	}
-	line, _ := strconv.Atoi(match[1])
-	return fmt.Errorf("%s %d%s", in.unit, b.linesBefore+line, err.Error()[len(match[0]):])
 }

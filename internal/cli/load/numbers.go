@@ -53,11 +53,12 @@ func keepsDigits(text []byte) bool {
 	if err != nil {
 		return true // No double comes of it, and a node says so.
 	}
-	sent := parseNumber(text)
-	isPrintedWith := func(decimals int) bool {
-		got := parseNumber(strconv.AppendFloat(nil, f, 'e', decimals, 64))
-		return got.digits == sent.digits && got.point == sent.point
-	}
+	isPrintedWith := func(decimals int) bool { return sameNumber(text, strconv.AppendFloat(nil, f, 'e', decimals, 64)) }
 	// NumPy and C print a double with more digits than it needs, as in 1.000000000000000056e-01 for 0.1.
-	return isPrintedWith(-1) || scientific && isPrintedWith(len(sent.digits)-1)
+	return isPrintedWith(-1) || scientific && isPrintedWith(len(parseNumber(text).digits)-1)
+}
+
+func sameNumber(a, b []byte) bool {
+	x, y := parseNumber(a), parseNumber(b)
+	return x.digits == y.digits && x.point == y.point
 }

@@ -33,6 +33,9 @@ const (
 
 const parquetMagic = "PAR1"
 
+// sampledRows is how many of a file's first rows its sample is taken from.
+const sampledRows = 1024
+
 // spoolParquet copies a stream to a temporary file, because Parquet is read from its end.
 func spoolParquet(r io.Reader) (*input, error) {
 	f, err := os.CreateTemp("", "turntable-load-*.parquet")
@@ -65,7 +68,9 @@ type parquetFile struct {
 	builder   *array.RecordBuilder
 
 	buffer, unsent []parquet.Row
-	rows           int // in the batches made so far
+	rows           int   // in the batches made so far
+	total          int64 // as the footer says
+	inferred       inferredTypes
 	firstRow       []byte
 	// ahead brings the next batch, which is made while the one before it is being written.
 	ahead chan madeBatch
@@ -76,6 +81,8 @@ type parquetColumn struct {
 	name              string
 	size              int // what each of its values counts for
 	hasBytes, isFloat bool
+	mayChange         bool                     // the table's column was inferred, and may not keep all of this one's values
+	hasNanos          func(parquet.Value) bool // nil unless it has times in nanoseconds
 	add               func(parquet.Value)
 }
 
@@ -90,7 +97,7 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &parquetFile{reader: parquet.NewReader(file), buffer: make([]parquet.Row, 64)}
+	f := &parquetFile{reader: parquet.NewReader(file), total: file.NumRows(), buffer: make([]parquet.Row, 64)}
 	in := &input{format: client.Arrow, unit: "row", parquet: f, zoned: zonedColumns(file)}
 	for _, field := range file.Schema().Fields() {
 		c := parquetColumn{name: field.Name(), size: valueSize}
@@ -100,12 +107,13 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 		if c.text == nil {
 			return nil, fmt.Errorf("column %q has a type that no table column can have", field.Name())
 		}
+		c.hasNanos = nanosTest(field.Type())
 		c.hasBytes, c.isFloat = c.kind == "string" || c.kind == "binary", c.kind == "float" || c.kind == "double"
 		f.columns = append(f.columns, c)
 		in.declared = append(in.declared, client.Column{Name: c.name, Type: c.kind})
 	}
 	in.fraction = func() float64 { return float64(in.lines) / float64(max(file.NumRows(), 1)) }
-	return in, nil
+	return in, checkDeltas(file)
 }
 
 // zonedColumns names the columns that pandas, Polars or Arrow wrote from times in another zone
@@ -165,8 +173,10 @@ func (f *parquetFile) start(t client.Table, partitions []partition) {
 	f.builder = array.NewRecordBuilder(memory.DefaultAllocator, arrow.NewSchema(fields, nil))
 	for i := range f.columns {
 		c, to := &f.columns[i], f.builder.Field(i)
+		kind := f.inferred[c.name]
+		c.mayChange = kind != "" && (c.kind != kind || c.hasNanos != nil)
 		if text, ok := to.(*array.StringBuilder); ok && c.kind != "string" {
-			c.add, c.size = func(v parquet.Value) { text.Append(c.text(v)) }, textSize
+			c.add, c.size = func(v parquet.Value) { text.Append(c.sentText(v)) }, textSize
 		} else if c.add = appender(to); to.Type().ID() == arrow.DECIMAL128 {
 			c.size = arrow.Decimal128SizeBytes
 		}
@@ -196,7 +206,9 @@ func (f *parquetFile) makeBatch() (b madeBatch) {
 	size := 0
 	for ; b.rows < parquetBatchRows; b.rows++ {
 		row, err := f.peek()
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) && int64(f.rows) < f.total {
+			return madeBatch{err: fmt.Errorf("it ends after %d of the %d rows that its footer counts: has it been cut short?", f.rows, f.total)}
+		} else if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return madeBatch{err: fmt.Errorf("at or after row %d: %w", f.rows+1, err)}
@@ -207,6 +219,12 @@ func (f *parquetFile) makeBatch() (b madeBatch) {
 		}
 		if f.rows == 0 {
 			f.firstRow = f.spell(row)
+		}
+		if f.rows < sampledRows && len(b.firstRows) < batchSize {
+			b.firstRows = append(append(b.firstRows, f.spell(row)...), '\n')
+		}
+		if b.inexact == nil {
+			b.inexact = f.checkExact(b.rows+1, row)
 		}
 		b.nans += f.add(row)
 		size, f.rows, f.unsent = size+more, f.rows+1, f.unsent[1:]
@@ -261,6 +279,19 @@ func (f *parquetFile) sizeOf(row parquet.Row) (size int) {
 		}
 	}
 	return size
+}
+
+func (f *parquetFile) checkExact(line int, row parquet.Row) error {
+	for i, v := range row {
+		c := &f.columns[i]
+		if !c.mayChange || v.IsNull() || c.hasNanos != nil && !c.hasNanos(v) {
+			continue
+		}
+		if err := f.inferred.checkValue(line, c.name, []byte(c.exactText(v))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // add makes a null of each NaN, which is how NumPy spells a missing number, and counts them.

@@ -3,6 +3,7 @@ package load
 import (
 	"encoding/base64"
 	"fmt"
+	"math"
 	"math/big"
 	"strconv"
 	"strings"
@@ -90,6 +91,37 @@ func int96Micros(v parquet.Value) int64 {
 	parts := v.Int96()
 	days, nanos := min(int64(parts[2])-julianEpoch, beyondAnyColumn), int64(parts[1])<<32|int64(parts[0])
 	return time.Unix(days*24*60*60, nanos).UnixMicro()
+}
+
+func nanosTest(t parquet.Type) func(parquet.Value) bool {
+	if t.Kind() == parquet.Int96 {
+		return func(v parquet.Value) bool { return v.Int96().Int64()%1000 != 0 }
+	}
+	if logical := t.LogicalType(); logical != nil {
+		if stamp, ok := logical.Value.(*format.TimestampType); ok {
+			if _, nanos := stamp.Unit.Value.(*format.NanoSeconds); nanos {
+				return func(v parquet.Value) bool { return v.Int64()%1000 != 0 }
+			}
+		}
+	}
+	return nil
+}
+
+// exactText is text, with the nanoseconds that it drops from Spark's times.
+func (t parquetType) exactText(v parquet.Value) string {
+	if v.Kind() == parquet.Int96 {
+		return time.UnixMicro(int96Micros(v)).Add(time.Duration(v.Int96().Int64() % 1000)).UTC().Format(time.RFC3339Nano)
+	}
+	return t.text(v)
+}
+
+// sentText is text, but gives a whole float all its digits: the shortest spelling of 1073741952 is 1073742000.
+// text itself must stay as it is, since producers are named after it.
+func (t parquetType) sentText(v parquet.Value) string {
+	if f := float64(v.Float()); v.Kind() == parquet.Float && f == math.Trunc(f) {
+		return strconv.FormatFloat(f, 'f', 0, 64)
+	}
+	return t.text(v)
 }
 
 func timestampType(t *format.TimestampType) parquetType {

@@ -220,6 +220,9 @@ func (in *arrowInput) add(column int, values arrow.Array, i int) error {
 	case *array.Dictionary:
 		return in.add(column, a.Dictionary(), a.GetValueIndex(i))
 	case array.ExtensionArray:
+		if _, isUUID := a.(*extensions.UUIDArray); isUUID && kind == table.String {
+			return b.Text(column, []byte(a.ValueStr(i))) // and not its 16 bytes, which may happen to be UTF-8
+		}
 		return in.add(column, a.Storage(), i)
 	case interface{ Value(int) string }:
 		in.left -= int64(len(a.Value(i)))
@@ -327,10 +330,10 @@ func appendNumber(dst []byte, values arrow.Array, i int, kind table.Primitive) (
 	return append(dst, values.ValueStr(i)...), true
 }
 
-// appendFloat gives an integer column no float beyond 2^53, which stands for many integers.
+// appendFloat gives an integer or a decimal column no float beyond 2^53, which stands for many integers.
 func appendFloat(dst []byte, f float64, kind table.Primitive) ([]byte, bool) {
 	if math.Abs(f) > 1<<53 {
-		return strconv.AppendFloat(dst, f, 'e', -1, 64), kind != table.Int && kind != table.Long
+		return strconv.AppendFloat(dst, f, 'e', -1, 64), kind == table.Float || kind == table.Double
 	}
 	return strconv.AppendFloat(dst, f, 'f', -1, 64), true
 }

@@ -4,6 +4,7 @@ package interchange
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -40,23 +41,34 @@ func (r *CSVReader) Next() ([]CSVField, error) {
 		return nil, io.EOF
 	}
 	r.Line, r.fields = r.newlines+1, r.fields[:0]
-	for len(r.fields) < table.MaxColumns {
+	for n := 1; ; n++ {
 		field, closed := r.field()
-		r.fields = append(r.fields, field)
+		if n <= table.MaxColumns {
+			r.fields = append(r.fields, field)
+		}
 		switch {
 		case !closed:
-			return nil, table.Invalidf("line %d: field %d opens a quote and never closes it", r.Line, len(r.fields))
+			return nil, table.Invalidf("line %d: field %d opens a quote and never closes it", r.Line, n)
 		case r.skip(","):
 		case r.skip("\n"), r.skip("\r\n"), len(r.rest) == 0:
-			r.newlines++
+			if r.newlines++; n > table.MaxColumns {
+				return nil, manyFields{table.Invalidf("line %d has more than %d fields", r.Line, table.MaxColumns)}
+			}
 			return r.fields, nil
 		default:
 			return nil, table.Invalidf("line %d: field %d has a stray %q: put the field in quotes, and double the quotes in it",
-				r.Line, len(r.fields), r.rest[0])
+				r.Line, n, r.rest[0])
 		}
 	}
-	return nil, table.Invalidf("line %d has more than %d fields", r.Line, table.MaxColumns)
 }
+
+// manyFields is the one error after which a CSVReader can go on, with the next record.
+type manyFields struct{ error }
+
+func (e manyFields) Unwrap() error { return e.error }
+
+// IsTooWide reports whether err is about a record of too many fields, which the reader has passed over.
+func IsTooWide(err error) bool { return errors.As(err, new(manyFields)) }
 
 func (r *CSVReader) skip(prefix string) (found bool) {
 	r.rest, found = bytes.CutPrefix(r.rest, []byte(prefix))
@@ -94,6 +106,7 @@ const csvSpecial = ",\"\r\n"
 // FromCSV parses a body whose first line names its columns, in any order.
 func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.File, error) {
 	reader := NewCSVReader(body)
+	whole := reader.rest
 	header, err := reader.Next()
 	if errors.Is(err, io.EOF) {
 		err = table.Invalidf("the body holds no header line")
@@ -101,6 +114,7 @@ func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.Fil
 	if err != nil {
 		return rows.File{}, err
 	}
+	headerLine, noted := rows.TrimLineEnd(whole[:len(whole)-len(reader.rest)]), false
 	names := make([]string, len(header))
 	for i := range header {
 		names[i] = string(header[i].Value)
@@ -116,16 +130,20 @@ func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.Fil
 		switch {
 		case errors.Is(err, io.EOF):
 			return b.File()
-		case err != nil:
+		case err != nil && (!IsTooWide(err) || !b.Diverts()):
 			return rows.File{}, err
 		case len(record) == 1 && record[0].Null && len(names) > 1:
 			continue // a blank line
 		}
-		if err = badHeader; err == nil {
+		if err = cmp.Or(badHeader, err); err == nil {
 			err = addRecord(b, schema, targets, record)
 		}
 		if err != nil {
-			err = b.Reject(rows.TrimLineEnd(start[:len(start)-len(reader.rest)]), err)
+			note := sameHeaderNote
+			if !noted {
+				note, noted = headerNote(headerLine), true
+			}
+			err = b.RejectWithNote(rows.TrimLineEnd(start[:len(start)-len(reader.rest)]), err, note)
 		}
 		if err != nil {
 			return rows.File{}, fmt.Errorf("line %d: %w", reader.Line, err)

@@ -61,6 +61,11 @@ func (b *Builder) abandonRow() {
 // Reject gives up the row that is being built, because of cause. If b diverts, it keeps the row's
 // bytes as a reject, and can go on. Otherwise it returns cause as a *BadRow. A nil record is kept as a null.
 func (b *Builder) Reject(record []byte, cause error) error {
+	return b.RejectWithNote(record, cause, "")
+}
+
+// RejectWithNote is Reject, and adds a note to the error that is stored.
+func (b *Builder) RejectWithNote(record []byte, cause error, note string) error {
 	if !b.Diverts() || errors.As(cause, new(overLimit)) {
 		return badRow(record, cause)
 	}
@@ -72,7 +77,7 @@ func (b *Builder) Reject(record []byte, cause error) error {
 	columns := b.rejects.batch.Columns
 	columns[table.RejectToken].addBytes([]byte(b.options.token))
 	columns[table.RejectReceivedAt].addInt(b.options.receivedAt)
-	columns[table.RejectError].addBytes([]byte(strings.ToValidUTF8(cause.Error(), "\uFFFD")))
+	columns[table.RejectError].addBytes([]byte(strings.ToValidUTF8(cause.Error()+note, "\uFFFD")))
 	if record != nil {
 		columns[table.RejectRecord].addBytes(record)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 	"unicode/utf8"
 
@@ -101,7 +102,7 @@ func (v *Vector) acceptText(text []byte) bool {
 		return err == nil && v.acceptFloat(f)
 	case table.Decimal:
 		w, ok := parseDecimal(text, v.Type)
-		if ok {
+		if ok = ok && (bytes.IndexAny(text, "eE") < printedDouble || !hidesDigits(text)); ok {
 			v.addWide(w)
 		}
 		return ok
@@ -127,19 +128,31 @@ func (v *Vector) acceptText(text []byte) bool {
 func (v *Vector) acceptWhole(text []byte) bool {
 	w, ok := parseDecimal(text, table.Type{Primitive: table.Decimal, Precision: maxPrecision})
 	n := int64(w.lo)
-	return ok && w == wideOfInt(n) && !hidesDigits(text, n) && v.acceptInt(n)
+	return ok && w == wideOfInt(n) && !hidesDigits(text) && v.acceptInt(n)
 }
 
-// hidesDigits reports whether text, which spells n, leaves its last digits to the exponent although
-// no double is n. A double was then printed short: 1.2345678901234568e18 stands for 1234567890123456768.
-func hidesDigits(text []byte, n int64) bool {
+// printedDouble is how long the part before the exponent is, at least, in nearly any double that has
+// been printed short. A decimal takes a shorter one as it is written: whoever writes 1e27 means that.
+const printedDouble = 14
+
+// hidesDigits reports whether a number that parseDecimal has taken leaves its last digits to the exponent although
+// it is no double. A double was then printed short: 1.2345678901234568e18 stands for 1234567890123456768.
+func hidesDigits(text []byte) bool {
 	e := bytes.IndexAny(text, "eE")
-	if f := float64(n); e < 0 || f < 1<<63 && int64(f) == n {
+	if e < 0 {
 		return false
 	}
-	exponent, _ := strconv.Atoi(string(text[e+1:])) // parseDecimal has checked it
+	exponent, _ := strconv.Atoi(string(text[e+1:]))
 	_, fraction, _ := bytes.Cut(text[:e], []byte("."))
-	return exponent > len(fraction)
+	f, _ := strconv.ParseFloat(string(text), 64)
+	if exponent <= len(fraction) || math.Abs(f) < 1<<53 {
+		return false
+	}
+	exact, ok := new(big.Rat).SetString(string(text))
+	if ok {
+		_, ok = exact.Float64()
+	}
+	return !ok
 }
 
 func floatBits(t table.Type) int {

@@ -103,6 +103,8 @@ type Config struct {
 	Tokens  Tokens
 	// View asks the catalog, since this node's own view may be that of the cut-off.
 	View func(context.Context) (member.View, error)
+	// ClusterID is optional.
+	ClusterID func(context.Context) (string, error)
 	// FinishUpgrade raises the cluster's format to the newest that its members have.
 	FinishUpgrade func(context.Context) error
 

@@ -298,6 +298,8 @@ paths:
                 required: [name, columns]
                 properties:
                   name: {type: string}
+                  id: {type: string, description: "Tells the table from every other, in any cluster, whatever it is called."}
+                  version: {type: integer, description: The table's newest version.}
                   columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
                   rescue: &rescue {type: string, description: The column that takes the fields that are no column.}
                   earlier_names: &earlierNames

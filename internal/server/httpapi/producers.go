@@ -2,6 +2,9 @@ package httpapi
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"net/http"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -49,7 +52,27 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	id, err := h.globalID(r.Context(), snap.ID)
+	if err != nil {
+		return err
+	}
 	w.Header().Set(generationHeader, scan.GenerationOf(&snap).String())
-	sendJSON(w, http.StatusOK, jsonType, shapeOf(&snap.Root))
+	sendJSON(w, http.StatusOK, jsonType, struct {
+		shape
+		ID      string `json:"id,omitempty"`
+		Version uint64 `json:"version"`
+	}{shapeOf(&snap.Root), id, snap.Head.Version})
 	return nil
+}
+
+// globalID tells a table from those of other clusters too.
+func (h *handler) globalID(ctx context.Context, id table.ID) (string, error) {
+	if h.ClusterID == nil {
+		return "", nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	cluster, err := h.ClusterID(ctx)
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d", cluster, id))
+	return hex.EncodeToString(sum[:16]), err
 }

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"fmt"
+	"math"
+	"reflect"
+	"regexp"
+	"strconv"
+	"unicode/utf8"
+)
+
+// encoding/json changes two kinds of value in ways that no node can notice. It replaces invalid
+// UTF-8, and it fills a large float up with zeros: 2^60 becomes 1152921504606847000.
+
+// token matches a string or a number of valid JSON.
+var token = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[0-9][-+.0-9eE]*`)
+
+// keepExact refuses or corrects the line that body has from start on, which is row's.
+func keepExact(body *bytes.Buffer, start int, row any) error {
+	line := body.Bytes()[start:]
+	replaced := bytes.Contains(line, []byte(`\ufffd`))
+	if !replaced && !mayBeFilledUp(line) {
+		return nil
+	}
+	found := findings{floats: map[string]string{}, others: map[string]bool{}}
+	found.walk(reflect.ValueOf(row), 0)
+	if replaced && found.invalid != "" {
+		return fmt.Errorf("the string %.40q is not valid UTF-8", found.invalid)
+	}
+	if len(found.floats) == 0 {
+		return nil
+	}
+	var err error
+	line = token.ReplaceAllFunc(line, func(text []byte) []byte {
+		exact := found.floats[string(text)]
+		if exact == "" {
+			return text
+		} else if found.others[string(text)] {
+			err = fmt.Errorf("JSON spells both the float %s and another of its numbers as %s: give the float as an integer", exact, text)
+		}
+		return []byte(exact)
+	})
+	body.Truncate(start)
+	body.Write(line)
+	return err
+}
+
+// mayBeFilledUp looks for a number that is above 2^24 and ends in a zero.
+func mayBeFilledUp(line []byte) bool {
+	digits := 0
+	for i, c := range line {
+		if '0' <= c && c <= '9' {
+			digits++
+		} else if digits >= len("16777216") && line[i-1] == '0' {
+			return true
+		} else {
+			digits = 0
+		}
+	}
+	return false
+}
+
+// findings are what a row holds. Numbers are without their signs.
+type findings struct {
+	invalid string            // a string that is not UTF-8
+	floats  map[string]string // from how JSON spells a float that it fills up, to all its digits
+	others  map[string]bool   // how it spells the other whole numbers
+}
+
+// maxWalk ends a cycle among fields that encoding/json has left out, such as those that others hide.
+const maxWalk = 1024
+
+func (f *findings) walk(v reflect.Value, depth int) {
+	if !v.IsValid() || depth > maxWalk || spellsItself(v) {
+		return
+	}
+	switch kind := v.Kind(); {
+	case kind == reflect.String && !utf8.ValidString(v.String()):
+		f.invalid = v.String()
+	case v.CanInt():
+		f.others[string(bytes.TrimPrefix(strconv.AppendInt(nil, v.Int(), 10), []byte("-")))] = true
+	case v.CanUint():
+		f.others[strconv.FormatUint(v.Uint(), 10)] = true
+	case v.CanFloat():
+		f.addFloat(math.Abs(v.Float()), v.Type().Bits())
+	case kind == reflect.Pointer || kind == reflect.Interface:
+		f.walk(v.Elem(), depth+1)
+	case kind == reflect.Struct:
+		for field, value := range v.Fields() {
+			if (field.IsExported() || field.Anonymous) && field.Tag.Get("json") != "-" {
+				f.walk(value, depth+1)
+			}
+		}
+	case kind == reflect.Map:
+		for key, value := range v.Seq2() {
+			f.walk(key, depth+1)
+			f.walk(value, depth+1)
+		}
+	case (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() != reflect.Uint8:
+		for _, item := range v.Seq2() {
+			f.walk(item, depth+1)
+		}
+	}
+}
+
+func (f *findings) addFloat(x float64, bits int) {
+	if x != math.Trunc(x) {
+		return
+	}
+	short, exact := strconv.FormatFloat(x, 'f', -1, bits), strconv.FormatFloat(x, 'f', 0, 64)
+	if known := f.floats[short]; short == exact || known != "" && known != exact {
+		f.others[short] = true
+	} else {
+		f.floats[short] = exact
+	}
+}
+
+func spellsItself(v reflect.Value) bool {
+	t := v.Type()
+	if v.CanAddr() && t.Kind() != reflect.Pointer {
+		t = reflect.PointerTo(t)
+	}
+	return t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+}

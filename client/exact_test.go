@@ -1,0 +1,41 @@
+package client
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func TestAppendSendsEachValueAsItIsOrRefuses(t *testing.T) {
+	sent := make(chan string, 1)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPost {
+			sent <- strings.TrimSpace(string(body))
+		}
+		_, _ = io.WriteString(w, `{}`)
+	}))
+	defer node.Close()
+	c, _ := New(Config{URLs: []string{node.URL}, Token: "token"})
+	type row = map[string]any
+	for want, r := range map[string]row{
+		"row 1: the string \"M\\xfcller\" is not valid UTF-8":  {"a": []struct{ Name string }{{"M\xfcller"}}},
+		"row 1: the string \"\\xfc\" is not valid UTF-8":       {"\xfc": 1},
+		`{"a":"\ufffd","b":"\\ufffd"}`:                         {"a": json.RawMessage(`"\ufffd"`), "b": `\ufffd`},
+		`{"a":-1152921504606846976,"b":"1152921504606847000"}`: {"a": -float64(1 << 60), "b": "1152921504606847000"},
+		`{"a":1073741952,"b":0.1,"c":100000000}`:               {"a": float32(1073741952), "b": float32(0.1), "c": 1e8},
+		"row 1: JSON spells both":                              {"a": float32(1073741952), "b": 1073742000},
+	} {
+		var got string
+		if _, err := Append(t.Context(), c, "t", []row{r}); err != nil {
+			got = err.Error()
+		} else {
+			got = <-sent
+		}
+		if !strings.HasPrefix(got, want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

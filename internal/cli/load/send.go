@@ -1,0 +1,144 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+
+	"github.com/turntable-db/turntable/client"
+)
+
+// run is what the inputs of one command share.
+type run struct {
+	*Loader
+	table    client.Table
+	names    producers
+	notes    *notes
+	inferred inferredTypes
+	newest   uint64 // the newest version that is known to have come before the next write
+}
+
+// send writes one batch at a time, so the rows land in the input's order, and all that
+// follows a bad row is unsent when the row is corrected.
+func (r *run) send(ctx context.Context, in *input) error {
+	if in.parquet != nil {
+		if r.Divert {
+			return errors.New("--bad-rows divert is for CSV and NDJSON: a row of Parquet has no bytes of its own to keep")
+		}
+		in.parquet.inferred = r.inferred
+		in.parquet.start(r.table, in.partitions)
+		defer in.parquet.stop()
+	}
+	progress := Progress{File: in.name}
+	var w *watch
+	for sequence := uint64(1); ; sequence++ {
+		b, err := in.next()
+		if errors.Is(err, io.EOF) && sequence == 1 {
+			if err := in.checkHeader(r.table); err != nil {
+				return err
+			}
+			return r.finish(in, progress)
+		}
+		if errors.Is(err, io.EOF) {
+			w.finish()
+			return r.finish(in, progress)
+		}
+		if err != nil {
+			return err
+		}
+		if err := r.inferred.check(in.format, b); err != nil {
+			return explain(err, in, b)
+		}
+		if sequence == 1 {
+			if w, err = startWatch(r.notes, in, visit{Producer: r.names.of(in), As: r.As, Sample: in.sample(b)}); err != nil {
+				return err
+			}
+		}
+		receipt, landedBefore, err := r.write(ctx, in, b, w, sequence)
+		if err != nil {
+			return err
+		}
+		if landedBefore {
+			progress.Repeated += receipt.Rows
+			progress.Resent = true
+		} else {
+			progress.Rows += receipt.Rows
+			progress.NaNs += b.nans
+		}
+		progress.Rejected += receipt.Rejected
+		progress.Version, progress.Fraction = receipt.Version, in.fraction()
+		r.Progress(progress)
+	}
+}
+
+// write also reports whether the batch had landed before this call.
+func (r *run) write(ctx context.Context, in *input, b batch, w *watch, sequence uint64) (_ client.Receipt, landedBefore bool, _ error) {
+	receipt, err := r.Client.Write(ctx, r.Table, client.Write{
+		Body: b.body, Format: in.format, Series: w.now.Producer, Sequence: sequence, Divert: r.Divert,
+	})
+	if err != nil {
+		if _, mayLand := errors.AsType[*client.UnknownOutcomeError](err); sequence == 1 && !mayLand {
+			w.undo()
+		}
+		return receipt, false, explain(err, in, b)
+	}
+	// A duplicate of this call's own attempt, whose answer was lost, is in a version that is new to it.
+	landedBefore = receipt.Duplicate && (!receipt.Retried || receipt.Version <= r.newest)
+	r.newest = max(r.newest, receipt.Version)
+	if sequence == 1 {
+		err = w.answered(landedBefore)
+	}
+	return receipt, landedBefore, err
+}
+
+func (r *run) finish(in *input, p Progress) error {
+	if p.Resent && p.Rows+p.Repeated == 0 && p.Rejected > 0 {
+		// This is what rejects look like that were saved and loaded in vain, and have been saved again.
+		return fmt.Errorf("an input like it was loaded before, and all its rows became rejects. They were not tried again now. "+
+			"To try them again, use `turntable rejects %s --resend`, or load it with --as NAME", r.Table)
+	}
+	if in.geoJSON != nil {
+		p.LeftOut = in.geoJSON.leftOut
+	}
+	p.Fraction, p.Done = 1, true
+	r.Progress(p)
+	return nil
+}
+
+func explain(err error, in *input, b batch) error {
+	if errors.As(err, new(inexact)) {
+		return fmt.Errorf("%w\nNothing from %s %d on was loaded now. That type was inferred: create a table first to choose the types, "+
+			"or give --allow-rounding to store such values as this one can", in.locate(err, b), in.unit, b.linesBefore+in.headerLines+1)
+	}
+	switch client.Code(err) {
+	case "key_reused":
+		var orTable string
+		if in.parquet != nil {
+			orTable = ", or a column's type has changed since"
+		}
+		return fmt.Errorf("it starts like an input of this name that was loaded before, but differs somewhere from %s %d on%s. "+
+			"Nothing from there on was loaded now. If it is new data, load all of it with --as NAME", in.unit, b.linesBefore+1, orTable)
+	case "invalid_request":
+		if b.linesBefore > 0 {
+			return fmt.Errorf("%w\nRows before %s %d are loaded. Correct this one and run the same command again",
+				in.locate(err, b), in.unit, b.linesBefore+in.headerLines+1)
+		}
+		return in.locate(err, b)
+	}
+	return fmt.Errorf("%w\nRun the same command again to carry on: no row will land twice", err)
+}
+
+var linePattern = regexp.MustCompile(`^(?:line|row) (\d+)`)
+
+// locate turns the line of a batch, at the start of an error, into the line of the input.
+func (in *input) locate(err error, b batch) error {
+	match := linePattern.FindStringSubmatch(err.Error())
+	if match == nil {
+		return err
+	}
+	line, _ := strconv.Atoi(match[1])
+	return fmt.Errorf("%s %d%s", in.unit, b.linesBefore+line, err.Error()[len(match[0]):])
+}

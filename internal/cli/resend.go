@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/turntable-db/turntable/client"
+)
+
+const (
+	// resendSize decides where a write's rejects are cut. If it changes, a resending that was stopped cannot go on.
+	resendSize = 2 << 20
+	// versionsPerDelete is well below what one condition may list.
+	versionsPerDelete = 500
+)
+
+// resender sends rejects again, and deletes a version's once all of them have landed, as rows or as new rejects.
+// Each write is named after the one that its rejects came in, so a second run repeats it and adds nothing.
+type resender struct {
+	client *client.Client
+	table  client.Table
+
+	version   uint64            // that is being sent
+	whole     bool              // all of its rejects so far have been sent, or are in the piece
+	sequences map[string]uint64 // the last of each of its series
+	piece     piece
+	landed    []uint64 // the versions that are yet to be deleted
+
+	Rows     int64 `json:"rows"`
+	Rejected int64 `json:"rejected"` // that still do not fit, and are rejects anew
+	Unsent   int64 `json:"unsent"`
+	Deleted  int64 `json:"deleted"`
+}
+
+// piece is the body of one write.
+type piece struct {
+	series    string
+	form      recordForm
+	body      []byte
+	records   int64
+	hasObject bool
+}
+
+// Resend tries a table's rejects again. Only those that have landed again are deleted.
+func (s *Session) Resend(ctx context.Context, name string, after uint64) (err error) {
+	r := resender{client: s.Client}
+	if r.table, err = s.Client.Table(ctx, name); err != nil {
+		return err
+	}
+	// A node breaks off a reader that is as slow as the writes would make this one.
+	spool, err := os.CreateTemp("", "turntable-rejects-*")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, spool.Close()) }()
+	if err := errors.Join(os.Remove(spool.Name()), r.save(ctx, after, spool)); err != nil {
+		return err
+	}
+	if err := r.sendAll(ctx, spool); err != nil {
+		return fmt.Errorf("%w\nRun the same command again to carry on: no record is lost, and none will land twice", err)
+	}
+	return s.show(r, func() error {
+		_, err := fmt.Fprintf(s.Out, "Loaded %s into %s. %s still did not fit, and %s could not be sent. Deleted %s that had landed again.\n",
+			count(r.Rows, "row"), name, count(r.Rejected, "record"), thousands(r.Unsent), count(r.Deleted, "reject"))
+		return err
+	})
+}
+
+func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error {
+	out := bufio.NewWriter(spool)
+	encoder := json.NewEncoder(out)
+	for reject, err := range r.client.Rejects(ctx, r.table.Name, client.Query{After: after, Generation: r.table.Generation}) {
+		if err == nil {
+			err = encoder.Encode(reject)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := out.Flush()
+	_, seekErr := spool.Seek(0, io.SeekStart)
+	return errors.Join(err, seekErr)
+}
+
+func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {
+	var form recordForm
+	for decoder := json.NewDecoder(spool); decoder.More(); {
+		var reject client.Reject
+		if err := decoder.Decode(&reject); err != nil {
+			return err
+		}
+		if reject.Version != r.version {
+			if err := r.endVersion(ctx, versionsPerDelete); err != nil {
+				return err
+			}
+			r.version, r.whole, r.sequences, form = reject.Version, true, map[string]uint64{}, recordForm{}
+		}
+		form = form.next(reject)
+		if err := r.add(ctx, reject, form); err != nil {
+			return err
+		}
+	}
+	return r.endVersion(ctx, 1)
+}
+
+func (r *resender) add(ctx context.Context, reject client.Reject, form recordForm) error {
+	line, ok := form.line(reject)
+	if !ok {
+		r.Unsent, r.whole = r.Unsent+1, false
+		return nil
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %q %d", reject.Version, reject.Token, reject.ReceivedAt.UnixMicro()))
+	series := fmt.Sprintf("rejects-%x", sum[:16])
+	if p := &r.piece; p.series != series || p.form != form || len(p.body)+len(line) > resendSize {
+		if err := r.flush(ctx); err != nil {
+			return err
+		}
+		if *p = (piece{series: series, form: form}); form.isCSV {
+			p.body = []byte(form.header + "\n")
+		}
+	}
+	p := &r.piece
+	p.body, p.records, p.hasObject = append(append(p.body, line...), '\n'), p.records+1, p.hasObject || isObject(line)
+	return nil
+}
+
+func (r *resender) flush(ctx context.Context) error {
+	p := r.piece
+	r.piece = piece{}
+	if !p.form.isCSV && !p.hasObject { // It may be CSV from before headers were kept, and can be no row as JSON.
+		r.Unsent, r.whole = r.Unsent+p.records, r.whole && p.records == 0
+		return nil
+	}
+	r.sequences[p.series]++
+	w := client.Write{Body: p.body, Format: client.NDJSON, Divert: true, Series: p.series, Sequence: r.sequences[p.series], Generation: r.table.Generation}
+	if p.form.isCSV {
+		w.Format = client.CSV
+	}
+	receipt, err := r.client.Write(ctx, r.table.Name, w)
+	if err != nil {
+		return err
+	}
+	r.whole = r.whole && (receipt.Uncounted || receipt.Rows+receipt.Rejected == p.records)
+	if !receipt.Duplicate || receipt.Retried {
+		r.Rows, r.Rejected = r.Rows+receipt.Rows, r.Rejected+receipt.Rejected
+	}
+	return nil
+}
+
+// endVersion also deletes the rejects that have landed again, once they are of so many versions.
+func (r *resender) endVersion(ctx context.Context, versions int) error {
+	if err := r.flush(ctx); err != nil {
+		return err
+	}
+	if r.whole {
+		r.landed = append(r.landed, r.version)
+	}
+	if len(r.landed) < versions {
+		return nil
+	}
+	where, err := client.In("version", r.landed...)
+	if err != nil {
+		return err
+	}
+	receipt, err := r.client.Delete(ctx, r.table.Name, client.Delete{Where: []string{where}, Generation: r.table.Generation, Rejects: true})
+	r.landed, r.Deleted = nil, r.Deleted+receipt.Rows
+	return err
+}

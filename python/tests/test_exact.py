@@ -1,0 +1,82 @@
+"""A value is stored as it was given, or the write is refused."""
+
+import datetime
+import itertools
+import uuid
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+import turntable
+from turntable import frames
+
+DAY, TIME = datetime.date(2026, 3, 1), datetime.datetime(2026, 3, 2, 8, 15)
+
+
+@pytest.mark.parametrize("values", [[DAY, TIME], [TIME, 46083.5], [DAY, 46083], [1.5, True]])
+def test_a_column_of_mixed_objects_is_refused(values):
+    with pytest.raises(ValueError, match="column 'v' mixes"):
+        frames.as_table(pd.DataFrame({"v": pd.Series(values, dtype=object)}))
+
+
+def test_objects_of_one_kind_are_taken():
+    assert frames.as_table(pd.DataFrame({"v": pd.Series([1, np.float64(2.5), None], dtype=object)}))["v"].to_pylist() == [1, 2.5, None]
+
+
+def test_polars_objects_are_refused():
+    with pytest.raises(ValueError, match="column 'v' holds Python objects"):
+        frames.as_table(pl.DataFrame({"v": [uuid.uuid4()]}))
+
+
+def test_bytes_do_not_become_base64_in_a_string(db):
+    db.create_table("not_base64", {"s": "string"})
+    for rows, divert in ([{"s": b"York"}], False), (pd.DataFrame({"s": [b"York"]}), True):
+        with pytest.raises(ValueError, match="column 's' is a string"):
+            db.append("not_base64", rows, divert=divert)
+
+
+def test_a_uuid_is_spelt_out_in_a_string(db):
+    db.create_table("spelt", {"s": "string"})
+    db.append("spelt", pa.table({"s": pa.array([b"0" * 16], pa.uuid())}))
+    assert db.read("spelt")["s"].to_pylist() == [str(uuid.UUID(bytes=b"0" * 16))]
+
+
+def test_a_whole_float32_keeps_its_digits(db):
+    db.create_table("whole", {"n": "long"})
+    db.append("whole", [{"n": np.float32(1073741952)}])
+    assert db.read("whole")["n"].to_pylist() == [1073741952]
+
+
+@pytest.mark.parametrize("count", [2, frames.PIECE_ROWS + 1, frames.PIECE_ROWS + 2])
+def test_last_sequence_counts_a_frame_in_pieces_once_it_is_whole(db, count):
+    name, rows = f"counted_{count}", pa.table({"n": range(count)})
+    db.create_table(name, {"n": "int"})
+    with pytest.raises(turntable.PartlyWritten):
+        db.append(name, pa.table({"n": [*range(count - 1), 2**40]}), producer="p", sequence=7, in_pieces=True)
+    assert db.last_sequence(name, "p") == 0
+    assert [db.append(name, rows, producer="p", sequence=7, in_pieces=True).duplicate for _ in range(2)] == [False, True]
+    assert db.last_sequence(name, "p") == 7
+    assert db.read(name)["n"].to_pylist() == list(range(count))
+
+
+@pytest.mark.parametrize("count", [frames.PIECE_ROWS + 1, frames.PIECE_ROWS + 2])
+def test_a_frame_that_the_last_release_sent_in_pieces_is_a_duplicate(db, count):
+    name, rows = f"earlier_{count}", pa.table({"n": range(count)})
+    db.create_table(name, rows)
+    for sequence, span in enumerate(itertools.pairwise(frames.cuts(rows)), 1):
+        db._write(name, turntable.client.ARROW, frames.piece(rows, *span), {"series": "frame-47a6e268b21d4e9f24912b41bec7cc9f", "sequence": sequence})
+    assert db.append(name, rows, producer="p", sequence=7, in_pieces=True).duplicate
+    assert db.describe(name)["rows"] == count
+
+
+def test_unused_categories_do_not_send_a_frame_in_pieces():
+    rows = pa.table({"s": pa.array([f"{n:01000}" for n in range(20_000)]).dictionary_encode()})
+    assert frames.as_one_body(rows[:10])
+
+
+def test_a_frame_that_is_partly_written_cannot_go_on_with_divert(db):
+    with pytest.raises(ValueError, match="repeat the pieces"):
+        db.append("any", pa.table({"n": [1]}), key="k", in_pieces=True, divert=True)
