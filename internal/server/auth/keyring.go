@@ -41,6 +41,8 @@ type Keyring struct {
 	// OnRevoked is told the IDOf each token that could read, once it has left the copy. It must not
 	// block, and may be set before the Keyring is used.
 	OnRevoked func(id string)
+	// NoteRevocation, if it is set before the Keyring is used, is given the hash of each token that a user has or may have revoked through this node.
+	NoteRevocation func(hash string)
 
 	admin    AdminToken
 	key      markKey
