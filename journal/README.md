@@ -221,3 +221,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
 - [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
+- [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)

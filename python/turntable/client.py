@@ -193,6 +193,8 @@ class Client:
                 if not start and not isinstance(error, OutcomeUnknown):
                     raise
                 if isinstance(error, Refused):
+                    # Nothing is in doubt, and if the table is made anew for the corrected frame, all of it must land there.
+                    name.pop("generation", None)
                     raise PartlyWritten(name, start, error) from error
                 raise OutcomeUnknown(name, f"its first {start} rows have landed, and then: {error}") from error
             name.update(_with_generation(name, generation or piece.get("generation")))
@@ -207,7 +209,8 @@ class Client:
                 send(end - 1, frame.num_rows, dict(own))
                 break
             send(start, end, piece)
-        return Receipt(receipts[-1].table, receipts[-1].version, frame.num_rows, all(r.duplicate for r in receipts))
+        duplicate, former = all(r.duplicate for r in receipts), any(r.former for r in receipts)
+        return Receipt(receipts[-1].table, receipts[-1].version, frame.num_rows, duplicate, former=former)
 
     @staticmethod
     def _lands(send, *piece):

@@ -8,11 +8,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 )
 
 // noteLife bounds the notes: a table's are looked through once a day, and those of this age go.
 const noteLife = 400 * 24 * time.Hour
+
+// isHashed keeps pruning away from whatever is no note.
+var isHashed = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
 // NotesDir returns where this user's loads keep their notes.
 func NotesDir() string {
@@ -41,7 +45,8 @@ func openNotes(root, tableID string) *notes {
 	n := &notes{dir: filepath.Join(root, hashed(tableID))}
 	if info, err := os.Stat(n.file("pruned")); err != nil || time.Since(info.ModTime()) > 24*time.Hour {
 		n.put("pruned", true)
-		n.prune()
+		n.prune(n.dir)
+		n.prune(root) // the tables that are no longer loaded into
 	}
 	return n
 }
@@ -89,11 +94,11 @@ func (n *notes) note(err error) {
 	}
 }
 
-func (n *notes) prune() {
-	entries, _ := os.ReadDir(n.dir) // What is missed goes on another day.
+func (n *notes) prune(dir string) {
+	entries, _ := os.ReadDir(dir) // What is missed goes on another day.
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > noteLife {
-			n.note(os.Remove(filepath.Join(n.dir, entry.Name())))
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > noteLife && isHashed.MatchString(entry.Name()) {
+			n.note(os.RemoveAll(filepath.Join(dir, entry.Name())))
 		}
 	}
 }
