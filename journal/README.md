@@ -191,6 +191,15 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
 - [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
+- [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
+- [Large floats gained invented digits](r4-32-floats-gained-digits.md)
+- [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
+- [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
+- [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
+- [`load` doubled a corrected file, and skipped a look-alike](r4-32-load-mistook-one-file-for-another.md)
+- [`load` stored a line that a pipe had cut off](r4-32-load-stored-a-cut-line.md)
+- [`load` stored wrong numbers from DuckDB's Parquet, and took a shortened file for whole](r4-32-parquet-was-misread.md)
+- [The documented way to reload rejects destroyed them](r4-32-rejects-were-lost-when-reloaded.md)
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
 - [One Arrow write of 35 KB exhausted a node](r4-33-arrow-shared-offsets.md)
 - [A manifest list of 600 bytes stopped every commit on a node, or killed it](r4-33-avro-schema.md)
@@ -213,13 +222,3 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
-- [The documented way to reload rejects destroyed them](r4-32-rejects-were-lost-when-reloaded.md)
-- [`load` stored wrong numbers from DuckDB's Parquet, and took a shortened file for whole](r4-32-parquet-was-misread.md)
-- [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
-- [`load` doubled a corrected file, and skipped a look-alike](r4-32-load-mistook-one-file-for-another.md)
-- [`load` stored a line that a pipe had cut off](r4-32-load-stored-a-cut-line.md)
-- [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
-- [Large floats gained invented digits](r4-32-floats-gained-digits.md)
-- [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
-- [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
-- [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
