@@ -42,7 +42,9 @@ func start(t *testing.T, env ...string) *site {
 	return startIn(t, t.TempDir(), env...)
 }
 
+// startIn may be given a directory that has run with other epochs.
 func startIn(t *testing.T, dir string, env ...string) *site {
+	env = append([]string{"TURNTABLE_CHANGE_SETTINGS=true"}, env...)
 	s := &site{t: t, dir: dir, Cluster: cluster.Start(t, up.Config{Dir: dir, Env: env})}
 	info := s.Info()
 	s.any = cluster.NewCaller(info.NodeURLs(), info.Token, patience)
