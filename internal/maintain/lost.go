@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
@@ -20,6 +21,9 @@ func (m *Maintainer) archiveWithoutLost(ctx context.Context, snap *table.Snapsho
 		tail := snap.Of(content).Tail
 		var gone table.RowSet
 		for _, batch := range archive.InBatches(tail) {
+			if !slices.ContainsFunc(batch, func(r table.Record) bool { return r.Removed() > 0 }) {
+				continue
+			}
 			removals, err := m.Rows.Removals(ctx, snap.ID, batch)
 			if err != nil {
 				return lost, err
