@@ -37,9 +37,12 @@ func sampleMessages() (samples []Message) {
 
 func FuzzMessage(f *testing.F) {
 	late := sampleEntry(table.Attempt{Origin: 2, Serial: 1})
-	late.Began, late.ByConditions, late.SearchedBelow, late.Hold = 7, true, 9, time.Second
+	late.Began = 7
+	searched := sampleEntry(table.Attempt{Origin: 2, Serial: 1})
+	searched.ByConditions, searched.SearchedBelow, searched.Hold = true, 9, time.Second
 	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto, append(sampleMessages(),
 		Message{From: 2, To: 1, Kind: Forward, Entries: []Entry{late}},
+		Message{From: 2, To: 1, Kind: Forward, Entries: []Entry{searched}},
 		Message{From: 2, To: 1, Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Forgotten}}},
 	)...)
 }
