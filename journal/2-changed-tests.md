@@ -416,3 +416,11 @@ An engineer who made none of them read each one.
 
 - `TestAWriteThatIsHeldBackIsNotSentToTheSharedUploader` went with [its rule](r3-2-account.md), which a fault test showed to be wrong.
 - `TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes` is skipped under the race detector, where it took 174 s. CI runs it without the detector.
+
+## Round 4
+
+These await their independent check.
+
+| test | change |
+| --- | --- |
+| `TestStatistics` | It asked for the count of values of a column that a file lacks, which [made engines delete nulls](r4-31-statistics.md). It now asks that there is none. |

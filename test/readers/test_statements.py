@@ -154,6 +154,16 @@ def test_values_that_a_column_cannot_take_fail_the_commit(site):
     assert json.loads(node.call("GET", f"/v1/tables/{table}/rows")) == {"x": 2, "j": {"a": [1]}}
 
 
+@pytest.mark.parametrize("where", ["v != 7", "v NOT IN (7, 8)"])
+def test_a_delete_spares_nulls_whatever_file_they_are_in(site, writer, where):
+    table, node = new_table(site, None)
+    for rows in ([(1, 0, None)], [(2, 0, None), (3, 0, 5)]):
+        append(node, table, rows)
+        node.load(table)  # which gives those rows a file of their own
+    writer.delete(table, where)
+    assert rows_in(node, table) == [(1, 0, None), (2, 0, None)]
+
+
 def test_equal_rows_survive_a_rewrite_once_each(site):
     table, node = new_table(site, [(1, 0, 1)] * 3 + [(2, 0, 2)] * 2 + [(3, 0, 3)])
     engine = writers.PyIceberg(site, site.urls[0])

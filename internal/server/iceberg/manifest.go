@@ -87,6 +87,10 @@ func (d *draft) addManifests(files []file) error {
 }
 
 // dataFile describes f with the statistics by which engines skip it.
+//
+// Engines also use them to delete a file unread, if they show that all its rows match. For that, Java's
+// library and PyIceberg take a null to be unequal to everything, though their deletes spare it in a file that they read.
+// So a column that has nulls gets neither bounds, nor the count of values that would show that it has nothing else.
 func (s *Server) dataFile(columns []column, f table.DataFile) (spec.DataFile, error) {
 	b, err := spec.NewDataFileBuilder(*spec.UnpartitionedSpec, spec.EntryContentData, s.url(f.Object),
 		spec.ParquetFile, nil, nil, nil, f.Rows, f.Size)
@@ -99,7 +103,7 @@ func (s *Server) dataFile(columns []column, f table.DataFile) (spec.DataFile, er
 	for _, c := range columns {
 		types[int(c.ID)] = c.Type
 		// A column that the file has no statistics for was added after the file was written.
-		values[int(c.ID)], nulls[int(c.ID)] = f.Rows, f.Rows
+		nulls[int(c.ID)] = f.Rows
 	}
 	for _, stats := range f.Columns {
 		id := int(stats.Field)
@@ -108,7 +112,10 @@ func (s *Server) dataFile(columns []column, f table.DataFile) (spec.DataFile, er
 			continue // It has been dropped.
 		}
 		nulls[id] = stats.Nulls
-		if stats.Lower != nil && stats.Upper != nil {
+		if stats.Nulls < f.Rows {
+			values[id] = f.Rows
+		}
+		if stats.Nulls == 0 && stats.Lower != nil && stats.Upper != nil {
 			lower[id], upper[id] = boundAs(t, stats.Lower), boundAs(t, stats.Upper)
 		}
 	}

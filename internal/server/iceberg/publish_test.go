@@ -287,7 +287,22 @@ func TestStatistics(t *testing.T) {
 	w.addColumn()
 	f := w.entries(t, load(t, w.node()).chain()[0])[0].DataFile()
 	got := fmt.Sprintf("%v %v %s %s", f.ValueCounts(), f.NullValueCounts()[7], f.LowerBoundValues()[2], f.UpperBoundValues()[2])
-	if want := "map[2:1 5:1 7:1] 1 a z"; got != want || len(f.LowerBoundValues()) != 2 {
+	if want := "map[2:1 5:1] 1 a z"; got != want || len(f.LowerBoundValues()) != 2 {
 		t.Errorf("statistics are %q, want %q, and no bounds for the added column: %v", got, want, f.LowerBoundValues())
+	}
+}
+
+// An engine drops a file unread if its statistics rule out a value, and would take the nulls with it.
+func TestStatisticsNeverShowThatANullIsUnequal(t *testing.T) {
+	w := newWorld()
+	f, err := w.node().dataFile(columnsOf(&w.snap.Root), table.DataFile{Object: "f", Rows: 2, Size: 1, Columns: []table.ColumnStats{
+		{Field: 2, Nulls: 1, Lower: []byte("a"), Upper: []byte("a")}, {Field: 5, Nulls: 2},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := fmt.Sprint(f.ValueCounts(), f.NullValueCounts(), f.LowerBoundValues(), f.UpperBoundValues())
+	if want := "map[2:2] map[2:1 5:2] map[] map[]"; got != want {
+		t.Errorf("statistics are %s, want %s", got, want)
 	}
 }
