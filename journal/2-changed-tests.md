@@ -427,3 +427,6 @@ These await their independent check.
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. | The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. It awaits its independent check. |
+| `TestTimeTravelShowsAMomentCloseByOrFails`, `TestDuckDBGetsAnErrorForAHeadLongAfterItsQuery` | The backdating that they tested [has gone](r4-31-duckdb.md), and the second with it. The first now checks DuckDB's log under every seed, and allows it no error of time at all. |
+| `test_time_travel_shows_a_moment_close_by_or_fails` | DuckDB must now give the exact rows or fail. It is no longer asked to answer for two times at which the only snapshot is 1 and 30 s out of date. |
+| `TestDuckDBIsToldThatTheHeadPrecedesItsQuery` | It asks for the same of the new log, entry by entry. |

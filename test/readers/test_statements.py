@@ -16,6 +16,7 @@ import time
 import pyarrow.fs
 import pytest
 
+import engines
 import local
 import values
 import writers
@@ -214,6 +215,22 @@ def test_a_transaction_is_one_version(site):
     engine.run("COMMIT")
     assert rows_in(node, table) == [(1, 0, 101), *TEN[2:], (11, 0, 111), (12, 0, 12)]
     assert commits_in(node, table) == [("update", 3, 2)]
+
+
+def test_a_transaction_that_touches_a_table_late_gets_its_newest_rows(site):
+    table, node = new_table(site)
+    node.load(table)
+    append(node, table, [(10, 0, 10)])
+    writer, reader = writers.DuckDB(site, site.urls[0]), engines.DuckDB(site.token_only(), site.urls[0])
+    for db in (writer.db, reader.db):
+        db.execute("BEGIN; SELECT count(*) FROM range(10)")
+    time.sleep(10)  # A node once allowed for 9 s.
+    append(node, table, [(11, 0, 11)])
+    assert reader.read(table)["n"].to_pylist() == list(range(12))
+    writer.delete(table, "n = 10")
+    writer.insert(table, [(12, 0, 12)])
+    writer.run("COMMIT")
+    assert rows_in(node, table) == [*TEN, (11, 0, 11), (12, 0, 12)]
 
 
 def test_deleting_every_row_spares_those_that_came_meanwhile(site, writer):

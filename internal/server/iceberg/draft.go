@@ -53,6 +53,9 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		return nil, err
 	}
 	d.Snapshots[listed].GapFrom = gapFrom
+	if listed > 0 {
+		d.Snapshots[listed].Changed = s.firstChange(ctx, snap, after.Version)
+	}
 	d.Snapshots = listable(d.Snapshots, snap.Epoch)
 	return d, nil
 }

@@ -113,6 +113,8 @@ type snapshot struct {
 	// GapFrom, if it is not zero, is the time from which, until Time, the table was too
 	// unlike the snapshot before for time travel to show that one.
 	GapFrom int64 `json:"gap_from,omitempty"`
+	// Changed is until when the table was exactly as the snapshot before shows it, or zero if that is not known.
+	Changed int64 `json:"changed,omitempty"`
 }
 
 // base is what only a base has.

@@ -25,10 +25,6 @@ var Bases = []string{readersBase, writersBase}
 // forWriter reports whether r came through the base URI for engines that write.
 func forWriter(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, writersBase+"/") }
 
-func fromDuckDB(r *http.Request) bool {
-	return strings.Contains(strings.ToLower(r.UserAgent()), "duckdb")
-}
-
 // endpoint is one operation of the specification's. Its path continues /v1.
 type endpoint struct {
 	method, path string
@@ -178,16 +174,11 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	asked := time.Now()
 	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.describe(r, t, name)
-	if err == nil && fromDuckDB(r) {
-		err = result.Metadata.backdate(asked, time.Now())
-	}
-	return result, err
+	return s.describe(r, t, name)
 }
 
 // describe shows at least the version t of the table that the caller knows by a canonical name,
@@ -212,6 +203,13 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		result.Metadata.addAlias(landed.snapshot)
 		result.Metadata.keepOnlyCurrentSchema()
 		maps.Copy(result.Metadata.Properties, writersProperties)
+	}
+	if fromDuckDB(r) {
+		pastUntil := time.Now().Add(-duckDBLead)
+		if forWriter(r) {
+			pastUntil = time.Time{} // A statement reads the snapshot that it commits onto, whatever the clocks say.
+		}
+		result.Metadata.logForDuckDB(p, pastUntil)
 	}
 	if !pinned && mayPin(r, name) {
 		result.Config["token"] = newPin(r, p, now)

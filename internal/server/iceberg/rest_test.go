@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -82,7 +83,9 @@ func TestDuckDBIsToldThatTheHeadPrecedesItsQuery(t *testing.T) {
 		t.Fatal(err)
 	}
 	truth, log := load(t, node).Metadata.SnapshotLog, told.Metadata.SnapshotLog
-	if len(log) != 2 || log[0] != truth[0] || log[1].ID != truth[2].ID || max(log[1].Time, told.Metadata.LastUpdated) >= now.UnixMilli() {
+	standIn, head := told.Metadata.Snapshots[0], told.Metadata.Snapshots[len(told.Metadata.Snapshots)-1]
+	want := []snapshotLogEntry{{standIn.ID, 1}, truth[0], {standIn.ID, log[len(log)-2].Time}, truth[2]}
+	if !slices.Equal(log, want) || standIn.ManifestList != head.ManifestList || max(want[2].Time, told.Metadata.LastUpdated) >= now.UnixMilli() {
 		t.Errorf("DuckDB is told %v; the truth is %v", log, truth)
 	}
 	if truth[2].Time < now.UnixMilli() {

@@ -13,7 +13,7 @@ import (
 // only versions that were loaded have an entry, and only for a while. The promise is that the
 // engine gets the table as it was between 60 s before that time and 10 s after, or an error.
 // So wherever the entry before would be too old, or there is none, the log has a *gap*: a
-// snapshot outside the chain of parents, whose manifest list does not exist.
+// snapshot outside the chain of parents, whose manifest list does not exist. DuckDB gets another log: see duckdb.go.
 
 const (
 	// maxStaleness is for how long after the table changed a snapshot still stands for it.
@@ -23,6 +23,8 @@ const (
 	beginningOfTime = 1000
 	// gapList is the name that the user finds in the engine's error. It is where an engine's keys may look.
 	gapList = "iceberg/no-snapshot-is-kept-for-this-time.avro"
+	// gapKey marks a gap's summary.
+	gapKey = "turntable.gap"
 )
 
 // gapFrom returns the snapshot.GapFrom for snap's head, if the snapshot before shows after.
@@ -60,7 +62,7 @@ func (m *tableMetadata) addGap(s *snapshot) {
 		snapshotLogEntry: entry, SequenceNumber: s.Version - 1, SchemaID: s.schemaID(),
 		ManifestList: m.Location + "/" + gapList,
 		// It has no totals, from which an engine might answer count(*) without opening it.
-		Summary: map[string]string{"operation": "overwrite", "turntable.gap": "true"},
+		Summary: map[string]string{"operation": "overwrite", gapKey: "true"},
 	})
 }
 
@@ -69,34 +71,4 @@ func (m *tableMetadata) addGap(s *snapshot) {
 func (m *tableMetadata) log(entry snapshotLogEntry) {
 	m.SnapshotLog = slices.DeleteFunc(m.SnapshotLog, func(e snapshotLogEntry) bool { return e.Time >= entry.Time })
 	m.SnapshotLog = append(m.SnapshotLog, entry)
-}
-
-const (
-	// duckDBLead is how far the newest snapshot is backdated, within the 10 s of the promise.
-	duckDBLead = 9 * time.Second
-	// minDuckDBLead is how much of that must be left for the time between a query's start and its load.
-	minDuckDBLead = 2 * time.Second
-)
-
-var errLoadTooSlow = errors.New("the load waited so long that DuckDB would take its answer for the future")
-
-// backdate makes m say that its newest snapshot was current before a load that was asked
-// for, and is answered, at the given times.
-//
-// DuckDB reads a table as of its query's start, by these fields. On a busy table the head
-// nearly always landed after that, and DuckDB would fall back to the snapshot before, which
-// lacks every write since the last load. The price is that time travel to the last few
-// seconds shows the newest rows, which is why no other engine is told this.
-func (m *tableMetadata) backdate(asked, answered time.Time) error {
-	// The head did not land after the answer, whatever its holder's clock said.
-	landed := min(max(m.LastUpdated, asked.UnixMilli()), answered.UnixMilli())
-	to := landed - duckDBLead.Milliseconds()
-	if to > asked.Add(-minDuckDBLead).UnixMilli() {
-		return errLoadTooSlow
-	}
-	m.LastUpdated = min(m.LastUpdated, to)
-	if n := len(m.SnapshotLog); n > 0 {
-		m.log(snapshotLogEntry{ID: m.SnapshotLog[n-1].ID, Time: min(m.SnapshotLog[n-1].Time, to)})
-	}
-	return nil
 }

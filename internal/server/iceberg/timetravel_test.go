@@ -1,13 +1,18 @@
 package iceberg
 
 import (
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sort"
 	"strings"
 	"testing"
 	"time"
+
+	spec "github.com/apache/iceberg-go"
 
 	"github.com/turntable-db/turntable/internal/store"
 )
@@ -50,17 +55,13 @@ func TestTimeTravelShowsAMomentCloseByOrFails(t *testing.T) {
 		}
 		w.write()
 		now, m := time.UnixMicro(w.snap.Head.Time), load(t, node).Metadata
-		if seed%2 == 0 {
-			if err := m.backdate(now.Add(-5*time.Second), now); err != nil {
-				t.Fatal(err)
-			}
-		}
 		for at := began; at.Before(now); at = at.Add(4 * time.Second) {
 			least, most := w.rowsAt(at.Add(-time.Minute)), w.rowsAt(at.Add(10*time.Second))
 			if rows, ok := w.travel(t, m, at); ok && (rows < least || rows > most) {
 				t.Fatalf("seed %d: %v into the table's life an engine finds %d rows, want %d to %d", seed, at.Sub(began), rows, least, most)
 			}
 		}
+		w.checkDuckDB(t, began, now)
 	}
 }
 
@@ -77,13 +78,29 @@ func TestAnIdleStretchIsNoGap(t *testing.T) {
 	}
 }
 
-func TestDuckDBGetsAnErrorForAHeadLongAfterItsQuery(t *testing.T) {
-	asked := time.Now()
-	early, late := tableMetadata{LastUpdated: asked.UnixMilli()}, tableMetadata{LastUpdated: asked.UnixMilli() + 20_000}
-	if err := early.backdate(asked, asked.Add(30*time.Second)); err != nil {
-		t.Errorf("a slow load of an early head: %v", err)
-	}
-	if err := late.backdate(asked, asked.Add(30*time.Second)); !errors.Is(err, errLoadTooSlow) {
-		t.Errorf("a slow load of a late head: %v", err)
+// checkDuckDB looks times up as DuckDB does. A plain read must find the rows of that time or later ones, and
+// time travel, which needs the snapshot's schema, exactly those. Through the writers' base URI it must find the newest.
+func (w *world) checkDuckDB(t *testing.T, began, now time.Time) {
+	for _, path := range []string{tablePath, writersPath} {
+		r, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
+		r.Header.Set("User-Agent", "duckdb/v1.5.5")
+		w.node().ServeHTTP(response, r)
+		var loaded loadResult
+		if err := json.Unmarshal(response.Body.Bytes(), &loaded); err != nil {
+			t.Fatal(err)
+		}
+		m := loaded.Metadata
+		for at := began; !at.After(now); at = at.Add(4 * time.Second) {
+			i := sort.Search(len(m.SnapshotLog), func(i int) bool { return m.SnapshotLog[i].Time > at.UnixMilli() })
+			s := m.Snapshots[slices.IndexFunc(m.Snapshots, func(s snapshotMetadata) bool { return s.ID == m.SnapshotLog[i-1].ID })]
+			travels := slices.ContainsFunc(m.Schemas, func(schema *spec.Schema) bool { return schema.ID == s.SchemaID })
+			var rows int
+			for _, e := range w.entries(t, s) {
+				rows += int(e.DataFile().Count())
+			}
+			if want := w.rowsAt(at); rows < want || travels && rows != want || path == writersPath && rows != len(w.appends) {
+				t.Fatalf("%s: %v into the table's life it had %d rows, and DuckDB finds %d (by time travel too: %t)", path, at.Sub(began), want, rows, travels)
+			}
+		}
 	}
 }
