@@ -424,6 +424,9 @@ These await their independent check.
 | test | change |
 | --- | --- |
 | `TestStatistics` | It asked for the count of values of a column that a file lacks, which [made engines delete nulls](r4-31-statistics.md). It now asks that there is none. |
+| test | what changed, and why | independent check |
+| --- | --- | --- |
+| `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | awaits its independent check |
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. | The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. It awaits its independent check. |
