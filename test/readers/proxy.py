@@ -2,18 +2,20 @@
 
 import http.client
 import http.server
+import re
 import threading
 import urllib.parse
 
 
 class Proxy(http.server.ThreadingHTTPServer):
-    """Calls before, once, when the next commit has arrived and not yet been passed on."""
+    """Calls before, once, when the next commit has arrived and not yet been passed on, and on_load before each load of a table."""
 
     def __init__(self, target, before=None):
         super().__init__(("127.0.0.1", 0), Handler)
         self.target, self.before, self.loses_reply = target, before, False
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.commits, self.statuses, self.holding = [], [], threading.Lock()
+        self.on_load, self.loads = None, 0
         self.rewrite = lambda path, answer: answer
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -34,6 +36,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
                 before, proxy.before = proxy.before, None
                 if before:
                     before()
+        elif self.command == "GET" and re.search(r"/tables/[^/]+$", self.path):
+            proxy.loads += 1
+            if proxy.on_load:
+                proxy.on_load()
         connection = http.client.HTTPConnection(urllib.parse.urlsplit(target).netloc)
         try:
             connection.request(self.command, self.path, body or None, {k: self.headers[k] for k in self.headers if k.lower() != "upgrade"})

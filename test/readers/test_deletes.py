@@ -144,7 +144,8 @@ def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_
     time.sleep(11)  # A table may be shown as it was 10 s later.
     delete(table, 0, 10)
     assert numbers(engine.read(table.name)) == [] and count(engine, table.name) == 0
-    with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time|NoSuchKeyException"):  # Spark does not name the file.
+    gap = "does not exist at timestamp" if isinstance(engine, engines.DuckDB) else "no-snapshot-is-kept-for-this-time|NoSuchKeyException"
+    with pytest.raises(Exception, match=gap):  # Spark does not name the file.
         engine.read_at(table.name, full)
     with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time|NoSuchKeyException|code: 404"):  # Nor does ClickHouse, with vended keys.
         vended.read_at(table.name, full)

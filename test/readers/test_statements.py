@@ -40,7 +40,7 @@ def cluster_with(directory, epoch, *flags):
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
-    """Tables are checkpointed every few seconds, and a pin lasts for a minute."""
+    """Tables are checkpointed every few seconds, and a view lasts for a minute and a half."""
     yield from cluster_with(tmp_path_factory.mktemp("statements"), "3s")
 
 
@@ -274,9 +274,10 @@ def test_a_pin_works_on_any_node_and_dies_with_its_token(site):
     path = f"/iceberg/rw/v1/namespaces/default/tables/{table}"
     made = node.call("POST", "/v1/tokens", json.dumps({"name": table, "right": "write", "tables": [table]}))
     first = json.loads(local.Node(site.urls[0], json.loads(made)["token"]).call("GET", path))
-    append(node, table, [(10, 0, 10)])
+    version = append(node, table, [(10, 0, 10)])
     pinned = local.Node(site.urls[1], first["config"]["token"])
-    assert json.loads(pinned.call("GET", path))["metadata"] == first["metadata"]
+    snapshots = json.loads(pinned.call("GET", path))["metadata"]["snapshots"]
+    assert first["metadata"]["snapshots"][-1] in snapshots and snapshots[-1]["sequence-number"] >= version
     for method, other in [("GET", f"/v1/tables/{new_table(site)[0]}/rows"), ("DELETE", f"/v1/tables/{table}")]:
         with pytest.raises(RuntimeError, match="403"):
             pinned.call(method, other)
@@ -318,7 +319,7 @@ def test_a_write_token_only_appends(site, writer):
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
-def test_a_commit_for_older_columns_is_right_or_refused(site, writer):
+def test_a_commit_for_older_columns_lands(site, writer):
     table, node = new_table(site, None, [*writers.COLUMNS[:2], {"name": "v", "type": "long"}])
 
     def alter():
@@ -327,13 +328,8 @@ def test_a_commit_for_older_columns_is_right_or_refused(site, writer):
         node.call("POST", f"/v1/tables/{table}/columns", json.dumps({"name": "v", "type": "long"}))
 
     with Proxy(site.urls[0], before=alter) as proxy:
-        try:
-            type(writer)(site, proxy.url).insert(table, [(1, 2, 3)])
-            want = [(1, 2, None)]
-        except Exception:
-            assert proxy.statuses == [409]
-            want = []
-    assert rows_in(node, table) == want
+        type(writer)(site, proxy.url).insert(table, [(1, 2, 3)])
+    assert rows_in(node, table) == [(1, 2, None)]
 
 
 def test_maintenance_by_an_engine_deletes_nothing_of_ours(site):
@@ -484,9 +480,9 @@ def test_engines_paused_past_their_pins(hasty):
     tables = [new_table(hasty) for _ in writers.ALL]
     idle, node = new_table(hasty)
     session = writers.Spark(hasty, hasty.urls[0]).load(idle)
-    seen, version = session.currentSnapshot().sequenceNumber(), append(node, idle, [(10, 0, 10)])
+    version = append(node, idle, [(10, 0, 10)])
     session.refresh()
-    assert session.currentSnapshot().sequenceNumber() == seen
+    assert session.currentSnapshot().sequenceNumber() >= version
 
     def paused(kind, table, node):
         def epoch():

@@ -149,10 +149,13 @@ func mayAdminister(r *http.Request) func(name string) error {
 	return func(name string) error { return callerOf(r.Context()).Authorize(auth.Admin, name) }
 }
 
-// changed answers a request that has changed t. Its failure must not be taken for a refusal of the change.
-func (s *Server) changed(r *http.Request, t table.Snapshot) (any, error) {
+// changed answers a request that has changed a table. Its failure must not be taken for a refusal of the change.
+func (s *Server) changed(r *http.Request, id table.ID) (any, error) {
 	var result loadResult
-	t, err := s.cfg.Catalog.ReadID(r.Context(), t.ID, noTail)
+	t, err := s.cfg.Catalog.ReadID(r.Context(), id, noTail)
+	if err == nil && t.Root.Name != TableName(r) {
+		err = callerOf(r.Context()).Authorize(auth.Read, t.Root.Name)
+	}
 	if err == nil {
 		result, err = s.describe(r, t, t.Root.Name)
 	}

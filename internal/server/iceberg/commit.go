@@ -62,6 +62,8 @@ type refRetention struct {
 type statement struct {
 	// Snapshots are those that the engine has added, in order. The last is to become the head of the branch main.
 	Snapshots []snapshotMetadata
+	// ontoNothing says that the engine found no snapshot. Without it, a commit that has no parent replaces the table.
+	ontoNothing bool
 }
 
 const (
@@ -69,6 +71,7 @@ const (
 
 	addSnapshot, setSnapshotRef = "add-snapshot", "set-snapshot-ref"
 	assertCreate, assertSchema  = "assert-create", "assert-current-schema-id"
+	assertRef, assertLastField  = "assert-ref-snapshot-id", "assert-last-assigned-field-id"
 )
 
 func (c *commitRequest) requires(kind string) bool {
@@ -140,34 +143,46 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	if c.requires(assertCreate) {
 		return s.commitCreation(r, c, rows)
 	}
+	if len(rows.Snapshots) > 0 {
+		return s.commitRows(r, c, rows, name)
+	}
 	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {
 		return nil, err
 	}
-	again, err := s.unpin(r, &t, rows)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { again(err) }()
 	plan := func(t *table.Snapshot) (table.Change, error) { return s.plan(r, t, c) }
-	change, err := plan(&t)
-	switch hasRows := len(rows.Snapshots) > 0; {
-	case err != nil && hasRows:
-		err = s.unlessLanded(r.Context(), &t, rows, err)
-	case err != nil:
-	case change.Kind != 0 && hasRows:
-		err = unsupported("altering a table and changing its rows in one commit: do one after the other")
-	case hasRows:
-		err = s.commitStatement(r, &t, rows)
-	case change.Kind == 0:
+	if change, err := plan(&t); err != nil {
+		return nil, err
+	} else if change.Kind == 0 {
 		return s.describe(r, t, name)
-	default:
-		t, err = s.alter(r, plan)
 	}
+	if t, err = s.alter(r, plan); err != nil {
+		return nil, err
+	}
+	return s.changed(r, t.ID)
+}
+
+// commitRows is commit for a request that has snapshots.
+func (s *Server) commitRows(r *http.Request, c *commitRequest, rows statement, name string) (any, error) {
+	if !slices.ContainsFunc(c.Updates, func(u update) bool { return u.Action != addSnapshot && u.Action != setSnapshotRef }) {
+		// Rows are matched to today's columns by field id, so no alteration is a conflict.
+		c.Requirements = slices.DeleteFunc(c.Requirements, func(q requirement) bool { return q.Type == assertSchema || q.Type == assertLastField })
+	}
+	id, err := s.commitStatement(r, rows, func() (table.Snapshot, error) {
+		t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
+		if err != nil {
+			return t, err
+		}
+		change, err := s.plan(r, &t, c)
+		if err == nil && change.Kind != 0 {
+			err = unsupported("altering a table and changing its rows in one commit: do one after the other")
+		}
+		return t, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return s.changed(r, t)
+	return s.changed(r, id)
 }
 
 // statement returns the part of c that changes rows.
@@ -190,6 +205,9 @@ func (c *commitRequest) statement() (rows statement, _ error) {
 			head = &u.SnapshotID
 		}
 	}
+	rows.ontoNothing = slices.ContainsFunc(c.Requirements, func(q requirement) bool {
+		return q.Type == assertCreate || q.Type == assertRef && q.SnapshotID == nil
+	})
 	n := len(rows.Snapshots)
 	if n > 0 && head == nil {
 		return rows, unsupported("snapshots that are staged without becoming the head of the branch main")
@@ -212,13 +230,13 @@ func (s *Server) check(requirements []requirement, t *table.Snapshot) error {
 			if q.CurrentSchemaID != schemaID(t.Root.LastField, t.Root.Generation) {
 				return conflict("Requirement failed: current schema changed: the table has been altered")
 			}
-		case "assert-last-assigned-field-id":
+		case assertLastField:
 			if q.LastFieldID != int(t.Root.LastField) {
 				return conflict("Requirement failed: last assigned field id changed: a column has been added")
 			}
 		case assertCreate:
 			// The table gets its name only if that is free.
-		case "assert-ref-snapshot-id":
+		case assertRef:
 			// Appends and compaction move the branch all the time, so a statement is rebased instead.
 		case "assert-default-spec-id", "assert-last-assigned-partition-id", "assert-default-sort-order-id":
 			// These never change.

@@ -88,7 +88,7 @@ func (s *Server) createTable(r *http.Request) (any, error) {
 		return s.describeStaged(r, t, name)
 	}
 	s.cfg.Alterer.Notes.Created(r.Context(), name)
-	return s.changed(r, t)
+	return s.changed(r, t.ID)
 }
 
 func (s *Server) describeStaged(r *http.Request, t table.Snapshot, name string) (loadResult, error) {
@@ -115,11 +115,6 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	if err != nil {
 		return nil, err
 	}
-	again, err := s.unpin(r, &t, rows)
-	if err != nil {
-		return nil, err
-	}
-	defer again(nil)
 	if change, err := s.plan(r, &t, c); err != nil {
 		return nil, err
 	} else if change.Kind != 0 {
@@ -127,12 +122,14 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	}
 	taken := conflict("Requirement failed: table already exists: %s", name)
 	naming := s.cfg.Alterer.Name(r.Context(), name, mayAdminister(r))
-	switch _, err = naming(&t); { // asked first, so that no rows are copied in vain
-	case err != nil || len(rows.Snapshots) == 0:
-	case t.Root.Dropped != 0:
-		err = s.commitStatement(r, &t, rows)
-	default:
-		err = s.unlessLanded(r.Context(), &t, rows, taken)
+	if _, err = naming(&t); err == nil && len(rows.Snapshots) > 0 { // asked first, so that no rows are copied in vain
+		_, err = s.commitStatement(r, rows, func() (table.Snapshot, error) {
+			t, err := find()
+			if err == nil && t.Root.Dropped == 0 {
+				err = taken
+			}
+			return t, err
+		})
 	}
 	if err == nil {
 		t, err = s.cfg.Alterer.Alter(r.Context(), callerOf(r.Context()).Name, find, naming)
@@ -143,7 +140,7 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 		return nil, err
 	}
 	s.cfg.Alterer.Notes.Created(r.Context(), name)
-	return s.changed(r, t)
+	return s.changed(r, t.ID)
 }
 
 // byUUID returns the table with a UUID, provided that it has a canonical name or was staged for it.

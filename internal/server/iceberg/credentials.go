@@ -33,6 +33,11 @@ type credential struct {
 	Config map[string]string `json:"config"`
 }
 
+// stagingPrefix returns where the caller stages its files for a table.
+func (s *Server) stagingPrefix(ctx context.Context, id table.ID) string {
+	return table.StagingPrefixOf(id, callerOf(ctx).Name)
+}
+
 // keys returns, as an engine's settings, keys for the table that has this id and canonical name. The
 // caller's token may read it. They are nil if the store makes no keys.
 func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]string, error) {

@@ -242,10 +242,12 @@ func (s *Server) encodeDeletes(ctx context.Context, files []holed) ([]byte, erro
 	return rows.WithoutPageIndexes(out.Bytes())
 }
 
-// deleteManifest returns what a manifest list says of a base's position deletes.
+// deleteManifest returns what a manifest list says of a base's position deletes. It names no snapshot as the one that added them.
+// Before they commit, Java's client and PyIceberg look for deletes that were added since they read, and would take
+// ours, which repeat all earlier ones, for a conflict. Whether there is one is decided here, by the ids of the rows.
 func (s *Server) deleteManifest(of *snapshot) spec.ManifestFile {
 	deletes, sequence := of.Base.Deletes, int64(of.Version)
-	return spec.NewManifestFile(formatVersion, s.url(of.Stem+deleteManifestSuffix), of.Base.DeleteManifestSize, 0, of.ID).
+	return spec.NewManifestFile(formatVersion, s.url(of.Stem+deleteManifestSuffix), of.Base.DeleteManifestSize, 0, 0).
 		Content(spec.ManifestContentDeletes).SequenceNum(sequence, sequence).
 		AddedFiles(int32(deletes.Files)).AddedRows(deletes.Rows).Build()
 }

@@ -23,12 +23,15 @@ type draft struct {
 	removing int64
 	mayLack  bool           // some of those may be in no file any more
 	uploads  []func() error // wait for copies that are still on their way
+	// keepFiles puts off a new base for a while. It is for the load with which Java's client works out
+	// a DELETE of whole files again, and gives up if those have been merged with others.
+	keepFiles bool
 }
 
 // draft continues parent, which may be nil and is at no later version, up to snap's head.
 // The last snapshot that it adds has the given id.
-func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *publication, id int64) (*draft, error) {
-	d := &draft{server: s, snap: snap, objects: map[string][]byte{}, publication: &publication{
+func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *publication, id int64, keepFiles bool) (*draft, error) {
+	d := &draft{server: s, snap: snap, keepFiles: keepFiles, objects: map[string][]byte{}, publication: &publication{
 		Stem: newStem(snap), Table: snap.ID, Version: snap.Head.Version, Time: snap.Head.Time,
 		Schema: columnsOf(&snap.Root), Properties: snap.Root.Annotations.Properties, LastField: snap.Root.LastField, Generation: snap.Root.Generation,
 		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0),
@@ -103,10 +106,13 @@ func (d *draft) extend(ctx context.Context, after uint64, id int64) error {
 // on every load of a busy table would cost two more objects each time.
 func (d *draft) baseIsDue(c copies) bool {
 	since := d.sinceBase()
-	allCompacted := len(c.older)+len(c.newer) == 0
+	compacted, slack := len(c.older)+len(c.newer) == 0 && d.BaseManifest != d.snap.Root.Manifest, 1
+	if d.keepFiles {
+		compacted, slack = false, 2
+	}
 	return since[0].Generation != d.Generation ||
-		len(d.Appended)+len(c.rest)+len(c.whole)+len(c.newer) > maxAppendedFiles || len(since) > maxAppendedSnapshots ||
-		!young(d.snap.Epoch).admits(since[0].Base.Epoch) || allCompacted && d.BaseManifest != d.snap.Root.Manifest
+		len(d.Appended)+len(c.rest)+len(c.whole)+len(c.newer) > slack*maxAppendedFiles || len(since) > slack*maxAppendedSnapshots ||
+		!young(d.snap.Epoch).admits(since[0].Base.Epoch) || compacted
 }
 
 func (d *draft) next(id int64, files []table.DataFile) (snapshot, []file) {

@@ -109,6 +109,7 @@ type Server struct {
 	cfg        Config
 	mux        *http.ServeMux
 	seen       *lru.Cache[table.ID, *publication] // the newest of each table
+	noted      *lru.Cache[string, int]            // how many notes of a load this node has made under a key
 	lines      sync.Map                           // table.ID → a semaphore: one publisher at a time
 	publishing *limit.Limit
 	puts       *rate.Limiter
@@ -120,6 +121,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, publishing: limit.New(maxPublishing, 0, nil), puts: rate.NewLimiter(rate.Inf, savedPuts)}
 	s.seen = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications}) // each counts as one
+	s.noted = lru.New[string, int](lru.Config{Bytes: rememberedNotes})
 	s.commits, s.largeCommits = admission.Places("commits", maxCommits), limit.New(1, 0, nil)
 	s.pins = admission.Places("pinned loads", maxPinsAtOnce)
 	s.mux = s.routes()

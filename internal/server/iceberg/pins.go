@@ -12,23 +12,20 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
-	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A *view* is the publication that a writing engine has loaded. The table's location is a folder, named
-// after the view, in the token's staging prefix. So the paths of a commit's files say what it has read.
+// after the view, in the token's staging prefix. So the paths of a commit's files say what they were written for.
 //
-// Java's client loads a table again before it commits, and gives up if files have been replaced since. It
-// does so with the token that came with its first load. That token therefore carries a *pin*, with which
-// loads get the same view again. No commit is right or wrong because of a pin: it only lets it be sent.
+// Java's client loads a table again before it commits, with the token that came with its first load. That token carries a *pin*,
+// which names the first view. Like any load, a pinned one gets the newest version. But it also gets two snapshots that
+// the client looks for: the one that its statement read, as an ancestor, and the one that it has just committed.
 //
-// A token cannot be changed once it is handed out, so a pin's moves are noted in the store, as the names
-// of empty objects. Trying to commit releases a pin, and so does staying on one view for pinEpochs.
-// The next load then pins the newest view.
+// A token cannot be changed once it is handed out, so a pin's commits are noted in the store, as the names of empty objects.
 
 const (
-	// pinEpochs is as long as a reader is promised, and far below the shortest time to erasure.
+	// pinEpochs is for how long, at least, a pin's last commit is remembered.
 	pinEpochs = grace / 2
 	// viewEpochs is how long after its publication a view can be committed onto. Its base is up to a quarter of
 	// the grace older, and its files must still be there. A repeat of such a commit still finds its name remembered.
@@ -86,106 +83,68 @@ func pinOf(r *http.Request, t *table.Snapshot) (p pin, ok bool) {
 	return p, err == nil && viewName.MatchString(p.view) && p.table == t.ID && p.issued <= t.Epoch && mayPin(r, TableName(r))
 }
 
-// newPin returns a token for r's client with which it gets the view p again.
+// newPin returns a token for r's client that names the view p.
 func newPin(r *http.Request, p *publication, now table.Epoch) string {
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	return WithoutPin(strings.TrimSpace(token)) + pinMark + fmt.Sprintf(pinFormat, p.Table, now, table.Digest([]byte(rand.Text())), path.Base(p.Stem))
 }
 
-// pinState is where a pin has got to.
+// pinState is what the store has of a pin.
 type pinState struct {
-	prefix string      // of the keys of its moves in this period of pinEpochs, which garbage collection takes together
-	number int         // of its last move. They count down, so that a listing starts with the newest.
-	view   string      // or released
-	since  table.Epoch // when it moved to the view
-	commit commitName  // the last that was tried with it, or zero. With a view, it has landed.
+	prefix string     // of the keys of its notes in this period of pinEpochs, which garbage collection takes together
+	number int        // of its last note. They count down, so that a listing starts with the newest.
+	commit commitName // the last that was tried with it, or zero
 }
 
 const (
-	released   = "-"
-	moveFormat = "%09d~%x~%x~%d~%s"
-	firstMove  = 999_999_998
+	// Earlier releases keep a pin on one view. They read the end of a note as an order to let that go.
+	commitFormat, released = "%09d~%x~%x~", "0~-"
+	firstNumber            = 999_999_998
 )
 
 func (s *Server) stateOf(ctx context.Context, p pin, t *table.Snapshot) (pinState, error) {
 	start := t.Epoch - (t.Epoch-p.issued)%pinEpochs
 	owner := table.Digest(fmt.Append(nil, p.id, callerOf(ctx).Name))
 	prefix := func(e table.Epoch) string { return fmt.Sprintf("%s%d-pin-%x~", table.IcebergPrefix(t.ID), e, owner) }
-	state := pinState{prefix: prefix(start), number: firstMove, view: p.view, since: p.issued}
-	found, err := s.lastMove(ctx, prefix(start), &state)
+	state := pinState{prefix: prefix(start), number: firstNumber}
+	found, err := s.lastCommit(ctx, prefix(start), &state)
 	if !found && err == nil && start > p.issued {
-		_, err = s.lastMove(ctx, prefix(start-pinEpochs), &state)
-	}
-	// Keys that may stage position deletes can also put something that reads as a move.
-	if t.Epoch >= state.since+pinEpochs || !viewName.MatchString(state.view) {
-		state.view = released
+		_, err = s.lastCommit(ctx, prefix(start-pinEpochs), &state)
 	}
 	return state, err
 }
 
-func (s *Server) lastMove(ctx context.Context, prefix string, into *pinState) (found bool, _ error) {
+func (s *Server) lastCommit(ctx context.Context, prefix string, into *pinState) (found bool, _ error) {
 	if err := s.awaitPut(ctx); err != nil { // A listing costs as much.
 		return false, err
 	}
 	for o, err := range s.cfg.Store.List(ctx, prefix, "") {
 		if err == nil {
-			_, err = fmt.Sscanf(o.Key[len(prefix):], moveFormat, &into.number, &into.commit.snapshot, &into.commit.digest, &into.since, &into.view)
+			_, err = fmt.Sscanf(o.Key[len(prefix):], commitFormat, &into.number, &into.commit.snapshot, &into.commit.digest)
 		}
 		return true, err
 	}
 	return false, nil
 }
 
-func (s *Server) move(ctx context.Context, to pinState) error {
-	number := to.number - 1
-	if to.view == released {
-		number-- // It wins over a load that moves the pin at the same time, perhaps to a view without the commit.
-	}
-	s.puts.Reserve()
-	return s.cfg.Store.Put(ctx, to.prefix+fmt.Sprintf(moveFormat, number, to.commit.snapshot, to.commit.digest, to.since, to.view), nil)
-}
-
-// unpin releases the request's pin, if it has one, so that its client sees the commit even if this node dies in
-// the middle of it. The result does so again afterwards, since another thread's load may have pinned a view meanwhile.
-//
-// But a statement that read an earlier view than the pin's gets the pin back. A client that keeps its table loads
-// it only in order to commit, so each of its statements would otherwise be one view behind, for ever.
-func (s *Server) unpin(r *http.Request, t *table.Snapshot, st statement) (again func(outcome error), _ error) {
+// notePinsCommit notes a commit for the request's pin, if it has one, so that its client can find it even if this node dies in the middle of it.
+func (s *Server) notePinsCommit(r *http.Request, t *table.Snapshot, commit commitName) error {
 	p, pinned := pinOf(r, t)
 	if !pinned {
-		return func(error) {}, nil
+		return nil
 	}
-	release := func(restore *pinState) (pinState, error) {
-		leave, err := s.pins.Await(r.Context(), 1)
-		if err != nil {
-			return pinState{}, err
-		}
-		defer leave()
-		was, err := s.stateOf(r.Context(), p, t)
-		if err != nil {
-			return was, err
-		}
-		to := was
-		to.view, to.commit = released, st.name()
-		if restore != nil && to == was { // Nothing else has moved it.
-			to.view, to.commit = restore.view, restore.commit
-		}
-		return was, s.move(r.Context(), to)
+	state, err := s.stateOf(r.Context(), p, t)
+	if err != nil || state.commit == commit {
+		return err
 	}
-	before, err := release(nil)
-	return func(outcome error) {
-		restore := &before
-		if !errors.Is(outcome, rebase.ErrElsewhere) {
-			restore = nil
-		}
-		_, _ = release(restore) // Its failure must not hide the commit's outcome.
-	}, err
+	s.puts.Reserve()
+	return s.cfg.Store.Put(r.Context(), state.prefix+fmt.Sprintf(commitFormat, state.number-2, commit.snapshot, commit.digest)+released, nil)
 }
 
 // addAlias lists the current snapshot a second time, under the id that an engine gave to its own, and on no
-// branch. A client whose reply was lost looks for that id. It does nothing for the id 0.
+// branch. A client whose reply was lost looks for that id.
 func (m *tableMetadata) addAlias(id int64) {
-	if id == 0 || len(m.Snapshots) == 0 || slices.ContainsFunc(m.Snapshots, func(s snapshotMetadata) bool { return s.ID == id }) {
+	if len(m.Snapshots) == 0 || slices.ContainsFunc(m.Snapshots, func(s snapshotMetadata) bool { return s.ID == id }) {
 		return
 	}
 	alias := m.Snapshots[len(m.Snapshots)-1]
@@ -193,35 +152,48 @@ func (m *tableMetadata) addAlias(id int64) {
 	m.Snapshots = append(m.Snapshots, alias)
 }
 
-// loadPinned returns a pin's view, and its last commit if that has landed in or before the view.
-func (s *Server) loadPinned(ctx context.Context, t *table.Snapshot, pin pin) (*publication, commitName, error) {
+// addAncestor puts the current snapshot of an earlier view before the oldest that is listed, unless it is listed itself. Java's client
+// gives up a commit unless the snapshot that it read is an ancestor of the head, and other readers may have pushed that off the list.
+// Between the two comes an append that cannot be read, so that a stream fails there, and does not get every row again.
+func (m *tableMetadata) addAncestor(earlier *tableMetadata, missingList string) {
+	oldest := slices.IndexFunc(m.Snapshots, func(s snapshotMetadata) bool { return s.Summary[gapKey] == "" })
+	if oldest < 0 || earlier.CurrentSnapshotID == nil {
+		return
+	}
+	ancestor := earlier.Snapshots[len(earlier.Snapshots)-1]
+	ancestor.Parent = nil
+	between := ancestor
+	between.ID, between.Parent, between.ManifestList = drawID(), &ancestor.ID, missingList
+	between.Summary = map[string]string{"operation": "append", gapKey: "true"}
+	m.Snapshots[oldest].Parent = &between.ID
+	m.Snapshots = slices.Insert(m.Snapshots, 0, ancestor, between)
+}
+
+// addPinned adds to m, which shows p, the snapshots that a pin's client looks for.
+func (s *Server) addPinned(ctx context.Context, m *tableMetadata, p *publication, t *table.Snapshot, pin pin) error {
 	leave, err := s.pins.Await(ctx, 1)
 	if err != nil {
-		return nil, commitName{}, err
+		return err
 	}
 	defer leave()
+	if first, _ := versionOf(pin.view); len(p.Snapshots) > 0 && first <= p.Snapshots[0].Version {
+		view, err := s.view(ctx, t, pin.view)
+		if err != nil && !errors.Is(err, errLapsed) {
+			return err
+		}
+		if err == nil && len(view.Snapshots) > 0 && !p.lists(view.Snapshots[len(view.Snapshots)-1].ID) {
+			m.addAncestor(new(s.metadata(view)), s.location(t.ID)+"/"+gapList)
+		}
+	}
 	state, err := s.stateOf(ctx, pin, t)
-	if err != nil {
-		return nil, commitName{}, err
+	if err != nil || state.commit == (commitName{}) {
+		return err
 	}
-	p, err := s.view(ctx, t, state.view)
-	if !errors.Is(err, errLapsed) {
-		return p, state.commit, err
+	// Without the alias, the client takes the outcome to be unknown, as it then is.
+	if version, err := s.cfg.Statements.Recall(state.commit.write(ctx, t)); err == nil && version != 0 && version <= p.Version {
+		m.addAlias(state.commit.snapshot)
 	}
-	if state.commit != (commitName{}) {
-		version, err := s.cfg.Statements.Recall(state.commit.write(ctx, t))
-		if err != nil {
-			return nil, commitName{}, fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // A question has no outcome to be unknown.
-		}
-		if version == 0 {
-			state.commit = commitName{}
-		}
-	}
-	if p, err = s.load(ctx, *t); err != nil {
-		return nil, commitName{}, err
-	}
-	state.view, state.since = path.Base(p.Stem), t.Epoch
-	return p, state.commit, s.move(ctx, state)
+	return nil
 }
 
 // view returns a publication of t by its name, or errLapsed.

@@ -12,8 +12,8 @@ func TestNoTextOfAForgedPinGetsIntoAKey(t *testing.T) {
 		e := newEngine(t)
 		view := e.load(writersPath)
 		e.token = e.token[:strings.LastIndex(e.token, "~")+1] + forged
-		view.Metadata.CurrentSnapshotID = new(int64(99)) // A commit that is refused for this reason gets its pin back.
-		if got := e.commit(view, anAppend); !strings.Contains(got, "earlier snapshot") {
+		view.Metadata.CurrentSnapshotID = new(int64(99))
+		if got := e.commit(view, aDelete); !strings.Contains(got, "earlier snapshot") {
 			t.Fatal(got)
 		}
 		for o := range e.store.List(t.Context(), table.TablesPrefix, "") {

@@ -39,7 +39,7 @@ func newEngine(t *testing.T) *engine {
 	return e
 }
 
-func (e *engine) send(method, path, body string) *httptest.ResponseRecorder {
+func (e *engine) server() (*Server, context.Context) {
 	node := e.node()
 	node.cfg.Statements = Statements{
 		Store: e, Recall: func(write.Write) (uint64, error) { return e.landed, nil },
@@ -53,6 +53,11 @@ func (e *engine) send(method, path, body string) *httptest.ResponseRecorder {
 		}
 		return nil
 	}})
+	return node, ctx
+}
+
+func (e *engine) send(method, path, body string) *httptest.ResponseRecorder {
+	node, ctx := e.server()
 	r, response := httptest.NewRequestWithContext(ctx, method, path, strings.NewReader(body)), httptest.NewRecorder()
 	r.Header.Set("Authorization", "Bearer "+e.token)
 	node.ServeHTTP(response, r)
@@ -82,7 +87,7 @@ func (e *engine) commit(onto loadResult, summary string) string {
 	return fmt.Sprint(response.Code, " ", response.Body)
 }
 
-const anAppend = `"operation": "append"`
+const anAppend, aDelete = `"operation": "append"`, `"operation": "delete"`
 
 func TestOnlyWritersArePinned(t *testing.T) {
 	e := newEngine(t)
@@ -94,36 +99,40 @@ func TestOnlyWritersArePinned(t *testing.T) {
 		t.Errorf("a reader was given the token %s", e.token)
 	}
 	e.right = auth.Write
-	pinned, newest := e.load(writersPath).version(), e.write()
-	if WithoutPin(e.token) != "secret" || e.load(writersPath).version() != pinned || e.load(tablePath).version() != newest {
-		t.Errorf("the token %s must show version %d to writers, and %d to readers", e.token, pinned, newest)
+	e.load(writersPath)
+	newest := e.write()
+	if e.token == "secret" || WithoutPin(e.token) != "secret" || e.load(writersPath).version() != newest || e.load(tablePath).version() != newest {
+		t.Errorf("the token %s must have a pin, and show version %d", e.token, newest)
 	}
 }
 
-func TestAPinMovesOnEveryPeriodAndKeepsItsFiles(t *testing.T) {
+func TestAPinnedLoadShowsTheNewestVersionWithItsViewAsAnAncestor(t *testing.T) {
 	e := newEngine(t)
-	e.load(tablePath)
-	e.pass(t, grace/4-1) // so that the pinned view is as old as a load's can be
-	seen, moves := e.load(writersPath), 0
-	for range 5 * pinEpochs {
+	read := *e.load(writersPath).Metadata.CurrentSnapshotID
+	for age := range viewEpochs {
 		newest := e.write()
 		e.checkpoint(0)
-		e.pass(t, 1)
 		now := e.load(writersPath)
-		if now.Location != seen.Location {
-			if moves++; now.version() < newest {
-				t.Fatalf("the pin moved to version %d, and not to the newest", now.version())
+		e.rows(t, now.Metadata.Snapshots[len(now.Metadata.Snapshots)-1])
+		if now.version() < newest {
+			t.Fatalf("a pin hides version %d", newest)
+		}
+		var child snapshotMetadata
+		for id := now.Metadata.CurrentSnapshotID; *id != read; id = child.Parent {
+			child = now.Metadata.Snapshots[slices.IndexFunc(now.Metadata.Snapshots, func(s snapshotMetadata) bool { return s.ID == *id })]
+			if child.Parent == nil {
+				t.Fatalf("after %d epochs, the snapshot that was read is no ancestor", age)
 			}
 		}
-		seen = now
-		e.rows(t, seen.Metadata.Snapshots[len(seen.Metadata.Snapshots)-1])
-	}
-	if moves != 5 {
-		t.Errorf("the pin moved %d times in 5 periods", moves)
+		listed := slices.ContainsFunc(e.load(tablePath).chain(), func(s snapshotMetadata) bool { return s.ID == read })
+		if strings.HasSuffix(child.ManifestList, gapList) == listed {
+			t.Fatalf("after %d epochs, a stream would go on to %s", age, child.ManifestList)
+		}
+		e.pass(t, 1)
 	}
 }
 
-func TestACommitMovesOnlyItsOwnPin(t *testing.T) {
+func TestACommitIsShownOnlyToItsOwnPin(t *testing.T) {
 	for _, lands := range []bool{false, true} {
 		e := newEngine(t)
 		other := *e
@@ -134,46 +143,15 @@ func TestACommitMovesOnlyItsOwnPin(t *testing.T) {
 			e.landed = version
 		}
 		for range 2 {
-			after := e.load(writersPath)
-			shown := slices.ContainsFunc(after.Metadata.Snapshots, func(s snapshotMetadata) bool { return s.ID == engineSnapshot })
-			if after.version() != version || shown != lands || other.load(writersPath).version() != first.version() {
-				t.Errorf("after a commit (landed: %t), version %d is shown (with its id: %t)", lands, after.version(), shown)
+			shows := func(r loadResult) bool {
+				return slices.ContainsFunc(r.Metadata.Snapshots, func(s snapshotMetadata) bool { return s.ID == engineSnapshot })
 			}
-			e.write()
+			if after := e.load(writersPath); after.version() != version || shows(after) != lands || shows(other.load(writersPath)) {
+				t.Errorf("after a commit (landed: %t), version %d is shown (with its id: %t)", lands, after.version(), shows(after))
+			}
+			version = e.write()
+			e.pass(t, pinEpochs)
 		}
-	}
-}
-
-func TestAPinKeepsEachViewForAWholePeriod(t *testing.T) {
-	e := newEngine(t)
-	first := e.load(writersPath)
-	e.pass(t, pinEpochs-1)
-	e.commit(first, anAppend)
-	e.write()
-	second := e.load(writersPath)
-	for age := 1; age <= pinEpochs; age++ {
-		e.write()
-		e.pass(t, 1)
-		if moved := e.load(writersPath).Location != second.Location; moved != (age == pinEpochs) {
-			t.Fatalf("%d epochs after it got its view, the pin has moved: %t", age, moved)
-		}
-	}
-}
-
-// Spark, with its cache on, reads the view that it loaded for its last commit.
-func TestAPinWaitsForAClientThatIsOneViewBehind(t *testing.T) {
-	e := newEngine(t)
-	first := e.load(writersPath)
-	e.commit(first, anAppend)
-	e.write()
-	second := e.load(writersPath)
-	first.Metadata.Location = second.Metadata.Location
-	if got := e.commit(first, anAppend); !strings.Contains(got, "earlier snapshot") {
-		t.Fatal(got)
-	}
-	e.write()
-	if e.load(writersPath).Location != second.Location {
-		t.Error("the pin has moved on again")
 	}
 }
 
@@ -186,16 +164,19 @@ func TestAViewLapsesBeforeItsFilesGo(t *testing.T) {
 	e.checkpoint(0)
 	for range viewEpochs {
 		e.rows(t, view.Metadata.Snapshots[len(view.Metadata.Snapshots)-1])
-		if got := e.commit(view, anAppend); !strings.Contains(got, "let through") {
+		if got := e.commit(view, aDelete); !strings.Contains(got, "let through") {
 			t.Fatalf("in epoch %d: %s", e.snap.Epoch, got)
 		}
 		e.pass(t, 1)
 	}
-	if got := e.commit(view, anAppend); !strings.HasPrefix(got, "409") || !strings.Contains(got, "lapsed") {
+	if got := e.commit(view, aDelete); !strings.HasPrefix(got, "409") || !strings.Contains(got, "lapsed") {
 		t.Errorf("a commit onto a lapsed view got %s", got)
 	}
+	if got := e.commit(view, anAppend); !strings.Contains(got, "let through") {
+		t.Errorf("an append needs no view, but got %s", got)
+	}
 	e.landed = 1
-	if got := e.commit(view, anAppend); !strings.HasPrefix(got, "200") {
+	if got := e.commit(view, aDelete); !strings.HasPrefix(got, "200") {
 		t.Errorf("the repeat of one that had landed got %s", got)
 	}
 }
@@ -221,7 +202,9 @@ func TestCommitsThatCannotBeRebased(t *testing.T) {
 	other.Metadata.CurrentSnapshotID, replacing.Metadata.CurrentSnapshotID = new(int64(99)), new(int64(-1))
 	outside.Metadata.Location = e.load(tablePath).Metadata.Location
 	for want, got := range map[string]string{
-		"earlier snapshot":   e.commit(other, anAppend),
+		"earlier snapshot":   e.commit(other, aDelete),
+		"let through":        e.commit(other, anAppend),
+		"snapshot property":  e.commit(view, anAppend+`, "total-offset": "17"`),
 		"replacing a table":  e.commit(replacing, anAppend),
 		"not under the":      e.commit(outside, anAppend),
 		"streaming sinks":    e.commit(view, anAppend+`, "spark.sql.streaming.epochId": "0"`),

@@ -212,6 +212,19 @@ func (p *publication) total() (c count) {
 	return c
 }
 
+// nextRow returns the id of the first row that arrived after p's version.
+func (p *publication) nextRow() table.RowID {
+	rows := p.Removed
+	if len(p.Snapshots) > 0 {
+		rows += p.total().Rows - p.sinceBase()[0].Base.Deletes.Rows
+	}
+	return table.RowID(rows)
+}
+
+func (p *publication) lists(id int64) bool {
+	return slices.ContainsFunc(p.Snapshots, func(s snapshot) bool { return s.ID == id })
+}
+
 // serves reports whether p can answer a load that must show version. p may be nil.
 func (p *publication) serves(version uint64, now table.Epoch) bool {
 	if p == nil || p.Version < version {

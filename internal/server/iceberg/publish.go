@@ -26,7 +26,8 @@ const maxRedrafts = 3
 func pointerKey(id table.ID) string { return table.PublicationSetting(id) }
 
 // load returns a publication that shows at least the version of a table that a read of the catalog has found.
-func (s *Server) load(ctx context.Context, asked table.Snapshot) (*publication, error) {
+// keepFiles is draft.keepFiles.
+func (s *Server) load(ctx context.Context, asked table.Snapshot, keepFiles bool) (*publication, error) {
 	asked.Root = table.Root{} // Thousands of loads may wait below, and must not each keep a wide table's columns.
 	if p, _, err := s.current(ctx, asked.ID, asked.Epoch); err != nil || p.serves(asked.Head.Version, asked.Epoch) {
 		return p, err
@@ -62,7 +63,7 @@ func (s *Server) load(ctx context.Context, asked table.Snapshot) (*publication, 
 	// work, each retry would begin it again, and none would ever be answered.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), publishTimeout)
 	defer cancel()
-	return s.publish(ctx, asked.ID, asked.Head.Version, parent, pointer)
+	return s.publish(ctx, asked.ID, asked.Head.Version, parent, pointer, keepFiles)
 }
 
 // awaitPut makes loads wait for their part of a budget, since whatever they spend is taken from the writers' packs.
@@ -112,7 +113,7 @@ func (s *Server) fetch(ctx context.Context, id table.ID, stem string) (*publicat
 // publish publishes the head as the child of parent, unless another node first publishes
 // the wanted version or a later one.
 func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent *publication,
-	pointer []byte,
+	pointer []byte, keepFiles bool,
 ) (*publication, error) {
 	// A round is lost only to a node that read the head before this load began, and each
 	// of those wins once, so the rounds are bounded by the number of nodes.
@@ -122,7 +123,7 @@ func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent
 		if err != nil {
 			return nil, err
 		}
-		d, err := s.draft(ctx, &snap, parent, idFor(snap.Head.Version, pointer))
+		d, err := s.draft(ctx, &snap, parent, idFor(snap.Head.Version, pointer), keepFiles)
 		if errors.Is(err, store.ErrNotFound) && redrafts < maxRedrafts {
 			redrafts++ // A checkpoint has overtaken a long copy, and the packs have been deleted.
 			continue

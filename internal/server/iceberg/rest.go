@@ -181,26 +181,26 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 	return s.describe(r, t, name)
 }
 
-// describe shows at least the version t of the table that the caller knows by a canonical name,
-// unless it is a load with a pin.
+// describe shows at least the version t of the table that the caller knows by a canonical name.
 func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadResult, error) {
 	id, now := t.ID, t.Epoch
-	var p *publication
-	var landed commitName
-	var err error
 	pin, pinned := pinOf(r, &t)
-	if pinned && r.Method == http.MethodGet {
-		p, landed, err = s.loadPinned(r.Context(), &t, pin)
-	} else {
-		p, err = s.load(r.Context(), t)
-	}
+	loads := r.Method == http.MethodGet
+	p, err := s.load(r.Context(), t, pinned && loads)
 	if err != nil {
 		return loadResult{}, err
 	}
 	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p), Config: map[string]string{}}
+	if loads && pinned {
+		err = s.addPinned(r.Context(), &result.Metadata, p, &t, pin)
+	} else if loads && fromJava(r) {
+		err = s.noteLoad(r.Context(), p, now)
+	}
+	if err != nil {
+		return loadResult{}, err
+	}
 	if forWriter(r) {
 		result.Metadata.Location = s.stagingFor(r, id) + path.Base(p.Stem)
-		result.Metadata.addAlias(landed.snapshot)
 		result.Metadata.keepOnlyCurrentSchema()
 		maps.Copy(result.Metadata.Properties, writersProperties)
 	}

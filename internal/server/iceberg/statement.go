@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -28,62 +30,99 @@ type Statements struct {
 // A node works on maxCommits at once, of which one may be large. The token that has fewest goes next.
 const maxCommits = 4
 
+// maxRebases bounds how often a commit begins again because the table has been altered while a node worked on it.
+const maxRebases = 20
+
+// These start the keys of commits' names. No producer is called "", so no other client can use one up.
+const commitPrefix, fillPrefix = "iceberg/", commitPrefix + "/overwrite-of-empty/"
+
 // commitName tells one commit from all others, and stays the same when its request is sent again.
 type commitName struct {
 	snapshot int64  // the engine's id for its last snapshot
 	digest   uint64 // of where its manifest list is
 }
 
-// write names the commit among a table's writes. No producer is called "", so no other client can use the name up.
+// write names the commit among a table's writes.
 func (n commitName) write(ctx context.Context, t *table.Snapshot) write.Write {
 	return write.Write{
 		Table: t.ID, Generation: t.Root.Generation, Digest: n.digest,
-		Name: table.ProducerKey("", fmt.Sprintf("iceberg/%s/%d", callerOf(ctx).Name, n.snapshot)),
+		Name: table.ProducerKey("", fmt.Sprintf("%s%s/%d", commitPrefix, callerOf(ctx).Name, n.snapshot)),
 	}
 }
 
-// name is zero for a commit that changes no rows.
+func (st *statement) last() *snapshotMetadata { return &st.Snapshots[len(st.Snapshots)-1] }
+
 func (st *statement) name() commitName {
-	if len(st.Snapshots) == 0 {
-		return commitName{}
-	}
-	last := &st.Snapshots[len(st.Snapshots)-1]
-	return commitName{last.ID, table.Digest([]byte(last.ManifestList))}
+	return commitName{st.last().ID, table.Digest([]byte(st.last().ManifestList))}
 }
 
-// commitStatement commits an engine's change of rows to t, which has no tail, unless it has landed already.
-// The caller's token has the right to write to the table in r's path.
-func (s *Server) commitStatement(r *http.Request, t *table.Snapshot, st statement) error {
+// parent returns the id of the snapshot that the commit is based on, or -1.
+func (st *statement) parent() int64 { return *cmp.Or(st.Snapshots[0].Parent, new(int64(-1))) }
+
+// write names the commit among a table's writes. Overwrites of one empty snapshot remove no row over which
+// they could conflict, so they all get the same name, and the holder lets only one of them land.
+func (st *statement) write(ctx context.Context, t *table.Snapshot) write.Write {
+	w := st.name().write(ctx, t)
+	if st.fills() {
+		w.Name = table.ProducerKey("", fmt.Sprint(fillPrefix, st.parent()))
+	}
+	return w
+}
+
+func (st *statement) fills() bool {
+	v := &st.Snapshots[0]
+	return v.overwrites() && v.count("deleted-records") == 0 && v.count("total-records") == v.count("added-records")
+}
+
+func (st *statement) has(is func(*snapshotMetadata) bool) bool {
+	return slices.ContainsFunc(st.Snapshots, func(v snapshotMetadata) bool { return is(&v) })
+}
+
+// commitStatement commits an engine's change of rows to the table that find returns without its tail, unless it has landed
+// already. It returns the table's id. The caller's token has the right to write to the table in r's path.
+func (s *Server) commitStatement(r *http.Request, st statement, find func() (table.Snapshot, error)) (table.ID, error) {
 	if err := st.check(); err != nil {
-		return err
+		return 0, err
 	}
 	release, err := s.commits.Await(r.Context(), 1)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer release()
-	err = s.rebase(r, t, st)
-	switch {
-	case err == nil, errors.Is(err, table.ErrOutcomeUnknown):
-		return err
-	case errors.Is(err, table.ErrConflict), errors.Is(err, rebase.ErrElsewhere), errors.Is(err, errLapsed), errors.Is(err, table.ErrStale):
-		err = errors.Join(conflict("%v. Nothing has been changed: run the statement again", err), err)
-	case errors.Is(err, table.ErrNameReused):
-		return table.Invalidf("another commit has had this snapshot's id")
+	y := s.newTry(r, st)
+	for range maxRebases {
+		var t table.Snapshot
+		if t, err = find(); err == nil {
+			err = s.notePinsCommit(r, &t, st.name())
+		}
+		if err == nil {
+			err = y.rebase(r.Context(), &t)
+		}
+		if !errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrOutcomeUnknown) {
+			break
+		}
 	}
-	return s.unlessLanded(r.Context(), t, st, err)
+	return y.table, y.settle(err)
 }
 
-// unlessLanded returns a refusal only if it is the whole truth. It may be of a repeat whose files have gone,
-// or whose view has lapsed, since the first try landed.
-func (s *Server) unlessLanded(ctx context.Context, t *table.Snapshot, st statement, refusal error) error {
-	switch version, err := s.cfg.Statements.Recall(st.name().write(ctx, t)); {
-	case err != nil:
-		return fmt.Errorf("%w: this try has failed, and the node cannot tell whether an earlier one landed: %w", table.ErrOutcomeUnknown, refusal)
-	case version == 0:
-		return refusal
+// explain words the failure of a try for the user, who is told it only if it holds for all tries.
+func (y *try) explain(err error) error {
+	reused := errors.Is(err, table.ErrNameReused)
+	if reused && !y.fills() {
+		return errors.Join(refusal(http.StatusBadRequest, "another commit has had this snapshot's id"), err)
 	}
-	return nil
+	why := err
+	if reused {
+		why = errOverwrittenMeanwhile
+	}
+	for _, reason := range []error{
+		table.ErrConflict, table.ErrStale, rebase.ErrElsewhere, errLapsed, errRefusedBefore, errUnknownSource, errTooManyLoads, errOverwrittenMeanwhile,
+	} {
+		if errors.Is(why, reason) {
+			return errors.Join(conflict("%v. Nothing has been changed: run the statement again", why), err)
+		}
+	}
+	return err
 }
 
 // check refuses the snapshots whose meaning would be lost in a difference of rows.
@@ -100,14 +139,19 @@ func (st *statement) check() error {
 		case i > 0 && (v.Parent == nil || *v.Parent != st.Snapshots[i-1].ID):
 			return table.Invalidf("each of a commit's snapshots must be the child of the one before")
 		}
+		for key := range v.Summary {
+			if !harmlessKey.MatchString(key) {
+				return unsupported("the snapshot property %.100q: summaries are not kept, so it could not be read back. "+
+					"To load a batch exactly once, write it over HTTP with a name", key)
+			}
+		}
 	}
 	return nil
 }
 
-func (s *Server) rebase(r *http.Request, t *table.Snapshot, st statement) error {
-	ctx := r.Context()
-	caller, w := callerOf(ctx), st.name().write(ctx, t)
-	commit, err := s.parentOf(ctx, t, st)
+func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
+	caller, w := callerOf(ctx), y.write(ctx, t)
+	commit, view, err := y.parentOf(ctx, t)
 	if err != nil {
 		return err
 	}
@@ -119,12 +163,18 @@ func (s *Server) rebase(r *http.Request, t *table.Snapshot, st statement) error 
 	if change.Removes() {
 		right = auth.Admin
 	}
-	authorize := func() (string, error) { return caller.Name, caller.Authorize(right, TableName(r)) }
-	if _, err := authorize(); err != nil {
+	authorize := func() error { return caller.Authorize(right, TableName(y.request)) }
+	if err := authorize(); err != nil {
 		return err
 	}
+	spareFrom := table.RowID(math.MaxInt64)
+	if commit.Refreshes && view != nil {
+		if spareFrom, err = y.checkSources(ctx, t, view, change); err != nil {
+			return err
+		}
+	}
 	if change.IsLarge() {
-		release, err := s.largeCommits.Await(ctx, 1)
+		release, err := y.largeCommits.Await(ctx, 1)
 		if err != nil {
 			return err
 		}
@@ -134,53 +184,96 @@ func (s *Server) rebase(r *http.Request, t *table.Snapshot, st statement) error 
 	if err != nil {
 		return err
 	}
-	_, err = s.cfg.Statements.Edit(ctx, remove.Edit{
-		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest,
-		Remove: removed, Add: added, Authorize: authorize,
+	if _, end := removed.Bounds(); end > spareFrom {
+		removed = removed.Within(0, spareFrom)
+	}
+	if commit.Refreshes && view != nil {
+		if err := y.checkRemoval(ctx, t, view, change, removed); err != nil {
+			return err
+		}
+	}
+	_, err = y.cfg.Statements.Edit(ctx, remove.Edit{
+		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: added,
+		Authorize: func() (string, error) {
+			if err := y.send(ctx, t.Epoch); err != nil {
+				return "", err
+			}
+			return caller.Name, authorize()
+		},
 	})
 	return err
 }
 
-// parentOf finds our own record of the snapshot that st is based on. The path of its manifest list names the view.
-func (s *Server) parentOf(ctx context.Context, t *table.Snapshot, st statement) (rebase.Commit, error) {
+// folderOf returns the name of the view in whose folder a staged key lies.
+func folderOf(key string) string {
+	const depth = 3 // staging/TABLE/TOKEN/
+	if parts := strings.SplitN(key, "/", depth+2); len(parts) > depth {
+		return parts[depth]
+	}
+	return ""
+}
+
+func epochOfView(name string) (table.Epoch, bool) {
+	e, ok := table.EpochOf(table.IcebergPrefix(0) + name)
+	return e, ok && viewName.MatchString(name)
+}
+
+// parentOf finds our own record of the snapshot that the commit is based on. The path of its manifest list names the view.
+// A plain append needs neither, so if its view has lapsed, that is nil.
+func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit, view *publication, _ error) {
 	c := rebase.Commit{
-		Store: s.cfg.Statements.Store, IDs: s.cfg.Statements.IDs, Bucket: s.url(""), Table: t.ID,
-		Staging: table.StagingPrefixOf(t.ID, callerOf(ctx).Name), List: st.Snapshots[len(st.Snapshots)-1].ManifestList,
-		Rewrites: map[int64]bool{},
+		Store: y.cfg.Statements.Store, IDs: y.cfg.Statements.IDs, Bucket: y.url(""), Table: t.ID,
+		Staging: y.stagingPrefix(ctx, t.ID), List: y.last().ManifestList, Rewrites: y.rewrites(), Refreshes: y.last().isJavas(),
 	}
-	for _, v := range st.Snapshots {
-		// Java's library names itself. It writes position deletes as it is told, so what it overwrites with is the statement's own.
-		c.Rewrites[v.ID] = v.Summary["operation"] == "overwrite" && v.Summary["iceberg-version"] == ""
+	name := folderOf(y.list)
+	if y.table != t.ID || !viewName.MatchString(name) {
+		return c, nil, table.Invalidf("%.300q is not under the location that this token was given for the table", c.List)
 	}
-	parent := cmp.Or(st.Snapshots[0].Parent, new(int64(-1)))
-	inStaging, ok := strings.CutPrefix(c.List, c.Bucket+c.Staging)
-	name, _, _ := strings.Cut(inStaging, "/")
-	if !ok || !viewName.MatchString(name) {
-		return c, table.Invalidf("%.300q is not under the location that this token was given for the table", c.List)
+	if err := y.checkNotRestored(ctx, t, name); err != nil {
+		return c, nil, err
 	}
-	p, err := s.view(ctx, t, name)
-	if err != nil {
-		return c, err
+	appends := !y.has(func(v *snapshotMetadata) bool { return v.Summary["operation"] != "append" || v.insertsUnmatched() })
+	p, err := y.view(ctx, t, name)
+	if errors.Is(err, errLapsed) && appends && (y.parent() != -1 || y.ontoNothing) {
+		c.OnlyAppends = true
+		return c, nil, nil
+	} else if err != nil {
+		return c, nil, err
 	}
-	// A restore may give lost rows' ids to new rows. It is noted as the former table 0.
-	former, err := s.cfg.Statements.FormerTables(ctx, t.Root.Name)
-	if err != nil {
-		return c, err
-	}
-	if !horizon(former[0]).admitsKey(p.Stem) {
-		return c, errLapsed
-	}
-	current := snapshot{ID: -1}
-	if n := len(p.Snapshots); n > 0 {
-		current = p.Snapshots[n-1]
-		c.Parent, c.Folder = current.Stem+listSuffix, c.Staging+name+"/"
-	}
-	switch *parent {
-	case current.ID:
-		return c, nil
-	case -1:
-		return c, unsupported("replacing a table: drop it and create it again, or overwrite its rows")
+	// Another thread may have refreshed Java's table since it chose the parent.
+	i := slices.IndexFunc(p.Snapshots, func(v snapshot) bool { return v.ID == y.parent() && !v.Incremental })
+	switch {
+	case y.parent() == -1 && len(p.Snapshots) == 0:
+	case i >= 0 && (i == len(p.Snapshots)-1 || c.Refreshes):
+		c.Parent, c.Folder = p.Snapshots[i].Stem+listSuffix, c.Staging+name+"/"
+	case y.parent() == -1 && !y.ontoNothing:
+		return c, nil, unsupported("replacing a table: drop it and create it again, or overwrite its rows")
+	case appends:
+		c.OnlyAppends = true
 	default:
-		return c, rebase.ErrElsewhere
+		return c, nil, rebase.ErrElsewhere
 	}
+	return c, p, nil
+}
+
+// rewrites returns the snapshots whose new files hold only rows that have survived a delete. Java's library writes position
+// deletes as it is told, so what it overwrites with is the statement's own. And after an append, so may the survivors be.
+func (st *statement) rewrites() map[int64]bool {
+	rewrites := map[int64]bool{}
+	for _, v := range st.Snapshots {
+		if v.Summary["operation"] == "append" {
+			break
+		}
+		rewrites[v.ID] = v.Summary["operation"] == "overwrite" && !v.isJavas()
+	}
+	return rewrites
+}
+
+// checkNotRestored fails for a view from before a restore, which may give lost rows' ids to new rows. It is noted as the former table 0.
+func (s *Server) checkNotRestored(ctx context.Context, t *table.Snapshot, view string) error {
+	former, err := s.cfg.Statements.FormerTables(ctx, t.Root.Name)
+	if e, _ := epochOfView(view); err == nil && !horizon(former[0]).admits(e) {
+		return errLapsed
+	}
+	return err
 }

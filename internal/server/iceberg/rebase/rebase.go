@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -55,6 +56,12 @@ type Commit struct {
 	List   string // the URL of the engine's
 	// Rewrites has those of the engine's snapshots whose new files may hold rows that have only survived a delete.
 	Rewrites map[int64]bool
+
+	// Refreshes says that the engine loads the table again before it commits, so that its files may have been
+	// written for an earlier view than Parent. The caller must then judge the commit by Change.Folders.
+	Refreshes bool
+	// OnlyAppends says that Parent is not known, and that the snapshot is said to keep all of its files.
+	OnlyAppends bool
 }
 
 // file is a data file or a file of position deletes.
@@ -85,6 +92,9 @@ func Compare(ctx context.Context, c Commit) (*Change, error) {
 	}
 	missing := slices.Clone(ours)
 	entries, err := change.readSnapshot(ctx, func(url string) bool {
+		if c.OnlyAppends {
+			return c.isOurs(url)
+		}
 		n := len(missing)
 		missing = slices.DeleteFunc(missing, func(m spec.ManifestFile) bool { return m.FilePath() == url })
 		return len(missing) < n
@@ -92,7 +102,13 @@ func Compare(ctx context.Context, c Commit) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.OnlyAppends {
+		entries = slices.DeleteFunc(entries, func(e entry) bool { return c.isOurs(e.File.URL) })
+	}
 	hasDeletes := slices.ContainsFunc(entries, func(e entry) bool { return e.File.Content != dataContent })
+	if c.OnlyAppends && hasDeletes {
+		return nil, table.Invalidf("an append cannot have delete files")
+	}
 	if len(missing) > 0 || hasDeletes {
 		for _, m := range ours {
 			if err := change.readParent(ctx, m, slices.Contains(missing, m)); err != nil {
@@ -138,23 +154,60 @@ func (c *Change) sort(entries []entry) error {
 		}
 		rowsLeft -= f.rows
 	}
-	elsewhere := func(f file) bool { return strings.HasPrefix(f.key, c.Staging) && !strings.HasPrefix(f.key, c.Folder) }
-	if c.Removes() && slices.ContainsFunc(slices.Concat(c.added, c.addedDeletes), elsewhere) {
+	if c.Removes() && c.isElsewhere() && !c.Refreshes {
 		return ErrElsewhere
 	}
 	return nil
 }
 
+// isElsewhere reports whether any of the engine's files was written for another view than Parent.
+func (c *Change) isElsewhere() bool {
+	return slices.ContainsFunc(slices.Concat(c.added, c.addedDeletes), func(f file) bool {
+		return strings.HasPrefix(f.key, c.Staging) && !strings.HasPrefix(f.key, c.Folder)
+	})
+}
+
+// Folders returns the names of those in Staging that have any of the commit's data files or position deletes.
+func (c *Change) Folders() []string {
+	names := map[string]bool{}
+	for _, f := range slices.Concat(c.added, c.addedDeletes) {
+		if rest, ok := strings.CutPrefix(f.key, c.Staging); ok {
+			name, _, _ := strings.Cut(rest, "/")
+			names[name] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(names))
+}
+
+// Adds reports whether the commit has data files.
+func (c *Change) Adds() bool { return len(c.added) > 0 }
+
+// DropsFiles reports whether the commit lacks any of its parent's data files.
+func (c *Change) DropsFiles() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.dropped)), func(f file) bool { return !f.deletes })
+}
+
+// isOurs reports whether a URL is of an object that engines may read of the table, and that none of them can have written.
+func (c *Commit) isOurs(url string) bool {
+	key, inBucket := strings.CutPrefix(url, c.Bucket)
+	return inBucket && IsPlainKey(key) && slices.Contains(table.EnginePrefixes(c.Table), path.Dir(key)+"/") && !strings.HasSuffix(key, table.StrayDeletesSuffix)
+}
+
+// IsPlainKey reports whether every store takes a key from an engine as it is. Some, and proxies before them, resolve "..".
+func IsPlainKey(key string) bool {
+	const maxKeySize = 1024
+	odd := func(r rune) bool { return r < ' ' || r > '~' || r == '\\' || r == '%' }
+	return path.Clean(key) == key && len(key) <= maxKeySize && !strings.ContainsFunc(key, odd)
+}
+
 // Removes reports whether the commit does more than append.
 func (c *Change) Removes() bool { return len(c.dropped)+len(c.addedDeletes) > 0 }
 
-// stagedKey returns the key in a URL from an engine. Some stores, and proxies before them, resolve "..".
+// stagedKey returns the key in a URL from an engine.
 func (c *Change) stagedKey(url string, deletes bool) (string, error) {
 	key, inBucket := strings.CutPrefix(url, c.Bucket)
 	stray := deletes && strings.HasSuffix(key, table.StrayDeletesSuffix) && slices.Contains(table.EnginePrefixes(c.Table), path.Dir(key)+"/")
-	const maxKeySize = 1024
-	odd := func(r rune) bool { return r < ' ' || r > '~' || r == '\\' || r == '%' }
-	if !inBucket || !stray && !strings.HasPrefix(key, c.Staging) || path.Clean(key) != key || len(key) > maxKeySize || strings.ContainsFunc(key, odd) {
+	if !inBucket || !stray && !strings.HasPrefix(key, c.Staging) || !IsPlainKey(key) {
 		return "", table.Invalidf("%.300q is not under %s, where this token stages its files for this table", url, c.Bucket+c.Staging)
 	}
 	return key, nil

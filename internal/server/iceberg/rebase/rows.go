@@ -13,6 +13,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/interchange"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -51,16 +52,19 @@ func countRows(files []file) (n int64) {
 	return n
 }
 
-// Rows returns the ids of the rows that the commit removes, all of which the parent has, and the rows that
+// Rows returns the ids of the rows that the commit removes, all of which the engine has seen, and the rows that
 // it adds, with the columns of root. Those are read as they are asked for.
 func (c *Change) Rows(ctx context.Context, root *table.Root) (removed table.RowSet, added iter.Seq2[rows.File, error], _ error) {
 	deleted, err := c.readDeleted(ctx)
 	if err != nil {
 		return removed, nil, err
 	}
-	gone, err := c.goneBefore(ctx, deleted)
-	if err != nil {
-		return removed, nil, err
+	// If the engine read an earlier view, then what the parent has deleted beside it is a race, which the holder judges.
+	var gone positions
+	if len(c.dropped) > 0 || !c.isElsewhere() {
+		if gone, err = c.goneBefore(ctx, deleted); err != nil {
+			return removed, nil, err
+		}
 	}
 	removing := positions{}
 	for key, f := range c.parent {
@@ -90,6 +94,17 @@ func (c *Change) readDeleted(ctx context.Context) (positions, error) {
 	left := maxPositions
 	return c.readPositions(ctx, c.addedDeletes, func(key string, position int64) (bool, error) {
 		length, known := lengths[key]
+		if !known && c.Refreshes && c.isOurs(c.Bucket+key) && len(lengths) < maxEntries {
+			// It has been replaced since the engine read it, but still has the ids of its rows.
+			ids, err := c.IDs(ctx, key)
+			if errors.Is(err, store.ErrNotFound) {
+				return false, ErrElsewhere
+			} else if err != nil {
+				return false, err
+			}
+			length, known = ids.Len(), true
+			lengths[key], c.parent[key] = length, file{key: key, rows: length}
+		}
 		left--
 		switch {
 		case left < 0:

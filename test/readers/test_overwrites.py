@@ -1,0 +1,213 @@
+"""Spark loads a table several times for one statement. Whatever happens between those loads, it must neither lose nor double a row."""
+
+import collections
+import concurrent.futures
+import itertools
+import random
+import threading
+
+import pytest
+
+import writers
+from proxy import Proxy
+from test_statements import TEN, cluster_with, new_table
+from writers import append, rows_in
+
+pytestmark = [pytest.mark.xdist_group("overwrites"), pytest.mark.filterwarnings("ignore:Merge on read", "ignore:Delete operation did not match")]
+REFUSED = "run the statement again"
+SELF_MERGE = "MERGE INTO {0} t USING (SELECT * FROM {0}) s ON t.n = s.n WHEN MATCHED THEN UPDATE SET v = s.v WHEN NOT MATCHED THEN INSERT *"
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    yield from cluster_with(tmp_path_factory.mktemp("overwrites"), "10s")
+
+
+class Busy:
+    """A table with TEN, to which a depot appends a row before each of Spark's loads."""
+
+    def __init__(self, site, proxy, cached=False):
+        self.table, self.node = new_table(site)
+        self.spark, self.proxy, self.arrived = writers.Spark(site, proxy.url, cached=cached), proxy, []
+        self.name, proxy.on_load = self.spark.name(self.table), self.arrive
+
+    def arrive(self):
+        self.arrived.append((100 + len(self.arrived), 1, 0))
+        append(self.node, self.table, self.arrived[-1:])
+
+    def rows(self):
+        return rows_in(self.node, self.table)
+
+
+@pytest.fixture
+def proxy(site):
+    with Proxy(site.urls[0]) as running:
+        yield running
+
+
+@pytest.mark.parametrize("statement", [
+    lambda b: b.spark.run(f"INSERT OVERWRITE {b.name} SELECT * FROM {b.name}"),
+    lambda b: b.spark.run(SELF_MERGE.format(b.name)),
+    lambda b: b.spark.spark.table(b.name).localCheckpoint().writeTo(b.name).overwritePartitions(),
+], ids=["overwrite", "merge", "checkpoint"])
+def test_a_rewrite_from_the_table_itself_is_refused_until_rows_stop_arriving(site, proxy, statement):
+    busy = Busy(site, proxy)
+    with pytest.raises(Exception, match=REFUSED):
+        statement(busy)
+    assert busy.rows() == TEN + busy.arrived
+    proxy.on_load = None
+    statement(busy)
+    assert busy.rows() == TEN + busy.arrived
+
+
+def test_an_overwrite_that_finds_no_rows_does_not_take_those_that_it_never_read(site, proxy):
+    busy = Busy(site, proxy)
+    with pytest.raises(Exception, match=REFUSED):
+        busy.spark.run(f"INSERT OVERWRITE {busy.name} SELECT * FROM {busy.name} WHERE n > 102")
+    assert busy.rows() == TEN + busy.arrived
+
+
+def test_an_overwrite_from_elsewhere_spares_the_rows_that_arrive_meanwhile(site, proxy):
+    busy = Busy(site, proxy)
+    busy.spark.run(f"INSERT OVERWRITE {busy.name} VALUES (1, 0, 1)")
+    assert busy.rows() == [(1, 0, 1), *busy.arrived[1:]]
+
+
+def test_a_session_overwrites_what_it_has_read_and_written_itself(site):
+    table, node = new_table(site)
+    spark = writers.Spark(site, site.urls[0])
+    spark.select(table)
+    spark.insert(table, [(10, 0, 10)])
+    spark.delete(table, "n = 0")
+    for _ in range(2):
+        spark.run(f"INSERT OVERWRITE {spark.name(table)} SELECT n, lane, v + 1 FROM {spark.name(table)}")
+    assert rows_in(node, table) == [(n, 0, n + 2) for n in range(1, 11)]
+
+
+def test_statements_land_though_their_files_and_snapshots_go_between_loads(site, proxy):
+    busy = Busy(site, proxy)
+
+    def churn():
+        busy.arrive()
+        busy.node.call("DELETE", f"/v1/tables/{busy.table}/rows?where=n.ge.100")  # which replaces every file
+        if proxy.loads == 2:  # before the first commit, so often that its snapshot leaves the list
+            for _ in range(260):
+                busy.arrive()
+                busy.node.load(busy.table)
+
+    proxy.on_load = churn
+    busy.spark.update(busy.table, "n = 1", 100)
+    busy.spark.delete(busy.table, "n = 2")
+    busy.spark.merge(busy.table, [(3, 0, 0), (10, 0, 10)])
+    assert busy.rows() == [TEN[0], (1, 0, 101), (3, 0, 0), *TEN[4:], (10, 0, 10)]
+
+
+@pytest.mark.parametrize("statement", ["UPDATE {} SET v = 0 WHERE n < 2", "INSERT OVERWRITE {} VALUES (1, 0, 0)"])
+def test_a_row_that_is_deleted_between_loads_does_not_come_back(site, proxy, statement):
+    busy = Busy(site, proxy)
+    proxy.on_load = lambda: proxy.loads == 2 and busy.node.call("DELETE", f"/v1/tables/{busy.table}/rows?where=n.eq.1")
+    with pytest.raises(Exception, match="changed or deleted since it was read"):
+        busy.spark.run(statement.format(busy.name))
+    assert busy.rows() == [TEN[0], *TEN[2:]]
+
+
+@pytest.mark.parametrize("cached", [False, True])
+def test_a_truncate_takes_every_row_from_before_it(site, proxy, cached):
+    busy = Busy(site, proxy, cached)
+    busy.spark.select(busy.table)
+    busy.arrive()
+    before = TEN + busy.arrived
+    busy.spark.run(f"TRUNCATE TABLE {busy.name}")
+    assert not set(before) & set(busy.rows())
+
+
+def test_of_two_overwrites_of_an_empty_table_one_lands(site):
+    table, node = new_table(site, None)
+    both = threading.Barrier(2, timeout=120)
+    with Proxy(site.urls[0], both.wait) as a, Proxy(site.urls[1], both.wait) as b, concurrent.futures.ThreadPoolExecutor() as pool:
+        sessions = [writers.Spark(site, proxy.url) for proxy in (a, b)]
+        concurrent.futures.wait([pool.submit(s.run, f"INSERT OVERWRITE {s.name(table)} VALUES (1, 0, 1)") for s in sessions])
+        assert sorted(a.statuses + b.statuses) == [200, 409]
+    assert rows_in(node, table) == [(1, 0, 1)]
+
+
+def test_a_transaction_that_deletes_from_its_own_overwrite_is_still_an_update(site):
+    table, node = new_table(site, TEN[:2])
+    engine = writers.PyIceberg(site, site.urls[0])
+
+    def overwrite(loaded, row):
+        with loaded.transaction() as transaction:
+            transaction.overwrite(engine.arrow([row, (-1, 0, 0)]))
+            transaction.delete("n < 0")
+
+    first, second = engine.load(table), engine.load(table)
+    overwrite(first, TEN[0])
+    with pytest.raises(Exception, match=REFUSED):
+        overwrite(second, TEN[1])
+    assert rows_in(node, table) == TEN[:1]
+
+
+def rewrite(engine, table):
+    """Overwrites a table with its own rows."""
+    if isinstance(engine, writers.PyIceberg):
+        loaded = engine.load(table)
+        loaded.overwrite(engine.arrow(engine.scan(loaded, "true")))
+    elif isinstance(engine, writers.Spark):
+        engine.run(f"INSERT OVERWRITE {engine.name(table)} SELECT * FROM {engine.name(table)}")
+    else:
+        engine.run("BEGIN; CREATE OR REPLACE TEMP TABLE kept AS FROM {0}; DELETE FROM {0}; INSERT INTO {0} FROM kept; COMMIT".format(engine.name(table)))
+
+
+@pytest.mark.parametrize("seed", [1])
+def test_engines_race_every_kind_of_statement_beside_a_depot(site, seed):
+    """The seed fixes the statements and not their timing. A refused one must leave no trace, and any other its whole effect."""
+    steps, doomed = 15, range(1000, 1100)
+    table, node = new_table(site, [*TEN, *((n, 0, 0) for n in doomed)])
+    fresh, victims, stop = itertools.count(2000), iter(doomed), threading.Event()
+    inserted, deleted, raised, outcomes = [], [], [], []
+
+    def depot():
+        dice, connection = random.Random(seed), site.node(2)
+        while not stop.wait(dice.choice([0.01] * 9 + [4])):  # An overwrite from Spark needs a lull.
+            append(connection, table, [(n := next(fresh), 0, 0)])
+            inserted.append(n)
+
+    def play(engine, dice):
+        kinds = ["insert", "delete", "update", "merge", "rewrite"] + ["self-merge"] * isinstance(engine, writers.Spark)
+        for kind in dice.sample(kinds * steps, steps):
+            some, new = dice.randrange(len(TEN)), next(fresh)
+            try:
+                match kind:
+                    case "insert" | "merge":
+                        getattr(engine, kind)(table, [(new, 0, 0)])
+                        inserted.append(new)
+                    case "delete":
+                        engine.delete(table, f"n = {(victim := next(victims))}")
+                        deleted.append(victim)
+                    case "update":
+                        engine.update(table, f"n = {some}", 1)
+                        raised.append(some)
+                    case "rewrite":
+                        rewrite(engine, table)
+                    case "self-merge":
+                        engine.run(SELF_MERGE.format(engine.name(table)))
+                outcomes.append((kind, "landed"))
+            except Exception as error:
+                assert REFUSED in str(error) and kind not in ("insert", "merge"), f"{kind} by {engine}: {error}"
+                outcomes.append((kind, "refused"))
+
+    connected = [kind(site, site.urls[i]) for i, kind in enumerate(writers.ALL)]
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        writing = pool.submit(depot)
+        try:
+            for playing in [pool.submit(play, engine, random.Random(10 * seed + i)) for i, engine in enumerate(connected)]:
+                playing.result()
+        finally:
+            stop.set()
+        writing.result()
+    print(sorted(collections.Counter(outcomes).items()))
+    want = [(n, 0, v + raised.count(n)) for n, _, v in TEN] + [(n, 0, 0) for n in (*doomed, *inserted) if n not in deleted]
+    have = rows_in(node, table)
+    # Snapshot isolation, as documented, lets a delete miss a row that was updated meanwhile.
+    missed = [(n, 0, 0) for n in deleted if (n, 0, 0) in have]
+    assert have == sorted(want + missed)
