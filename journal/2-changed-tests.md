@@ -433,3 +433,8 @@ These await their independent check.
 | `TestTimeTravelShowsAMomentCloseByOrFails`, `TestDuckDBGetsAnErrorForAHeadLongAfterItsQuery` | The backdating that they tested [has gone](r4-31-duckdb.md), and the second with it. The first now checks DuckDB's log under every seed, and allows it no error of time at all. |
 | `test_time_travel_shows_a_moment_close_by_or_fails` | DuckDB must now give the exact rows or fail. It is no longer asked to answer for two times at which the only snapshot is 1 and 30 s out of date. |
 | `TestDuckDBIsToldThatTheHeadPrecedesItsQuery` | It asks for the same of the new log, entry by entry. |
+| `test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows` | DuckDB must still fail, now with its own message. |
+| `TestOnlyWritersArePinned`, `test_a_pin_works_on_any_node_and_dies_with_its_token`, `test_engines_paused_past_their_pins` | They asked that a pinned load hide an acknowledged write, which [was the bug](r4-31-pins.md). They now ask that it show it. |
+| `TestAPinMovesOnEveryPeriodAndKeepsItsFiles`, `TestAPinKeepsEachViewForAWholePeriod`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestACommitMovesOnlyItsOwnPin` | Pins no longer move. The first three give way to `TestAPinnedLoadShowsTheNewestVersionWithItsViewAsAnAncestor`, and the last is now `TestACommitIsShownOnlyToItsOwnPin`. |
+| `TestAViewLapsesBeforeItsFilesGo`, `TestCommitsThatCannotBeRebased`, `TestNoTextOfAForgedPinGetsIntoAKey` | They expected a 409 for an append, which [must never get one](r4-31-appends.md). They ask for it for a delete, and the first two also that an append is let through. |
+| `test_a_commit_for_older_columns_is_right_or_refused` | It is now `test_a_commit_for_older_columns_lands`, and accepts no 409. |

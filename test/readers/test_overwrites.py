@@ -2,6 +2,7 @@
 
 import collections
 import concurrent.futures
+import contextlib
 import itertools
 import random
 import threading
@@ -20,7 +21,7 @@ SELF_MERGE = "MERGE INTO {0} t USING (SELECT * FROM {0}) s ON t.n = s.n WHEN MAT
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
-    yield from cluster_with(tmp_path_factory.mktemp("overwrites"), "10s")
+    yield from cluster_with(tmp_path_factory.mktemp("overwrites"), "30s")
 
 
 class Busy:
@@ -60,10 +61,12 @@ def test_a_rewrite_from_the_table_itself_is_refused_until_rows_stop_arriving(sit
     assert busy.rows() == TEN + busy.arrived
 
 
-def test_an_overwrite_that_finds_no_rows_does_not_take_those_that_it_never_read(site, proxy):
-    busy = Busy(site, proxy)
+@pytest.mark.parametrize("cached", [False, True])
+def test_an_overwrite_that_finds_no_rows_does_not_take_those_that_it_never_read(site, proxy, cached):
+    busy = Busy(site, proxy, cached)
+    busy.spark.update(busy.table, "n = 0", 0)
     with pytest.raises(Exception, match=REFUSED):
-        busy.spark.run(f"INSERT OVERWRITE {busy.name} SELECT * FROM {busy.name} WHERE n > 102")
+        busy.spark.run(f"INSERT OVERWRITE {busy.name} SELECT * FROM {busy.name} WHERE n > 1000")
     assert busy.rows() == TEN + busy.arrived
 
 
@@ -82,6 +85,18 @@ def test_a_session_overwrites_what_it_has_read_and_written_itself(site):
     for _ in range(2):
         spark.run(f"INSERT OVERWRITE {spark.name(table)} SELECT n, lane, v + 1 FROM {spark.name(table)}")
     assert rows_in(node, table) == [(n, 0, n + 2) for n in range(1, 11)]
+
+
+def test_rows_from_another_engine_with_the_same_token_are_not_a_sessions_own(site):
+    table, node = new_table(site)
+    shared = site.token_only("admin")
+    shared.token_only = lambda _: shared
+    spark = writers.Spark(shared, site.urls[0])
+    kept = spark.spark.table(spark.name(table)).localCheckpoint()
+    writers.DuckDB(shared, site.urls[1]).insert(table, [(10, 0, 10)])
+    with pytest.raises(Exception, match=REFUSED):
+        kept.writeTo(spark.name(table)).overwritePartitions()
+    assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
 def test_statements_land_though_their_files_and_snapshots_go_between_loads(site, proxy):
@@ -119,6 +134,25 @@ def test_a_truncate_takes_every_row_from_before_it(site, proxy, cached):
     before = TEN + busy.arrived
     busy.spark.run(f"TRUNCATE TABLE {busy.name}")
     assert not set(before) & set(busy.rows())
+
+
+@pytest.mark.xfail(strict=True, reason="its commit and its loads are those of a TRUNCATE")
+def test_a_cached_tables_first_overwrite_that_finds_no_rows_spares_those_that_it_never_read(site, proxy):
+    busy = Busy(site, proxy, cached=True)
+    with contextlib.suppress(Exception):
+        busy.spark.run(f"INSERT OVERWRITE {busy.name} SELECT * FROM {busy.name} WHERE n > 100")
+    assert set(busy.arrived[1:]) <= set(busy.rows())
+
+
+@pytest.mark.xfail(strict=True, reason="no request says what a statement has read")
+def test_a_merge_from_a_kept_dataframe_brings_no_deleted_row_back(site):
+    table, node = new_table(site)
+    spark = writers.Spark(site, site.urls[0])
+    spark.spark.table(spark.name(table)).localCheckpoint().createOrReplaceTempView("kept")
+    node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.0")
+    with contextlib.suppress(Exception):
+        spark.run(SELF_MERGE.replace("(SELECT * FROM {0})", "kept").format(spark.name(table)))
+    assert rows_in(node, table) == TEN[1:]
 
 
 def test_of_two_overwrites_of_an_empty_table_one_lands(site):

@@ -26,7 +26,8 @@ const (
 	// rememberedNotes bounds a node's memory of those.
 	rememberedNotes = 4096
 
-	loadNote, refusalNote = "load~%020d~%d~", "refusal~%x~%d"
+	// The others sort after the loads, so that a listing can pass over the oldest of those.
+	loadNote, refusalNote, sessionNote = "load~%020d~%020d~", "refusal~%x~%d", "session~%x~%x"
 )
 
 var errTooManyLoads = errors.New("Spark has loaded the table too often to tell what this statement has read") //nolint:staticcheck // Spark is a name.
@@ -60,6 +61,25 @@ func (s *Server) noteRefusal(ctx context.Context, t *table.Snapshot, version uin
 	return s.cfg.Store.Put(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(refusalNote, table.Digest([]byte(callerOf(ctx).Name)), version), nil)
 }
 
+// session tells one Spark application from another that has the same token.
+func (y *try) session(ctx context.Context) uint64 {
+	return table.Digest(fmt.Appendf(nil, "%q %q", callerOf(ctx).Name, y.last().Summary["app-id"]))
+}
+
+// noteSession notes which session's commit has a name.
+func (y *try) noteSession(ctx context.Context, t *table.Snapshot, name table.Name) error {
+	y.puts.Reserve()
+	return y.cfg.Store.Put(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(sessionNote, y.session(ctx), commitDigest(name)), nil)
+}
+
+// commitDigest is the same for a commit's name and for those of its parts.
+func commitDigest(n table.Name) uint64 {
+	if n.Kind != table.ByPart {
+		n = n.Part(0)
+	}
+	return table.Digest([]byte(n.Key))
+}
+
 // notedLoad is what a load was shown.
 type notedLoad struct {
 	version uint64
@@ -69,32 +89,39 @@ type notedLoad struct {
 // notes are those of some epochs.
 type notes struct {
 	loads    []notedLoad
-	refusals []uint64 // the caller's own
+	refusals []uint64        // of the caller's token
+	own      map[uint64]bool // the commitDigest of each of this session's commits
 }
 
 // readNotes returns at least those that were made from an epoch on, without the loads of versions before from.
-func (s *Server) readNotes(ctx context.Context, t *table.Snapshot, since table.Epoch, from uint64) (all notes, _ error) {
-	caller, seen := table.Digest([]byte(callerOf(ctx).Name)), 0
+func (y *try) readNotes(ctx context.Context, t *table.Snapshot, since table.Epoch, from uint64) (all notes, _ error) {
+	caller, session, seen := table.Digest([]byte(callerOf(ctx).Name)), y.session(ctx), 0
+	all.own = map[uint64]bool{}
 	since = max(since, table.Epoch(horizonAt(t.Epoch, viewEpochs+notePeriod)))
 	for e := since - since%notePeriod; e <= t.Epoch; e += notePeriod {
 		prefix := notesPrefix(t.ID, e)
-		for o, err := range s.cfg.Store.List(ctx, prefix, prefix+fmt.Sprintf(loadNote, from, 0)[:len("load~")+20]) {
+		for o, err := range y.cfg.Store.List(ctx, prefix, prefix+fmt.Sprintf(loadNote, from, 0)) {
 			if err != nil {
 				return all, err
 			} else if seen++; seen > maxNotes {
 				return all, errTooManyLoads
 			}
 			var l notedLoad
-			var whose uint64
+			var whose, commit uint64
 			if _, err := fmt.Sscanf(o.Key[len(prefix):], loadNote, &l.version, &l.nextRow); err == nil {
 				all.loads = append(all.loads, l)
 			} else if _, err := fmt.Sscanf(o.Key[len(prefix):], refusalNote, &whose, &l.version); err == nil && whose == caller {
 				all.refusals = append(all.refusals, l.version)
+			} else if _, err := fmt.Sscanf(o.Key[len(prefix):], sessionNote, &whose, &commit); err == nil && whose == session {
+				all.own[commit] = true
 			}
 		}
 	}
 	return all, nil
 }
+
+// isOthers reports whether a write's name is not known to be that of one of the session's commits.
+func (n *notes) isOthers(name table.Name) bool { return !isCommit(name) || !n.own[commitDigest(name)] }
 
 // rerunFrom returns the first version that a statement can have read, if it has read version and follows a refusal. Otherwise it is 0.
 func (n *notes) rerunFrom(version uint64) (from uint64) {

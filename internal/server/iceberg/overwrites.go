@@ -21,6 +21,9 @@ import (
 // a source. Nothing says when a statement began, so loads count from notePeriod before its target's, or from the last
 // time that its token was told to run a statement again. An UPDATE or a DELETE names each row that it changes, and needs none of this.
 
+// keptEpochs is far longer than a statement takes that only drops files. A pin of that age is of a table that Spark has kept.
+const keptEpochs = 3
+
 // errUnknownSource is the reason for those refusals.
 var errUnknownSource = errors.New("the table has changed between Spark's loads of it, and the commit does not say which of them its statement read")
 
@@ -107,9 +110,7 @@ func (y *try) mayHaveReadEarlier(ctx context.Context, t *table.Snapshot, target 
 		}
 	}
 	// A session's own earlier statements come between its loads all the time, and are no reason for doubt.
-	own := commitPrefix + callerOf(ctx).Name + "/"
-	byOthers := func(n table.Name) bool { return !hasPrefix(n, own) && !hasPrefix(n, fillPrefix) }
-	if changed, err := y.changedBetween(ctx, t, earliest, target.Version, byOthers); changed || err != nil {
+	if changed, err := y.changedBetween(ctx, t, earliest, target.Version, notes.isOthers); changed || err != nil {
 		return changed, err
 	}
 	// With its cache on, Spark's threads share one loaded table. Another's commit then moves a statement's target after it has read.
@@ -124,7 +125,7 @@ func (y *try) mayHaveReadEarlier(ctx context.Context, t *table.Snapshot, target 
 func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publication, change *rebase.Change, removed table.RowSet) error {
 	if y.target != nil && removed.IsEmpty() {
 		// Two overwrites conflict over the rows that both remove, and this one has none. See also statement.write.
-		changed, err := y.changedBetween(ctx, t, y.target.Version, t.Head.Version, func(n table.Name) bool { return hasPrefix(n, commitPrefix) })
+		changed, err := y.changedBetween(ctx, t, y.target.Version, t.Head.Version, isCommit)
 		if changed {
 			return errOverwrittenMeanwhile
 		}
@@ -135,7 +136,8 @@ func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publica
 		return nil
 	}
 	// A TRUNCATE, or a DELETE of whole files, is worked out on the head, and rightly takes the newest rows. But the commit of an
-	// overwrite whose query found no rows looks just the same. If that read this table, it has loaded it a second time.
+	// overwrite whose query found no rows looks just the same. If that read this table, it has loaded it a second
+	// time, or else has used a table that Spark has kept.
 	first, _ := versionOf(pin.view)
 	notes, err := y.readNotes(ctx, t, pin.issued, first)
 	if err != nil {
@@ -143,10 +145,18 @@ func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publica
 	}
 	from := max(first, notes.rerunFrom(head.Version))
 	loads := slices.DeleteFunc(notes.loads, func(l notedLoad) bool { return l.version < from })
-	if _, end := removed.Bounds(); len(loads) > 1 && slices.ContainsFunc(loads, func(l notedLoad) bool { return l.nextRow < end }) {
-		return y.refuseForSource(ctx, t, head)
+	state, err := y.stateOf(ctx, pin, t)
+	if kept := state.hasSeveralCommits() || t.Epoch >= pin.issued+keptEpochs; err != nil || !kept && len(loads) < 2 {
+		return err
 	}
-	return nil
+	unseen := func(w *table.Write, first table.RowID) bool {
+		return notes.isOthers(w.Name) && !removed.Within(first, first+table.RowID(w.Rows)).IsEmpty()
+	}
+	_, end := removed.Bounds()
+	if found, err := y.findWrite(ctx, t, from, head.Version, end, unseen); !found {
+		return err
+	}
+	return y.refuseForSource(ctx, t, head)
 }
 
 func (y *try) refuseForSource(ctx context.Context, t *table.Snapshot, head *publication) error {
@@ -158,6 +168,15 @@ func (y *try) refuseForSource(ctx context.Context, t *table.Snapshot, head *publ
 
 // changedBetween reports whether, after one version and up to another, rows were added or removed by a write whose name counts.
 func (s *Server) changedBetween(ctx context.Context, t *table.Snapshot, after, through uint64, counts func(table.Name) bool) (bool, error) {
+	return s.findWrite(ctx, t, after, through, math.MaxInt64, func(w *table.Write, _ table.RowID) bool { return counts(w.Name) })
+}
+
+// findWrite reports whether any write that changed rows is wanted, among the versions after one and up to another that begin below
+// the row end. If it cannot look at all of those, it says so too. wanted also gets the id of the write's first row.
+func (s *Server) findWrite(ctx context.Context, t *table.Snapshot, after, through uint64, end table.RowID,
+	wanted func(*table.Write, table.RowID) bool,
+) (bool, error) {
+	const maxVersions = 200_000
 	if after >= through {
 		return false, nil
 	}
@@ -166,25 +185,24 @@ func (s *Server) changedBetween(ctx context.Context, t *table.Snapshot, after, t
 		return false, err
 	}
 	for r, err := range s.cfg.Archive.History(ctx, snap, after) {
-		if errors.Is(err, table.ErrExpired) {
+		if errors.Is(err, table.ErrExpired) || r.Version > after+maxVersions {
 			return true, nil
-		} else if err != nil || r.Version > through {
+		} else if err != nil || r.Version > through || r.FirstRow >= end {
 			return false, err
 		}
+		first := r.FirstRow
 		for i := range r.Writes {
-			if w := &r.Writes[i]; (w.Rows > 0 || r.Removed() > 0) && counts(w.Name) {
+			w := &r.Writes[i]
+			if (w.Rows > 0 || r.Removed() > 0) && wanted(w, first) {
 				return true, nil
 			}
+			first += table.RowID(w.Rows)
 		}
 	}
 	return false, nil
 }
 
-// hasPrefix reports whether n names an engine's commit, or a part of one, and its key starts with prefix.
-func hasPrefix(n table.Name, prefix string) bool {
-	start := table.ProducerKey("", prefix)
-	if n.Kind == table.ByPart {
-		start = start.Part(0)
-	}
-	return n.Kind == start.Kind && strings.HasPrefix(n.Key, start.Key)
+// isCommit reports whether n names an engine's commit, or a part of one.
+func isCommit(n table.Name) bool {
+	return n.Kind == table.ByPart || n.Kind == table.ByKey && strings.HasPrefix(n.Key, table.ProducerKey("", commitPrefix).Key)
 }

@@ -98,9 +98,11 @@ type pinState struct {
 
 const (
 	// Earlier releases keep a pin on one view. They read the end of a note as an order to let that go.
-	commitFormat, released = "%09d~%x~%x~", "0~-"
-	firstNumber            = 999_999_998
+	commitFormat, released  = "%09d~%x~%x~", "0~-"
+	firstNumber, numberStep = 999_999_998, 2
 )
+
+func (p pinState) hasSeveralCommits() bool { return p.number < firstNumber-numberStep }
 
 func (s *Server) stateOf(ctx context.Context, p pin, t *table.Snapshot) (pinState, error) {
 	start := t.Epoch - (t.Epoch-p.issued)%pinEpochs
@@ -138,7 +140,7 @@ func (s *Server) notePinsCommit(r *http.Request, t *table.Snapshot, commit commi
 		return err
 	}
 	s.puts.Reserve()
-	return s.cfg.Store.Put(r.Context(), state.prefix+fmt.Sprintf(commitFormat, state.number-2, commit.snapshot, commit.digest)+released, nil)
+	return s.cfg.Store.Put(r.Context(), state.prefix+fmt.Sprintf(commitFormat, state.number-numberStep, commit.snapshot, commit.digest)+released, nil)
 }
 
 // addAlias lists the current snapshot a second time, under the id that an engine gave to its own, and on no

@@ -191,6 +191,9 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 		if err := y.checkRemoval(ctx, t, view, change, removed); err != nil {
 			return err
 		}
+		if err := y.noteSession(ctx, t, w.Name); err != nil {
+			return err
+		}
 	}
 	_, err = y.cfg.Statements.Edit(ctx, remove.Edit{
 		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: added,

@@ -24,7 +24,10 @@ import (
 // a commit for as long as it could be sent again, which is longer than the dedup index does.
 
 const (
+	// A mark's key is that of the list, the id of the snapshot, and one of these.
 	sentMark, refusedMark = "~sent~", "~refused"
+	// maxListKey leaves room for a mark within the longest key that stores take.
+	maxListKey = 900
 	// maxMarks bounds a listing. Each is from a try whose outcome was unknown.
 	maxMarks = 1000
 	// nameEpochs is for how long after a try began the dedup index is sure to know of its landing.
@@ -52,11 +55,13 @@ func (s *Server) newTry(r *http.Request, st statement) *try {
 	y := &try{Server: s, statement: st, request: r}
 	key, _ := strings.CutPrefix(st.last().ManifestList, s.url(""))
 	if _, err := fmt.Sscanf(key, table.StagingPrefix+"%d/", &y.table); err == nil &&
-		strings.HasPrefix(key, s.stagingPrefix(r.Context(), y.table)) && rebase.IsPlainKey(key+sentMark) {
+		strings.HasPrefix(key, s.stagingPrefix(r.Context(), y.table)) && rebase.IsPlainKey(key) && len(key) <= maxListKey {
 		y.list = key
 	}
 	return y
 }
+
+func (y *try) stem() string { return fmt.Sprintf("%s~%d", y.list, y.last().ID) }
 
 // marks is what a listing shows of a commit.
 type marks struct {
@@ -77,8 +82,8 @@ func (y *try) look(ctx context.Context) (m marks, _ error) {
 		} else if seen++; seen > maxMarks {
 			return m, fmt.Errorf("%w: this commit has been tried too often", table.ErrOutcomeUnknown)
 		}
-		suffix := o.Key[len(y.list):]
-		m.staged, m.refused = m.staged || suffix == "", m.refused || suffix == refusedMark
+		suffix := strings.TrimPrefix(o.Key, y.stem())
+		m.staged, m.refused = m.staged || o.Key == y.list, m.refused || suffix == refusedMark
 		var began table.Epoch
 		if _, err := fmt.Sscanf(suffix, sentMark+"%d~", &began); err == nil && o.Key != y.mark && (!m.sent || began < m.oldest) {
 			m.sent, m.oldest = true, began
@@ -90,7 +95,7 @@ func (y *try) look(ctx context.Context) (m marks, _ error) {
 // send returns nil if the try, which began in the given epoch, may go to the holder. The dedup index has been asked already.
 func (y *try) send(ctx context.Context, began table.Epoch) error {
 	if y.mark == "" {
-		y.mark = fmt.Sprintf("%s%s%d~%s", y.list, sentMark, began, rand.Text()[:12])
+		y.mark = fmt.Sprintf("%s%s%d~%s", y.stem(), sentMark, began, rand.Text()[:12])
 	}
 	if err := y.cfg.Store.Put(ctx, y.mark, nil); err != nil {
 		return err
@@ -134,7 +139,7 @@ func (y *try) settle(failure error) error {
 	final := asRefusal(y.request, refusal) != nil
 	m, err := y.look(ctx)
 	if err == nil && final && m.staged && !m.refused && !m.sent {
-		if err = y.cfg.Store.Put(ctx, y.list+refusedMark, nil); err == nil {
+		if err = y.cfg.Store.Put(ctx, y.stem()+refusedMark, nil); err == nil {
 			m, err = y.look(ctx)
 		}
 	}
