@@ -438,3 +438,14 @@ These await their independent check.
 | `TestAPinMovesOnEveryPeriodAndKeepsItsFiles`, `TestAPinKeepsEachViewForAWholePeriod`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestACommitMovesOnlyItsOwnPin` | Pins no longer move. The first three give way to `TestAPinnedLoadShowsTheNewestVersionWithItsViewAsAnAncestor`, and the last is now `TestACommitIsShownOnlyToItsOwnPin`. |
 | `TestAViewLapsesBeforeItsFilesGo`, `TestCommitsThatCannotBeRebased`, `TestNoTextOfAForgedPinGetsIntoAKey` | They expected a 409 for an append, which [must never get one](r4-31-appends.md). They ask for it for a delete, and the first two also that an append is let through. |
 | `test_a_commit_for_older_columns_is_right_or_refused` | It is now `test_a_commit_for_older_columns_lands`, and accepts no 409. |
+
+| test | what changed, and why | independent check |
+| --- | --- | --- |
+| `TestAfterALongFreezeANodeRefusesKeyedWritesForASecond` | It went with its timer, [which was the bug](r4-29-repeat-outlived-its-key.md). `TestRulings`, `TestRequestsThatLayUnreadKeepTheirEpoch` and `TestSeedsWithLateRequests` test the rule that replaces it. | awaits its independent check |
+| the simulator's model of a manifest | It forgets keys after `KeyEpochs`, as the real one now does, and its key has its epoch. `TestSeedsWithLateRequests` lets that many epochs pass. | awaits its independent check |
+| the scripted server of `client/client_test.go` | It answers the `OPTIONS` before a first write outside its script. No assertion changed. | awaits its independent check |
+| the cluster of `test/readers/test_model.py` | It is started again with longer epochs, which now needs `--change-settings`. | awaits its independent check |
+| `TestMaintenanceRaces` | It demands that a key is kept for `KeyEpochs`, which is stricter. Its storm is longer by as much, so that some are still forgotten. | awaits its independent check |
+| `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. This awaits its independent check. |
+| `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. This awaits its independent check. |
+| `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. This awaits its independent check. |

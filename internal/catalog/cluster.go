@@ -88,6 +88,7 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 	if c.config.Groups != 0 { // A restore may have changed them while this node was frozen or cut off.
 		req.Compare = append(req.Compare, is(groupsKey, number(uint64(c.config.Groups))))
 	}
+	req.Compare = append(req.Compare, c.sameTiming()...)
 	if len(p.Removed) > 0 {
 		// One operation however many leave. Those who stay write theirs again when asked.
 		req.Success = append(req.Success, remove(heartbeatPrefix, endOf(heartbeatPrefix)))
@@ -111,8 +112,17 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 // WatchView calls seen with each new view until ctx ends. It may miss some: it only makes
 // news travel faster than heartbeats would.
 func (c *Client) WatchView(ctx context.Context, seen func(member.View)) {
+	c.watch(ctx, viewKey, func(value []byte) {
+		if view, err := decodeView(value); err == nil {
+			seen(view)
+		}
+	})
+}
+
+// watch calls seen with a key's new values until ctx ends.
+func (c *Client) watch(ctx context.Context, key string, seen func(value []byte)) {
 	for ctx.Err() == nil {
-		c.watchView(ctx, seen)
+		c.watchOnce(ctx, key, seen)
 		select {
 		case <-ctx.Done():
 		case <-time.After(2 * retryPause):
@@ -120,7 +130,7 @@ func (c *Client) WatchView(ctx context.Context, seen func(member.View)) {
 	}
 }
 
-func (c *Client) watchView(ctx context.Context, seen func(member.View)) {
+func (c *Client) watchOnce(ctx context.Context, key string, seen func(value []byte)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := pb.NewWatchClient(c.router.current().conn).Watch(ctx)
@@ -128,7 +138,7 @@ func (c *Client) watchView(ctx context.Context, seen func(member.View)) {
 		return
 	}
 	err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
-		CreateRequest: &pb.WatchCreateRequest{Key: []byte(viewKey)},
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte(key)},
 	}})
 	for err == nil {
 		var resp *pb.WatchResponse
@@ -136,10 +146,8 @@ func (c *Client) watchView(ctx context.Context, seen func(member.View)) {
 			return
 		}
 		if n := len(resp.Events); n > 0 {
-			if view, err := decodeView(resp.Events[n-1].Kv.Value); err == nil {
-				c.travel()
-				seen(view)
-			}
+			c.travel()
+			seen(resp.Events[n-1].Kv.Value)
 		}
 	}
 }
@@ -147,7 +155,7 @@ func (c *Client) watchView(ctx context.Context, seen func(member.View)) {
 // AdvanceEpoch moves the epoch on by one, if it is still from.
 func (c *Client) AdvanceEpoch(ctx context.Context, from table.Epoch) error {
 	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
-		Compare: []*pb.Compare{is(epochKey, number(uint64(from)))},
+		Compare: append(c.sameTiming(), is(epochKey, number(uint64(from)))),
 		Success: []*pb.RequestOp{put(epochKey, number(uint64(from+1)))},
 	})
 	return err

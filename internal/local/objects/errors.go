@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/turntable-db/turntable/internal/local/objects/disk"
+	"github.com/turntable-db/turntable/internal/store"
 )
 
 // refusal is an error under the code that S3 gives it, which is what clients act on.
@@ -21,6 +22,7 @@ var (
 	errDenied         = &refusal{http.StatusForbidden, "AccessDenied", "These keys' policy does not allow this."}
 	errUnknownKey     = &refusal{http.StatusForbidden, "InvalidAccessKeyId", "This store has no such access key."}
 	errExpired        = &refusal{http.StatusBadRequest, "ExpiredToken", "These temporary keys have expired; load the table again."}
+	errRevoked        = &refusal{http.StatusForbidden, "AccessDenied", "The token that these keys were made for has been revoked."}
 	errPolicy         = &refusal{http.StatusBadRequest, "MalformedPolicyDocument", "A session needs a policy, of statements that only allow."}
 	errSignature      = &refusal{http.StatusForbidden, "SignatureDoesNotMatch", "The signature is wrong; check the secret key."}
 	errSkew           = &refusal{http.StatusForbidden, "RequestTimeTooSkewed", "The request's time is too far from the store's."}
@@ -37,10 +39,11 @@ var (
 	errNoSuchKey      = &refusal{http.StatusNotFound, "NoSuchKey", "There is no such object."}
 	errNoSuchUpload   = &refusal{http.StatusNotFound, "NoSuchUpload", "The upload was completed, aborted or never begun."}
 	errPrecondition   = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object is not as the request's condition demands."}
-	errWrongDisk      = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "This store no longer holds the cluster's data; put the right disk back."}
+	errWrongDisk      = &refusal{http.StatusPreconditionFailed, "PreconditionFailed", "This store does not hold the cluster's newest data; put the right disk back."}
 	errRange          = &refusal{http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "The range lies outside the object."}
 	errNotImplemented = &refusal{http.StatusNotImplemented, "NotImplemented", "The bundled store does not have this part of S3."}
 	errInternal       = &refusal{http.StatusInternalServerError, "InternalError", "The store's log says what failed."}
+	errDamaged        = &refusal{http.StatusInternalServerError, store.DamagedCode, "The object is damaged on the store's disk."}
 	errClosing        = &refusal{http.StatusServiceUnavailable, "ServiceUnavailable", "The store is shutting down."}
 	errFull           = &refusal{http.StatusInsufficientStorage, "InsufficientStorage", "The store's disk is full."}
 )
@@ -54,6 +57,8 @@ func asRefusal(err error) *refusal {
 		return errNoSuchKey
 	case errors.Is(err, disk.ErrCondition):
 		return errPrecondition
+	case errors.Is(err, disk.ErrDamaged):
+		return errDamaged
 	case errors.Is(err, disk.ErrFull):
 		return errFull
 	case errors.Is(err, disk.ErrClosed):

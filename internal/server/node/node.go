@@ -71,6 +71,7 @@ type Config struct {
 	PutBudget      float64
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
+	ChangeSettings bool // make those two the cluster's, if it has others
 	FileBytes      int64
 	CompactCatalog bool
 	MaxBody        int64
@@ -93,6 +94,7 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
+	vendor     *store.Vendor
 	door       *door.Door
 	watchlist  *door.Watchlist
 	refusals   *refusals.Log
@@ -107,6 +109,7 @@ type Node struct {
 	peerCache  *peercache.Cache
 	remover    *remove.Remover
 	maintainer *maintain.Maintainer
+	monitor    *console.Monitor
 	handler    http.Handler
 }
 
@@ -149,13 +152,21 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	}
 	n.background.Go(n.writes.Run)
 	n.mesh.Serve(peers)
-	failed := make(chan error, 2)
+	failed := make(chan error, 3)
 	n.background.Go(func() {
 		if err := n.guard.Admit(life); err != nil {
 			failed <- err
 			return
 		}
-		n.bucket.Require(n.guard.ClusterIDKey())
+		if err := n.admitTiming(life); err != nil {
+			failed <- err
+			return
+		}
+		n.background.Go(func() {
+			if err := n.watchTiming(life); err != nil {
+				failed <- err
+			}
+		})
 		n.start()
 		n.guard.Run(life)
 		if err := n.catalog.Barred(); errors.Is(err, table.ErrUnsupportedFormat) {
@@ -186,6 +197,7 @@ func (n *Node) start() {
 	n.background.Go(n.tendCatalog)
 	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
+	n.background.Go(func() { n.vendor.Run(n.ctx) })
 	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
@@ -221,6 +233,7 @@ func (n *Node) connect() (err error) {
 	}
 	c.Catalog.LocalIP, c.Catalog.Latency, c.Catalog.OnCall, c.Catalog.Held = c.DialFrom, c.CatalogLatency, n.metrics.catalogCalls.Inc, true
 	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
+	c.Catalog.Timing = c.timing()
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
@@ -235,6 +248,7 @@ func (n *Node) connect() (err error) {
 	n.liveness = newLiveness(n)
 	n.packs = packs.New(packs.Config{
 		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Log: n.log,
+		Needed: func(ctx context.Context) (map[string]bool, error) { return n.maintainer.PacksOfTails(ctx) },
 		// A pack store that throttles is only slow, and the other two take its share.
 		Open: func(url string) (*store.S3, error) { return open(url, "packs", nil) },
 	})
@@ -242,6 +256,7 @@ func (n *Node) connect() (err error) {
 	n.archive = archive.New(reader)
 	n.guard = &rollback.Guard{
 		Catalog: n.catalog, Store: objects, Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
+		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
 	n.writes = write.New(n.ctx, write.Config{
@@ -250,7 +265,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
-		Registerer: n.metrics.registry, Log: n.log,
+		OnEpoch: n.door.SetEpoch, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.peerCache = peercache.New(peercache.Config{
 		Standing: n.writes.Standing, EpochLength: c.EpochLength,
@@ -262,21 +277,25 @@ func (n *Node) connect() (err error) {
 	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
-		Rows: scanner, Expire: n.remover.Expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
+		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
 	notes := backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log}
+	n.vendor = n.bucket.Vendor(c.EngineRole)
+	n.keyring.OnRevoked = n.vendor.Revoke
 	exports := iceberg.New(iceberg.Config{
 		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
-		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.bucket.Vendor(c.EngineRole),
+		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
+		Format:     func() table.Format { return n.writes.Status().View.Format },
 		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
+	n.monitor = n.newMonitor()
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.newMonitor(), Page: console.Page(),
+		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Log: n.log,
 	})
@@ -305,7 +324,13 @@ func (n *Node) drain(server *httpapi.Server) {
 	waitUntil(leaveWait, func() bool { return n.writes.Status().Self == 0 })
 	ctx, cancel := context.WithTimeout(n.ctx, finishReadsWait)
 	defer cancel()
+	// A marker after the last write shows any earlier snapshot of the store, or of the catalog, to be old.
+	var marking sync.WaitGroup
+	if n.catalog.Barred() == nil {
+		marking.Go(func() { n.guard.Tend(ctx) })
+	}
 	_ = server.Shutdown(ctx) // which breaks off what is left
+	marking.Wait()
 }
 
 func waitUntil(limit time.Duration, done func() bool) {

@@ -41,6 +41,7 @@ type Writes interface {
 	Epoch() table.Epoch
 	Commit(commit.Entry) (table.Receipt, error)
 	Recall(write.Write) (version uint64, _ error)
+	Renamed(context.Context, write.Write) ([]write.Earlier, error)
 }
 
 // Catalog is what it needs of *catalog.Client.
@@ -97,6 +98,8 @@ type Result struct {
 	Rows int64
 	// Rejects is how many the table held after that version.
 	Rejects int64
+	// Former, unless it is empty, is the new name of the table that it landed in, which has been renamed since.
+	Former string
 }
 
 // Request asks for a delete.
@@ -133,6 +136,8 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 			return Result{}, err
 		case first != 0 && found.Table != first:
 			return Result{}, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, q.Table)
+		case first == 0 && table.StartOf(ctx).TooLongBefore(found.Epoch):
+			return Result{}, table.ErrTooLate // The search has seen rows that were written long after it was asked for.
 		}
 		first = found.Table
 		if found.Partial {
@@ -155,6 +160,9 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 var removalDigest = table.Digest([]byte("a removal"))
 
 func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
+	if result, err := r.repeatInRenamed(ctx, q, found); err != nil || result.Duplicate {
+		return result, err
+	}
 	key := []byte(rand.Text())
 	receipt, landed, err := r.commitMarked(ctx, q.Table, found, key, q.Authorize, commit.Entry{
 		Write:  table.Write{Name: q.Name, Digest: removalDigest},
@@ -168,7 +176,7 @@ func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) 
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{receipt, landed.Change.Removal.Count, landed.Rejects.Held}, nil
+	return Result{Receipt: receipt, Rows: landed.Change.Removal.Count, Rejects: landed.Rejects.Held}, nil
 }
 
 // commitMarked is commit for a removal that a user has asked for. It also returns the record that has e's name.
@@ -207,6 +215,8 @@ func errNotStored(cause error) error {
 func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, e commit.Entry) (table.Receipt, error) {
 	if e.Write.Name == (table.Name{}) {
 		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
+	} else {
+		e.Began = table.StartOf(ctx).Epoch
 	}
 	sending, weight := r.sendingSmall, int64(min(found.Rows.Size()+table.PartsSize(e.Parts), table.MaxRemovalBytes))
 	if weight > table.MaxInlineRows {
@@ -254,6 +264,8 @@ func (r *Remover) landed(ctx context.Context, id table.ID, version uint64) (tabl
 	return table.Record{}, fmt.Errorf("%w: version %d is no removal", table.ErrMalformed, version)
 }
 
+var errTooOldToCompare = fmt.Errorf("%w, or too long ago to compare the two", table.ErrNameReused)
+
 // checkRepeat fails if a delete that landed had other conditions.
 func (r *Remover) checkRepeat(ctx context.Context, first *table.Removal, where []string, matches scan.Found) error {
 	if first.Content != matches.Content {
@@ -267,7 +279,7 @@ func (r *Remover) checkRepeat(ctx context.Context, first *table.Removal, where [
 		if matches.Rows.IsEmpty() {
 			return nil
 		}
-		return fmt.Errorf("%w, or too long ago to compare the two", table.ErrNameReused)
+		return errTooOldToCompare
 	case err != nil:
 		return fmt.Errorf("%w: a delete with this name has landed, but could not be compared: %w", table.ErrOutcomeUnknown, err)
 	case digest(key, where) != first.Predicate:
