@@ -438,6 +438,8 @@ These await their independent check.
 | `TestAPinMovesOnEveryPeriodAndKeepsItsFiles`, `TestAPinKeepsEachViewForAWholePeriod`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestACommitMovesOnlyItsOwnPin` | Pins no longer move. The first three give way to `TestAPinnedLoadShowsTheNewestVersionWithItsViewAsAnAncestor`, and the last is now `TestACommitIsShownOnlyToItsOwnPin`. |
 | `TestAViewLapsesBeforeItsFilesGo`, `TestCommitsThatCannotBeRebased`, `TestNoTextOfAForgedPinGetsIntoAKey` | They expected a 409 for an append, which [must never get one](r4-31-appends.md). They ask for it for a delete, and the first two also that an append is let through. |
 | `test_a_commit_for_older_columns_is_right_or_refused` | It is now `test_a_commit_for_older_columns_lands`, and accepts no 409. |
+| `TestRoll`, `TestRollRefusesAStoreThatIsOlderThanTheBackup`, `TestARestoreDoesWithoutALookupIndex…`, `TestTheRestoresOwnVersionHidesNoLostDrop`, `TestARestoreNeverGivesAnIDAgain` | Two rows of `TestRoll` demanded that a restore go back past a lost file or pack, which was the bug. `loss_test.go` replaces them. The others call the new functions, and expect a refusal or give `AcceptLoss` where something is lost. | The new tests demand every row that has a copy. It awaits its independent check. |
+| the tests of restores in `test/removal`, `test/alter`, `test/kafka`, `test/upgrade`, `test/operating` and `server/node` | They lost versions by `restore --overwrite` of a sound catalog, which now keeps them. They now empty the catalog first, and give `--accept-loss` where something is lost. | They demand the same words and rows, and `TestRestoreBringsBackTheTail` also the refusal. It awaits its independent check. |
 
 | test | what changed, and why | independent check |
 | --- | --- | --- |
