@@ -423,7 +423,6 @@ These await their independent check.
 
 | test | change |
 | --- | --- |
-| `TestStatistics` | It asked for the count of values of a column that a file lacks, which [made engines delete nulls](r4-31-statistics.md). It now asks that there is none. |
 | test | what changed, and why | independent check |
 | --- | --- | --- |
 | `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | awaits its independent check |

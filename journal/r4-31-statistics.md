@@ -6,9 +6,12 @@ Spark's `DELETE … WHERE v != 7` did the same, and both also took the nulls of 
 **The cause.** Both engines drop a file unread if its statistics show that every row matches, and for that they count a null as unequal.
 In a file that they read, they spare it. We choose the files and write their statistics, so the result depended on loads and on compaction.
 
-**The fix.** In a manifest, a column that has nulls in a file gets no bounds, and one that has only nulls gets no count of values. The counts of nulls stay.
-It costs speed: an engine can no longer skip a whole file by a column that has a null in it, and opens its footer to skip row groups instead.
-Bounds cannot be kept for reads alone, since the test that skips a file for `=` is the one that drops it for `!=`. No format changes.
+**The fix.** Engines that write get manifests of their own, in which a column that has nulls in a file has neither bounds nor a count of values.
+One manifest cannot serve both, since the test that skips a file for `=` is the one that drops it for `!=`. We first left the bounds out for everyone,
+but PyIceberg then opened files from before a decimal was widened, and failed on constants that do not fit them.
 
-**The tests.** `TestStatisticsNeverShowThatANullIsUnequal`, `test_a_delete_spares_nulls_whatever_file_they_are_in` with three engines,
+It costs two more PUTs for each snapshot whose files have nulls, and writers can no longer skip a whole file by such a column. The second list is new in format 4.
+Before that, everyone gets the statistics for writers.
+
+**The tests.** `TestStatisticsNeverShowThatANullIsUnequal`, `TestWritersNeverGetTheStatisticsOfReaders`, `test_a_delete_spares_nulls_whatever_file_they_are_in` with three engines,
 and the case `pyiceberg-delete-removes-rows-with-nulls`.

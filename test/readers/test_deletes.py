@@ -147,7 +147,7 @@ def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_
     gap = "does not exist at timestamp" if isinstance(engine, engines.DuckDB) else "no-snapshot-is-kept-for-this-time|NoSuchKeyException"
     with pytest.raises(Exception, match=gap):  # Spark does not name the file.
         engine.read_at(table.name, full)
-    with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time|NoSuchKeyException|code: 404"):  # Nor does ClickHouse, with vended keys.
+    with pytest.raises(Exception, match=f"{gap}|code: 404"):  # Nor does ClickHouse, with vended keys.
         vended.read_at(table.name, full)
     table.append(2)
     assert numbers(engine.read(table.name)) == [10, 11]

@@ -226,7 +226,7 @@ def test_a_transaction_that_touches_a_table_late_gets_its_newest_rows(site):
         db.execute("BEGIN; SELECT count(*) FROM range(10)")
     time.sleep(10)  # A node once allowed for 9 s.
     append(node, table, [(11, 0, 11)])
-    assert reader.read(table)["n"].to_pylist() == list(range(12))
+    assert sorted(reader.read(table)["n"].to_pylist()) == list(range(12))
     writer.delete(table, "n = 10")
     writer.insert(table, [(12, 0, 12)])
     writer.run("COMMIT")

@@ -151,7 +151,8 @@ func (d *draft) addAppend(id int64, files []table.DataFile) error {
 	s, entries := d.next(id, files)
 	s.Incremental = d.removing > 0
 	if len(files) == 0 {
-		s.Stem = d.Snapshots[len(d.Snapshots)-1].Stem
+		parent := &d.Snapshots[len(d.Snapshots)-1]
+		s.Stem, s.ForWriters = parent.Stem, parent.ForWriters
 	}
 	d.Snapshots, d.Appended = append(d.Snapshots, s), slices.Concat(d.Appended, entries)
 	if len(files) > 0 {

@@ -3,6 +3,7 @@ package iceberg
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	spec "github.com/apache/iceberg-go"
 
@@ -38,12 +39,40 @@ func schemaOf(id int, columns []column) *spec.Schema {
 // addManifests writes the newest snapshot's manifest, which has the given files, and its
 // manifest list. An append's list also names its base's manifest. So a reader plans from at
 // most two and the deletes' one, and an append costs the same however many files the table has.
+//
+// If any file has nulls, engines that write get a manifest and a list of their own: see dataFile.
 func (d *draft) addManifests(files []file) error {
+	since := d.sinceBase()
+	hasNulls := func(f file) bool {
+		return slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool { return c.Nulls > 0 }) || !f.hasAll(d.Schema)
+	}
+	// Nodes of an older format know of one list. Until they have gone, everyone gets the statistics for writers.
+	apart := d.server.cfg.Format == nil || d.server.cfg.Format().Allows(table.FormatGuarded)
+	if err := d.addManifestsAs(files, "", !apart); err != nil || !apart || !since[0].ForWriters && !slices.ContainsFunc(files, hasNulls) {
+		return err
+	}
+	since[len(since)-1].ForWriters = true
+	return d.addManifestsAs(files, writersInfix, true)
+}
+
+// hasAll reports whether f has statistics of all these columns. Both are in the table's order.
+func (f *file) hasAll(columns []column) bool {
+	rest := columns
+	for _, c := range f.Columns {
+		if len(rest) > 0 && rest[0].ID == c.Field {
+			rest = rest[1:]
+		}
+	}
+	return len(rest) == 0
+}
+
+// addManifestsAs writes one such pair, with infix in their names.
+func (d *draft) addManifestsAs(files []file, infix string, forWriters bool) error {
 	since := d.sinceBase()
 	first, newest := since[0], since[len(since)-1]
 	entries := make([]spec.ManifestEntry, len(files))
 	for i, f := range files {
-		data, err := d.server.dataFile(d.Schema, f.DataFile)
+		data, err := d.server.dataFile(d.Schema, f.DataFile, forWriters)
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.Object, err)
 		}
@@ -56,20 +85,25 @@ func (d *draft) addManifests(files []file) error {
 	var manifest, list bytes.Buffer
 	var manifests []spec.ManifestFile
 	if newest.Base == nil && first.Added.Files > 0 {
-		url, sequence := d.server.url(first.Stem+manifestSuffix), int64(first.Version)
-		manifests = append(manifests, spec.NewManifestFile(formatVersion, url, first.Base.ManifestSize, 0, first.ID).
+		url, size, sequence := d.server.url(first.Stem+manifestSuffix), first.Base.ManifestSize, int64(first.Version)
+		if infix != "" && first.ForWriters {
+			url, size = d.server.url(first.Stem+infix+manifestSuffix), first.Base.WritersManifestSize
+		}
+		manifests = append(manifests, spec.NewManifestFile(formatVersion, url, size, 0, first.ID).
 			SequenceNum(sequence, sequence).AddedFiles(int32(first.Added.Files)).AddedRows(first.Added.Rows).Build())
 	}
 	if len(entries) > 0 { // a base has none once all rows have been removed
-		written, err := spec.WriteManifest(d.server.url(newest.Stem+manifestSuffix), &manifest, formatVersion,
+		written, err := spec.WriteManifest(d.server.url(newest.Stem+infix+manifestSuffix), &manifest, formatVersion,
 			*spec.UnpartitionedSpec, schemaOf(d.schemaID(), d.Schema), newest.ID, entries)
 		if err != nil {
 			return err
 		}
-		manifests, d.objects[newest.Stem+manifestSuffix] = append(manifests, written), manifest.Bytes()
+		manifests, d.objects[newest.Stem+infix+manifestSuffix] = append(manifests, written), manifest.Bytes()
 	}
-	if newest.Base != nil {
+	if newest.Base != nil && infix == "" {
 		newest.Base.ManifestSize = int64(manifest.Len())
+	} else if newest.Base != nil {
+		newest.Base.WritersManifestSize = int64(manifest.Len())
 	}
 	if first.Base.Deletes.Files > 0 || newest.Base != nil && newest.Base.Removes {
 		manifests = append(manifests, d.server.deleteManifest(&first))
@@ -82,16 +116,16 @@ func (d *draft) addManifests(files []file) error {
 		parent = &d.Snapshots[n-2].ID
 	}
 	err := spec.WriteManifestList(formatVersion, &list, newest.ID, parent, new(int64(newest.Version)), 0, manifests)
-	d.objects[newest.Stem+listSuffix] = list.Bytes()
+	d.objects[newest.Stem+infix+listSuffix] = list.Bytes()
 	return err
 }
 
 // dataFile describes f with the statistics by which engines skip it.
 //
-// Engines also use them to delete a file unread, if they show that all its rows match. For that, Java's
-// library and PyIceberg take a null to be unequal to everything, though their deletes spare it in a file that they read.
-// So a column that has nulls gets neither bounds, nor the count of values that would show that it has nothing else.
-func (s *Server) dataFile(columns []column, f table.DataFile) (spec.DataFile, error) {
+// Engines also use them to delete a file unread, if they show that all its rows match. For that, Java's library and
+// PyIceberg take a null to be unequal to everything, though their deletes spare it in a file that they read. So for
+// writers, a column that has nulls gets neither bounds, nor the count of values that might show that it has nothing else.
+func (s *Server) dataFile(columns []column, f table.DataFile, forWriters bool) (spec.DataFile, error) {
 	b, err := spec.NewDataFileBuilder(*spec.UnpartitionedSpec, spec.EntryContentData, s.url(f.Object),
 		spec.ParquetFile, nil, nil, nil, f.Rows, f.Size)
 	if err != nil {
@@ -103,7 +137,7 @@ func (s *Server) dataFile(columns []column, f table.DataFile) (spec.DataFile, er
 	for _, c := range columns {
 		types[int(c.ID)] = c.Type
 		// A column that the file has no statistics for was added after the file was written.
-		nulls[int(c.ID)] = f.Rows
+		values[int(c.ID)], nulls[int(c.ID)] = f.Rows, f.Rows
 	}
 	for _, stats := range f.Columns {
 		id := int(stats.Field)
@@ -112,11 +146,15 @@ func (s *Server) dataFile(columns []column, f table.DataFile) (spec.DataFile, er
 			continue // It has been dropped.
 		}
 		nulls[id] = stats.Nulls
-		if stats.Nulls < f.Rows {
-			values[id] = f.Rows
-		}
-		if stats.Nulls == 0 && stats.Lower != nil && stats.Upper != nil {
+		if stats.Lower != nil && stats.Upper != nil {
 			lower[id], upper[id] = boundAs(t, stats.Lower), boundAs(t, stats.Upper)
+		}
+	}
+	for id, n := range nulls {
+		if forWriters && n > 0 {
+			delete(values, id)
+			delete(lower, id)
+			delete(upper, id)
 		}
 	}
 	return b.ValueCounts(values).NullValueCounts(nulls).LowerBoundValues(lower).UpperBoundValues(upper).Build(), nil

@@ -81,7 +81,9 @@ func idIn(text string) table.ID {
 
 // metadata returns p's metadata file. It depends on nothing but p and the store's
 // location, so every node renders the same.
-func (s *Server) metadata(p *publication) tableMetadata {
+func (s *Server) metadata(p *publication) tableMetadata { return s.metadataFor(p, false) }
+
+func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 	m := tableMetadata{
 		FormatVersion:      formatVersion,
 		UUID:               s.uuidOf(p.Table),
@@ -122,7 +124,7 @@ func (s *Server) metadata(p *publication) tableMetadata {
 		stamp = max(landed, stamp+1)
 		m.Snapshots = append(m.Snapshots, snapshotMetadata{
 			snapshotLogEntry: snapshotLogEntry{ID: v.ID, Time: stamp}, Parent: m.CurrentSnapshotID, SequenceNumber: v.Version,
-			ManifestList: s.url(v.Stem + listSuffix), Summary: summary(&v, m.CurrentSnapshotID == nil, total, dropped, deletes), SchemaID: v.schemaID(),
+			ManifestList: s.url(v.list(writers)), Summary: summary(&v, m.CurrentSnapshotID == nil, total, dropped, deletes), SchemaID: v.schemaID(),
 		})
 		m.CurrentSnapshotID, m.Refs[mainBranch] = &v.ID, branch{SnapshotID: v.ID, Type: "branch"}
 	}

@@ -184,7 +184,7 @@ func (s *Server) addPinned(ctx context.Context, m *tableMetadata, p *publication
 			return err
 		}
 		if err == nil && len(view.Snapshots) > 0 && !p.lists(view.Snapshots[len(view.Snapshots)-1].ID) {
-			m.addAncestor(new(s.metadata(view)), s.location(t.ID)+"/"+gapList)
+			m.addAncestor(new(s.metadataFor(view, true)), s.location(t.ID)+"/"+gapList)
 		}
 	}
 	state, err := s.stateOf(ctx, pin, t)

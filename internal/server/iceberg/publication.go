@@ -24,6 +24,8 @@ const (
 	listSuffix     = ".list.avro"
 	manifestSuffix = ".manifest.avro"
 	dataSuffix     = ".parquet"
+	// writersInfix comes before the suffix of a manifest or a list that is for engines that write.
+	writersInfix = ".rw"
 )
 
 // newStem names objects that no other publisher, and no other attempt of this one, will write.
@@ -113,8 +115,18 @@ type snapshot struct {
 	// GapFrom, if it is not zero, is the time from which, until Time, the table was too
 	// unlike the snapshot before for time travel to show that one.
 	GapFrom int64 `json:"gap_from,omitempty"`
+	// ForWriters says that it has a second manifest list, for engines that write.
+	ForWriters bool `json:"for_writers,omitempty"`
 	// Changed is until when the table was exactly as the snapshot before shows it, or zero if that is not known.
 	Changed int64 `json:"changed,omitempty"`
+}
+
+// list returns the key of the snapshot's manifest list.
+func (s *snapshot) list(forWriters bool) string {
+	if forWriters && s.ForWriters {
+		return s.Stem + writersInfix + listSuffix
+	}
+	return s.Stem + listSuffix
 }
 
 // base is what only a base has.
@@ -122,6 +134,8 @@ type base struct {
 	// Epoch is when it was made. Nothing that it or the appends after it need is older.
 	Epoch        table.Epoch `json:"epoch"`
 	ManifestSize int64       `json:"manifest_size"`
+	// WritersManifestSize is there if the snapshot is ForWriters.
+	WritersManifestSize int64 `json:"writers_manifest_size,omitempty"`
 	// Removes says that it lacks rows which its parent has.
 	Removes bool `json:"removes,omitempty"`
 	// Deletes counts its position delete files, and the positions in them.

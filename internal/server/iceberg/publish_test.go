@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -287,7 +288,7 @@ func TestStatistics(t *testing.T) {
 	w.addColumn()
 	f := w.entries(t, load(t, w.node()).chain()[0])[0].DataFile()
 	got := fmt.Sprintf("%v %v %s %s", f.ValueCounts(), f.NullValueCounts()[7], f.LowerBoundValues()[2], f.UpperBoundValues()[2])
-	if want := "map[2:1 5:1] 1 a z"; got != want || len(f.LowerBoundValues()) != 2 {
+	if want := "map[2:1 5:1 7:1] 1 a z"; got != want || len(f.LowerBoundValues()) != 2 {
 		t.Errorf("statistics are %q, want %q, and no bounds for the added column: %v", got, want, f.LowerBoundValues())
 	}
 }
@@ -297,12 +298,32 @@ func TestStatisticsNeverShowThatANullIsUnequal(t *testing.T) {
 	w := newWorld()
 	f, err := w.node().dataFile(columnsOf(&w.snap.Root), table.DataFile{Object: "f", Rows: 2, Size: 1, Columns: []table.ColumnStats{
 		{Field: 2, Nulls: 1, Lower: []byte("a"), Upper: []byte("a")}, {Field: 5, Nulls: 2},
-	}})
+	}}, true)
 	if err != nil {
 		t.Fatal(err)
 	}
 	got := fmt.Sprint(f.ValueCounts(), f.NullValueCounts(), f.LowerBoundValues(), f.UpperBoundValues())
-	if want := "map[2:2] map[2:1 5:2] map[] map[]"; got != want {
+	if want := "map[] map[2:1 5:2] map[] map[]"; got != want {
 		t.Errorf("statistics are %s, want %s", got, want)
+	}
+}
+
+func TestWritersNeverGetTheStatisticsOfReaders(t *testing.T) {
+	for _, format := range []table.Format{table.FormatShortRoots, table.FormatGuarded} {
+		w := newWorld()
+		node := w.node()
+		node.cfg.Format = func() table.Format { return format }
+		w.write()
+		w.checkpoint(0)
+		w.addColumn()
+		for range 2 { // a base, and an append that lists its manifest
+			var loaded loadResult
+			_ = json.Unmarshal(request(t.Context(), node, http.MethodGet, writersPath).Body.Bytes(), &loaded)
+			f := w.entries(t, loaded.chain()[len(loaded.chain())-1])[0].DataFile()
+			if got := fmt.Sprint(f.ValueCounts(), f.NullValueCounts()[7]); got != "map[2:1 5:1] 1" {
+				t.Errorf("at format %d, the counts of a file that lacks a column are %s", format, got)
+			}
+			w.write()
+		}
 	}
 }

@@ -81,9 +81,6 @@ func (st *statement) has(is func(*snapshotMetadata) bool) bool {
 // commitStatement commits an engine's change of rows to the table that find returns without its tail, unless it has landed
 // already. It returns the table's id. The caller's token has the right to write to the table in r's path.
 func (s *Server) commitStatement(r *http.Request, st statement, find func() (table.Snapshot, error)) (table.ID, error) {
-	if err := st.check(); err != nil {
-		return 0, err
-	}
 	release, err := s.commits.Await(r.Context(), 1)
 	if err != nil {
 		return 0, err
@@ -150,6 +147,9 @@ func (st *statement) check() error {
 }
 
 func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
+	if err := y.check(); err != nil {
+		return err
+	}
 	caller, w := callerOf(ctx), y.write(ctx, t)
 	commit, view, err := y.parentOf(ctx, t)
 	if err != nil {
@@ -248,7 +248,7 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 	switch {
 	case y.parent() == -1 && len(p.Snapshots) == 0:
 	case i >= 0 && (i == len(p.Snapshots)-1 || c.Refreshes):
-		c.Parent, c.Folder = p.Snapshots[i].Stem+listSuffix, c.Staging+name+"/"
+		c.Parent, c.Folder = p.Snapshots[i].list(true), c.Staging+name+"/"
 	case y.parent() == -1 && !y.ontoNothing:
 		return c, nil, unsupported("replacing a table: drop it and create it again, or overwrite its rows")
 	case appends:
