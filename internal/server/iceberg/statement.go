@@ -147,7 +147,7 @@ func (st *statement) check() error {
 }
 
 func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
-	if err := y.check(); err != nil {
+	if err := y.statement.check(); err != nil {
 		return err
 	}
 	caller, w := callerOf(ctx), y.write(ctx, t)
