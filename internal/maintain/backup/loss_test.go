@@ -150,6 +150,21 @@ func TestARestoreFollowsAMoveOfThePacksAfterTheBackup(t *testing.T) {
 	}
 }
 
+func TestAnEnginesCommitAfterTheBackupIsNamedUnlessACheckpointHasIt(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	b := s.backup()
+	pack := s.write(2)[0]
+	part := &s.snap.Tail[1].Writes[0]
+	part.Name, part.File.Object = part.Name.Part(0), table.NewPartKey(scans, 1+table.PartLeadEpochs)
+	must(t, copyObject(t.Context(), s.store, pack, part.File.Object, -1))
+	s.lose(pack)
+	s.refuses(b, "an outside engine")
+	s.checkpoint(0)
+	s.restore(b, false)
+	s.hasAllBut()
+}
+
 func TestALostDeleteOrChangeIsRefused(t *testing.T) {
 	s := newSite(t, openCatalog(t))
 	s.write(3)
@@ -302,6 +317,7 @@ func TestAnyOneObjectCostsAtMostItsOwnRows(t *testing.T) {
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, random := newSite(t, c), rand.New(rand.NewPCG(seed, 0))
+			s.rejects = seed%2 == 1
 			var objects []string // in an order that does not depend on their names
 			for range 1 + random.IntN(8) {
 				objects = append(objects, s.write([]int{1 + random.IntN(3), 1, 2}[:1+random.IntN(3)]...)...)
