@@ -188,9 +188,16 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
+- [An engine's append got a conflict](r4-31-appends.md)
+- [DuckDB read an old snapshot, and its DELETE removed nothing](r4-31-duckdb.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
+- [Overwrites lost and doubled rows](r4-31-overwrites.md)
+- [A pin hid acknowledged writes from later statements](r4-31-pins.md)
 - [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
+- [A refused commit landed later, and one that had landed was refused](r4-31-refusals.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
+- [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
+- [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
