@@ -25,4 +25,4 @@ The costs:
 - A forwarded entry has three more fields. A holder of the release before ignores them, and lands the delete as it used to. Nothing stored has changed.
 
 **The tests.** `commit/holds_test.go`, `TestADeleteTakesTheRowsThatLandAfterItsSearch`, `TestAnEnginesDeleteConflictsOnlyWithAnUpdateOfItsRows`, `TestDeletesLandOnABusyTableAndLeaveNoEarlierRow`,
-`test_a_delete_of_a_row_that_was_updated_meanwhile_is_refused`, and five planted bugs. The checker behind `TestDeletesUnderFaults` now demands every matching row of every earlier version.
+`test_a_delete_of_a_row_that_was_updated_meanwhile_is_refused`, `test_a_delete_leaves_no_row_that_is_updated_between_its_loads`, and five planted bugs. The checker behind `TestDeletesUnderFaults` now demands every matching row of every earlier version.

@@ -245,3 +245,23 @@ def test_engines_race_every_kind_of_statement_beside_a_depot(site, seed):
     # Snapshot isolation, as documented, lets a delete miss a row that was updated meanwhile.
     missed = [(n, 0, 0) for n in deleted if (n, 0, 0) in have]
     assert have == sorted(want + missed)
+
+
+@pytest.mark.parametrize("updated, deleted_before", [("n = 4", True), ("n >= 0", False)])
+def test_a_delete_leaves_no_row_that_is_updated_between_its_loads(site, proxy, updated, deleted_before):
+    other, spark = writers.DuckDB(site, site.urls[1]), writers.Spark(site, proxy.url)
+    for at in itertools.count(2):
+        table, node = new_table(site)
+        if deleted_before:
+            other.delete(table, "n = 9")
+        proxy.loads, proxy.on_load = 0, lambda: proxy.loads == at and other.update(table, updated, 100)  # noqa: B023
+        try:
+            spark.delete(table, "n = 4")
+            assert 4 not in [row[0] for row in rows_in(node, table)], f"updated before load {at}"
+        except AssertionError:
+            raise
+        except Exception as refusal:
+            assert REFUSED in str(refusal)
+            assert (4, 0, 104) in rows_in(node, table)
+        if proxy.loads <= at:
+            break
