@@ -189,6 +189,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
 - [An engine's append got a conflict](r4-31-appends.md)
+- [A delete was acknowledged, and left an updated row or a matching row of an earlier version](r4-31-deletes.md)
 - [DuckDB read an old snapshot, and its DELETE removed nothing](r4-31-duckdb.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
 - [Overwrites lost and doubled rows](r4-31-overwrites.md)
@@ -221,15 +222,13 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
 - [An engine's Parquet file killed or occupied a node](r4-33-parquet-pages.md)
 - [A revoked token's keys replaced the rows of its successor's commit](r4-33-revoked-keys.md)
+- [A few scattered deletes took every node past 1 GiB](r4-33-scattered-deletes.md)
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
+- [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
-- [A delete left an updated row, or a matching row of an earlier version](r4-31-deletes.md)
-- [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)
-- [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
-- [A few scattered deletes took every node past 1 GiB](r4-33-scattered-deletes.md)
