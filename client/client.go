@@ -28,8 +28,8 @@ type Config struct {
 	Token string
 	// HTTPClient is for TLS settings and proxies. Leave its Timeout zero: it would end long reads.
 	HTTPClient *http.Client
-	// TryTimeout is how long one node gets to answer before the next is tried. A large
-	// body gets longer. The default is 10 s.
+	// TryTimeout is how long one node gets to answer before the next is tried. A large body,
+	// and a read that has begun, get longer while the node answers /healthz. The default is 10 s.
 	TryTimeout time.Duration
 	// RetryFor is how long a call keeps trying. The default is 1 minute, and the most is MaxRetryFor.
 	RetryFor time.Duration

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -30,6 +31,11 @@ type node struct {
 	url       string
 	restUntil time.Time
 	rest      time.Duration // the last one; doubles with each failure in a row
+
+	// See silence.go. asking guards when the node was last asked whether it runs, and what came of that.
+	asking sync.Mutex
+	asked  time.Time
+	silent bool
 }
 
 // request is one call, over all its attempts.
@@ -52,7 +58,9 @@ func (c *Client) do(ctx context.Context, r *request) error {
 	limit := c.config.RetryFor
 	for {
 		n, wait := c.pick()
-		if last != nil && elapsed(start)+wait > limit {
+		// One silent node can use up all the time, and says nothing about the others.
+		untried := errors.Is(last, errSilent) && wait == 0 && r.silences < len(c.nodes) && elapsed(start) < MaxRetryFor
+		if last != nil && elapsed(start)+wait > limit && !untried {
 			return fmt.Errorf("gave up after %v: %w", elapsed(start).Round(time.Millisecond), last)
 		}
 		if wait > 0 {
@@ -143,7 +151,7 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 	timeout := c.config.TryTimeout<<r.silences + time.Duration(len(r.body)/slowestUpload)*time.Second
 	timer := time.AfterFunc(timeout, func() { cancel(errSilent) })
 	defer func() {
-		if !timer.Stop() {
+		if !timer.Stop() || errors.Is(err, errSilent) {
 			r.silences++
 		}
 		if r.stream == nil {
@@ -151,6 +159,10 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 		}
 		r.mayLand = r.mayLand || err != nil && !neverLands(err)
 	}()
+
+	if len(r.body) >= slowestUpload {
+		defer c.watch(ctx, n, func() { cancel(errSilent) })()
+	}
 
 	out, err := http.NewRequestWithContext(ctx, r.method, n.url+r.path, bytes.NewReader(r.body))
 	if err != nil {
@@ -168,7 +180,12 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 	r.answered = response.Header
 	c.hear(response.Header)
 	if response.StatusCode < http.StatusMultipleChoices && r.into == nil {
-		r.stream = &streamBody{ReadCloser: response.Body, header: response.Header, cancel: cancel}
+		r.stream = &streamBody{ReadCloser: response.Body, header: response.Header, cancel: cancel, watch: func() func() {
+			return c.watch(ctx, n, func() {
+				c.setRest(n, 0, errSilent)
+				cancel(errSilent)
+			})
+		}}
 		return 0, nil
 	}
 	defer response.Body.Close()
@@ -208,6 +225,13 @@ type streamBody struct {
 	io.ReadCloser
 	header http.Header
 	cancel context.CancelCauseFunc
+	watch  func() (stop func())
+}
+
+// Read fails if the node stops answering. The time that the caller takes between reads does not count.
+func (b *streamBody) Read(p []byte) (int, error) {
+	defer b.watch()()
+	return b.ReadCloser.Read(p)
 }
 
 func (b *streamBody) Close() error {

@@ -2,14 +2,17 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// maxFormer bounds the notes of names that tables have given up. The oldest makes room.
+// maxFormer bounds the notes of names that tables have given up. The oldest makes room, and leaves a mark: see Forgotten.
 const maxFormer = 4096
 
 // everyName stands for all names. A restore notes the table 0 under it, for the versions that it has
@@ -31,19 +34,59 @@ func (c *Client) NoteFormerTable(ctx context.Context, name string, id table.ID, 
 	if err != nil || resp.Responses[1].GetResponseRange().Count <= maxFormer {
 		return err
 	}
-	_, err = c.do(ctx, remove(string(found(resp, 1)[0].Key), ""), remove(string(found(resp, 1)[1].Key), ""))
-	return err
+	for _, kv := range found(resp, 1) {
+		name, _, _ := strings.Cut(string(kv.Key[len(formerPrefix):]), "/")
+		operations := []*pb.RequestOp{remove(string(kv.Key), "")}
+		if name != everyName {
+			mark := forgottenKey(name, Forgotten{table.Epoch(numberAtEnd(kv.Key)), time.Now()})
+			operations = append(operations, remove(forgottenGroup(name), mark), put(mark, nil))
+		}
+		if _, err := c.do(ctx, operations...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Forgotten stands for the notes that have made room, of one name and of those that share its hash. It is zero if there are none.
+type Forgotten struct {
+	Epoch table.Epoch // of the newest
+	At    time.Time   // when that was removed, by the clock of the node that did it
+}
+
+func forgottenGroup(name string) string {
+	return fmt.Sprintf("%s%03x/", forgottenPrefix, table.Checksum([]byte(name))%maxFormer)
+}
+
+// forgottenKey has all in the key, so that a late copy of a request cannot replace a newer mark.
+func forgottenKey(name string, f Forgotten) string {
+	return forgottenGroup(name) + string(number(uint64(f.Epoch))) + string(number(uint64(f.At.UnixMilli())))
+}
+
+// Tenures is what is known of the tables that have had a name.
+type Tenures struct {
+	Tables    map[table.ID]table.Epoch // see FormerTables
+	Forgotten Forgotten
 }
 
 // FormerTables returns the tables that were noted for a name, each with its newest epoch.
 func (c *Client) FormerTables(ctx context.Context, name string) (map[table.ID]table.Epoch, error) {
-	resp, err := c.do(ctx, getAll(formerPrefix+name+"/"), getAll(formerPrefix+everyName+"/"))
+	t, err := c.Tenures(ctx, name)
+	return t.Tables, err
+}
+
+// Tenures is FormerTables, and says what that may lack.
+func (c *Client) Tenures(ctx context.Context, name string) (t Tenures, _ error) {
+	resp, err := c.do(ctx, getAll(formerPrefix+name+"/"), getAll(formerPrefix+everyName+"/"), getAll(forgottenGroup(name)))
 	if err != nil {
-		return nil, err
+		return t, err
 	}
-	tables := map[table.ID]table.Epoch{}
+	for _, kv := range found(resp, 2) { // the newest is last
+		t.Forgotten = Forgotten{table.Epoch(numberAtEnd(kv.Key[:len(kv.Key)-8])), time.UnixMilli(int64(numberAtEnd(kv.Key)))}
+	}
+	t.Tables = map[table.ID]table.Epoch{}
 	for _, kv := range slices.Concat(found(resp, 0), found(resp, 1)) { // in order of id, and then of epoch
-		tables[table.ID(numberAtEnd(kv.Key[:len(kv.Key)-8]))] = table.Epoch(numberAtEnd(kv.Key))
+		t.Tables[table.ID(numberAtEnd(kv.Key[:len(kv.Key)-8]))] = table.Epoch(numberAtEnd(kv.Key))
 	}
-	return tables, nil
+	return t, nil
 }

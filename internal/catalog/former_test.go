@@ -23,4 +23,9 @@ func TestFormerTablesAreKeptByNameAndBounded(t *testing.T) {
 	if got, err := c.FormerTables(ctx, "t"); err != nil || len(got) > most || got[most+19] == 0 || got[1] != 0 {
 		t.Errorf("the name had %d tables, or not the newest (%v)", len(got), err)
 	}
+	for name, want := range map[string]table.Epoch{"t2": 9, "never used": 0} {
+		if got, err := c.Tenures(ctx, name); err != nil || len(got.Tables) > 0 || got.Forgotten.Epoch != want {
+			t.Errorf("what is left of %q is %+v (%v)", name, got, err)
+		}
+	}
 }

@@ -33,7 +33,8 @@ const (
 	namePrefix  = Prefix + "name/" // a table's name leads to its id
 	// A key under releasedPrefix is written whenever a name with that hash stops leading to a table.
 	releasedPrefix  = Prefix + "released/"
-	formerPrefix    = Prefix + "former/" // see former.go
+	formerPrefix    = Prefix + "former/"    // see former.go
+	forgottenPrefix = Prefix + "forgotten/" // likewise
 	namespacePrefix = Prefix + "namespace/"
 	// A new table's id is the value of idBaseKey plus the number of times that idCounterKey
 	// has been written, which etcd counts itself. So creations never conflict with each other.

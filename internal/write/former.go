@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
@@ -28,25 +31,123 @@ func (s *Service) Find(ctx context.Context, name string) (table.ID, error) {
 	return known.ID, err
 }
 
-// FormerTables returns the other tables that may have had w's table's name in epoch since, or later.
-func (s *Service) FormerTables(ctx context.Context, w *Write, since table.Epoch) (ids []table.ID, err error) {
+func (s *Service) tenures(ctx context.Context, w *Write) (all catalog.Tenures, err error) {
 	// They were all noted before w's table got the name, so a copy that was read since then is complete.
 	key := tenure{w.Table, w.Generation}
 	all, ok := s.formers.Get(key)
 	if !ok {
 		ctx, cancel := context.WithTimeout(ctx, catalogWait)
 		defer cancel()
-		if all, err = s.config.Catalog.FormerTables(ctx, w.TableName); err != nil {
-			return nil, err
+		if all, err = s.config.Catalog.Tenures(ctx, w.TableName); err != nil {
+			return all, err
 		}
-		s.formers.Add(key, all, int64(1+len(all))*formerBytes)
+		s.formers.Add(key, all, int64(1+len(all.Tables))*formerBytes)
 	}
-	for id, epoch := range all {
+	return all, nil
+}
+
+// FormerTables returns the other tables that may have had w's table's name in epoch since, or later.
+// The id 0 stands for those that can no longer be named.
+func (s *Service) FormerTables(ctx context.Context, w *Write, since table.Epoch) (ids []table.ID, err error) {
+	all, err := s.tenures(ctx, w)
+	for id, epoch := range all.Tables {
 		if id != w.Table && !epoch.ClosedAt(since) {
 			ids = append(ids, id)
 		}
 	}
-	return ids, nil
+	if f := all.Forgotten; !f.At.IsZero() && !f.Epoch.ClosedAt(since) && !slices.Contains(ids, 0) {
+		ids = append(ids, 0)
+	}
+	return ids, err
+}
+
+// errLost is final, since no later try could tell more.
+var errLost = table.Invalidf("the batch may have landed in an earlier table of this name, which has been erased or forgotten since: " +
+	"if it has not, send its records with a new producer")
+
+// CheckNotLost is for a stream's write that Landing has not found. It refuses one that may be in a table which can
+// no longer be asked. That takes a stream from before that table gave the name up, and a write that was made before then.
+//
+// made is the sender's word for that. Going by it keeps a producer that has merely been idle from losing new records,
+// and a clock that is wrong matters only if it is wrong by the days that an erasure takes, or the time of 4,096 renames.
+func (s *Service) CheckNotLost(ctx context.Context, w *Write, since table.Epoch, made time.Time, epochLength time.Duration) error {
+	all, err := s.tenures(ctx, w)
+	if err != nil {
+		return err
+	}
+	mayHave := func(released table.Epoch) bool {
+		now := s.Epoch()
+		passed := now - min(now, released+table.OpenEpochs) // since the last epoch in which the change could land had begun
+		return !released.ClosedAt(since) && (passed == 0 || time.Since(made) >= time.Duration(passed-1)*epochLength)
+	}
+	var lost table.Epoch
+	if f := all.Forgotten; made.Before(f.At) && mayHave(f.Epoch) {
+		lost = f.Epoch
+	}
+	for id, released := range all.Tables {
+		if id == 0 || id == w.Table || !mayHave(released) {
+			continue
+		}
+		if _, err := s.readID(ctx, id, catalog.NoTail); errors.Is(err, ErrErased) {
+			lost = max(lost, released)
+		} else if err != nil {
+			return err
+		}
+	}
+	if lost == 0 {
+		return nil
+	}
+	// If the stream has gone on in a later table, and the write is not there, it is newer than all that was lost.
+	var later []table.ID
+	for id, released := range all.Tables {
+		if id != w.Table && released > lost {
+			later = append(later, id)
+		}
+	}
+	if _, found, err := s.StreamEnd(ctx, w, later); found || err != nil {
+		return err
+	}
+	return errLost
+}
+
+// StreamEnd looks for the end of w's stream in its table and in the former ones. It returns the one at which
+// w begins if there is one, and otherwise the furthest.
+func (s *Service) StreamEnd(ctx context.Context, w *Write, former []table.ID) (end table.Place, found bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	for _, id := range append([]table.ID{w.Table}, former...) {
+		switch landing, err := s.endIn(ctx, id, w.Name); {
+		case errors.Is(err, ErrErased), err == nil && landing.Version == 0:
+		case err != nil:
+			return 0, false, fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // whatever it was, it is no fault of the write
+		case landing.End() == w.Name.Place():
+			return landing.End(), true, nil
+		case !found || end.Before(landing.End()):
+			end, found = landing.End(), true
+		}
+	}
+	return end, found, nil
+}
+
+// endIn returns what a table's dedup index has under name.End().
+func (s *Service) endIn(ctx context.Context, id table.ID, name table.Name) (table.Landing, error) {
+	snap, err := s.readID(ctx, id, 0)
+	if err != nil {
+		return table.Landing{}, err
+	}
+	for _, record := range slices.Backward(snap.Tail) {
+		for _, w := range slices.Backward(record.Writes) {
+			if w.Name.Kind == table.ByStream && w.Name.Key == name.Key {
+				return w.EndLanding(record.Version), nil
+			}
+		}
+	}
+	names, err := s.config.Archive.Names(ctx, snap.Root)
+	if err != nil {
+		return table.Landing{}, err
+	}
+	landing, _, err := names.Lookup(ctx, name.End())
+	return landing, err
 }
 
 // Landing returns the version in which a stream's write has landed, in its table or in one of the

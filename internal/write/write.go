@@ -70,7 +70,7 @@ type Service struct {
 	schemas *Schemas
 	notices atomic.Uint64 // how many have been sent
 	awaited sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
-	formers *lru.Cache[tenure, map[table.ID]table.Epoch]
+	formers *lru.Cache[tenure, catalog.Tenures]
 
 	machine *machine.Machine // only Run touches it
 	events  chan machine.Event
@@ -93,7 +93,7 @@ func New(ctx context.Context, c Config) *Service {
 		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
 		schemas: NewSchemas(ctx, c.Catalog),
-		formers: lru.New[tenure, map[table.ID]table.Epoch](lru.Config{Bytes: formerCacheBytes}),
+		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: formerCacheBytes}),
 	}
 	s.status.Store(new(member.Status))
 	s.refusal.Store(new(s.machine.Ready()))

@@ -211,6 +211,10 @@ func (c *connection) read() {
 		found.Head, former = t.head.Version, append(former, t)
 	}
 	c.search(a, former, found, func(found order.Search) {
+		found.Follows = slices.ContainsFunc(former, func(f *history) bool {
+			ends := f.ends[table.StreamName(c.stream, 0).End()]
+			return !f.root.Erased && len(ends) > 0 && ends[len(ends)-1].End() == a.first
+		})
 		if a.Resume(found) {
 			c.begin(a, t, generation)
 		} else {

@@ -60,6 +60,8 @@ type conn struct {
 	keptStreams int         // the last time that some were forgotten
 	share       *limit.Hold // see memory.go
 
+	follower // see joins.go
+
 	ordering sync.Mutex // see batch
 
 	mu        sync.Mutex
@@ -114,6 +116,7 @@ func (c *conn) serve() {
 	defer c.connections.Add(-1)
 	defer c.wire.Close()
 	defer c.releaseItems()
+	defer c.unfollow()
 	// The handshake's deadline also bounds the signing in.
 	err := c.wire.Handshake("")
 	c.contain(func() {
@@ -153,6 +156,8 @@ func (c *conn) next() error {
 	if err := c.wire.Await(); err != nil {
 		return err
 	}
+	c.reading.Store(true)
+	defer c.reading.Store(false)
 	var prefix [4]byte
 	if _, err := io.ReadFull(c.wire.In, prefix[:]); err != nil {
 		return err
@@ -241,6 +246,7 @@ func (c *conn) answer(r *reply) {
 		if r.silent && failure != nil || !r.silent && c.send(r) != nil {
 			c.close() // which is how a broker tells a producer that asked for no answers
 		}
+		c.usedAt.Store(time.Now().UnixNano())
 		c.openItems.Add(-r.items)
 		c.room.Release(r.weight)
 	}

@@ -57,6 +57,18 @@ func (*fake) FormerTables(context.Context, *write.Write, table.Epoch) ([]table.I
 	return nil, nil
 }
 
+func (*fake) CheckNotLost(context.Context, *write.Write, table.Epoch, time.Time, time.Duration) error {
+	return nil
+}
+
+func (*fake) StreamEnd(context.Context, *write.Write, []table.ID) (table.Place, bool, error) {
+	return 0, false, nil
+}
+
+func (*fake) LastReleased(context.Context, string) (map[table.ID]int64, error) { return nil, nil }
+
+func (*fake) Status() *member.Status { return new(member.Status) }
+
 func newServer(f *fake) *Server {
 	return New(Config{
 		Writes: f, Account: admission.New(0, 0), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,

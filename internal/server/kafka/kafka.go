@@ -37,12 +37,16 @@ type Writes interface {
 	Append(write.Write) (table.Receipt, error)
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
 	Landing(ctx context.Context, w write.Write, former []table.ID) (version, head uint64, err error)
+	CheckNotLost(ctx context.Context, w *write.Write, since table.Epoch, made time.Time, epochLength time.Duration) error
+	StreamEnd(ctx context.Context, w *write.Write, former []table.ID) (end table.Place, found bool, err error)
+	Status() *member.Status
 }
 
 // Catalog is the part of the catalog that requests reach directly.
 type Catalog interface {
 	Names(ctx context.Context) ([]string, error)
 	NextSerial(ctx context.Context) (uint64, table.Epoch, error)
+	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
 }
 
 // Config is what a Server stands on.
@@ -56,16 +60,19 @@ type Config struct {
 	Watchlist *door.Watchlist
 	// Brokers returns the members that take produce requests now.
 	Brokers func() []member.Member
+	// Address is this node's among them.
+	Address string
 	// Proxied says that the address which producers are given may lead to other nodes too.
 	Proxied bool
 	// Secret is the same on all nodes, and ties producer ids to tokens.
 	Secret []byte
 
-	MaxBody    int64                 // of a batch, compressed or not
-	Clock      func() time.Time      // stamps rejects; optional
-	Refusals   *refusals.Log         // optional
-	Registerer prometheus.Registerer // optional
-	Log        *slog.Logger          // optional
+	EpochLength time.Duration
+	MaxBody     int64                 // of a batch, compressed or not
+	Clock       func() time.Time      // stamps rejects; optional
+	Refusals    *refusals.Log         // optional
+	Registerer  prometheus.Registerer // optional
+	Log         *slog.Logger          // optional
 }
 
 // catalogWait leaves time to answer within the 5 s that a cut-off node has.
@@ -78,6 +85,7 @@ type Server struct {
 	stop context.CancelFunc
 
 	ids     producerIDs
+	joins   joins
 	listing limit.Fresh[struct{}, []string]
 	batches *prometheus.CounterVec
 
@@ -95,6 +103,8 @@ func New(c Config) *Server {
 		Config: c, ids: producerIDs{catalog: c.Catalog},
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}
+	s.joins.roster.Store(new(roster))
+	s.joins.conns, s.joins.behind = map[*conn]bool{}, map[*conn]bool{}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	metric.Gauge(c.Registerer, "turntable_kafka_connections", "Open connections of Kafka clients.", s.connections.Load)
 	return s
@@ -102,6 +112,7 @@ func New(c Config) *Server {
 
 // Serve returns once l is closed.
 func (s *Server) Serve(l net.Listener) {
+	go s.watchBrokers()
 	for {
 		accepted, err := s.Door.Accept(s.ctx, l)
 		if err != nil {

@@ -27,13 +27,13 @@ const maxTopics = 4096
 var errNoBrokers = errors.New("no node takes produce requests")
 
 // metadata deals the partitions out among the live nodes. Any node takes any partition's batches,
-// so it does no harm if a client's idea of the leaders is old.
+// so a client's idea of the leaders may be old. joins.go has the exceptions.
 func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	// This node's view may be that of the cut-off. Losing the connection makes the client ask another.
 	if err := c.Writes.Ready(); err != nil {
 		return nil, err
 	}
-	view := member.View{Members: c.Brokers()}
+	view := c.brokers().View
 	if len(view.Members) == 0 {
 		return nil, errNoBrokers
 	}
@@ -130,6 +130,12 @@ func (c *conn) checkTopic(ctx context.Context, name string) int16 {
 		return kerr.InvalidTopicException.Code
 	case errors.Is(err, table.ErrNotFound), errors.Is(err, auth.ErrForbidden):
 		c.noteRefusal(name, err) // Its producer will not get as far as sending a batch.
+		if errors.Is(err, table.ErrNotFound) {
+			// The name may be on its way to another table, and librdkafka fails all records of a topic that has vanished.
+			if former, err := c.Catalog.LastReleased(ctx, name); err != nil || len(former) > 0 {
+				break
+			}
+		}
 		return codeOf(err).Code
 	}
 	return kerr.LeaderNotAvailable.Code

@@ -43,6 +43,7 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 	response := q.ResponseKind().(*kmsg.ProduceResponse)
 	r.response, r.silent = response, q.Acks == 0
 	r.deadline = time.Now().Add(max(time.Duration(q.TimeoutMillis)*time.Millisecond, time.Second))
+	prompt := c.prompt(version, q.Acks)
 	for _, asked := range q.Topics {
 		topic := kmsg.NewProduceResponseTopic()
 		topic.Topic = strings.Clone(asked.Topic) // so that the frame can be freed
@@ -50,7 +51,7 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 			b := &batch{mu: &c.ordering, came: time.Now(), done: make(chan struct{})}
 			err := errAcks
 			if q.Acks >= -1 && q.Acks <= 1 {
-				err = c.start(b, topic.Topic, p.Partition, p.Records)
+				err = c.start(b, version, prompt, topic.Topic, p.Partition, p.Records)
 			}
 			if err != nil {
 				b.locked(func() { b.Refuse(err) })
@@ -88,7 +89,8 @@ func countBatches(version int16, body []byte) (count int, ok bool) {
 }
 
 // start is the main path: check, admit, parse, and begin the write. Unless it fails, b ends in time.
-func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err error) {
+// prompt, if set, refuses the batch once it has its place in its stream, so that those behind it do not wait for it.
+func (c *conn) start(b *batch, version int16, prompt error, topic string, partition int32, raw []byte) (err error) {
 	name := table.CanonicalName(topic)
 	if err := c.Auth.Authorize(c.token, right, name); err != nil {
 		return err
@@ -101,7 +103,10 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 		return err
 	}
 	writeName, err := c.join(b, topic, partition, &records)
-	if err != nil {
+	if err == nil && records.ProducerID < 0 {
+		err = c.handOver(b.handover, version, topic, partition)
+	}
+	if err = cmp.Or(prompt, err); err != nil {
 		return cmp.Or(c.Writes.Ready(), err) // If this node takes no writes, that matters more.
 	}
 	if err := c.Writes.Ready(); err != nil {
@@ -122,7 +127,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 		return err
 	}
 	w.Name = writeName
-	if records.ProducerID >= 0 && !c.route(b, records.ProducerID, &w) {
+	if records.ProducerID >= 0 && !c.route(b, &records, &w) {
 		close(b.done)
 		return nil
 	}
@@ -137,6 +142,10 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 		c.Account.Release(charge, err == nil)
 		if err == nil && !receipt.Duplicate {
 			c.Refusals.Diverted(limit.Client{Token: c.token, Table: name}, w.Bad)
+			if b.gap != "" {
+				c.Log.Warn("a Kafka producer has gone on past batches that no table has: a restore may have lost them",
+					"table", name, "stream", w.Name.Key, "missing_from", b.gap, "missing_before", w.Name.Place().String())
+			}
 		}
 		b.locked(func() { b.End(receipt, err) })
 		close(b.done)
@@ -170,8 +179,11 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission
 		defer done()
 		return rows.FromRecords(root.Schema, eachValue(body), divert, rows.WithIntake(root.Intake))
 	})
-	// Of the values alone, since a producer may compress a batch differently when it sends it again.
+	// Not of the batch's bytes, since a producer may compress it differently when it sends it again.
 	w.Digest = table.Digest(body)
+	if c.Writes.Status().View.Format.Allows(table.FormatGuarded) {
+		w.Digest = table.StampedDigest(w.Digest, records.FirstTimestamp)
+	}
 	return w, err
 }
 

@@ -27,7 +27,8 @@ type streamKey struct {
 
 type stream struct {
 	order.Stream
-	name string
+	name     string
+	handover handover // only the reading goroutine uses it
 }
 
 // batch is one record batch on its way through this node.
@@ -36,6 +37,9 @@ type batch struct {
 	mu   *sync.Mutex // its connection's, which guards all of that one's streams and batches
 	came time.Time
 	done chan struct{} // closed once it has ended
+	gap  string        // the place from which earlier batches are missing, if it resumes its stream past them
+
+	handover *handover // its stream's
 }
 
 // join puts a batch into its stream, and returns the name for its write.
@@ -54,6 +58,7 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 		s = &stream{name: c.owner.stream(key.producer, topic, partition)}
 		c.streams[key] = s
 	}
+	b.handover = &s.handover
 	if key.producer >= 0 {
 		err = s.Join(&b.Batch, table.PlaceOf(int32(records.ProducerEpoch), records.FirstSequence), int64(records.NumRecords))
 	} else if s.Number(&b.Batch, int64(records.NumRecords)) {
@@ -74,22 +79,34 @@ func (c *conn) forgetIdleStreams() {
 }
 
 // route reports whether the write of a batch with a producer id should begin. If not, the batch has ended.
-func (c *conn) route(b *batch, id int64, w *write.Write) bool {
+func (c *conn) route(b *batch, records *kmsg.RecordBatch, w *write.Write) bool {
 	b.mu.Lock()
-	search := b.Route(w.Table, w.Generation)
+	search, alone := b.Route(w.Table, w.Generation), b.Alone()
 	b.mu.Unlock()
 	if !search {
 		return true
 	}
 	ctx, now := c.on(""), c.Writes.Epoch()
-	issued := issuedIn(id, now)
+	issued := issuedIn(records.ProducerID, now)
 	former, err := c.Writes.FormerTables(ctx, w, issued)
 	found := order.Search{Age: now - min(issued, now), Formers: len(former), Err: err}
 	if len(former) > 0 {
 		found.Version, found.Head, found.Err = c.Writes.Landing(ctx, *w, former)
 	}
+	gap := ""
+	if len(former) > 0 && found.Version == 0 && found.Err == nil {
+		if alone {
+			// Without an answer, the producer is asked for the batch again, which is evidence too.
+			end, known, err := c.Writes.StreamEnd(ctx, w, former)
+			if found.Follows = known && end == w.Name.Place(); err == nil && !found.Follows {
+				gap = end.String()
+			}
+		}
+		found.Err = c.Writes.CheckNotLost(ctx, w, issued, time.UnixMilli(records.FirstTimestamp), c.EpochLength)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.gap = gap
 	return b.Resume(found)
 }
 

@@ -123,7 +123,7 @@ func (j *judge) onRepeat(w *waiting) ruling {
 		return ruling{action: answer, outcome: Landed, version: landing.Version}
 	case w.Change.Kind == table.Append && !w.Inquiry && w.Generation < j.root.Generation:
 		return refuse(Stale) // The table's name may have passed to another, for which the write is new.
-	case landing.Version != 0 && landing.Digest == w.Write.Digest:
+	case landing.Version != 0 && w.Write.Repeats(landing, end.End()):
 		return ruling{action: answer, outcome: Duplicate, version: landing.Version}
 	case name.Kind == table.ByStream && name.Place().Generation() != end.End().Generation():
 		return ruling{action: answer, outcome: Superseded, version: end.Version}

@@ -13,7 +13,7 @@
 //
 // A table knows a stream for ever, but a topic's name may pass to another table. A batch is then
 // looked for in the tables that had the name before. If it is in none, it may resume the stream in
-// the new table, on that same evidence that no earlier batch is still to come.
+// the new table, on that same evidence that no earlier batch is still to come, or if the stream ends just before it.
 //
 // librdkafka starts hundreds of epochs a second while its records time out, and they wrap around. So a
 // batch of any other epoch than its stream's, or the next, may be one that the producer gave up long ago, or its newest.
@@ -166,7 +166,12 @@ type Search struct {
 	// The rest is the answer of write.Service.Landing, which is asked only if there are any.
 	Version, Head uint64
 	Err           error
+	// Follows says that the stream ends, in one of those tables, just where the batch begins. It matters only if the batch is Alone.
+	Follows bool
 }
+
+// Alone reports whether the batch is in the middle of its stream, and the one before it did not come on this connection.
+func (b *Batch) Alone() bool { return b.previous == nil && b.First.Row() != 0 }
 
 // Resume decides whether the batch may land wherever its table's stream ends. It reports false if it has ended instead.
 func (b *Batch) Resume(s Search) bool {
@@ -178,7 +183,7 @@ func (b *Batch) Resume(s Search) bool {
 	case s.Err != nil && (b.ResumesBefore == 0 || !errors.Is(s.Err, table.ErrSuperseded)):
 		b.End(table.Receipt{Version: s.Head}, s.Err)
 	case b.First.Row() == 0, s.Formers == 0 && (b.previous != nil || !b.leads || s.Age < oldID):
-	case b.previous == nil && b.leads, b.previous != nil && b.previous.state == acknowledged:
+	case b.previous == nil && (b.leads || s.Follows), b.previous != nil && b.previous.state == acknowledged:
 		b.ResumesBefore = s.Head + 1 // A table that has got its name back knows an earlier end.
 	case b.previous == nil || b.previous.table != b.table:
 		b.askAgain()

@@ -1,0 +1,33 @@
+package table
+
+import "testing"
+
+func TestAStampedDigestIsPinned(t *testing.T) {
+	if got := StampedDigest(0x0123456789abcdef, 1_790_000_000_000); got != 0x0123456757a30aac {
+		t.Errorf("it is %#x", got)
+	}
+}
+
+func TestAStampTellsWritesApartOnlyWhereGenerationsMayHaveGoneRound(t *testing.T) {
+	values, others := Digest([]byte("a")), Digest([]byte("b"))
+	first := StampedDigest(values, 1)
+	for _, c := range []struct {
+		what         string
+		landed, sent uint64
+		end          int32
+		want         bool
+	}{
+		{"a late copy", first, first, 32_000, true},
+		{"the same values a lap later", first, StampedDigest(values, 2), 32_000, false},
+		{"a try that is stamped anew", first, StampedDigest(values, 2), 0, true},
+		{"other values", first, StampedDigest(others, 1), 0, false},
+		{"a copy of what format 3 landed", values, first, 32_000, true},
+		{"other values than format 3 landed", others, first, 0, false},
+		{"a copy through a node that has yet to hear of format 4", first, values, 32_000, true},
+	} {
+		w := Write{Name: StreamName("s", 0), Digest: c.sent}
+		if got := w.Repeats(Landing{Version: 1, Digest: c.landed}, PlaceOf(c.end, 1)); got != c.want {
+			t.Errorf("%s is a repeat: %v", c.what, got)
+		}
+	}
+}
