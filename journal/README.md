@@ -222,3 +222,10 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [A Kafka record was dropped when its producer's epoch came round](r4-29-kafka-epoch-wrap.md)
+- [A Kafka batch landed again once its table was erased or forgotten](r4-29-kafka-batch-outlived-its-table.md)
+- [A Kafka producer without idempotence was reordered when nodes joined](r4-29-plain-producer-reordered.md)
+- [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
+- [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
+- [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
+- [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)

@@ -1,8 +1,10 @@
 package kafka
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/turntable-db/turntable/test/cluster"
@@ -36,6 +38,12 @@ func TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches(t *testing.T) {
 	s.connect(0).send(batch(id, 0, 0, 0)).expect(ok)
 	s.connect(0).send(batch(id, 0, 2, 2), batch(id, 0, 3, 3)).expect(ok, ok)
 	s.expectRows(0, 2, 3)
+
+	log, err := os.ReadFile(filepath.Join(dir, "logs", "node-1.log"))
+	s.must(err)
+	if gaps := regexp.MustCompile(`gone on past.*`).FindAll(log, -1); len(gaps) != 1 || !regexp.MustCompile(`missing_from\W+0\.1\W+missing_before\W+0\.2`).Match(gaps[0]) {
+		t.Errorf("the gap was logged as %q", gaps)
+	}
 }
 
 // Such a producer was once asked to repeat its first batch on every connection, and so never got any further.

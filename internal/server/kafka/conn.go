@@ -60,7 +60,10 @@ type conn struct {
 	keptStreams int         // the last time that some were forgotten
 	share       *limit.Hold // see memory.go
 
-	follower // see joins.go
+	// See joins.go. Only the reading goroutine uses asksVersions and follows.
+	habits
+	asksVersions, follows bool
+	dismissed             atomic.Bool
 
 	ordering sync.Mutex // see batch
 
@@ -129,6 +132,9 @@ func (c *conn) serve() {
 	}
 	c.remembered.Add(-int64(len(c.streams)))
 	c.answering.Wait()
+	if c.dismissed.Load() {
+		c.linger()
+	}
 	if c.token != "" {
 		c.Watchlist.Remove(&c.watch)
 	}
@@ -153,11 +159,12 @@ func (c *conn) next() error {
 		// Setting a deadline fails only on a closed connection, which the next read reports.
 		_ = c.wire.SetReadDeadline(time.Now().Add(idleWait))
 	}
+	if c.follow(); c.dismissed.Load() {
+		return errDismissed
+	}
 	if err := c.wire.Await(); err != nil {
 		return err
 	}
-	c.reading.Store(true)
-	defer c.reading.Store(false)
 	var prefix [4]byte
 	if _, err := io.ReadFull(c.wire.In, prefix[:]); err != nil {
 		return err
@@ -246,7 +253,6 @@ func (c *conn) answer(r *reply) {
 		if r.silent && failure != nil || !r.silent && c.send(r) != nil {
 			c.close() // which is how a broker tells a producer that asked for no answers
 		}
-		c.usedAt.Store(time.Now().UnixNano())
 		c.openItems.Add(-r.items)
 		c.room.Release(r.weight)
 	}

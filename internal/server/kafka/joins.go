@@ -2,48 +2,46 @@ package kafka
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/cluster/placement"
 )
 
 // A producer asks for metadata only after an error, or every few minutes. Any node takes any batch, so
-// a node that joins causes no error by itself. That would do harm in two ways, and so this file makes one.
+// a node that joins causes no error by itself. That would do harm to two kinds of producer:
 //
-// A producer that knows only one or two nodes is stranded when those stop. So it is made to ask again.
+//   - One that knows only one or two nodes is stranded when those stop.
+//   - One without an id is kept in order only within a connection. When it goes over to a new
+//     leader, its batches there overtake those that the old one still has.
 //
-// A producer without an id is kept in order only within one connection. If it went over to a new leader
-// unprompted, its batches there would overtake those that the old one still has. So the old leader
-// refuses them, as a broker does, and the new one waits until those from before the refusal have had time to land.
+// So after a join, their connections are dismissed: the node reads no more, answers what it has read, and
+// hangs up. The producer then asks again at once, while the new node holds back batches without an id.
+// Refusing batches would not do. librdkafka sends those again behind newer ones, even with retries=0.
 
 const (
 	// brokersPoll is how soon a join is noticed.
 	brokersPoll = 100 * time.Millisecond
 	// enoughBrokers is how many a producer should know.
 	enoughBrokers = 3
-	// quietWait is how long a connection must have been unused before it is closed to make its producer ask.
-	quietWait = 500 * time.Millisecond
-	// handoverWait is how long after a join a new stream without an id waits.
+	// handoverWait is how long a node that has joined holds back batches without an id.
 	handoverWait = 2 * time.Second
-	// refusalWait ends the refusals for a partition that has moved. Nodes may disagree about who takes
-	// writes, and a producer that is still here by then has been sent here.
-	refusalWait = 3 * time.Second
+	// lingerWait lets a producer read its last answers. Closing with requests unread resets the connection, which may lose them.
+	lingerWait = 200 * time.Millisecond
 	// kafkajsProduce is the newest version of a Produce request that kafkajs has.
 	kafkajsProduce = 7
 )
 
-var errJoined = errors.New("a node has joined: ask for the partition's leader again")
+var errDismissed = errors.New("a node has joined, so the producer is to ask for metadata again")
 
 // roster is the brokers at one time. It never changes.
 type roster struct {
 	member.View
-	// joins counts the times that new addresses have appeared, and joinedAt is the last of them.
-	joins    int
-	joinedAt time.Time
+	// joins counts the times that new addresses have appeared.
+	joins int
 	// since has the value of joins from which on each address has been listed without a break.
 	since map[string]int
 }
@@ -65,27 +63,22 @@ func (r *roster) outgrows(known *roster) bool {
 // joins is a server's part.
 type joins struct {
 	roster atomic.Pointer[roster]
+	// absentAt is when this node last took no writes.
+	absentAt atomic.Pointer[time.Time]
 
-	mu sync.Mutex
-	// conns has the connections that follow leaders. behind has those that may have yet to hear of a join.
-	conns, behind map[*conn]bool
+	mu    sync.Mutex
+	conns map[*conn]*roster // each with the roster from when it signed in
 }
 
-// follower is a connection's part. Only a client that asks for ApiVersions, as every producer
-// library does, is taken to follow leaders. Any other may have no way to go elsewhere.
-type follower struct {
-	// opened is the roster from when it asked. Only the reading goroutine uses it.
-	opened *roster
-	// known is the newest roster that its producer has been made to ask about.
-	known atomic.Pointer[roster]
-	// reading is set while a request is being read or started. usedAt is when one was last answered, in Unix nanoseconds.
-	reading atomic.Bool
-	usedAt  atomic.Int64
-	// unanswered is set once it has produced with acks=0. An error would then lose records unseen.
-	unanswered atomic.Bool
+// habits is what a connection has shown of its producer. Each is set once.
+type habits struct {
+	// plain: it has no id. unanswered: it uses acks=0, and would lose records unseen with its connection.
+	plain, unanswered atomic.Bool
+	// dated: it may be kafkajs, which goes back to its first addresses by itself, and whose retries do harm.
+	dated atomic.Bool
 }
 
-// brokers brings the roster up to date.
+// brokers brings the roster up to date, and acts on a join.
 func (s *Server) brokers() *roster {
 	s.joins.mu.Lock()
 	defer s.joins.mu.Unlock()
@@ -93,16 +86,18 @@ func (s *Server) brokers() *roster {
 	if slices.EqualFunc(old.Members, members, func(a, b member.Member) bool { return a.Incarnation == b.Incarnation }) {
 		return old
 	}
-	r := &roster{View: member.View{Members: members}, joins: old.joins, joinedAt: old.joinedAt, since: map[string]int{}}
+	r := &roster{View: member.View{Members: members}, joins: old.joins, since: map[string]int{}}
 	for _, m := range members {
 		if r.since[m.Kafka] = old.since[m.Kafka]; r.since[m.Kafka] == 0 {
-			r.joins, r.joinedAt, r.since[m.Kafka] = old.joins+1, time.Now(), old.joins+1
+			r.joins, r.since[m.Kafka] = old.joins+1, old.joins+1
 		}
 	}
 	s.joins.roster.Store(r)
 	if r.joins > old.joins {
-		for c := range s.joins.conns {
-			s.joins.behind[c] = true
+		for c, known := range s.joins.conns {
+			if !c.unanswered.Load() && (c.plain.Load() || !c.dated.Load() && r.outgrows(known)) {
+				c.dismiss()
+			}
 		}
 	}
 	return r
@@ -114,94 +109,49 @@ func (s *Server) watchBrokers() {
 		case <-s.ctx.Done():
 			return
 		case <-tick:
-			s.closeQuiet(s.brokers(), time.Now())
+			if s.brokers(); s.Writes.Ready() != nil {
+				s.joins.absentAt.Store(new(time.Now()))
+			}
 		}
 	}
 }
 
-// closeQuiet hangs up on the producers that should ask again, but send nothing that could be refused.
-func (s *Server) closeQuiet(r *roster, now time.Time) {
-	s.joins.mu.Lock()
-	defer s.joins.mu.Unlock()
-	for c := range s.joins.behind {
-		c.mu.Lock()
-		quiet := !c.reading.Load() && len(c.replies) == 0 && now.Sub(time.Unix(0, c.usedAt.Load())) >= quietWait
-		c.mu.Unlock()
-		if !r.outgrows(c.known.Load()) || c.unanswered.Load() {
-			delete(s.joins.behind, c)
-		} else if quiet {
-			c.close()
-		}
-	}
-}
-
+// follow is for a client that asks for ApiVersions, as every producer library does. Any other may have no way to go elsewhere.
 func (c *conn) follow() {
-	if c.opened != nil {
+	if c.follows || !c.asksVersions || c.token == "" { // A client that is cut off while it signs in may blame its token.
 		return
 	}
-	c.opened = c.brokers()
-	c.known.Store(c.opened)
+	c.brokers()
 	c.joins.mu.Lock()
 	defer c.joins.mu.Unlock()
-	c.joins.conns[c] = true
+	c.joins.conns[c], c.follows = c.joins.roster.Load(), true
 }
 
 func (c *conn) unfollow() {
 	c.joins.mu.Lock()
 	defer c.joins.mu.Unlock()
 	delete(c.joins.conns, c)
-	delete(c.joins.behind, c)
 }
 
-// prompt returns an error for all batches of one Produce request, if its producer should ask again.
-// It spares kafkajs, which goes back to its first addresses by itself, and whose retries do harm.
-func (c *conn) prompt(version, acks int16) error {
-	if acks == 0 {
-		c.unanswered.Store(true)
-	}
-	r := c.joins.roster.Load()
-	if c.opened == nil || acks == 0 || version <= kafkajsProduce || !r.outgrows(c.known.Load()) {
-		return nil
-	}
-	c.known.Store(r)
-	return errJoined
+// dismiss ends the reading of requests. next looks at the flag after it has set a deadline of its own.
+func (c *conn) dismiss() {
+	c.dismissed.Store(true)
+	_ = c.wire.SetReadDeadline(time.Now())
 }
 
-// handover is what a stream without an id knows of its partition's leader.
-type handover struct {
-	seen    *roster // the last under which it went on
-	refused time.Time
+func (c *conn) linger() {
+	_ = c.wire.SetReadDeadline(time.Now().Add(lingerWait))
+	_, _ = io.Copy(io.Discard, c.wire.Conn)
 }
 
-// handOver decides about a batch without an id, and may wait.
-func (c *conn) handOver(h *handover, version int16, topic string, partition int32) error {
-	if c.opened == nil || c.unanswered.Load() {
-		return nil
-	}
-	r := c.joins.roster.Load()
-	if h.seen == nil {
-		if h.seen = c.opened; len(r.since) > 1 {
-			select {
-			case <-time.After(time.Until(r.joinedAt.Add(handoverWait))):
-			case <-c.ctx.Done():
-			}
+// awaitHandover is for a batch without an id.
+func (c *conn) awaitHandover() {
+	c.plain.Store(true)
+	wait := time.Until(c.joins.absentAt.Load().Add(handoverWait))
+	if wait > 0 && c.follows && len(c.joins.roster.Load().since) > 1 {
+		select {
+		case <-time.After(wait):
+		case <-c.ctx.Done():
 		}
 	}
-	if r.joins > h.seen.joins {
-		metadata := int16(kafkajsMetadata) // The two kinds of request are of one age.
-		if version > kafkajsProduce {
-			metadata++
-		}
-		job := c.dealtBy(metadata, topic, partition)
-		if leader := placement.Pick(&r.View, job).Kafka; leader != placement.Pick(&h.seen.View, job).Kafka && leader != c.Address {
-			if h.refused.IsZero() {
-				h.refused = time.Now()
-			}
-			if time.Since(h.refused) < refusalWait {
-				return errJoined
-			}
-		}
-	}
-	*h = handover{seen: r}
-	return nil
 }

@@ -60,8 +60,6 @@ type Config struct {
 	Watchlist *door.Watchlist
 	// Brokers returns the members that take produce requests now.
 	Brokers func() []member.Member
-	// Address is this node's among them.
-	Address string
 	// Proxied says that the address which producers are given may lead to other nodes too.
 	Proxied bool
 	// Secret is the same on all nodes, and ties producer ids to tokens.
@@ -104,7 +102,8 @@ func New(c Config) *Server {
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}
 	s.joins.roster.Store(new(roster))
-	s.joins.conns, s.joins.behind = map[*conn]bool{}, map[*conn]bool{}
+	s.joins.absentAt.Store(new(time.Now()))
+	s.joins.conns = map[*conn]*roster{}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	metric.Gauge(c.Registerer, "turntable_kafka_connections", "Open connections of Kafka clients.", s.connections.Load)
 	return s

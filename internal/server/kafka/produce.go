@@ -43,7 +43,8 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 	response := q.ResponseKind().(*kmsg.ProduceResponse)
 	r.response, r.silent = response, q.Acks == 0
 	r.deadline = time.Now().Add(max(time.Duration(q.TimeoutMillis)*time.Millisecond, time.Second))
-	prompt := c.prompt(version, q.Acks)
+	c.unanswered.CompareAndSwap(false, r.silent)
+	c.dated.CompareAndSwap(false, version <= kafkajsProduce)
 	for _, asked := range q.Topics {
 		topic := kmsg.NewProduceResponseTopic()
 		topic.Topic = strings.Clone(asked.Topic) // so that the frame can be freed
@@ -51,7 +52,7 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 			b := &batch{mu: &c.ordering, came: time.Now(), done: make(chan struct{})}
 			err := errAcks
 			if q.Acks >= -1 && q.Acks <= 1 {
-				err = c.start(b, version, prompt, topic.Topic, p.Partition, p.Records)
+				err = c.start(b, topic.Topic, p.Partition, p.Records)
 			}
 			if err != nil {
 				b.locked(func() { b.Refuse(err) })
@@ -89,8 +90,7 @@ func countBatches(version int16, body []byte) (count int, ok bool) {
 }
 
 // start is the main path: check, admit, parse, and begin the write. Unless it fails, b ends in time.
-// prompt, if set, refuses the batch once it has its place in its stream, so that those behind it do not wait for it.
-func (c *conn) start(b *batch, version int16, prompt error, topic string, partition int32, raw []byte) (err error) {
+func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err error) {
 	name := table.CanonicalName(topic)
 	if err := c.Auth.Authorize(c.token, right, name); err != nil {
 		return err
@@ -102,11 +102,11 @@ func (c *conn) start(b *batch, version int16, prompt error, topic string, partit
 	if err != nil {
 		return err
 	}
-	writeName, err := c.join(b, topic, partition, &records)
-	if err == nil && records.ProducerID < 0 {
-		err = c.handOver(b.handover, version, topic, partition)
+	if records.ProducerID < 0 {
+		c.awaitHandover()
 	}
-	if err = cmp.Or(prompt, err); err != nil {
+	writeName, err := c.join(b, topic, partition, &records)
+	if err != nil {
 		return cmp.Or(c.Writes.Ready(), err) // If this node takes no writes, that matters more.
 	}
 	if err := c.Writes.Ready(); err != nil {

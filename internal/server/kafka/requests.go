@@ -56,7 +56,7 @@ func (c *conn) handle(frame []byte) error {
 	}
 	if key == kmsg.ApiVersions {
 		r.response = apiVersions(version)
-		c.follow()
+		c.asksVersions = true
 	} else {
 		request := key.Request()
 		if request.SetVersion(version); request.ReadFrom(header.Src) != nil {

@@ -27,8 +27,7 @@ type streamKey struct {
 
 type stream struct {
 	order.Stream
-	name     string
-	handover handover // only the reading goroutine uses it
+	name string
 }
 
 // batch is one record batch on its way through this node.
@@ -39,7 +38,6 @@ type batch struct {
 	done chan struct{} // closed once it has ended
 	gap  string        // the place from which earlier batches are missing, if it resumes its stream past them
 
-	handover *handover // its stream's
 }
 
 // join puts a batch into its stream, and returns the name for its write.
@@ -58,7 +56,6 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 		s = &stream{name: c.owner.stream(key.producer, topic, partition)}
 		c.streams[key] = s
 	}
-	b.handover = &s.handover
 	if key.producer >= 0 {
 		err = s.Join(&b.Batch, table.PlaceOf(int32(records.ProducerEpoch), records.FirstSequence), int64(records.NumRecords))
 	} else if s.Number(&b.Batch, int64(records.NumRecords)) {

@@ -159,7 +159,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	if producers != nil {
-		defer n.serveKafka(producers, me.Kafka).Close()
+		defer n.serveKafka(producers).Close()
 	}
 	n.background.Go(n.writes.Run)
 	n.mesh.Serve(peers)

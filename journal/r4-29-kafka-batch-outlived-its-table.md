@@ -1,0 +1,14 @@
+# A Kafka batch landed again once its table was erased or forgotten
+
+**How it showed.** A batch was repeated after its table had been dropped and erased, or renamed 4,096 renames ago. It landed in the table that now had the name.
+
+**The cause.** The door skipped a former table that it could not ask, and the catalog removed old notes of former tables without a trace.
+
+**The fix.** A removed note leaves a mark under its name's hash, of which there are at most 4,096. A batch that may be in a table which cannot be asked is refused (`CheckNotLost`).
+It is taken if its stream has gone on in a later table, or if its timestamp is from after the name passed on. Without that last rule, a producer that had only been idle would lose new records,
+and librdkafka would double others because of the failure. So a repeat that is stamped anew, or by a clock that is days ahead, still lands again.
+The cost: an old producer that sets old timestamps itself can be refused, and must then be replaced. A rename beyond the 4,096th takes one more catalog transaction.
+
+A producer that goes on past missing batches, as after a restore, is now logged with the numbers that are missing.
+
+**The tests.** `TestAfterAnErasureARepeatIsRefusedAndNewRecordsLand`, `TestFormerTablesAreKeptByNameAndBounded`, `TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches`, and the cases `kafka-batch-lands-again-after-erasure` and `kafka-batch-lands-again-after-4096-renames`.

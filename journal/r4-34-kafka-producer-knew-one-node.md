@@ -1,0 +1,10 @@
+# A Kafka producer waited for the one node that it knew
+
+**How it showed.** After a restart, kafka-python was told of the first node alone. When that was killed, none of 16 records was acknowledged in 40 s, though two nodes took writes.
+
+**The cause.** A producer asks for metadata only after an error, or every five minutes, and a join caused no error.
+
+**The fix.** When a node joins, the others hang up on each producer that may know fewer than three, once they have answered what they have read (`kafka/joins.go`). That makes it ask again. The cost is a new connection, and a retry of what was unread.
+Producers with `acks=0` are spared, since they would lose records. A producer whose only node stops just as the others come back is still stranded.
+
+**The tests.** `TestAJoinDismissesTheProducersThatItWouldHarm`, and the case `kafka-producer-waits-for-the-one-node-it-knows`.
