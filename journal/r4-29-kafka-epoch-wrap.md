@@ -7,6 +7,6 @@
 **The fix.** From format 4 on, the digest has 32 bits for the values, a tag, and 16 bits for the first timestamp (`table/batch.go`). The timestamp counts only outside the stream's newest two epochs,
 because kafkajs stamps each try anew. A digest without the tag is compared by its values, so batches from before the upgrade are still recognized.
 The cost is a format step, and that other values under the same numbers are told apart by 32 bits and no longer by 64.
-A lap that ends in one of those two epochs, with equal values, is still taken for a repeat: it looks just like kafkajs's retry.
+A lap that ends in one of those two epochs, with equal values, is still taken for a repeat: it looks just like kafkajs's retry. The case `kafka-epoch-lap-ends-where-it-began` shows that, and is expected to fail.
 
 **The tests.** `TestAStampTellsWritesApartOnlyWhereGenerationsMayHaveGoneRound`, `TestAStampedDigestIsPinned`, `TestEqualValuesUnderAnEpochThatHasComeRoundAreNew`, and the case `kafka-epoch-wrap-drops-a-record`.
