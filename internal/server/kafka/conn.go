@@ -60,6 +60,11 @@ type conn struct {
 	keptStreams int         // the last time that some were forgotten
 	share       *limit.Hold // see memory.go
 
+	// See joins.go. Only the reading goroutine uses asksVersions and follows.
+	habits
+	asksVersions, follows bool
+	dismissed             atomic.Bool
+
 	ordering sync.Mutex // see batch
 
 	mu        sync.Mutex
@@ -114,6 +119,7 @@ func (c *conn) serve() {
 	defer c.connections.Add(-1)
 	defer c.wire.Close()
 	defer c.releaseItems()
+	defer c.unfollow()
 	// The handshake's deadline also bounds the signing in.
 	err := c.wire.Handshake("")
 	c.contain(func() {
@@ -126,6 +132,9 @@ func (c *conn) serve() {
 	}
 	c.remembered.Add(-int64(len(c.streams)))
 	c.answering.Wait()
+	if c.dismissed.Load() {
+		c.linger()
+	}
 	if c.token != "" {
 		c.Watchlist.Remove(&c.watch)
 	}
@@ -149,6 +158,9 @@ func (c *conn) next() error {
 		c.wire.Unused()
 		// Setting a deadline fails only on a closed connection, which the next read reports.
 		_ = c.wire.SetReadDeadline(time.Now().Add(idleWait))
+	}
+	if c.follow(); c.dismissed.Load() {
+		return errDismissed
 	}
 	if err := c.wire.Await(); err != nil {
 		return err

@@ -43,6 +43,8 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 	response := q.ResponseKind().(*kmsg.ProduceResponse)
 	r.response, r.silent = response, q.Acks == 0
 	r.deadline = time.Now().Add(max(time.Duration(q.TimeoutMillis)*time.Millisecond, time.Second))
+	c.unanswered.CompareAndSwap(false, r.silent)
+	c.dated.CompareAndSwap(false, version <= kafkajsProduce)
 	for _, asked := range q.Topics {
 		topic := kmsg.NewProduceResponseTopic()
 		topic.Topic = strings.Clone(asked.Topic) // so that the frame can be freed
@@ -100,6 +102,9 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 	if err != nil {
 		return err
 	}
+	if records.ProducerID < 0 {
+		c.awaitHandover()
+	}
 	writeName, err := c.join(b, topic, partition, &records)
 	if err != nil {
 		return cmp.Or(c.Writes.Ready(), err) // If this node takes no writes, that matters more.
@@ -122,7 +127,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 		return err
 	}
 	w.Name = writeName
-	if records.ProducerID >= 0 && !c.route(b, records.ProducerID, &w) {
+	if records.ProducerID >= 0 && !c.route(b, &records, &w) {
 		close(b.done)
 		return nil
 	}
@@ -137,6 +142,10 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 		c.Account.Release(charge, err == nil)
 		if err == nil && !receipt.Duplicate {
 			c.Refusals.Diverted(limit.Client{Token: c.token, Table: name}, w.Bad)
+			if b.gap != "" {
+				c.Log.Warn("a Kafka producer has gone on past batches that no table has: a restore may have lost them",
+					"table", name, "stream", w.Name.Key, "missing_from", b.gap, "missing_before", w.Name.Place().String())
+			}
 		}
 		b.locked(func() { b.End(receipt, err) })
 		close(b.done)
@@ -170,8 +179,11 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission
 		defer done()
 		return rows.FromRecords(root.Schema, eachValue(body), divert, rows.WithIntake(root.Intake))
 	})
-	// Of the values alone, since a producer may compress a batch differently when it sends it again.
+	// Not of the batch's bytes, since a producer may compress it differently when it sends it again.
 	w.Digest = table.Digest(body)
+	if c.Writes.Status().View.Format.Allows(table.FormatGuarded) {
+		w.Digest = table.StampedDigest(w.Digest, records.FirstTimestamp)
+	}
 	return w, err
 }
 
