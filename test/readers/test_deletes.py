@@ -135,6 +135,18 @@ def test_a_new_stream_never_starts_with_deleted_rows(patient, tmp_path):  # noqa
         spark.stream(table.name, tmp_path, **{"streaming-skip-delete-snapshots": True}).processAllAvailable()
 
 
+def test_no_read_from_the_start_passes_over_older_rows(patient, tmp_path):  # noqa: F811
+    table, spark = Table(patient), spark_on(patient)
+    table.append(10)
+    delete(table, 2, 4)
+    snapshot_id(table)
+    table.append(1)
+    with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time"):
+        engines.PyIceberg(patient.token_only(), patient.urls[0]).read_between(table.name, None, snapshot_id(table))
+    with pytest.raises(Exception, match="no-snapshot-is-kept-for-this-time|NoSuchKeyException|Status Code: 404"):
+        spark.stream(table.name, tmp_path, **{f"streaming-skip-{kind}-snapshots": True for kind in ("delete", "overwrite")}).processAllAvailable()
+
+
 @pytest.mark.parametrize("engine", engines.ALL)
 def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows(patient, engine):  # noqa: F811
     table, vended, engine = Table(patient), engine(patient.token_only(), patient.urls[0]), engine(patient.with_engine_keys(), patient.urls[0])

@@ -39,6 +39,15 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 	if snap.Root.Generation >= table.RestoredGenerations {
 		id = drawID() // Engines may know its version as that of a lost snapshot.
 	}
+	if inherited, err := s.hasInheritedName(ctx, snap); err != nil {
+		return nil, err
+	} else if inherited {
+		// A reader's place in the table that had this name must not be found in this one.
+		id = drawID()
+		if parent != nil && slices.ContainsFunc(parent.Snapshots, func(v snapshot) bool { return v.ID < firstDrawnID }) {
+			parent = nil
+		}
+	}
 	var after table.Head // as far as the listed snapshots reach
 	if parent != nil {
 		if d.inherit(parent, snap.Epoch); len(d.Snapshots) > 0 {
@@ -64,6 +73,20 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 	}
 	d.Snapshots = listable(d.Snapshots, snap.Epoch)
 	return d, nil
+}
+
+// hasInheritedName reports whether another table is known to have had snap's name.
+func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (bool, error) {
+	if s.cfg.Statements.FormerTables == nil {
+		return false, nil
+	}
+	former, err := s.cfg.Statements.FormerTables(ctx, snap.Root.Name)
+	for id := range former {
+		if id != 0 && id != snap.ID { // 0 stands for a restore.
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // extend adds the snapshots that lead from version after to the head.

@@ -122,12 +122,33 @@ func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 		m.log(snapshotLogEntry{ID: v.ID, Time: landed})
 		// A stream that starts from a timestamp would pass over all but the last of equal ones.
 		stamp = max(landed, stamp+1)
-		m.Snapshots = append(m.Snapshots, snapshotMetadata{
+		next := snapshotMetadata{
 			snapshotLogEntry: snapshotLogEntry{ID: v.ID, Time: stamp}, Parent: m.CurrentSnapshotID, SequenceNumber: v.Version,
 			ManifestList: s.url(v.list(writers)), Summary: summary(&v, m.CurrentSnapshotID == nil, total, dropped, deletes), SchemaID: v.schemaID(),
-		})
+		}
+		if next.Parent == nil && deletes.Files > 0 {
+			next.Parent = m.addBarrier(next)
+		}
+		m.Snapshots = append(m.Snapshots, next)
 		m.CurrentSnapshotID, m.Refs[mainBranch] = &v.ID, branch{SnapshotID: v.ID, Type: "branch"}
 	}
 	addSchema(p.schemaID(), p.Schema)
 	return m
+}
+
+// addBarrier adds ancestors for an oldest snapshot that has position deletes, and returns the id of its parent. That snapshot
+// is no append, so whoever reads appends from the start would pass over all its rows. They fail instead at an append that
+// cannot be read. The overwrites before it make a Spark stream stop with a better message. It looks at the second one first.
+func (m *tableMetadata) addBarrier(oldest snapshotMetadata) (parent *int64) {
+	operations := []string{"overwrite", "overwrite", "append"}
+	for i, operation := range operations {
+		s, before := oldest, int64(len(operations)-i)
+		s.ID, s.Time, s.Parent = oldest.ID+drawnIDs>>before, oldest.Time-before, parent
+		s.Summary = map[string]string{"operation": operation, gapKey: "true"}
+		if operation == "append" {
+			s.ManifestList = m.Location + "/" + gapList
+		}
+		m.Snapshots, parent = append(m.Snapshots, s), &s.ID
+	}
+	return parent
 }

@@ -327,3 +327,21 @@ func TestWritersNeverGetTheStatisticsOfReaders(t *testing.T) {
 		}
 	}
 }
+
+func TestATableThatTakesOverANameListsNoIDThatAnotherMayHaveHad(t *testing.T) {
+	w := newWorld()
+	node, former := w.node(), map[table.ID]table.Epoch{0: 0, scans: 1}
+	node.cfg.Statements.FormerTables = func(context.Context, string) (map[table.ID]table.Epoch, error) { return former, nil }
+	if version := w.write(); *load(t, node).Metadata.CurrentSnapshotID != int64(version) {
+		t.Error("a table that has only had the name itself has lost its versions as ids")
+	}
+	former[scans+1] = 1
+	for want := 1; want <= 2; want++ {
+		w.write()
+		loaded := load(t, node)
+		w.check(t, loaded)
+		if chain := loaded.chain(); len(chain) != want || slices.ContainsFunc(chain, func(s snapshotMetadata) bool { return s.ID < firstDrawnID }) {
+			t.Errorf("the snapshots are %+v", chain)
+		}
+	}
+}
