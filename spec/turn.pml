@@ -27,6 +27,9 @@ hidden byte one_holder, all_acknowledged, holder_alive, one_chain, tickets_rise,
 #ifndef VICTIMS
 #define VICTIMS 15	/* the set of nodes that may be evicted; a search with one eviction can be split by it */
 #endif
+#ifndef TAKEOVERS
+#define TAKEOVERS 0	/* 1: a joiner may also evict any of the members, or all, in the step that admits it */
+#endif
 #ifndef REPEATS
 #define REPEATS 0	/* messages that arrive twice */
 #endif
@@ -318,9 +321,28 @@ inline join() {
 	running = running | bit(m)
 }
 
+/*
+ * A node that was locked out takes the view for its side (member/outside.go). The model lets it pick
+ * any members to remove, so nothing depends on the records by which the code picks them.
+ */
+#define count(set) (among(set, 0) + among(set, 1) + among(set, 2) + among(set, 3))
+#define may_remove(set) (joined < JOINERS && ((set) & ~(members[view] & VICTIMS)) == 0 && evictions + count(set) <= EVICTIONS)
+inline replace_view(set) {
+	evictions = evictions + count(set);
+	join();
+	members[view] = members[view] & ~(set)
+}
+
+#if TAKEOVERS
+#define TAKE_OVER(set) :: d_step { may_remove(set) -> replace_view(set) }
+#else
+#define TAKE_OVER(set)
+#endif
+
 #define EVICT(n) :: d_step { evictions < EVICTIONS && alive(n) && among(VICTIMS, n) -> evict(n) }
 #define MEMBER_STEPS \
 	:: d_step { joined < JOINERS -> join() } \
+	TAKE_OVER(1) TAKE_OVER(2) TAKE_OVER(3) TAKE_OVER(4) TAKE_OVER(5) TAKE_OVER(6) TAKE_OVER(7) \
 	EVICT(0) EVICT(1) EVICT(2) EVICT(3)
 
 /* No live node has a step left. Node n is process n. */

@@ -237,6 +237,14 @@ func (c *clients) settle(w *write) {
 
 // send starts an attempt, with the write's own body or with another.
 func (c *clients) send(w *write, p *process, otherBody bool) *attempt {
+	t := c.prepare(w, p, otherBody)
+	if p != nil {
+		c.start(t)
+	}
+	return t
+}
+
+func (c *clients) prepare(w *write, p *process, otherBody bool) *attempt {
 	t := &attempt{write: w, process: p, began: c.now, digest: uint64(table.Checksum([]byte(w.name.String())))}
 	if t.generation = c.generationFor(w.table); w.table.root.Erased {
 		c.settle(w)
@@ -248,13 +256,9 @@ func (c *clients) send(w *write, p *process, otherBody bool) *attempt {
 	if otherBody {
 		t.digest++
 	}
-	if p == nil {
-		return t
-	}
-	if w.change.Kind == 0 {
+	if p != nil && w.change.Kind == 0 {
 		t.rows = c.newRows()
 	}
-	c.start(t)
 	return t
 }
 

@@ -16,6 +16,7 @@ import (
 type stage struct {
 	line     string
 	over     bool
+	heals    int  // so far
 	mixed    bool // the load has repeats, races and changes in it
 	altered  bool // and alterations too
 	groups   map[string][]*host
@@ -109,6 +110,8 @@ func (a *words) direct(verb string) bool {
 		}
 		a.stage.mixed, a.stage.altered = altered || a.accept("mixed"), altered || a.stage.altered
 		a.clients.load(rate)
+	case "demand":
+		a.demand.start()
 	case "deletes":
 		a.clients.deletes(a.number())
 	case "edits":
@@ -285,6 +288,8 @@ func (a *words) disturb(verb string) {
 		}
 	case "cut":
 		a.cut()
+	case "flap":
+		a.flap()
 	case "stall":
 		a.need("catalog")
 		a.catalog.stalled = true
@@ -399,6 +404,7 @@ func (a *words) cut() {
 
 // heal ends every fault. Killed processes stay dead: no one must need them back.
 func (w *world) heal() {
+	w.stage.heals++
 	w.network.cuts, w.network.weather = nil, weather{}
 	w.catalog.lostReplies, w.catalog.late, w.catalog.lostViews = 0, 0, 0
 	w.store.failures, w.store.slow = 0, 0

@@ -30,6 +30,7 @@ const (
 	OneChain        Rule = "promise 2: one gapless chain, in the order of real time"
 	Readable        Rule = "promise 3: an acknowledged write can be read"
 	BoundedStall    Rule = "promise 4: a failed peer delays others by at most 15 s"
+	MajorityWrites  Rule = "promise 4: while the faults last, a healthy majority acknowledges writes within 15 s"
 	Refuses         Rule = "promise 4: a node that cannot reach its peers refuses writes within 5 s"
 	TrueAnswers     Rule = "promise 5: an attempt that was turned down never lands, and none is turned down wrongly"
 	Recovers        Rule = "promise 5: once faults end, writes land and claims are cleared without an operator"
@@ -327,6 +328,7 @@ func (w *watch) onAnswer(t *attempt, r commit.Result) {
 func (w *watch) onDisturbance() {
 	w.disturbed = w.now
 	w.noteMinorities()
+	w.demand.review()
 }
 
 // patrol checks the two time bounds.

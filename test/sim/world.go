@@ -90,6 +90,7 @@ type world struct {
 	clients clients
 	watch   watch
 	stage   stage
+	demand  demand
 }
 
 func newWorld(o Options) *world {
@@ -98,7 +99,7 @@ func newWorld(o Options) *world {
 	w.network = network{world: w, blocked: map[link]time.Duration{}, latency: w.between(100*time.Microsecond, 2*time.Millisecond)}
 	w.catalog = newCatalog(w)
 	w.store = store{world: w, objects: map[string]*object{}, latency: w.between(time.Millisecond, 40*time.Millisecond)}
-	w.clients.world, w.watch.world = w, w
+	w.clients.world, w.watch.world, w.demand.world = w, w, w
 	w.clients.attempts, w.maxTail = map[table.Attempt]*attempt{}, commit.DefaultMaxTail
 	w.after(member.TickInterval, w.watch.patrol)
 	return w

@@ -51,11 +51,26 @@ func ViewFromProto(p *pb.View) (View, error) {
 }
 
 // Proto returns h's stored form.
-func (h *HeartbeatRecord) Proto() *pb.Heartbeat { return &pb.Heartbeat{Count: h.Count, Reach: h.Reach} }
+func (h *HeartbeatRecord) Proto() *pb.Heartbeat {
+	return &pb.Heartbeat{
+		Count: h.Count, Reach: h.Reach, NoStore: h.NoStore, Address: h.Address,
+		Misses: convert[uint32](h.Misses), Hears: convert[uint32](h.Hears),
+	}
+}
+
+func convert[To, From ~uint32](ids []From) (converted []To) {
+	for _, id := range ids {
+		converted = append(converted, To(id))
+	}
+	return converted
+}
 
 // HeartbeatRecordFromProto is the inverse of HeartbeatRecord.Proto.
 func HeartbeatRecordFromProto(p *pb.Heartbeat) (HeartbeatRecord, error) {
-	return HeartbeatRecord{Count: p.Count, Reach: p.Reach}, nil
+	return HeartbeatRecord{
+		Count: p.Count, Reach: p.Reach, NoStore: p.NoStore, Address: p.Address,
+		Misses: convert[NodeID](p.Misses), Hears: convert[NodeID](p.Hears),
+	}, nil
 }
 
 // Proto returns probe's form on the wire.

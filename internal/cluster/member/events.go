@@ -20,6 +20,8 @@ type (
 		HungFor time.Duration
 		// Late is for how long the report has been due. The rest is from an older one if it has not come.
 		Late time.Duration
+		// NoStore says that the node has lost the store, or has yet to reach it.
+		NoStore bool
 	}
 	// Received is a peer's ping or pong.
 	Received struct {
@@ -65,7 +67,7 @@ type (
 	// Heartbeat reads the view if View is no longer current, and otherwise does what the
 	// other fields say.
 	Heartbeat struct {
-		Self   table.Incarnation
+		Self   table.Incarnation // or what stands in for one while the node is outside the view
 		View   uint64
 		Record *HeartbeatRecord // to store as Self's, or nil
 		// ReadRecords reads every member's record, and leaves a request for new ones.
@@ -105,6 +107,13 @@ func (s Status) HasQuorum() bool { return s.Self != 0 && !s.Isolated && !s.NoCat
 type HeartbeatRecord struct {
 	Count uint64
 	Reach uint64 // how many members it hears, itself included
+
+	// The rest is for nodes that are locked out, and the release of format 3 ignores it. Nodes outside the view
+	// have records too, and only theirs have an Address.
+	NoStore bool
+	Misses  []NodeID // the members that a member cannot hear
+	Address string
+	Hears   []NodeID // the nodes that answer one outside in time
 }
 
 // Probe is a ping or its pong. Only a pong counts as hearing a peer, since only it

@@ -8,6 +8,7 @@ import "time"
 //
 //   - A node that cannot hear a peer reads all the records, to tell the dead from the cut off.
 //     With that it leaves a request in the catalog, which the others find at their next heartbeat.
+//     A node that is locked out of the view does the same, and those outside answer too.
 //   - While commits are slow, only a write shows whether the catalog can take one.
 
 const (
@@ -35,7 +36,8 @@ type heartbeats struct {
 	flowing    time.Duration // since when none has failed
 	prompt     time.Duration // since when each has also taken at most slowHeartbeat
 	count      uint64
-	writes     bool // the last one does
+	view       uint64 // that the last one named
+	writes     bool   // the last one does
 
 	request    int64 // the last request for records that it saw
 	writeUntil time.Duration
@@ -81,10 +83,16 @@ func (m *Machine) heartbeat() {
 		return
 	}
 	c.state, c.sent, c.count = inFlight, m.now, c.count+1
+	c.view = m.view.ID
 	m.mark(&c.unanswered, true)
 	h := Heartbeat{Self: m.me.Incarnation, View: m.view.ID, ReadRecords: m.anyPeer(m.cannotHear), Timeout: heartbeatTimeout + m.ownStarvation()}
+	// A node that joins at once has nothing to tell.
+	outside := m.role == joining && m.view.ID != 0 && m.age(m.census.began) >= unheardAfter
+	if outside {
+		h.Self, h.ReadRecords = outsiderKey(m.me.Address), h.ReadRecords || m.isLockedOut()
+	}
 	if h.Self != 0 && (h.ReadRecords || m.now < c.writeUntil) {
-		h.Record = &HeartbeatRecord{Count: c.count, Reach: uint64(m.reach())}
+		h.Record = m.record()
 	}
 	c.writes = h.Record != nil || h.ReadRecords
 	m.effects = append(m.effects, h)
@@ -101,7 +109,7 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 		switch r, seen := e.Records[p.Incarnation], &p.record; {
 		case e.Records == nil:
 			*seen = noRecord
-		case seen.since == never || r != seen.HeartbeatRecord:
+		case seen.since == never || r.Count != seen.Count:
 			*seen = seenRecord{HeartbeatRecord: r, since: m.now}
 		default:
 			seen.repeats, seen.stillFor = seen.repeats+1, c.sent-seen.since
@@ -121,6 +129,9 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	}
 	c.answered, c.unanswered = m.now, never
 	m.pace.Catalog, m.pace.Wrote, c.took = min(m.now-c.sent, c.took), c.writes, m.now-c.sent
+	if e.Records != nil && m.role == joining && c.view == m.view.ID {
+		m.onRecords(e.Records)
+	}
 	if e.View != nil {
 		m.adopt(*e.View)
 		c.sent = never // no record was written

@@ -1,6 +1,9 @@
 package member
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	firstProbation = 500 * time.Millisecond
@@ -8,6 +11,10 @@ const (
 	forgiveAfter   = time.Minute
 	// A node that finds itself evicted so soon after it woke takes its pause for the reason.
 	justWoken = 2 * time.Second
+	// Members that are only silent now and then keep a node out for no longer than this.
+	unsteadyFor = 4 * time.Second
+	// A node flaps if it is evicted again so soon after it came back.
+	flapsWithin, flappingProbation = 5 * time.Second, 2 * time.Second
 )
 
 // admission is the state of getting into the view. Every claim waits for every member, so a
@@ -15,17 +22,17 @@ const (
 // it can; and each time it is evicted soon after the last, it must show that for longer.
 type admission struct {
 	reachable time.Duration // since when no member is unheard, or never
+	mostly    time.Duration // since when it has heard at least half of them, or never
 	probation time.Duration
 	fenced    time.Duration // when we last were, or never
+	joined    time.Duration // when we last did, after that
 	viewSeen  time.Duration // when the view last changed
-	// tookFrom is the size of the view that we last took over, until ours has outgrown it.
-	tookFrom int
-	took     time.Duration
 }
 
 // onFenced sets the probation. A node that was only paused serves none, since its links were
 // never in doubt. One whose commits hung while its heartbeats did not gets the longest at once,
-// since no ping can show that it is cured.
+// since no ping can show that it is cured. One that flaps must stay well for longer each time, whatever
+// its trouble: each of its evictions and joins has the swaps in flight refused.
 func (m *Machine) onFenced() {
 	j := &m.join
 	if m.now-j.fenced > forgiveAfter {
@@ -35,32 +42,38 @@ func (m *Machine) onFenced() {
 	switch {
 	case hung && m.age(m.catalog.flowing) >= stuckAfter:
 		j.probation = maxProbation
+	case j.fenced != never && m.now-j.joined < flapsWithin:
+		j.probation = min(max(2*j.probation, flappingProbation), maxProbation)
 	case m.now-m.woke < justWoken:
 		j.probation = 0
 	default:
 		j.probation = min(max(2*j.probation, firstProbation), maxProbation)
 	}
-	j.fenced, j.reachable = m.now, never
+	j.fenced, j.reachable, j.mostly = m.now, never, never
 }
 
 // tryJoin proposes a view with this node in it, and without the members proven dead:
-// after a whole cluster has crashed there is no one else to remove them. A node that
-// outnumbers the view (see outside.go) leaves out all the members, and serves no probation.
+// after a whole cluster has crashed there is no one else to remove them. A node whose side
+// is the larger (see outside.go) also leaves out the members that cannot work with that side.
 func (m *Machine) tryJoin() {
 	dead := verdicts{}
 	reachable, allHeard := m.now-m.catalog.answered <= stuckAfter, true
-	takeOver := reachable && m.outnumbersView()
+	takeOver := reachable && m.mayTakeOver()
 	for _, p := range m.peers {
 		if reason, ok := m.provenDead(p); ok {
 			dead[p.Incarnation] = reason
 			continue
 		}
-		if takeOver {
+		if takeOver && slices.Contains(m.census.displaced, p) {
 			dead[p.Incarnation] = Outnumbered
 			continue
 		}
 		reachable = reachable && !m.cannotHear(p)
 		allHeard = allHeard && m.hears(p)
+	}
+	if patient := m.waitedOutUnsteadyMembers(); takeOver || patient {
+		m.proposeToJoin(dead)
+		return
 	}
 	m.mark(&m.join.reachable, reachable)
 	// Probation protects the members, so with none left there is nothing to wait for.
@@ -72,7 +85,26 @@ func (m *Machine) tryJoin() {
 	if m.join.probation == maxProbation && m.now-m.join.viewSeen < slowestFactor*m.pace.Catalog {
 		return
 	}
+	m.proposeToJoin(dead)
+}
+
+func (m *Machine) proposeToJoin(dead verdicts) {
 	next := m.view.without(dead, m.me.Name)
 	next.admit(m.me)
 	m.propose(next, dead)
+}
+
+// waitedOutUnsteadyMembers reports whether this node has served its probation with half the members,
+// and has lately had an answer from each of the rest. Members that flap or are slow, but not enough to
+// be evicted, may never all be heard at one moment.
+func (m *Machine) waitedOutUnsteadyMembers() bool {
+	heard, allAnswer := 0, true
+	for _, p := range m.peers {
+		if m.hears(p) && !m.cannotHear(p) {
+			heard++
+		}
+		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor)
+	}
+	m.mark(&m.join.mostly, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= stuckAfter)
+	return allAnswer && heard < len(m.peers) && m.age(m.join.mostly) >= max(m.join.probation, unsteadyFor)
 }

@@ -6,7 +6,8 @@
 // a node that writes are waiting for is evicted in about 0.6 s, and any other at leisure.
 //
 // A node learns about its peers from pings (peer.go and probe.go) and from the catalog
-// (heartbeat.go). verdict.go draws the conclusions, and join.go and outside.go get a node in.
+// (heartbeat.go). verdict.go draws the conclusions, and join.go gets a node in.
+// outside.go and sides.go give the view to a larger side that is locked out of it.
 // slow.go tells a node that it is alive, but should leave the work to others.
 package member
 
@@ -76,7 +77,7 @@ type Machine struct {
 	view   View
 	peers  []*peer // the view's other members, in its order
 	byAddr map[string]*peer
-	former []former
+	census census
 	status Status
 
 	now     time.Duration
@@ -87,7 +88,8 @@ type Machine struct {
 	isolated time.Duration // since when it has had no quorum of its peers, or never
 	shrunk   time.Duration // when the view last lost a member
 
-	tick      Tick // the last one
+	tick      Tick          // the last one
+	hasStore  time.Duration // since when, or never
 	catalog   heartbeats
 	proposal  request
 	join      admission
@@ -99,9 +101,9 @@ type Machine struct {
 // New returns a machine that will join as me, which has no incarnation yet.
 func New(me Member, now time.Duration) *Machine {
 	return &Machine{
-		me: me, now: now, woke: never, isolated: never,
+		me: me, now: now, woke: never, isolated: never, hasStore: never, census: newCensus(),
 		catalog:   heartbeats{sent: never, answered: never, unanswered: never, flowing: now, prompt: now},
-		join:      admission{reachable: never, fenced: never},
+		join:      admission{reachable: never, mostly: never, fenced: never},
 		slowUntil: never,
 	}
 }
@@ -148,6 +150,8 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 
 func (m *Machine) onTick(t Tick) {
 	m.tick = t
+	m.mark(&m.hasStore, !t.NoStore)
+	m.lookAround()
 	m.measure(t.Late)
 	m.judgePace()
 	for _, p := range m.peers {
@@ -189,6 +193,7 @@ func (m *Machine) forgetSilence() {
 		p.unanswered, p.trouble, p.record = never, noTrouble, noRecord
 	}
 	m.probe, m.catalog.flowing, m.catalog.prompt, m.join.reachable = indirectProbe{}, m.now, m.now, never
+	m.join.mostly, m.census.lockedOut, m.census.larger = never, never, never
 }
 
 // adopt moves to a newer view, keeping what was observed of the members that stay.
@@ -216,10 +221,8 @@ func (m *Machine) adopt(v View) {
 	if len(v.Members) < len(m.view.Members)+int(v.Issued-m.view.Issued) {
 		m.shrunk = m.now
 	}
-	old := m.peers
 	m.join.viewSeen = m.now
 	m.view, m.peers, m.byAddr, m.role = v, peers, byAddr, roleOf(m.me.Incarnation != 0, m.role >= leaving)
-	m.noteFormer(old)
 	if n := len(peers); at >= 0 && n > 0 {
 		for _, step := range []int{-1, 0, 1} { // the one before us in the ring, and the two after
 			peers[(at+step+n)%n].neighbour = true
@@ -229,9 +232,6 @@ func (m *Machine) adopt(v View) {
 		m.probe, m.isolated = indirectProbe{}, never
 		m.onFenced()
 	}
-	if m.me.Incarnation != 0 && len(v.Members) > m.join.tookFrom {
-		m.join.tookFrom = 0
-	}
 	switch tookOver := v.tookOver(); {
 	case m.me.Incarnation == 0:
 		if was == 0 && tookOver {
@@ -239,9 +239,7 @@ func (m *Machine) adopt(v View) {
 		}
 		m.pingDue()
 	case was == 0:
-		if tookOver {
-			m.join.tookFrom, m.join.took = len(old), m.now
-		}
+		m.census, m.join.joined = newCensus(), m.now
 		// Our proposal may have landed late, long after a cut that we have been watching.
 		m.considerIndirectProbe()
 		m.mark(&m.isolated, m.probing() && m.outnumbered())

@@ -2,68 +2,191 @@ package member
 
 import (
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Evictions that are each right can add up to a view that is wrong: cut off one node of
-// three, then split the other two, then heal the first toward the loser. Now two nodes that
-// reach each other are locked out by one that reaches neither. So nodes that are out of the
-// view, and hear none of its members, count each other; if they are more, they take over.
+// A node joins only if it hears every member, and members count only each other. So evictions that
+// are each right can add up to a view that is wrong, and that locks most of the healthy nodes out.
+// One rule ends every such state:
 //
-// They count whom they hear, which is not always who can join them. Two sides that both
-// overcount would take the view from each other until the cut heals, so a node that took it
-// for a side that never came leaves it alone for a long while.
+//	A side is a set of nodes that have the store and the catalog, and all hear each other in time.
+//	A node that is locked out replaces the view if its side is larger than any that the view allows.
+//
+// It learns the sides from the heartbeat records, which it asks everyone to write. A member's says
+// whom it misses, and that of a node outside says where it is and whom it hears. Every takeover
+// makes the view's best side larger, so while the faults stay the same they come to an end.
+//
+// A takeover is a change of the view like any other, and fences those that it removes. One that
+// rests on wrong or old records costs time, and nothing else.
 
 const (
-	maxFormer = 1024
-	inVainFor = 2 * time.Minute
+	// A link counts once its pongs have come in time for so long.
+	steadyAfter = pingEvery
+	// recordLasts is how long a record that does not change is believed.
+	recordLasts = 3 * time.Second
+	// A side must stay the larger for so long, and for two round trips to the catalog, in which old records are replaced.
+	largerFor = time.Second
+	// After an outage, nodes get the store back at different times. The first must not displace the rest.
+	storeProvenAfter = 3 * time.Second
+
+	maxContacts = 1024
 )
 
-// former is the address of a node that has left the view.
-type former struct {
+// NodeID stands for a peer address in heartbeat records. It stays the same as a node joins and leaves.
+type NodeID uint32
+
+func idOf(address string) NodeID { return NodeID(table.Checksum([]byte(address))) }
+
+// outsiderKey is what a node without an incarnation stores its record under. It is above every
+// incarnation, and a restart at the same address reuses it.
+func outsiderKey(address string) table.Incarnation { return 1<<62 | table.Incarnation(idOf(address)) }
+
+// census is what a joining node knows of all the others. A member keeps none.
+type census struct {
+	contacts []*contact
+	byAddr   map[string]*contact
+
+	began     time.Duration // when the node was first outside, or never
+	lockedOut time.Duration // since when some member has not answered in time, or never
+	larger    time.Duration // since when its side has been the larger, or never
+	// displaced is the members that cannot work with that side, as of the view with the ID view.
+	displaced []*peer
+	view      uint64
+}
+
+func newCensus() census {
+	return census{byAddr: map[string]*contact{}, began: never, lockedOut: never, larger: never}
+}
+
+// contact is another node, in the view or not.
+type contact struct {
 	address       string
+	id            NodeID
 	pinged, heard time.Duration
+	steady        time.Duration   // since when its pongs have come in time, or never
+	record        HeartbeatRecord // the last that it had. A change of the view may clear the stored one.
+	changed       time.Duration   // when that was new, or never
 }
 
-// noteFormer keeps the list of addresses up to date as old gives way to the current view.
-func (m *Machine) noteFormer(old []*peer) {
-	m.former = slices.DeleteFunc(m.former, func(f former) bool { return m.byAddr[f.address] != nil })
-	for _, p := range old {
-		if m.byAddr[p.Address] == nil && p.Address != m.me.Address {
-			m.former = append(m.former, former{address: p.Address, pinged: never, heard: never})
-		}
+// contact returns nil if there is no room for another.
+func (m *Machine) contact(address string) *contact {
+	c := m.census.byAddr[address]
+	if c == nil && address != m.me.Address && (len(m.census.contacts) < maxContacts || m.byAddr[address] != nil) {
+		c = &contact{address: address, id: idOf(address), pinged: never, heard: never, steady: never, changed: never}
+		m.census.contacts, m.census.byAddr[address] = append(m.census.contacts, c), c
 	}
-	m.former = m.former[max(0, len(m.former)-maxFormer):]
+	return c
 }
 
-// onFormerPong does not count a node that is stuck. It could not follow us into the view,
-// so the side that we displaced would count it in turn, and take the view back.
-func (m *Machine) onFormerPong(address string, pong Probe) {
-	for i := range m.former {
-		if f := &m.former[i]; f.address == address && pong.Sent <= f.pinged && !pong.Stuck {
-			f.heard = max(f.heard, pong.Sent)
+func (m *Machine) inTime(c *contact) bool {
+	return c != nil && m.now-c.heard <= freshFor && c.steady != never
+}
+
+func (m *Machine) linked(c *contact) bool { return m.inTime(c) && m.age(c.steady) >= steadyAfter }
+
+// runsOutside reports whether c has lately said that it is trying to join.
+func (m *Machine) runsOutside(c *contact) bool {
+	return m.byAddr[c.address] == nil && c.record.Address != "" && m.now-c.changed <= recordLasts
+}
+
+func (m *Machine) isLockedOut() bool { return m.age(m.census.lockedOut) >= unheardAfter }
+
+// onContactsPong does not count a node outside that is stuck, since it could not follow us into the view.
+func (m *Machine) onContactsPong(address string, pong Probe) {
+	c, member := m.census.byAddr[address], m.byAddr[address] != nil
+	if member && m.role == joining {
+		c = m.contact(address)
+	}
+	if c == nil || pong.Sent <= c.heard || pong.Sent > m.now {
+		return
+	}
+	if !m.inTime(c) {
+		c.steady = never
+	}
+	c.heard = pong.Sent
+	m.mark(&c.steady, m.now-pong.Sent < unheardAfter && (member || !pong.Stuck))
+}
+
+// lookAround notes whether this node is locked out, and if so pings the others outside. pingDue pings the members.
+func (m *Machine) lookAround() {
+	if m.role != joining {
+		return
+	}
+	m.mark(&m.census.began, true)
+	m.mark(&m.census.lockedOut, m.anyPeer(func(p *peer) bool { return !m.inTime(m.census.byAddr[p.Address]) }))
+	if !m.isLockedOut() {
+		m.census.larger = never
+		return
+	}
+	for _, c := range m.census.contacts {
+		if m.runsOutside(c) && m.due(c.pinged, pingEvery) {
+			c.pinged = m.now
+			m.send(c.address, Probe{Sent: m.now})
 		}
 	}
 }
 
-// outnumbersView pings the others outside if need be, and reports whether to take over.
-func (m *Machine) outnumbersView() bool {
-	if m.join.tookFrom > 0 && m.now-m.join.took < inVainFor {
-		return false
-	}
-	if len(m.peers) == 0 || len(m.former) < len(m.peers) || slices.ContainsFunc(m.peers, func(p *peer) bool { return !m.cannotHear(p) }) {
-		return false
-	}
-	outside := 1
-	for i := range m.former {
-		f := &m.former[i]
-		if m.due(f.pinged, pingEvery) {
-			f.pinged = m.now
-			m.send(f.address, Probe{Sent: m.now})
+// record returns what this node says of itself in the catalog.
+func (m *Machine) record() *HeartbeatRecord {
+	r := &HeartbeatRecord{Count: m.catalog.count}
+	if m.me.Incarnation == 0 {
+		r.Address, r.NoStore = m.me.Address, m.age(m.hasStore) < storeProvenAfter
+		for _, c := range m.census.contacts {
+			if m.linked(c) {
+				r.Hears = append(r.Hears, c.id)
+			}
 		}
-		if m.now-f.heard <= freshFor {
-			outside++
+		return r
+	}
+	r.Reach, r.NoStore = uint64(m.reach()), m.tick.NoStore
+	for _, p := range m.peers {
+		if m.probing() && m.cannotHear(p) {
+			r.Misses = append(r.Misses, idOf(p.Address))
 		}
 	}
-	return outside > len(m.peers) && !slices.ContainsFunc(m.peers, func(p *peer) bool { return m.age(p.unanswered) < linkAfter })
+	return r
+}
+
+// onRecords takes all the records, as of the view that this node has.
+func (m *Machine) onRecords(records map[table.Incarnation]HeartbeatRecord) {
+	var outside []HeartbeatRecord
+	for _, r := range records {
+		if r.Address != "" && m.byAddr[r.Address] == nil {
+			outside = append(outside, r)
+		}
+	}
+	slices.SortFunc(outside, func(a, b HeartbeatRecord) int { return strings.Compare(a.Address, b.Address) })
+	listed := map[*contact]bool{}
+	note := func(address string, r HeartbeatRecord) {
+		c := m.contact(address)
+		if listed[c] = true; c != nil && r.Count != 0 && r.Count != c.record.Count {
+			c.record, c.changed = r, m.now
+		}
+	}
+	for _, p := range m.peers {
+		note(p.Address, records[p.Incarnation])
+	}
+	for _, r := range outside {
+		note(r.Address, r)
+	}
+	m.census.contacts = slices.DeleteFunc(m.census.contacts, func(c *contact) bool {
+		gone := !listed[c] && !m.runsOutside(c)
+		if gone {
+			delete(m.census.byAddr, c.address)
+		}
+		return gone
+	})
+	m.census.displaced, m.census.view = m.compareSides(), m.view.ID
+	m.mark(&m.census.larger, len(m.census.displaced) > 0)
+}
+
+// mayTakeOver reports whether this node should now replace the members in census.displaced. One whose
+// commits may still hang leaves that to the others of its side, until its probation would be over.
+func (m *Machine) mayTakeOver() bool {
+	c, j := &m.census, &m.join
+	return c.view == m.view.ID && m.age(c.lockedOut) >= linkAfter && m.age(c.larger) >= largerFor+2*m.catalog.took &&
+		m.now-j.fenced >= j.probation
 }

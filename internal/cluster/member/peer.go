@@ -66,6 +66,9 @@ type seenRecord struct {
 	stillFor time.Duration // for how long it is known not to have changed
 }
 
+// standsStill reports whether the peer no longer reaches the catalog, or no longer runs.
+func (r *seenRecord) standsStill() bool { return r.repeats >= deadRepeats && r.stillFor >= deadAfter }
+
 var noRecord = seenRecord{since: never}
 
 func (m *Machine) newPeer(member Member) *peer {
@@ -85,6 +88,11 @@ func (m *Machine) cannotHear(p *peer) bool {
 }
 
 func (m *Machine) hears(p *peer) bool { return m.now-p.heard <= freshFor && p.refused == never }
+
+// answeredWithin goes by when a pong came, however long it took.
+func (m *Machine) answeredWithin(p *peer, d time.Duration) bool {
+	return m.now-(p.heard+p.took) <= d && p.refused == never
+}
 
 // allowance is how long a peer may take to answer, even while writes wait for it.
 func (m *Machine) allowance(p *peer) time.Duration {

@@ -140,8 +140,8 @@ func (m *Machine) onProbe(address string, probe Probe) {
 		m.answer(address, probe)
 		return
 	}
+	m.onContactsPong(address, probe)
 	if p == nil {
-		m.onFormerPong(address, probe)
 		return
 	}
 	// A pong to a ping from before we knew the member may come from its predecessor.

@@ -395,6 +395,7 @@ func TestJoining(t *testing.T) {
 	lockedOut := func(r *rig) {
 		r.evict(verdicts{r.status.Self: Silent, 3: Silent}, "n2")
 		r.silence(2)
+		r.nodes[3].record.Address = "n3"
 	}
 	rules{
 		"probation": func(r *rig) {

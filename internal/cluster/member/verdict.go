@@ -101,7 +101,7 @@ func (m *Machine) provenDead(p *peer) (Reason, bool) {
 	if p.replaced {
 		return Replaced, true
 	}
-	return NoHeartbeat, p.record.repeats >= deadRepeats && p.record.stillFor >= deadAfter && m.age(p.unanswered) >= convictAfter
+	return NoHeartbeat, p.record.standsStill() && m.age(p.unanswered) >= convictAfter
 }
 
 // convictions lists the members that are dead, stuck, or unheard by half the cluster.
@@ -150,10 +150,11 @@ func (m *Machine) lostCatalog(p *peer) bool {
 }
 
 // cannotCommit asks only that our own heartbeats get through, however slowly and with whatever
-// gaps, so a sluggish catalog protects no one. The better they do, the sooner writes stop waiting.
+// gaps, so a sluggish catalog protects no one, and nor do slow pongs.
+// The better they do, the sooner writes stop waiting.
 func (m *Machine) cannotCommit(p *peer) bool {
 	switch t := &p.trouble; {
-	case !m.hears(p) || m.stuck():
+	case !m.answeredWithin(p, freshFor) || m.stuck():
 		return false
 	case p.awaited && m.catalogIsWell():
 		return m.age(t.stuck) >= stuckFor+m.starvation(p)

@@ -104,6 +104,10 @@ type Heartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	Reach         uint64                 `protobuf:"varint,2,opt,name=reach,proto3" json:"reach,omitempty"`
+	NoStore       bool                   `protobuf:"varint,3,opt,name=no_store,json=noStore,proto3" json:"no_store,omitempty"`
+	Misses        []uint32               `protobuf:"fixed32,4,rep,packed,name=misses,proto3" json:"misses,omitempty"`
+	Address       string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	Hears         []uint32               `protobuf:"fixed32,6,rep,packed,name=hears,proto3" json:"hears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +154,34 @@ func (x *Heartbeat) GetReach() uint64 {
 		return x.Reach
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetNoStore() bool {
+	if x != nil {
+		return x.NoStore
+	}
+	return false
+}
+
+func (x *Heartbeat) GetMisses() []uint32 {
+	if x != nil {
+		return x.Misses
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Heartbeat) GetHears() []uint32 {
+	if x != nil {
+		return x.Hears
+	}
+	return nil
 }
 
 type Probe struct {
@@ -479,10 +511,14 @@ const file_member_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x12\n" +
 	"\x04view\x18\x05 \x01(\x04R\x04view\x12\x16\n" +
-	"\x06issued\x182 \x01(\x04R\x06issued\"7\n" +
+	"\x06issued\x182 \x01(\x04R\x06issued\"\x9a\x01\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x04R\x05reach\"\xb4\x02\n" +
+	"\x05reach\x18\x02 \x01(\x04R\x05reach\x12\x19\n" +
+	"\bno_store\x18\x03 \x01(\bR\anoStore\x12\x16\n" +
+	"\x06misses\x18\x04 \x03(\aR\x06misses\x12\x18\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05hears\x18\x06 \x03(\aR\x05hears\"\xb4\x02\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04pong\x18\x01 \x01(\bR\x04pong\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x12\n" +

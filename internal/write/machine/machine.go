@@ -316,6 +316,7 @@ func (m *Machine) Report() Report {
 			r.Turns = append(r.Turns, s.Turn(g))
 		}
 	}
+	r.NoStore = m.store.state(m.now.Monotonic) == lost
 	r.Drained = m.draining && !m.uploads.Busy() && r.Unanswered == 0 && len(m.fenced) == 0 && (r.Keeping == 0 || !m.status.HasQuorum())
 	return r
 }
