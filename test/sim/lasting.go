@@ -17,6 +17,33 @@ func DrawLasting(seed uint64) string {
 	return d.String()
 }
 
+// DrawLockout returns a script in which a majority is evicted or down, the rest meet other faults, and it then comes back.
+func DrawLockout(seed uint64) string {
+	d := demanding(seed, 4, 2)
+	away := d.pick("pause", "kill", "cut")
+	d.say("let away %s", d.some(d.from(1, d.nodes-1)))
+	if away == "cut" {
+		d.say("cut away all; wait %v; heal; pause away", d.time(1000, 8000))
+	} else {
+		d.say("%s away; wait %v", away, d.time(0, 8000))
+	}
+	for range d.from(1, 4) {
+		victims := d.pick(d.node(), "all,-away,:1", "all,-away")
+		if d.IntN(4) == 0 {
+			d.say("move %s %v peers", victims, d.time(300, 2500))
+		} else {
+			d.say("cut %s %s", victims, d.pick("all", "all", "-> all", "away", "away", d.node(), "store", "catalog"))
+		}
+		d.say("wait %v", d.time(0, []int{0, 300, 4000}[d.IntN(3)]))
+	}
+	if away == "kill" {
+		d.say("restart away; wait 20s")
+	} else {
+		d.say("resume away; wait 20s")
+	}
+	return d.String()
+}
+
 // DrawFlapping returns a script in which fewer than half the nodes keep failing and coming back.
 func DrawFlapping(seed uint64) string {
 	d := demanding(seed, 3, 3)

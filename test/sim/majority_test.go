@@ -20,3 +20,5 @@ func sweepSome(t *testing.T, share uint64, draw func(seed uint64) string) {
 func TestAMajorityWritesWhileFaultsLast(t *testing.T) { sweepSome(t, 4, DrawLasting) }
 
 func TestAMajorityWritesWhileNodesFlap(t *testing.T) { sweepSome(t, 20, DrawFlapping) }
+
+func TestAMajorityIsNeverLockedOut(t *testing.T) { sweepSome(t, 4, DrawLockout) }

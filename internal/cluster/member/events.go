@@ -111,7 +111,7 @@ type HeartbeatRecord struct {
 	// The rest is for nodes that are locked out, and the release of format 3 ignores it. Nodes outside the view
 	// have records too, and only theirs have an Address.
 	NoStore bool
-	Misses  []NodeID // the members that a member cannot hear
+	Misses  []NodeID // the members that a member cannot hear in time
 	Address string
 	Hears   []NodeID // the nodes that answer one outside in time
 }

@@ -71,18 +71,21 @@ func (m *Machine) tryJoin() {
 		reachable = reachable && !m.cannotHear(p)
 		allHeard = allHeard && m.hears(p)
 	}
-	if patient := m.waitedOutUnsteadyMembers(); takeOver || patient {
+	if takeOver {
 		m.proposeToJoin(dead)
 		return
 	}
 	m.mark(&m.join.reachable, reachable)
 	// Probation protects the members, so with none left there is nothing to wait for.
-	if !reachable || !allHeard || len(dead) < len(m.peers) && m.age(m.join.reachable) < m.join.probation {
+	proven := reachable && allHeard && (len(dead) == len(m.peers) || m.age(m.join.reachable) >= m.join.probation)
+	if patient := m.waitedOutUnsteadyMembers(); !proven && !patient {
 		return
 	}
 	// Each join has the swaps in flight refused, so on a slow catalog a run of them stops all writes.
-	// Nodes that may well still hang leave time for a swap between one and the next.
-	if m.join.probation == maxProbation && m.now-m.join.viewSeen < slowestFactor*m.pace.Catalog {
+	// Nodes that may well fail again leave time for a swap between one and the next. The view tells
+	// of a node that keeps crashing, which remembers nothing itself.
+	suspect := m.join.probation == maxProbation || m.view.evictionsOf(m.me.Name) > 1
+	if suspect && m.now-m.join.viewSeen < slowestFactor*m.catalog.took {
 		return
 	}
 	m.proposeToJoin(dead)
@@ -106,5 +109,5 @@ func (m *Machine) waitedOutUnsteadyMembers() bool {
 		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor)
 	}
 	m.mark(&m.join.mostly, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= stuckAfter)
-	return allAnswer && heard < len(m.peers) && m.age(m.join.mostly) >= max(m.join.probation, unsteadyFor)
+	return allAnswer && m.age(m.join.mostly) >= max(m.join.probation, unsteadyFor)
 }

@@ -87,16 +87,26 @@ func (m *Machine) inTime(c *contact) bool {
 
 func (m *Machine) linked(c *contact) bool { return m.inTime(c) && m.age(c.steady) >= steadyAfter }
 
+// isMember is false at the address of a dead member, where its successor may be waiting outside.
+func (m *Machine) isMember(address string) bool {
+	p := m.byAddr[address]
+	if p == nil {
+		return false
+	}
+	_, dead := m.provenDead(p)
+	return !dead
+}
+
 // runsOutside reports whether c has lately said that it is trying to join.
 func (m *Machine) runsOutside(c *contact) bool {
-	return m.byAddr[c.address] == nil && c.record.Address != "" && m.now-c.changed <= recordLasts
+	return !m.isMember(c.address) && c.record.Address != "" && m.now-c.changed <= recordLasts
 }
 
 func (m *Machine) isLockedOut() bool { return m.age(m.census.lockedOut) >= unheardAfter }
 
 // onContactsPong does not count a node outside that is stuck, since it could not follow us into the view.
 func (m *Machine) onContactsPong(address string, pong Probe) {
-	c, member := m.census.byAddr[address], m.byAddr[address] != nil
+	c, member := m.census.byAddr[address], m.isMember(address)
 	if member && m.role == joining {
 		c = m.contact(address)
 	}
@@ -143,7 +153,8 @@ func (m *Machine) record() *HeartbeatRecord {
 	}
 	r.Reach, r.NoStore = uint64(m.reach()), m.tick.NoStore
 	for _, p := range m.peers {
-		if m.probing() && m.cannotHear(p) {
+		late := min(p.took, p.tookBefore) >= unheardAfter && m.answeredWithin(p, freshFor)
+		if late || m.probing() && m.cannotHear(p) {
 			r.Misses = append(r.Misses, idOf(p.Address))
 		}
 	}
@@ -154,7 +165,7 @@ func (m *Machine) record() *HeartbeatRecord {
 func (m *Machine) onRecords(records map[table.Incarnation]HeartbeatRecord) {
 	var outside []HeartbeatRecord
 	for _, r := range records {
-		if r.Address != "" && m.byAddr[r.Address] == nil {
+		if r.Address != "" && !m.isMember(r.Address) {
 			outside = append(outside, r)
 		}
 	}
@@ -167,7 +178,9 @@ func (m *Machine) onRecords(records map[table.Incarnation]HeartbeatRecord) {
 		}
 	}
 	for _, p := range m.peers {
-		note(p.Address, records[p.Incarnation])
+		if m.isMember(p.Address) {
+			note(p.Address, records[p.Incarnation])
+		}
 	}
 	for _, r := range outside {
 		note(r.Address, r)

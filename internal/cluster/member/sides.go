@@ -16,7 +16,7 @@ func (m *Machine) compareSides() (displaced []*peer) {
 	var members []*peer
 	var nodes []*contact
 	for _, p := range m.peers {
-		if _, dead := m.provenDead(p); !dead {
+		if m.isMember(p.Address) {
 			members, nodes = append(members, p), append(nodes, m.contact(p.Address))
 		}
 	}

@@ -95,6 +95,16 @@ func (v View) tookOver() bool {
 	return slices.ContainsFunc(v.Departures, func(d Departure) bool { return d.View == v.ID && d.Reason == Outnumbered })
 }
 
+// evictionsOf counts how often a node is among the latest departures, other than by its own wish.
+func (v View) evictionsOf(name string) (n int) {
+	for _, d := range v.Departures {
+		if d.Name == name && d.Reason != Drained {
+			n++
+		}
+	}
+	return n
+}
+
 // without returns the next view, less the members that verdicts names.
 func (v View) without(verdicts map[table.Incarnation]Reason, by string) View {
 	next := View{ID: v.ID + 1, Issued: v.Issued, Departures: slices.Clone(v.Departures), Format: v.Format, unknown: v.unknown}
