@@ -421,6 +421,7 @@ An engineer who made none of them read each one.
 
 | test | what changed, and why | independent check |
 | --- | --- | --- |
+| `TestJoining/takeover`, `takeover-with-a-stuck-node`, `our-side-takes-over` | The other evicted node now has its address in its heartbeat record, since that is how nodes outside find each other. The limits and expectations are the same. The planted bugs of the takeover were ported to its new rule. | awaits its independent check |
 | `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | awaits its independent check |
 | test | change | why it is as strict |
 | --- | --- | --- |

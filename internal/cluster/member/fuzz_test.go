@@ -26,7 +26,9 @@ var (
 func FuzzView(f *testing.F)  { pbtest.Fuzz(f, (*View).Proto, ViewFromProto, sampleView) }
 func FuzzProbe(f *testing.F) { pbtest.Fuzz(f, (*Probe).Proto, ProbeFromProto, sampleProbe) }
 func FuzzHeartbeatRecord(f *testing.F) {
-	pbtest.Fuzz(f, (*HeartbeatRecord).Proto, HeartbeatRecordFromProto, HeartbeatRecord{Count: 9, Reach: 3})
+	pbtest.Fuzz(f, (*HeartbeatRecord).Proto, HeartbeatRecordFromProto, HeartbeatRecord{Count: 9, Reach: 3},
+		HeartbeatRecord{Count: 9, Reach: 3, NoStore: true, Misses: []NodeID{idOf("n2:7000")}},
+		HeartbeatRecord{Count: 9, Address: "n1:7000", Hears: []NodeID{idOf("n2:7000"), idOf("n3:7000")}})
 }
 
 // No view and no probe that decodes, at whatever moments, may make the machine panic.

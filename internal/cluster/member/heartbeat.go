@@ -1,6 +1,9 @@
 package member
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A heartbeat shows a node that it still reaches the catalog, and brings the view and the epoch.
 // At rest it is a read, which costs the catalog no fsync. It also writes the node's record when
@@ -32,6 +35,7 @@ type heartbeats struct {
 	sent       time.Duration // the last one, or never if the next is due at once
 	answered   time.Duration // when the last success came back
 	took       time.Duration // its round trip
+	usual      time.Duration // the quicker of the last two, since one may span a pause
 	unanswered time.Duration // when the first one after that was sent, or never
 	flowing    time.Duration // since when none has failed
 	prompt     time.Duration // since when each has also taken at most slowHeartbeat
@@ -128,6 +132,7 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 		m.mark(&t.overtaken, t.reported != never && c.sent >= t.reported)
 	}
 	c.answered, c.unanswered = m.now, never
+	c.usual = min(m.now-c.sent, cmp.Or(c.took, m.now-c.sent))
 	m.pace.Catalog, m.pace.Wrote, c.took = min(m.now-c.sent, c.took), c.writes, m.now-c.sent
 	if e.Records != nil && m.role == joining && c.view == m.view.ID {
 		m.onRecords(e.Records)

@@ -13,8 +13,10 @@ const (
 	justWoken = 2 * time.Second
 	// Members that are only silent now and then keep a node out for no longer than this.
 	unsteadyFor = 4 * time.Second
-	// A node flaps if it is evicted again so soon after it came back.
-	flapsWithin, flappingProbation = 5 * time.Second, 2 * time.Second
+	// A node flaps if it is evicted again before the cluster has had time to work with it: within
+	// flapsWithin of its return, and so many round trips to the catalog.
+	flapsWithin, flapRoundTrips = time.Second, 8
+	flappingProbation           = 2 * time.Second
 )
 
 // admission is the state of getting into the view. Every claim waits for every member, so a
@@ -42,7 +44,7 @@ func (m *Machine) onFenced() {
 	switch {
 	case hung && m.age(m.catalog.flowing) >= stuckAfter:
 		j.probation = maxProbation
-	case j.fenced != never && m.now-j.joined < flapsWithin:
+	case j.fenced != never && m.now-j.joined < flapsWithin+flapRoundTrips*m.catalog.usual:
 		j.probation = min(max(2*j.probation, flappingProbation), maxProbation)
 	case m.now-m.woke < justWoken:
 		j.probation = 0
@@ -85,7 +87,7 @@ func (m *Machine) tryJoin() {
 	// Nodes that may well fail again leave time for a swap between one and the next. The view tells
 	// of a node that keeps crashing, which remembers nothing itself.
 	suspect := m.join.probation == maxProbation || m.view.evictionsOf(m.me.Name) > 1
-	if suspect && m.now-m.join.viewSeen < slowestFactor*m.catalog.took {
+	if suspect && m.now-m.join.viewSeen < slowestFactor*m.catalog.usual {
 		return
 	}
 	m.proposeToJoin(dead)

@@ -200,6 +200,6 @@ func (m *Machine) onRecords(records map[table.Incarnation]HeartbeatRecord) {
 // commits may still hang leaves that to the others of its side, until its probation would be over.
 func (m *Machine) mayTakeOver() bool {
 	c, j := &m.census, &m.join
-	return c.view == m.view.ID && m.age(c.lockedOut) >= linkAfter && m.age(c.larger) >= largerFor+2*m.catalog.took &&
+	return c.view == m.view.ID && m.age(c.lockedOut) >= linkAfter && m.age(c.larger) >= largerFor+2*m.catalog.usual &&
 		m.now-j.fenced >= j.probation
 }
