@@ -80,7 +80,8 @@ func (d *demand) send(c *demander, p *process) {
 	c.sent = d.now
 	t := d.world.clients.prepare(w, p, false)
 	t.done = func(r commit.Result) {
-		if c.write == w && (r.Outcome == commit.Landed || r.Outcome == commit.Duplicate) {
+		// A mixed load repeats any write with another body, and that may land first.
+		if c.write == w && (r.Outcome == commit.Landed || r.Outcome == commit.Duplicate || r.Outcome == commit.NameReused) {
 			c.write, c.acknowledged = nil, d.now
 		}
 	}

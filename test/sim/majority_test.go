@@ -3,6 +3,9 @@
 package sim
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -22,3 +25,18 @@ func TestAMajorityWritesWhileFaultsLast(t *testing.T) { sweepSome(t, 4, DrawLast
 func TestAMajorityWritesWhileNodesFlap(t *testing.T) { sweepSome(t, 20, DrawFlapping) }
 
 func TestAMajorityIsNeverLockedOut(t *testing.T) { sweepSome(t, 4, DrawLockout) }
+
+// The scripts in testdata/open show stalls that have not been fixed. Move one up a folder once it passes.
+func TestKnownStallsAreExpectedToFail(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/open/*.script")
+	for _, path := range paths {
+		script, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = Run(string(script), options(3))
+		if v, ok := errors.AsType[*Violation](err); !ok || v.Rule != MajorityWrites && v.Rule != BoundedStall {
+			t.Errorf("%s no longer stalls: %v", path, err)
+		}
+	}
+}
