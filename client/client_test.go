@@ -40,6 +40,11 @@ func play(t *testing.T, nodes int, config Config, steps ...http.HandlerFunc) (*C
 
 func (s *script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.Copy(io.Discard, r.Body)
+	if r.Method == http.MethodOptions { // It comes before a client's first write, and is no step.
+		w.Header().Set(generationHeader, "1.0")
+		fmt.Fprint(w, "{}")
+		return
+	}
 	s.mu.Lock()
 	step := s.steps[min(len(s.requests), len(s.steps)-1)]
 	s.requests, s.times = append(s.requests, r), append(s.times, time.Now())

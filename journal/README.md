@@ -159,17 +159,45 @@ The names of packages, tests and scripts in an entry are also those of its time.
 ## Round 4: one entry for each bug
 
 - [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
+- [A late first attempt undid a later change](r4-29-late-attempt-undid-a-change.md)
+- [One wrong clock expired young rows for good](r4-29-one-clock-expired-young-rows.md)
+- [One node's flags shortened a promise for the whole cluster](r4-29-one-node-changed-settings.md)
 - [One refusal blocked a plain Kafka producer's partition](r4-29-plain-producer-stuck.md)
+- [A repeat got wrong counts, or was refused](r4-29-repeat-got-wrong-counts.md)
+- [A repeat outlived its key, and landed again](r4-29-repeat-outlived-its-key.md)
+- [A retry landed in two tables](r4-29-retry-landed-in-two-tables.md)
+- [A new rule took the last rows from before it for good](r4-29-rule-took-earlier-rows.md)
+- [Undrop brought back the wrong table](r4-29-undrop-took-the-wrong-table.md)
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
+- [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
+- [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
+- [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
+- [A node that slept, or a raised revision, got past the guard against an old catalog](r4-30-old-catalog-outruns-guard.md)
+- [An old, empty or copied store took writes](r4-30-old-store.md)
+- [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
+- [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)
+- [A flipped bit in a catalog member's database was served](r4-30-rot-in-the-catalog-was-served.md)
+- [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
+- [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
+- [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
 - [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
 - [One Arrow write of 35 KB exhausted a node](r4-33-arrow-shared-offsets.md)
+- [A manifest list of 600 bytes stopped every commit on a node, or killed it](r4-33-avro-schema.md)
+- [Chosen values stalled other tables' loads](r4-33-colliding-values.md)
+- [Ambiguous framing kept its connection, and panics were not contained](r4-33-connections.md)
+- [An empty or null list of tables gave a token for all tables](r4-33-empty-means-all.md)
+- [Uploads that were never sent stopped all writes](r4-33-empty-uploads.md)
+- [A read token killed a node with follows, or took all of them](r4-33-follows.md)
 - [A forged pin made `restore` fail for the whole cluster](r4-33-forged-pin.md)
 - [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
+- [An engine's Parquet file killed or occupied a node](r4-33-parquet-pages.md)
+- [A revoked token's keys replaced the rows of its successor's commit](r4-33-revoked-keys.md)
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
+- [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)

@@ -57,6 +57,8 @@ type Config struct {
 	// Groups is how many groups of tables the cluster must have. If it is zero any number will
 	// do, and a new catalog gets the default.
 	Groups int
+	// Timing, unless it is zero, must be the cluster's for this client to change the view or the epoch.
+	Timing Timing
 	// Held makes calls fail until Release: a node must not act on a catalog that it has not
 	// yet compared with the store.
 	Held bool
@@ -68,6 +70,8 @@ type Client struct {
 	router   *router
 	revision atomic.Int64 // the highest seen
 	barriers barriers
+	marker   atomic.Pointer[string] // see ExpectMarker
+	contact  contact
 	calls    *limit.Limit
 	// tokenPage is a guess at the value of tokenPageKey.
 	tokenPage atomic.Uint64
@@ -102,15 +106,27 @@ func (c *Client) Revision() int64 { return c.revision.Load() }
 
 // txn sends one transaction once. After an error it may still be applied, at any time.
 func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if err := c.Barred(); err != nil {
+	if err := c.barredFor(ctx); err != nil {
 		return nil, err
 	}
-	return c.send(ctx, timeout, req)
+	if err := c.contact.check(ctx, false); err != nil {
+		return nil, err
+	}
+	resp, err := c.send(ctx, timeout, req)
+	if err != nil {
+		return nil, err
+	}
+	// The process may have been frozen just after the first check.
+	if err := c.contact.check(ctx, false); err != nil {
+		return nil, err
+	}
+	return resp, nil
 }
 
 // send is txn, even while calls are barred.
 func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
-	seen := c.revision.Load()
+	seen, marker, own := c.revision.Load(), c.marker.Load(), len(req.Failure)
+	req = ifMarkerKept(req, marker)
 	if c.config.OnCall != nil {
 		c.config.OnCall()
 	}
@@ -134,6 +150,10 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	if err := c.sawFormat(resp); err != nil {
 		return nil, err
 	}
+	if err := c.sawMarker(resp, own, marker); err != nil {
+		return nil, err
+	}
+	_ = c.contact.check(ctx, true) // State must work while there is doubt, and txn asks again.
 	c.router.sawTerm(resp.Header.RaftTerm)
 	c.travel()
 	return resp, nil

@@ -153,6 +153,7 @@ func (h *handler) iceberg(w http.ResponseWriter, r *http.Request) error {
 	}
 	h.Iceberg.ServeHTTP(w, r.WithContext(iceberg.WithCaller(r.Context(), iceberg.Caller{
 		Name:      id.TokenName(),
+		ID:        auth.IDOf(token),
 		Authorize: func(right auth.Right, name string) error { return h.Auth.Authorize(token, right, name) },
 	})))
 	return nil
@@ -208,7 +209,11 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	if err := checkUnderstood(r, rt); err != nil {
 		return err
 	}
-	r = r.WithContext(limit.WithRequest(r.Context(), clientOf(r), nil))
+	ctx, err := started(r.Context(), w, r)
+	if err != nil {
+		return err
+	}
+	r = r.WithContext(limit.WithRequest(ctx, clientOf(r), nil))
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return h.serveWatched(w, r, rt.serve)
 	}
