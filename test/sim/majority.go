@@ -49,10 +49,11 @@ func (d *demand) poll() {
 	}
 	d.after(300*time.Millisecond, d.poll)
 	if d.watch.foul() || d.damaged() {
-		d.since = min(d.since, 1) * d.now
+		d.since = 0
 		for _, c := range d.clients {
-			c.owed = min(c.owed, 1) * d.now
+			c.owed = 0
 		}
+		d.review() // which starts the clocks again
 	}
 	served := 0
 	for i, c := range d.clients {
