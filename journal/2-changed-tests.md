@@ -422,10 +422,14 @@ An engineer who made none of them read each one.
 | test | what changed, and why | independent check |
 | --- | --- | --- |
 | `TestJoining/takeover`, `takeover-with-a-stuck-node`, `our-side-takes-over` | The other evicted node now has its address in its heartbeat record, since that is how nodes outside find each other. The limits and expectations are the same. The planted bugs of the takeover were ported to its new rule. | awaits its independent check |
+| `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | As strict: both still demand every row once and the exact requests, across the same breaks. A break in a follower's first read is now covered by `TestTheClientResumesAtTheSameRowWhateverIsDeleted`. |
+| `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. | As strict: the judge tests only scans without a version for staleness, and the forgery of a stale read already had this condition. |
 | `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | awaits its independent check |
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. | The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. It awaits its independent check. |
+| `TestRoll`, `TestRollRefusesAStoreThatIsOlderThanTheBackup`, `TestARestoreDoesWithoutALookupIndex…`, `TestTheRestoresOwnVersionHidesNoLostDrop`, `TestARestoreNeverGivesAnIDAgain` | Two rows of `TestRoll` demanded that a restore go back past a lost file or pack, which was the bug. `loss_test.go` replaces them. The others call the new functions, and expect a refusal or give `AcceptLoss` where something is lost. | The new tests demand every row that has a copy. It awaits its independent check. |
+| the tests of restores in `test/removal`, `test/alter`, `test/kafka`, `test/upgrade`, `test/operating` and `server/node` | They lost versions by `restore --overwrite` of a sound catalog, which now keeps them. They now empty the catalog first, and give `--accept-loss` where something is lost. | They demand the same words and rows, and `TestRestoreBringsBackTheTail` also the refusal. It awaits its independent check. |
 
 | test | what changed, and why | independent check |
 | --- | --- | --- |
@@ -437,3 +441,5 @@ An engineer who made none of them read each one.
 | `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. This awaits its independent check. |
 | `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. This awaits its independent check. |
 | `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. This awaits its independent check. |
+| `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. This awaits its independent check. |
+| `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. This awaits its independent check. |

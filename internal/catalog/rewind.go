@@ -96,7 +96,7 @@ type State struct {
 func (c *Client) State(ctx context.Context) (State, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
 		get(idBaseKey), get(idCounterKey), get(clusterKey), get(formatKey), get(epochKey), get(viewKey), get(groupsKey),
-		get(packStoresKey), get(markerKey), get(markerRequestKey),
+		get(packStoresKey), get(markerKey), get(markerRequestKey), get(restoreKey),
 	}})
 	if err != nil {
 		return State{}, err
@@ -110,6 +110,9 @@ func (c *Client) State(ctx context.Context) (State, error) {
 	}
 	if err != nil {
 		return State{}, err
+	}
+	if valueOf(resp, 2) != nil {
+		c.noteRestore(valueOf(resp, 10))
 	}
 	var requested int64
 	for _, kv := range found(resp, 9) {

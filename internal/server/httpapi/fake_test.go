@@ -299,14 +299,18 @@ func (f *fake) Recall(write.Write) (uint64, error) { return 0, nil }
 
 func (f *fake) DroppedTables(context.Context) ([]table.Snapshot, error) { return nil, nil }
 
+func (f *fake) PadLog(context.Context, *table.Root) error { return nil }
+
 func (f *fake) CheckRoom(context.Context) error { return nil }
 
 func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
 
 type noNotes struct{}
 
-func (noNotes) Created(context.Context, string)                                {}
-func (noNotes) Changed(context.Context, *table.Snapshot, table.Change, uint64) {}
+func (noNotes) Created(context.Context, string) {}
+func (noNotes) Changing(context.Context, *table.Snapshot, table.Change) (func(), error) {
+	return func() {}, nil
+}
 
 func (*fake) Renamed(context.Context, write.Write) ([]write.Earlier, error) { return nil, nil }
 
