@@ -8,9 +8,10 @@ members at one moment. And a peer's word that it is stuck counted only if its po
 
 **The fix.** A node that is evicted within a second and eight round trips to the catalog of its return serves a probation of 2 s, which doubles. A node whose name has two evictions
 in the view lets three round trips pass after each change of the view. After 4 s, a joiner needs to hear only half the members, and to have had an answer from the rest in that time.
-A late pong counts as word of being stuck.
+That count goes on through a silence that ends with an eviction. A late pong counts as word of being stuck.
+One failed heartbeat no longer restarts the proof that a peer is dead, which on a catalog that stutters every 3 s could never be finished.
 
 A node that flaps is out for longer, by up to 8 s after it is well. A node with one link that flaps now gets in, and is evicted again, about every 10 s. No format changes.
 
 **The tests.** `TestAMajorityWritesWhileNodesFlap`, the scripts `bug-flapping-nodes-stop-all-writes`, `bug-a-crash-loop-stops-all-writes` and `bug-unsteady-members-keep-a-node-out`,
-`TestSides/stuck-and-slow`, and the case `flapping-nodes-stop-all-writes`.
+`bug-members-that-fail-restart-a-probation`, `TestADeathIsProvenOnACatalogThatStutters`, `TestSides/stuck-and-slow`, and the case `flapping-nodes-stop-all-writes`.

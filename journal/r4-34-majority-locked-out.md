@@ -19,3 +19,6 @@ as it did, and now so do the others outside. A node that has just started or reg
 **The tests.** The simulator counted a 503 as an answer, so it has a new check (`majority.go`) and three new sweeps (`lasting.go`). On the old rule, 20 of 2,400 scripts
 failed. Besides: `TestSides`, the scripts `bug-a-majority-with-one-member-is-locked-out`, `bug-the-half-without-the-store-keeps-the-view`,
 `bug-a-restarted-majority-is-locked-out` and `bug-a-slow-member-locks-the-majority-out`, and the four cases of like names.
+
+**Still open.** If many nodes lose their swaps while their heartbeats and trial swaps pass, each is found out only once it has the turn. On a sluggish
+catalog that takes over 4 s for each, so four in a row break the bound. `test/sim/testdata/open` has the script.

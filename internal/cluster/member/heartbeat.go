@@ -111,6 +111,9 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	}
 	for _, p := range m.peers {
 		switch r, seen := e.Records[p.Incarnation], &p.record; {
+		case e.Failed && c.unanswered == c.sent && seen.stillFor >= stillInDoubt:
+			// One failure only stops the clock. On a catalog that stutters, no death could be proven otherwise.
+			seen.since += m.now - c.sent
 		case e.Records == nil:
 			*seen = noRecord
 		case seen.since == never || r.Count != seen.Count:

@@ -25,6 +25,7 @@ const (
 type admission struct {
 	reachable time.Duration // since when no member is unheard, or never
 	mostly    time.Duration // since when it has heard at least half of them, or never
+	lapsed    time.Duration // since when it has not, or never
 	probation time.Duration
 	fenced    time.Duration // when we last were, or never
 	joined    time.Duration // when we last did, after that
@@ -110,6 +111,11 @@ func (m *Machine) waitedOutUnsteadyMembers() bool {
 		}
 		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor)
 	}
-	m.mark(&m.join.mostly, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= stuckAfter)
-	return allAnswer && m.age(m.join.mostly) >= max(m.join.probation, unsteadyFor)
+	j, enough := &m.join, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= stuckAfter
+	// A silence that ended with an eviction was the members' fault, and the count goes on.
+	if enough && (j.mostly == never || j.lapsed != never && m.shrunk < j.lapsed) {
+		j.mostly = m.now
+	}
+	m.mark(&j.lapsed, !enough)
+	return enough && allAnswer && m.age(j.mostly) >= max(j.probation, unsteadyFor)
 }

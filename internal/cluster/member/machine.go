@@ -103,7 +103,7 @@ func New(me Member, now time.Duration) *Machine {
 	return &Machine{
 		me: me, now: now, woke: never, isolated: never, hasStore: never, census: newCensus(),
 		catalog:   heartbeats{sent: never, answered: never, unanswered: never, flowing: now, prompt: now},
-		join:      admission{reachable: never, mostly: never, fenced: never},
+		join:      admission{reachable: never, mostly: never, lapsed: never, fenced: never},
 		slowUntil: never,
 	}
 }

@@ -97,3 +97,16 @@ func TestTheLargestSideIsFoundInSmallGraphs(t *testing.T) {
 		}
 	}
 }
+
+func TestADeathIsProvenOnACatalogThatStutters(t *testing.T) {
+	r := newRig(t, 3)
+	r.silence(2, 3)
+	r.nodes[2].dead, r.nodes[3].dead = true, true
+	for range 3 {
+		r.catalog = 5 * ms
+		r.run(2 * sec)
+		r.catalog = 0
+		r.run(sec)
+	}
+	r.evicts(2, NoHeartbeat, ms)
+}
