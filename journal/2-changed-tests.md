@@ -419,15 +419,28 @@ An engineer who made none of them read each one.
 
 ## Round 4
 
+These await their independent check.
+
+| test | change |
+| --- | --- |
 | test | what changed, and why | independent check |
 | --- | --- | --- |
 | `TestJoining/takeover`, `takeover-with-a-stuck-node`, `our-side-takes-over` | The other evicted node now has its address in its heartbeat record, since that is how nodes outside find each other. The limits and expectations are the same. The planted bugs of the takeover were ported to its new rule. | awaits its independent check |
+| `testLoadOfFilesThatLookAlike` | It demanded that a look-alike in another folder add nothing and exit 0 while the first file was still there, which was the bug. That must now fail, and a file that is really moved must add nothing. | awaits its independent check |
 | `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | As strict: both still demand every row once and the exact requests, across the same breaks. A break in a follower's first read is now covered by `TestTheClientResumesAtTheSameRowWhateverIsDeleted`. |
 | `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. | As strict: the judge tests only scans without a version for staleness, and the forgery of a stale read already had this condition. |
 | `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | awaits its independent check |
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. | The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. It awaits its independent check. |
+| `TestTimeTravelShowsAMomentCloseByOrFails`, `TestDuckDBGetsAnErrorForAHeadLongAfterItsQuery` | The backdating that they tested [has gone](r4-31-duckdb.md), and the second with it. The first now checks DuckDB's log under every seed, and allows it no error of time at all. |
+| `test_time_travel_shows_a_moment_close_by_or_fails` | DuckDB must now give the exact rows or fail. It is no longer asked to answer for two times at which the only snapshot is 1 and 30 s out of date. |
+| `TestDuckDBIsToldThatTheHeadPrecedesItsQuery` | It asks for the same of the new log, entry by entry. |
+| `test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows` | DuckDB must still fail, now with its own message. |
+| `TestOnlyWritersArePinned`, `test_a_pin_works_on_any_node_and_dies_with_its_token`, `test_engines_paused_past_their_pins` | They asked that a pinned load hide an acknowledged write, which [was the bug](r4-31-pins.md). They now ask that it show it. |
+| `TestAPinMovesOnEveryPeriodAndKeepsItsFiles`, `TestAPinKeepsEachViewForAWholePeriod`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestACommitMovesOnlyItsOwnPin` | Pins no longer move. The first three give way to `TestAPinnedLoadShowsTheNewestVersionWithItsViewAsAnAncestor`, and the last is now `TestACommitIsShownOnlyToItsOwnPin`. |
+| `TestAViewLapsesBeforeItsFilesGo`, `TestCommitsThatCannotBeRebased`, `TestNoTextOfAForgedPinGetsIntoAKey` | They expected a 409 for an append, which [must never get one](r4-31-appends.md). They ask for it for a delete, and the first two also that an append is let through. |
+| `test_a_commit_for_older_columns_is_right_or_refused` | It is now `test_a_commit_for_older_columns_lands`, and accepts no 409. |
 | `TestRoll`, `TestRollRefusesAStoreThatIsOlderThanTheBackup`, `TestARestoreDoesWithoutALookupIndex…`, `TestTheRestoresOwnVersionHidesNoLostDrop`, `TestARestoreNeverGivesAnIDAgain` | Two rows of `TestRoll` demanded that a restore go back past a lost file or pack, which was the bug. `loss_test.go` replaces them. The others call the new functions, and expect a refusal or give `AcceptLoss` where something is lost. | The new tests demand every row that has a copy. It awaits its independent check. |
 | the tests of restores in `test/removal`, `test/alter`, `test/kafka`, `test/upgrade`, `test/operating` and `server/node` | They lost versions by `restore --overwrite` of a sound catalog, which now keeps them. They now empty the catalog first, and give `--accept-loss` where something is lost. | They demand the same words and rows, and `TestRestoreBringsBackTheTail` also the refusal. It awaits its independent check. |
 
@@ -443,3 +456,4 @@ An engineer who made none of them read each one.
 | `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. This awaits its independent check. |
 | `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. This awaits its independent check. |
 | `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. This awaits its independent check. |
+| `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. This awaits its independent check. |
