@@ -62,11 +62,30 @@ func (s *Scanner) Removed(ctx context.Context, snap *table.Snapshot, m *archive.
 		}
 	}
 	n := sort.Search(len(snap.Tail), func(i int) bool { return snap.Tail[i].Version > version })
-	removals, err := s.Removals(ctx, snap.ID, snap.Tail[:n])
+	recent, err := s.removedIn(ctx, snap.ID, snap.Tail[:n])
+	return append(sets, recent...), err
+}
+
+// removedIn returns the rows that some records of a tail have removed. However many there are, that takes about a bit for each row of the table at most.
+func (s *Scanner) removedIn(ctx context.Context, id table.ID, records []table.Record) (table.RowSets, error) {
+	batches := archive.InBatches(records)
+	keys := make([]string, len(batches)-1)
+	for i := range keys {
+		keys[i] = keyOfRemovals(batches[i])
+	}
+	union, err := s.unions.Union(ctx, keys, func(ctx context.Context, i int) (table.RowSet, error) {
+		removals, err := s.Removals(ctx, id, batches[i])
+		return archive.UnionOf(removals), err
+	})
 	if err != nil {
 		return nil, err
 	}
-	// A union is a copy, so the large sets, which all reads share, stay as they are.
+	// A union is a copy, so the last batch's large sets, which all reads share, stay as they are.
+	removals, err := s.Removals(ctx, id, batches[len(keys)])
+	if err != nil {
+		return nil, err
+	}
+	sets := table.RowSets{union}
 	var small table.RowSetBuilder
 	for _, r := range removals {
 		if r.Rows.Size() > table.MaxInlineRows {
@@ -76,6 +95,17 @@ func (s *Scanner) Removed(ctx context.Context, snap *table.Snapshot, m *archive.
 		}
 	}
 	return slices.DeleteFunc(append(sets, small.Finish()), table.RowSet.IsEmpty), nil
+}
+
+// keyOfRemovals names the rows that some records have removed. Their versions would not do, since a restore uses those again.
+func keyOfRemovals(records []table.Record) string {
+	digest := sha256.New()
+	for i := range records {
+		if r := &records[i]; r.Removed() > 0 {
+			_, _ = fmt.Fprintln(digest, r.Version, r.Writes[0].Attempt, keyOf(&r.Writes[0].File))
+		}
+	}
+	return fmt.Sprintf("%x", digest.Sum(nil))
 }
 
 // again repeats a look at a table whose objects were replaced and deleted in the middle of it.
@@ -180,6 +210,8 @@ type Found struct {
 	Version    uint64
 	Epoch      table.Epoch
 	Rows       table.RowSet
+	// NextRow is the id that the next row was to get when the table was last searched.
+	NextRow table.RowID
 	// Partial means that the search stopped at table.MaxRemovalBytes of ids, and more rows may match.
 	Partial bool
 }
@@ -195,9 +227,11 @@ func (s *Scanner) Find(ctx context.Context, name, generation string, content tab
 	return s.search(ctx, name, generation, content, where, table.MaxRemovalBytes)
 }
 
+const unboundedIDs = math.MaxInt
+
 // FindAll is Find, but never stops short. Its result can take a bit for each row of the table.
 func (s *Scanner) FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
-	return s.search(ctx, name, generation, content, where, math.MaxInt)
+	return s.search(ctx, name, generation, content, where, unboundedIDs)
 }
 
 func (s *Scanner) search(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error), maxBytes int,
@@ -220,7 +254,8 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 
 func (r *Result) find(ctx context.Context, maxBytes int) (Found, error) {
 	found := Found{Table: r.source.ID, Content: r.source.content, Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
-	whole, err := r.scanner.idsIn(ctx, r.source.manifest.Files, r.selection.MatchesFile)
+	found.NextRow = r.source.Head.NextRow
+	whole, err := r.scanner.idsIn(ctx, r.source.manifest.Files, func(f *table.DataFile) bool { return f.Last > r.after && r.selection.MatchesFile(f) })
 	if err != nil {
 		return found, err
 	}
