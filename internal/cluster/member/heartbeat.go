@@ -1,6 +1,9 @@
 package member
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A heartbeat shows a node that it still reaches the catalog, and brings the view and the epoch.
 // At rest it is a read, which costs the catalog no fsync. It also writes the node's record when
@@ -8,6 +11,7 @@ import "time"
 //
 //   - A node that cannot hear a peer reads all the records, to tell the dead from the cut off.
 //     With that it leaves a request in the catalog, which the others find at their next heartbeat.
+//     A node that is locked out of the view does the same, and those outside answer too.
 //   - While commits are slow, only a write shows whether the catalog can take one.
 
 const (
@@ -31,11 +35,13 @@ type heartbeats struct {
 	sent       time.Duration // the last one, or never if the next is due at once
 	answered   time.Duration // when the last success came back
 	took       time.Duration // its round trip
+	usual      time.Duration // the quicker of the last two, since one may span a pause
 	unanswered time.Duration // when the first one after that was sent, or never
 	flowing    time.Duration // since when none has failed
 	prompt     time.Duration // since when each has also taken at most slowHeartbeat
 	count      uint64
-	writes     bool // the last one does
+	view       uint64 // that the last one named
+	writes     bool   // the last one does
 
 	request    int64 // the last request for records that it saw
 	writeUntil time.Duration
@@ -81,10 +87,16 @@ func (m *Machine) heartbeat() {
 		return
 	}
 	c.state, c.sent, c.count = inFlight, m.now, c.count+1
+	c.view = m.view.ID
 	m.mark(&c.unanswered, true)
 	h := Heartbeat{Self: m.me.Incarnation, View: m.view.ID, ReadRecords: m.anyPeer(m.cannotHear), Timeout: heartbeatTimeout + m.ownStarvation()}
+	// A node that joins at once has nothing to tell.
+	outside := m.role == joining && m.view.ID != 0 && m.age(m.census.began) >= unheardAfter
+	if outside {
+		h.Self, h.ReadRecords = outsiderKey(m.me.Address), h.ReadRecords || m.isLockedOut()
+	}
 	if h.Self != 0 && (h.ReadRecords || m.now < c.writeUntil) {
-		h.Record = &HeartbeatRecord{Count: c.count, Reach: uint64(m.reach())}
+		h.Record = m.record()
 	}
 	c.writes = h.Record != nil || h.ReadRecords
 	m.effects = append(m.effects, h)
@@ -99,9 +111,12 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	}
 	for _, p := range m.peers {
 		switch r, seen := e.Records[p.Incarnation], &p.record; {
+		case e.Failed && c.unanswered == c.sent && seen.stillFor >= stillInDoubt:
+			// One failure only stops the clock. On a catalog that stutters, no death could be proven otherwise.
+			seen.since += m.now - c.sent
 		case e.Records == nil:
 			*seen = noRecord
-		case seen.since == never || r != seen.HeartbeatRecord:
+		case seen.since == never || r.Count != seen.Count:
 			*seen = seenRecord{HeartbeatRecord: r, since: m.now}
 		default:
 			seen.repeats, seen.stillFor = seen.repeats+1, c.sent-seen.since
@@ -120,7 +135,11 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 		m.mark(&t.overtaken, t.reported != never && c.sent >= t.reported)
 	}
 	c.answered, c.unanswered = m.now, never
+	c.usual = min(m.now-c.sent, cmp.Or(c.took, m.now-c.sent))
 	m.pace.Catalog, m.pace.Wrote, c.took = min(m.now-c.sent, c.took), c.writes, m.now-c.sent
+	if e.Records != nil && m.role == joining && c.view == m.view.ID {
+		m.onRecords(e.Records)
+	}
 	if e.View != nil {
 		m.adopt(*e.View)
 		c.sent = never // no record was written

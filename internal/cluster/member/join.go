@@ -1,6 +1,9 @@
 package member
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	firstProbation = 500 * time.Millisecond
@@ -8,6 +11,12 @@ const (
 	forgiveAfter   = time.Minute
 	// A node that finds itself evicted so soon after it woke takes its pause for the reason.
 	justWoken = 2 * time.Second
+	// Members that are only silent now and then keep a node out for no longer than this.
+	unsteadyFor = 4 * time.Second
+	// A node flaps if it is evicted again before the cluster has had time to work with it: within
+	// flapsWithin of its return, and so many round trips to the catalog.
+	flapsWithin, flapRoundTrips = time.Second, 8
+	flappingProbation           = 2 * time.Second
 )
 
 // admission is the state of getting into the view. Every claim waits for every member, so a
@@ -15,17 +24,18 @@ const (
 // it can; and each time it is evicted soon after the last, it must show that for longer.
 type admission struct {
 	reachable time.Duration // since when no member is unheard, or never
+	mostly    time.Duration // since when it has heard at least half of them, or never
+	lapsed    time.Duration // since when it has not, or never
 	probation time.Duration
 	fenced    time.Duration // when we last were, or never
+	joined    time.Duration // when we last did, after that
 	viewSeen  time.Duration // when the view last changed
-	// tookFrom is the size of the view that we last took over, until ours has outgrown it.
-	tookFrom int
-	took     time.Duration
 }
 
 // onFenced sets the probation. A node that was only paused serves none, since its links were
 // never in doubt. One whose commits hung while its heartbeats did not gets the longest at once,
-// since no ping can show that it is cured.
+// since no ping can show that it is cured. One that flaps must stay well for longer each time, whatever
+// its trouble: each of its evictions and joins has the swaps in flight refused.
 func (m *Machine) onFenced() {
 	j := &m.join
 	if m.now-j.fenced > forgiveAfter {
@@ -35,44 +45,77 @@ func (m *Machine) onFenced() {
 	switch {
 	case hung && m.age(m.catalog.flowing) >= stuckAfter:
 		j.probation = maxProbation
+	case j.fenced != never && m.now-j.joined < flapsWithin+flapRoundTrips*m.catalog.usual:
+		j.probation = min(max(2*j.probation, flappingProbation), maxProbation)
 	case m.now-m.woke < justWoken:
 		j.probation = 0
 	default:
 		j.probation = min(max(2*j.probation, firstProbation), maxProbation)
 	}
-	j.fenced, j.reachable = m.now, never
+	j.fenced, j.reachable, j.mostly = m.now, never, never
 }
 
 // tryJoin proposes a view with this node in it, and without the members proven dead:
-// after a whole cluster has crashed there is no one else to remove them. A node that
-// outnumbers the view (see outside.go) leaves out all the members, and serves no probation.
+// after a whole cluster has crashed there is no one else to remove them. A node whose side
+// is the larger (see outside.go) also leaves out the members that cannot work with that side.
 func (m *Machine) tryJoin() {
 	dead := verdicts{}
 	reachable, allHeard := m.now-m.catalog.answered <= stuckAfter, true
-	takeOver := reachable && m.outnumbersView()
+	takeOver := reachable && m.mayTakeOver()
 	for _, p := range m.peers {
 		if reason, ok := m.provenDead(p); ok {
 			dead[p.Incarnation] = reason
 			continue
 		}
-		if takeOver {
+		if takeOver && slices.Contains(m.census.displaced, p) {
 			dead[p.Incarnation] = Outnumbered
 			continue
 		}
 		reachable = reachable && !m.cannotHear(p)
 		allHeard = allHeard && m.hears(p)
 	}
+	if takeOver {
+		m.proposeToJoin(dead)
+		return
+	}
 	m.mark(&m.join.reachable, reachable)
 	// Probation protects the members, so with none left there is nothing to wait for.
-	if !reachable || !allHeard || len(dead) < len(m.peers) && m.age(m.join.reachable) < m.join.probation {
+	proven := reachable && allHeard && (len(dead) == len(m.peers) || m.age(m.join.reachable) >= m.join.probation)
+	if patient := m.waitedOutUnsteadyMembers(); !proven && !patient {
 		return
 	}
 	// Each join has the swaps in flight refused, so on a slow catalog a run of them stops all writes.
-	// Nodes that may well still hang leave time for a swap between one and the next.
-	if m.join.probation == maxProbation && m.now-m.join.viewSeen < slowestFactor*m.pace.Catalog {
+	// Nodes that may well fail again leave time for a swap between one and the next. The view tells
+	// of a node that keeps crashing, which remembers nothing itself.
+	suspect := m.join.probation == maxProbation || m.view.evictionsOf(m.me.Name) > 1
+	if suspect && m.now-m.join.viewSeen < slowestFactor*m.catalog.usual {
 		return
 	}
+	m.proposeToJoin(dead)
+}
+
+func (m *Machine) proposeToJoin(dead verdicts) {
 	next := m.view.without(dead, m.me.Name)
 	next.admit(m.me)
 	m.propose(next, dead)
+}
+
+// waitedOutUnsteadyMembers reports whether this node has served its probation with half the members,
+// and has lately had an answer from each of the rest. Members that flap or are slow, but not enough to
+// be evicted, may never all be heard at one moment.
+func (m *Machine) waitedOutUnsteadyMembers() bool {
+	heard, allAnswer := 0, true
+	for _, p := range m.peers {
+		if m.hears(p) && !m.cannotHear(p) {
+			heard++
+		}
+		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor)
+	}
+	j, enough := &m.join, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= stuckAfter
+	// A silence that ended with an eviction was the members' fault, and the count goes on.
+	if enough && (j.mostly == never || j.lapsed != never && m.shrunk < j.lapsed) {
+		j.mostly = m.now
+	}
+	m.mark(&j.lapsed, !enough)
+	return enough && allAnswer && m.age(j.mostly) >= max(j.probation, unsteadyFor)
 }

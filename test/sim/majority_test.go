@@ -1,0 +1,42 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// sweepSome is for scripts that are several times as long as those of Draw. It plays one seed for every share of -seeds.
+func sweepSome(t *testing.T, share uint64, draw func(seed uint64) string) {
+	t.Parallel()
+	onEveryCore(max(*seeds/share, 1), func(n uint64) {
+		o := options(*firstSeed + n)
+		if _, err := Run(draw(o.Seed), o); err != nil {
+			t.Errorf("seed %d, %s: %v\n%s", o.Seed, o.Mode, err, draw(o.Seed))
+		}
+	})
+}
+
+func TestAMajorityWritesWhileFaultsLast(t *testing.T) { sweepSome(t, 4, DrawLasting) }
+
+func TestAMajorityWritesWhileNodesFlap(t *testing.T) { sweepSome(t, 20, DrawFlapping) }
+
+func TestAMajorityIsNeverLockedOut(t *testing.T) { sweepSome(t, 4, DrawLockout) }
+
+// The scripts in testdata/open show stalls that have not been fixed. Move one up a folder once it passes.
+func TestKnownStallsAreExpectedToFail(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/open/*.script")
+	for _, path := range paths {
+		script, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = Run(string(script), options(3))
+		if v, ok := errors.AsType[*Violation](err); !ok || v.Rule != MajorityWrites && v.Rule != BoundedStall {
+			t.Errorf("%s no longer stalls: %v", path, err)
+		}
+	}
+}
