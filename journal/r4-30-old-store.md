@@ -10,11 +10,16 @@ A starting node asks the members for a fresh marker, and must find it in its own
 
 - Speed: on a server other than Amazon S3 and the bundled store, each upload is followed by a HEAD, which every write waits for. A check for each new connection would be
   cheaper, but a proxy keeps its connections while the disk behind it changes. The cluster makes one more catalog write every 2 s, and each node one more read.
-- Availability: a start takes up to half a second longer, and 2 s if the view's other members are dead. Losing the one recorded marker before the nodes have stopped looks like an old store, and needs a `restore`.
+- Availability: a start takes up to half a second longer, and 2 s if the view's other members are dead.
 - Format: two catalog keys and a count in markers' names, under format 4.
 
 A snapshot that was taken after the last recorded marker still passes, which needs the store or all nodes to die within 2 s of it. What it lacks cannot be told from
-a lost pack, which must not stop the other tables.
+a lost pack, which must not stop the other tables. `store-snapshot-of-the-last-moment-takes-writes` shows this, and is expected to fail.
 
 **The tests.** `TestAnOldStoreIsRefusedUntilTheRightOneIsBack`, `TestANodeOnAFreshCopyOfTheStoreIsRefused`, `TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject`,
 `TestANodeRefusesASnapshotOfTheStoreFromJustBeforeItStopped`, and the cases `old-store-disk-*`, `foreign-store-back-empty-loses-writes` and `node-on-a-copy-of-the-store-loses-writes`.
+
+**The attack.** The fix had caused a new bug: the loss of one empty object, the recorded marker, made the right store look old, and stopped the cluster until a `restore`.
+Now each marker gets a spare before it is recorded, and whoever misses the marker but finds its spare puts it again. That costs one more PUT every 2 s, or $6.50 a month on S3, at format 4.
+The tests are `one-lost-marker-stops-the-cluster`, `TestTheRecordedMarkerIsPutAgainIfItAloneIsLost` and `TestARecordedMarkerCostsAListingAndTwoPuts`.
+Hundreds of kills, pauses and copies of the store, the catalog and the nodes under load raised no false alarm, and neither did a move to another bucket.

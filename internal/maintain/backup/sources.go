@@ -195,7 +195,7 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 	// From here on the lost catalog counts as too old, should it ever turn up again. This comes
 	// last, so that a restore which fails leaves the catalog that it found usable.
 	marker := rollback.Marker{Position: table.Position{Epoch: all.Epoch}, Cluster: all.Cluster, LastTable: all.LastTable}
-	if err := rollback.Leave(ctx, objects, marker); err != nil {
+	if err := rollback.LeaveWithSpare(ctx, objects, marker); err != nil {
 		return fmt.Errorf("the catalog is restored, but the store has not been told; run this again with --overwrite: %w", err)
 	}
 	// And so does every copy of the store that was made before now. A node that has started meanwhile has recorded its own.

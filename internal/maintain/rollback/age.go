@@ -18,6 +18,7 @@ import (
 // A marker that has been left is then recorded in the catalog, in place of the one before. It is put only into a
 // store that has that one, and recorded only if the catalog still names that one. So the recorded markers form one
 // chain, and only a store that has taken part in all of it has the last. Every upload and delete requires that marker.
+// Each has a spare, since the loss of one empty object would otherwise make the right store look old, and stop the cluster.
 //
 // A release before table.FormatGuarded would delete the recorded marker as an old one, so none is recorded until then.
 
@@ -64,13 +65,24 @@ func findRecorded(ctx context.Context, c StateReader, s store.Store) (Marker, er
 		}
 		m := recordedIn(state)
 		if m == missing {
-			return m, fmt.Errorf("%w: the store lacks %s, so it is empty, old, a copy or another cluster's; %s", ErrMismatch, m.Key(), storeRemedy)
+			return m, replaceLost(ctx, s, m)
 		}
 		if _, err := s.Get(ctx, m.Key(), 0, -1); !errors.Is(err, store.ErrNotFound) {
 			return m, err
 		}
 		missing = m
 	}
+}
+
+// replaceLost puts the recorded marker again if its spare shows that the store has merely lost it.
+func replaceLost(ctx context.Context, s store.Store, m Marker) error {
+	_, err := s.Get(ctx, m.spareKey(), 0, -1)
+	if errors.Is(err, store.ErrNotFound) {
+		return fmt.Errorf("%w: the store lacks %s, so it is empty, old, a copy or another cluster's; %s", ErrMismatch, m.Key(), storeRemedy)
+	} else if err != nil {
+		return err
+	}
+	return Leave(ctx, s, m)
 }
 
 // learn makes m the marker that this node requires of the store, unless it knows of a later one.
@@ -103,21 +115,14 @@ func (g *Guard) checkAge(ctx context.Context) error {
 	return err
 }
 
-// replaceLost puts the recorded marker again if the store has merely lost it. That is so if it has a
-// successor, which is left only in a store that has the recorded one, and by every node that stops.
-func (g *Guard) replaceLost(ctx context.Context, recorded Marker, markers []Marker) error {
-	follows := func(m Marker) bool { return m.Count == recorded.Count+1 && recorded.Less(m.Position) }
-	if slices.Contains(markers, recorded) || !slices.ContainsFunc(markers, follows) {
-		return nil
-	}
-	return Leave(ctx, g.Store, recorded)
-}
-
 // extend leaves the marker that follows state's, and records it unless another node is quicker.
 func (g *Guard) extend(ctx context.Context, state catalog.State) error {
 	g.learn(recordedIn(state))
 	m := nextMarker(state)
-	if err := Leave(ctx, g.Store, m); err != nil || m.Count == 0 {
+	if m.Count == 0 {
+		return Leave(ctx, g.Store, m)
+	}
+	if err := LeaveWithSpare(ctx, g.Store, m); err != nil {
 		return err
 	}
 	recorded, err := g.Catalog.RecordMarker(ctx, state.Marker, m.Key())

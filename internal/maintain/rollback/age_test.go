@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -160,6 +162,41 @@ func TestAStoppedClusterOutlivesTheLossOfTheRecordedMarker(t *testing.T) {
 	g.Run(stopped)
 	must(t, bucket.Delete(t.Context(), []string{state.Marker}))
 	must(t, guard(t, etcd, bucket).Admit(t.Context()))
+}
+
+func TestTheRecordedMarkerIsPutAgainIfItAloneIsLost(t *testing.T) {
+	t.Parallel()
+	etcd, c, bucket := founded(t, table.FormatGuarded)
+	g := guard(t, etcd, bucket)
+	must(t, g.Admit(t.Context()))
+	for who, goOn := range map[string]func(context.Context) error{
+		"a running node":  g.Look,
+		"a starting node": func(ctx context.Context) error { return guard(t, etcd, bucket).Admit(ctx) },
+		"a command":       func(ctx context.Context) error { return rollback.CheckOwn(ctx, c, bucket) },
+	} {
+		g.Tend(t.Context())
+		lost := recorded(t, c)
+		must(t, bucket.Delete(t.Context(), []string{lost}))
+		if err := goOn(t.Context()); err != nil || !slices.Contains(keysOf(t, bucket), lost) {
+			t.Errorf("%s gets %v, and leaves %v", who, err, keysOf(t, bucket))
+		}
+		must(t, bucket.Put(t.Context(), lost, nil))
+	}
+}
+
+func TestARecordedMarkerCostsAListingAndTwoPuts(t *testing.T) {
+	t.Parallel()
+	etcd, c, memory := founded(t, table.FormatGuarded)
+	bucket := &metered{Store: memory}
+	g := guard(t, etcd, bucket)
+	must(t, g.Admit(t.Context()))
+	before := bucket.priced.Load()
+	if g.Tend(t.Context()); bucket.priced.Load()-before != 3 {
+		t.Errorf("%d priced requests", bucket.priced.Load()-before)
+	}
+	if !slices.Contains(keysOf(t, bucket), strings.Replace(recorded(t, c), "rollback-markers/", "spare-markers/", 1)) {
+		t.Errorf("%s has no spare among %v", recorded(t, c), keysOf(t, bucket))
+	}
 }
 
 type full struct{ store.Store }

@@ -20,7 +20,7 @@ import (
 
 const (
 	// interval bounds how much a rewind can lose unnoticed, if every node is killed with it.
-	// One node then makes a listing and a PUT, so the cluster pays for one such request a second.
+	// One node then makes a listing and two PUTs, or one before table.FormatGuarded.
 	interval   = 2 * time.Second
 	retryPause = 100 * time.Millisecond
 	timeout    = 10 * time.Second
@@ -135,9 +135,6 @@ func (g *Guard) admit(ctx context.Context) error {
 		}
 	}
 	if state.Marker != "" { // before anything is put into a store that may be the wrong one
-		if err := g.replaceLost(ctx, recordedIn(state), markers); err != nil {
-			return err
-		}
 		if err := g.checkAge(ctx); err != nil {
 			return err
 		}
@@ -346,8 +343,12 @@ func (g *Guard) Tend(ctx context.Context) {
 	}
 	// The newer half stays, so that a listing in progress still finds some. So does any that is or may become the recorded one.
 	var old []string
-	for _, m := range markers[:len(markers)-keep/2] {
-		if m != g.clusterID() && (state.Marker == "" || m.Less(recordedIn(state).Position)) {
+	for i, m := range markers {
+		passed := m.Less(recordedIn(state).Position)
+		if passed {
+			old = append(old, m.spareKey())
+		}
+		if i < len(markers)-keep/2 && m != g.clusterID() && (state.Marker == "" || passed) {
 			old = append(old, m.Key())
 		}
 	}

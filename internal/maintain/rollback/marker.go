@@ -27,6 +27,8 @@ import (
 
 const (
 	prefix = "rollback-markers/"
+	// sparePrefix has a second object for each marker that may be the recorded one.
+	sparePrefix = "spare-markers/"
 	// oldPrefix is where the first release kept its markers, of which it never deleted the first.
 	oldPrefix = "watermarks/"
 )
@@ -51,6 +53,8 @@ func (m Marker) Key() string {
 	return fmt.Sprintf("%s%s-%d-%s", prefix, m.Position, m.LastTable, m.Cluster)
 }
 
+func (m Marker) spareKey() string { return sparePrefix + strings.TrimPrefix(m.Key(), prefix) }
+
 func parseMarker(key string) (Marker, bool) {
 	fields := strings.SplitN(strings.TrimPrefix(key, prefix), "-", 3)
 	if len(fields) != 3 {
@@ -65,6 +69,14 @@ func parseMarker(key string) (Marker, bool) {
 
 // Leave stores m.
 func Leave(ctx context.Context, s store.Store, m Marker) error { return s.Put(ctx, m.Key(), nil) }
+
+// LeaveWithSpare stores a marker that the catalog is about to record.
+func LeaveWithSpare(ctx context.Context, s store.Store, m Marker) error {
+	if err := Leave(ctx, s, m); err != nil {
+		return err
+	}
+	return s.Put(ctx, m.spareKey(), nil)
+}
 
 // List returns the store's markers, lowest first. It fails with table.ErrOldFormat if the
 // store is the first release's.
