@@ -69,6 +69,8 @@ func (s *Stores) Describe() (lines []string) {
 		state := "ok"
 		if z.away.Load() {
 			state = "AWAY"
+		} else if v.list[i].Suspect {
+			state = "suspect: no store has a pack that is needed, so two may be on old disks"
 		} else if v.list[i].LackingSince != 0 {
 			state = "may lack older packs, until they are checkpointed"
 		}

@@ -33,6 +33,9 @@ type Member struct {
 	// Emptied is set from when it is found empty until every pack that is needed has two copies again.
 	// An earlier release ignores it, and may drop it.
 	Emptied bool `json:"emptied,omitempty"`
+	// Suspect is set on all the stores while none of them has some pack that is needed. Any two may then be on old
+	// disks that an operator is about to take out again. An earlier release ignores this too.
+	Suspect bool `json:"suspect,omitempty"`
 
 	silent bool // it did not answer identify
 }
@@ -74,6 +77,8 @@ func (l List) lacking() bool {
 }
 
 func (l List) emptied() bool { return slices.ContainsFunc(l, func(m Member) bool { return m.Emptied }) }
+
+func (l List) suspect() bool { return slices.ContainsFunc(l, func(m Member) bool { return m.Suspect }) }
 
 func idOf(cluster, name string) rollback.Marker {
 	return rollback.Marker{Cluster: cluster + "." + name}

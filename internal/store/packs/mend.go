@@ -77,7 +77,7 @@ type mender struct {
 
 func (m *mender) step(ctx context.Context, s *Stores, v *view, n Node) error {
 	m.startLooks = max(m.startLooks-1, 0)
-	wanted := m.startLooks > 0 || v.list.lacking() && v.PackStores != m.mended
+	wanted := m.startLooks > 0 || (v.list.lacking() || v.list.suspect()) && v.PackStores != m.mended
 	// While too few stores count, no node may be fit for the cluster's jobs.
 	if !wanted || !n.Keeps() && s.Ready() == nil || v.PackStores == m.failed && time.Now().Before(m.notBefore) {
 		return nil
@@ -113,21 +113,23 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 		return ErrAway
 	}
 	var copied atomic.Int64
+	lost := false
 	var group errgroup.Group // One pack that is lost does not keep the others from being copied.
 	group.SetLimit(copiesAtOnce)
 	for key := range needed {
 		var holders, others []*zone
-		missesSound := false
+		everywhere := false // A store that may be the only one to keep its disk lacks it.
 		for i, z := range v.zones {
 			if keys, there := has[z]; keys[key] {
 				holders = append(holders, z)
 			} else if there {
-				others, missesSound = append(others, z), missesSound || onlySound(v.standings(), i)
+				others, everywhere = append(others, z), everywhere || v.list[i].Suspect || onlySound(v.standings(), i)
 			}
 		}
-		if len(holders) < Copies || missesSound {
+		lost = lost || len(others) == Zones
+		if len(holders) < Copies || everywhere {
 			group.Go(func() error {
-				err := copyPack(ctx, key, holders, others)
+				err := copyPack(ctx, key, holders, others, everywhere)
 				if err == nil {
 					copied.Add(1)
 				}
@@ -139,17 +141,18 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 	if n := copied.Load(); n > 0 {
 		s.config.Log.Warn("copied packs that had too few copies", "packs", n)
 	}
-	if err != nil || !v.list.emptied() {
+	next := slices.Clone(v.list)
+	for i, m := range next {
+		next[i].Emptied, next[i].Suspect = m.Emptied && err != nil, lost || m.Suspect && err != nil
+	}
+	if slices.Equal(next, v.list) {
 		return err
 	}
-	next := slices.Clone(v.list)
-	for i := range next {
-		next[i].Emptied = false
-	}
-	return s.swap(ctx, v, next)
+	return errors.Join(err, s.swap(ctx, v, next))
 }
 
-func copyPack(ctx context.Context, key string, holders, others []*zone) error {
+// copyPack puts a pack into one of the others, or into all.
+func copyPack(ctx context.Context, key string, holders, others []*zone, all bool) error {
 	if len(holders) == 0 {
 		return fmt.Errorf("none of the pack stores that are there has %s", key)
 	}
@@ -158,9 +161,11 @@ func copyPack(ctx context.Context, key string, holders, others []*zone) error {
 		return err
 	}
 	for _, z := range others {
-		if err = z.Put(ctx, key, body); err == nil {
-			break
+		failed := z.Put(ctx, key, body)
+		if failed == nil && !all {
+			return nil
 		}
+		err = errors.Join(err, failed)
 	}
 	return err
 }

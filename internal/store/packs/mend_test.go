@@ -196,3 +196,49 @@ func TestEveryPackGoesToTheOnlyStoreThatLacksNone(t *testing.T) {
 		}
 	}
 }
+
+func TestWhileANeededPackIsInNoStoreEveryPackGoesToAllThree(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	check(t, errors.Join(c.disk(0).Delete(t.Context(), []string{key(0)}), c.disk(1).Delete(t.Context(), []string{key(0)})))
+	s := c.admit()
+	c.run(s)
+	awaitSuspects := func(n int) {
+		cluster.Eventually(t, 20*time.Second, func() error {
+			state, _ := c.config.Catalog.State(t.Context())
+			return map[bool]error{true: errors.New(state.PackStores)}[strings.Count(state.PackStores, `"suspect":true`) != n]
+		})
+	}
+	inAll := func(key string) (err error) {
+		for i := range c.disks {
+			_, missing := c.disk(i).Get(t.Context(), key, 0, -1)
+			err = errors.Join(err, missing)
+		}
+		return err
+	}
+	awaitSuspects(packs.Zones)
+	cluster.Eventually(t, 20*time.Second, func() error { return errors.Join(inAll(key(1)), inAll(key(2))) })
+	check(t, s.Over(c.config.Main).Put(t.Context(), key(9), nil))
+	check(t, inAll(key(9)))
+
+	check(t, c.disk(0).Put(t.Context(), key(0), nil))
+	awaitSuspects(0)
+}
+
+func TestAWriteToSuspectStoresWaitsForAllButNeedsTwo(t *testing.T) {
+	q := packs.Write(key(0), [packs.Zones]packs.Standing{{Suspect: true}, {Suspect: true}, {Suspect: true}})
+	for range packs.Zones {
+		if _, asked := q.Next(); !asked {
+			t.Fatal("not all three are asked")
+		}
+	}
+	q.Answered(0, packs.Succeeded)
+	q.Answered(1, packs.Succeeded)
+	if _, decided := q.Outcome(); decided {
+		t.Error("it does not wait for the third")
+	}
+	q.Answered(2, packs.Failed)
+	if answer, decided := q.Outcome(); !decided || answer != packs.Succeeded {
+		t.Errorf("it ends with %v, %v", answer, decided)
+	}
+}

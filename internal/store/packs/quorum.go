@@ -18,6 +18,8 @@ type Standing struct {
 	Away bool
 	// Lacking: it may have lost packs that it acknowledged.
 	Lacking bool
+	// Suspect: it may be on an old disk, with whose removal its packs will go.
+	Suspect bool
 	// Behind measures its requests that are still running although their outcome has been decided.
 	Behind int64
 }
@@ -41,12 +43,18 @@ type Quorum struct {
 	needs, width       int
 	running, successes int
 	absent, trusted    int // trusted counts the absences at stores that are neither away nor lacking
+	// hearsAll makes it wait for every store that it has asked.
+	hearsAll bool
 }
 
-// Write starts a PUT, which needs two stores that are not away.
+// Write starts a PUT, which needs two stores that are not away. While stores are suspect it goes to all three, and
+// waits for each to succeed or fail, since nothing shows which one is going to keep its disk.
 func Write(key string, stores [Zones]Standing) *Quorum {
 	q := start(key, stores, Copies)
 	q.unasked = slices.DeleteFunc(q.unasked, func(i int) bool { return stores[i].Away })
+	if slices.ContainsFunc(stores[:], func(s Standing) bool { return s.Suspect }) {
+		q.width, q.hearsAll = Zones, true
+	}
 	return q
 }
 
@@ -112,6 +120,8 @@ func (q *Quorum) Answered(store int, a Answer) {
 // prove it only if neither has lost packs. Even then the third is heard out, in case one of them has, unnoticed.
 func (q *Quorum) Outcome() (a Answer, decided bool) {
 	switch {
+	case q.hearsAll && q.running > 0:
+		return Failed, false
 	case q.successes >= q.needs:
 		return Succeeded, true
 	case q.successes+q.running+len(q.unasked) >= q.needs:

@@ -76,7 +76,7 @@ type view struct {
 
 func (v *view) standings() (s [Zones]Standing) {
 	for i, z := range v.zones {
-		s[i] = Standing{Away: z.away.Load(), Lacking: v.list[i].LackingSince != 0, Behind: z.behind.Load()}
+		s[i] = Standing{Away: z.away.Load(), Lacking: v.list[i].LackingSince != 0, Suspect: v.list[i].Suspect, Behind: z.behind.Load()}
 	}
 	return s
 }
