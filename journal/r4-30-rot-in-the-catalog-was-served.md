@@ -14,10 +14,14 @@ The other members pause their writes while they hash theirs. An only member with
 The file `member/sums` is new, and earlier releases ignore it. The cluster's format is not involved.
 
 *What is left.* An etcd of your own has none of this. Between two audits, a transaction's comparison or a read of keys alone can meet a damaged record unchecked.
-An only member does not notice a record that vanishes whole from a page that still parses.
+etcd's own bookkeeping in the database, such as the list of members, has no checksums.
 
 **What went wrong.** The first audit demanded that records be in order. A running etcd can list its newest records twice, so sound members called themselves damaged.
 Now a failed audit only restarts the member, and the check of the files at rest decides.
 
 **The tests.** `TestARunningMemberNeverServesRot`, `TestADamagedMemberIsCopiedAgainAndItsDiskKept`, `TestAnOnlyMemberLeavesADamagedDiskAlone`, `TestCompactionIsNotTakenForDamage`,
 those in `sums_test.go`, and the planted bugs `members-sums-unread`, `members-answers-unscreened`, `members-no-audit` and `members-never-compare`.
+
+**The attack.** An only member served a database from which a record had vanished whole. Starts and audits now also demand every summed record that no compaction can have removed,
+which costs one more pass over the sums (the rows `no record` and `no old record` of `TestAnOnlyMemberLeavesADamagedDiskAlone`). That leaves out the newest record, and old ones for a few seconds after a compaction.
+Hundreds of kills, pauses and copies under load, with one, three and five members, raised no false alarm. Neither did an earlier database or earlier sums, as a power cut may leave them.

@@ -89,7 +89,10 @@ func (a *auditor) audit() error {
 	if err != nil || !settled {
 		return err
 	}
-	if a.file.file != nil && fresh.through >= a.sums.through && fresh.compacting == a.file.compacting {
+	if err := a.sums.checkNoneMissing(fresh); err != nil {
+		return err
+	}
+	if a.file.file != nil && fresh.through >= a.sums.through && fresh.compacted == a.file.compacted {
 		_ = a.file.file.Sync() // sums that are lost leave their records unchecked, and no more
 		return nil
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Sums cannot show damage that came before them: in a copy from a damaged leader, or on the disk of
-// an earlier release. Nor do they show a missing record. So before it serves, a member also compares
+// an earlier release. So before it serves, a member also compares
 // a hash of its database with the hashes of those that serve.
 
 const (

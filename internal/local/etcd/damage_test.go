@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/bbolt"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -198,6 +199,34 @@ func (m *member) rollBack(files map[string][]byte) {
 	}
 }
 
+// loseRecord removes one from a stopped member's database, as a flipped bit in a page's count of records does.
+func (m *member) loseRecord(compacted bool) {
+	m.start()
+	m.await()
+	m.put("vanishing", "record")
+	m.put("later", "write")
+	if compacted {
+		_, err := m.client.Compact(m.t.Context(), m.status().Header.Revision, clientv3.WithCompactPhysical())
+		must(m.t, err)
+	}
+	m.stop()
+	m.start() // which sums what the compaction has left
+	m.await()
+	m.stop()
+	db, err := bbolt.Open(m.path("member/snap/db"), 0o600, nil)
+	must(m.t, err)
+	defer db.Close()
+	must(m.t, db.Update(func(tx *bbolt.Tx) error {
+		records := tx.Bucket([]byte("key")).Cursor()
+		for k, v := records.First(); k != nil; k, v = records.Next() {
+			if bytes.Contains(v, []byte("vanishing")) {
+				return records.Delete()
+			}
+		}
+		return fs.ErrNotExist
+	}))
+}
+
 var harms = map[string]func(*member){
 	"a value":        func(m *member) { m.rot("debit") },
 	"a key":          func(m *member) { m.rot("account") },
@@ -205,6 +234,8 @@ var harms = map[string]func(*member){
 	"no database":    func(m *member) { must(m.t, os.Remove(m.path("member/snap/db"))) },
 	"empty database": func(m *member) { must(m.t, os.Truncate(m.path("member/snap/db"), 0)) },
 	"cut database":   func(m *member) { must(m.t, os.Truncate(m.path("member/snap/db"), 8192)) },
+	"no record":      func(m *member) { m.loseRecord(false) },
+	"no old record":  func(m *member) { m.loseRecord(true) },
 	"old log": func(m *member) {
 		old := m.files("member/wal")
 		m.start()

@@ -100,7 +100,10 @@ func (d *disk) readDatabase(h *holdings) (applied uint64, err error) {
 			earlier := readSums(d.sumsFile(), h.catalog)
 			fresh, err := earlier.check(r)
 			h.sums, h.summed = fresh, earlier.through > 0
-			return err
+			if err != nil {
+				return err
+			}
+			return earlier.checkNoneMissing(fresh)
 		})
 	})
 	return applied, err

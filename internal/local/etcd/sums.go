@@ -67,6 +67,7 @@ type sums struct {
 	known      map[uint64]struct{}
 	through    int64
 	compacting int64 // the latest compaction that may have removed records
+	compacted  int64 // the latest whose removed records are known to have no sums here
 }
 
 // agrees reports whether kv is as it was written, or too new to tell.
@@ -80,7 +81,7 @@ func (s *sums) agrees(kv *mvccpb.KeyValue) bool {
 
 // check fails if a record differs from its checksum, and otherwise returns the sums of r alone.
 func (s *sums) check(r records) (*sums, error) {
-	fresh := &sums{known: make(map[uint64]struct{}, len(r.values)), compacting: r.compacting}
+	fresh := &sums{known: make(map[uint64]struct{}, len(r.values)), compacting: r.compacting, compacted: r.compacted}
 	return fresh, r.each(func(kv *mvccpb.KeyValue) error {
 		// A database that is behind in compacting has records whose sums are gone.
 		forgotten := r.compacted < s.compacting && kv.ModRevision <= s.compacting
@@ -90,6 +91,20 @@ func (s *sums) check(r records) (*sums, error) {
 		fresh.known[sumOf(kv)], fresh.through = struct{}{}, max(fresh.through, kv.ModRevision)
 		return nil
 	})
+}
+
+// checkNoneMissing takes the sums of a whole database, and fails if it lacks a record that no compaction can have removed.
+// The database may be behind, as after a crash.
+func (s *sums) checkNoneMissing(whole *sums) error {
+	for sum := range s.known {
+		// A sum has the low half of its record's revision, and no record is later than through.
+		revision := s.through - int64(uint32(s.through)-uint32(sum>>32))
+		due := revision <= whole.through && (revision > whole.compacting || whole.compacting <= s.compacted)
+		if _, there := whole.known[sum]; due && !there {
+			return fmt.Errorf("%w: a record of revision %d is missing", errDamaged, revision)
+		}
+	}
+	return nil
 }
 
 func (s *sums) add(more *sums) {
@@ -104,6 +119,7 @@ func (s *sums) add(more *sums) {
 
 // frameHeader has the catalog's id, through, compacting and the number of sums. The sums follow,
 // and then a CRC of it all. The file is a series of frames, each of which adds to those before.
+// In the first, the place of compacting has compacted.
 const frameHeader = 32
 
 func (s *sums) frame(catalog uint64) []byte {
@@ -132,6 +148,9 @@ func readSums(path string, catalog uint64) *sums {
 		if crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]) {
 			break
 		}
+		if s.known == nil {
+			s.compacted = int64(number(2))
+		}
 		s.add(&sums{through: int64(number(1)), compacting: int64(number(2))})
 		for i := frameHeader / 8; i < end/8; i++ {
 			s.known[number(i)] = struct{}{}
@@ -143,10 +162,10 @@ func readSums(path string, catalog uint64) *sums {
 
 // sumsFile is member/sums, open for adding frames.
 type sumsFile struct {
-	path       string
-	catalog    uint64
-	compacting int64    // as of the last rewrite
-	file       *os.File // nil after a failed write, since a missing frame would condemn its records
+	path      string
+	catalog   uint64
+	compacted int64    // as of the last rewrite
+	file      *os.File // nil after a failed write, since a missing frame would condemn its records
 }
 
 func (f *sumsFile) append(s *sums) {
@@ -165,14 +184,15 @@ func (f *sumsFile) rewrite(s *sums) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(s.frame(f.catalog))
+	first, second := sums{known: s.known, through: s.through, compacting: s.compacted}, sums{compacting: s.compacting}
+	_, err = file.Write(append(first.frame(f.catalog), second.frame(f.catalog)...))
 	if err = errors.Join(err, file.Sync()); err == nil {
 		err = os.Rename(file.Name(), f.path)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	f.file, f.compacting = file, s.compacting
+	f.file, f.compacted = file, s.compacted
 	return nil
 }
 
