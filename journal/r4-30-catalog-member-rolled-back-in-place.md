@@ -20,3 +20,5 @@ about 5 ms before a crash, and later put back in place without a reboot, passes 
 those milliseconds, the third member lacks it, and the leader is down too.
 
 **The tests.** `TestAMemberRolledBackInPlaceDoesNotVote`, `TestAMemberInDoubtReturnsWithoutLeaving`, and the planted bugs `members-no-witness` and `members-same-term`.
+
+**The attack.** One, three and five members were killed, killed again as they started, paused and copied under load, singly and together. The catalog came back by itself each time, with every write.

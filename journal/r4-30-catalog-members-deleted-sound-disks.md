@@ -18,3 +18,5 @@ that takes a second bad disk, and salvage is the way out.
 **The tests.** `TestMembersIgnoreAnotherCatalogAndKeepItsDisk`, `TestOnlyMembersOfTheSameCatalogCount`, `TestAnOnlyMemberLeavesADamagedDiskAlone`,
 `TestADatabaseWithoutItsLogCanBeSalvaged`, and the planted bugs `members-obey-strangers`, `members-found-over-remains`, `members-database-is-blank`,
 `members-delete-unknown-disk` and `members-always-replaced`.
+
+**The attack.** One of three members and two of five were emptied under load, between other faults. They were copied again each time, and no sound disk was set aside.

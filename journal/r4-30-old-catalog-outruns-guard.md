@@ -12,3 +12,5 @@ The count is part of format 4. A rewind to within the last marker or two is stil
 
 **The tests.** `TestAnOldCatalogIsRefusedWhateverItsRevision`, `TestAClientThatWasOutOfTouchWaitsForAComparison`, `TestANodeThatSleptRefusesAnOlderCatalog`, and the cases
 `node-that-slept-serves-a-rolled-back-catalog`, `bumped-catalog-snapshot-is-not-noticed` and `running-nodes-serve-a-bumped-catalog`.
+
+**The attack.** Nodes, the catalog and the store were frozen for up to 8 s or killed, in many combinations under load. No node took a sound catalog for an old one, and every doubt ended by itself.

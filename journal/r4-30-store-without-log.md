@@ -8,3 +8,5 @@
 a log that is old or partly copied. What a crash leaves takes space, and escapes erasure, for that day.
 
 **The tests.** `TestLargeObjectsOutliveAStartWithTheirLogMissingOrOld`, `TestLargeFilesThatNoRecordNamesGoAfterADayAndDeletedOnesAtOnce`, and the case `store-started-without-its-log-deletes-large-objects`.
+
+**The attack.** The store was killed and copied under load many times. It always started again, and no acknowledged write was lost.
