@@ -17,6 +17,7 @@ def case():
     taken = wait_until(lambda: c.append("t", [{"id": 4, "val": os.urandom(40_000).hex()}], key="late", timeout=2).status == 200, 8)
     time.sleep(3)
     swap_disk(c, "store", "snapshot", "right")
+    time.sleep(3)  # for the nodes to look at it
     back = c.await_ready(seconds=15)
     expect(not taken and back, f"the snapshot {'took' if taken else 'refused'} a write, and the right disk is {'accepted' if back else 'refused'}")
 
