@@ -100,6 +100,9 @@ func TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused(t *testing.T) {
 	succeeds(t, env, restore...)
 	c.Kill("store")
 	putBack(t, c.Part("store").Dir, old)
-	c.Restart("store", "node-1")
-	awaitLog(t, c.Part("node-1").Log, "put the right disk back")
+	c.Restart("store")
+	node := c.Part("node-1")
+	if out, err := turntable(t, node.Env, node.Argv[1:]...); err == nil || !strings.Contains(out, "put the right disk back") {
+		t.Errorf("the node ended with %v:\n%s", err, out)
+	}
 }
