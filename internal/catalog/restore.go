@@ -169,8 +169,10 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 }
 
 // AnyNodeRuns asks the members for heartbeat records, and reports whether one comes within wait.
+// A new view counts too: only a node makes one, and one that removes a member removes all the records.
 func (c *Client) AnyNodeRuns(ctx context.Context, wait time.Duration) (bool, error) {
-	if view, err := c.View(ctx); err != nil || len(view.Members) == 0 {
+	view, err := c.View(ctx)
+	if err != nil || len(view.Members) == 0 {
 		return false, err
 	}
 	asked, err := c.do(ctx, put(requestKey, nil))
@@ -178,9 +180,9 @@ func (c *Client) AnyNodeRuns(ctx context.Context, wait time.Duration) (bool, err
 		return false, err
 	}
 	time.Sleep(wait)
-	resp, err := c.do(ctx, getAll(heartbeatPrefix))
-	if err != nil {
-		return false, err
+	resp, err := c.retry(ctx, &pb.TxnRequest{Compare: viewIs(view.ID), Success: []*pb.RequestOp{getAll(heartbeatPrefix)}})
+	if err != nil || !resp.Succeeded {
+		return err == nil, err
 	}
 	for _, kv := range found(resp, 0) {
 		if kv.ModRevision > asked.Header.Revision {
