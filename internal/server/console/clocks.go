@@ -17,7 +17,8 @@ var errFewClocks = fmt.Errorf("%w: most members did not tell it the time", table
 
 // AgreedClock returns the latest time that the clocks of more than half of the members have reached.
 // So while most clocks are right, it is never in the future. A member that is silent has reached no time.
-func (m *Monitor) AgreedClock(ctx context.Context) (time.Time, error) {
+// It also returns how many had a vote in that reading, which may be from before the present view.
+func (m *Monitor) AgreedClock(ctx context.Context) (_ time.Time, voters int, _ error) {
 	asked := time.Now()
 	m.gathering.Lock()
 	defer m.gathering.Unlock()
@@ -30,16 +31,16 @@ func (m *Monitor) AgreedClock(ctx context.Context) (time.Time, error) {
 		slices.SortFunc(clocks, func(a, b time.Time) int { return b.Compare(a) })
 		m.agreed, m.clocksPolled = time.Time{}, time.Now()
 		// A node that is no member counts as one more.
-		voters := len(members)
+		m.voters = len(members)
 		if !slices.ContainsFunc(members, func(p member.Member) bool { return p.Address == m.config.Self.Address }) {
-			voters++
+			m.voters++
 		}
-		if len(clocks) > voters/2 {
-			m.agreed = clocks[voters/2]
+		if len(clocks) > m.voters/2 {
+			m.agreed = clocks[m.voters/2]
 		}
 	}
 	if m.agreed.IsZero() {
-		return m.agreed, errFewClocks
+		return m.agreed, m.voters, errFewClocks
 	}
-	return m.agreed, nil
+	return m.agreed, m.voters, nil
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
 )
 
 func TestTheAgreedClockIsThatOfAMajority(t *testing.T) {
@@ -27,10 +29,30 @@ func TestTheAgreedClockIsThatOfAMajority(t *testing.T) {
 			for _, name := range c.silent {
 				w.monitors[name].send = func(string, []byte) {}
 			}
-			got, err := w.monitors["a"].AgreedClock(t.Context())
+			got, _, err := w.monitors["a"].AgreedClock(t.Context())
 			if (err != nil) != (c.want == none) || err == nil && got.Sub(now) != c.want {
 				t.Errorf("%s: got %v and %v", name, got.Sub(now), err)
 			}
 		})
 	}
+}
+
+// A reading is kept for a moment. One that a node took alone must not pass for a majority's once others have joined.
+func TestALoneReadingIsKnownForOneAfterOthersJoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld()
+		for _, m := range w.monitors {
+			m.report = func() Report { return Report{Clock: time.Now()} }
+		}
+		a := w.monitors["a"]
+		all := a.config.View
+		a.config.View = func() member.View { return member.View{Members: all().Members[:1]} }
+		for i, want := range []int{1, 1, 3} {
+			if _, voters, err := a.AgreedClock(t.Context()); voters != want || err != nil {
+				t.Errorf("reading %d is that of %d voters: %v", i, voters, err)
+			}
+			a.config.View = all
+			time.Sleep(clocksFreshFor * 2 / 3)
+		}
+	})
 }

@@ -100,6 +100,7 @@ type Monitor struct {
 	tables    tableWatch
 
 	agreed, clocksPolled time.Time // see AgreedClock
+	voters               int
 }
 
 // New returns a Monitor, which does nothing until it is asked.

@@ -7,21 +7,21 @@ import (
 
 // expire applies a table's retention rule. That cannot be undone, so no single clock may decide what is too old.
 func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (bool, error) {
-	agreed, err := n.monitor.AgreedClock(ctx)
+	agreed, voters, err := n.monitor.AgreedClock(ctx)
 	if err != nil {
 		return false, err
 	}
-	return n.remover.Expire(ctx, tableName, expiryTime(now, agreed, n.bucket.Clock(), len(n.writes.Status().View.Members)))
+	return n.remover.Expire(ctx, tableName, expiryTime(now, agreed, n.bucket.Clock(), voters))
 }
 
 // expiryTime returns the earliest of the times that count. A node alone is its own majority, as when
 // the others are down. So the store's clock must then agree too, unless the store does not tell the time.
-func expiryTime(own, agreed, stores time.Time, members int) time.Time {
+func expiryTime(own, agreed, stores time.Time, voters int) time.Time {
 	now := own.Round(0) // or else monotonic readings would be compared
 	if agreed.Before(now) {
 		now = agreed
 	}
-	if members <= 1 && !stores.IsZero() && stores.Before(now) {
+	if voters <= 1 && !stores.IsZero() && stores.Before(now) {
 		now = stores
 	}
 	return now
