@@ -125,9 +125,38 @@ func (w *wire) receive(p []byte) (int, error) {
 		n, err := w.Conn.Read(p)
 		if 0 < n && n < len(p) { // That has emptied it.
 			w.inlet.empty.Store(uint64(now))
+			w.backlog.left = 0
+		} else if n > 0 {
+			w.workOff(n, now)
 		}
 		if n > 0 || !w.inlet.wasNudged(err) {
 			return n, err
+		}
+	}
+}
+
+// maxBacklog is well below a receive buffer. With more unread, the client may have older bytes that have found no room yet.
+const maxBacklog = 32 << 10
+
+// backlog is what lay unread in a socket at some time in an epoch. All that comes behind it arrived later.
+type backlog struct {
+	epoch table.Epoch
+	left  int // bytes
+}
+
+// workOff takes a read of n bytes that may have left more. The socket of a client that pipelines is never
+// seen empty, so its backlog is counted instead, at most once in an epoch.
+func (w *wire) workOff(n int, now table.Epoch) {
+	b := &w.backlog
+	if b.left > 0 {
+		if b.left -= n; b.left > 0 {
+			return
+		}
+		w.inlet.empty.Store(max(w.inlet.empty.Load(), uint64(b.epoch)))
+	}
+	if now > max(b.epoch, table.Epoch(w.inlet.empty.Load())) {
+		if *b = (backlog{now, socket.Unread(w.Conn, maxBacklog)}); b.left == maxBacklog {
+			b.left = 0
 		}
 	}
 }

@@ -3,6 +3,7 @@ package door
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,5 +115,43 @@ func TestAnIdleConnectionKeepsUpWithTheEpochAndKeepsItsDeadline(t *testing.T) {
 	a.door.SetEpoch(300)
 	if idle.Await() == nil || idle.Close() != nil || len(a.door.inlets) != 1 {
 		t.Errorf("the deadline was lost, or the door still watches %d sockets", len(a.door.inlets))
+	}
+}
+
+// The client keeps more requests under way than one read takes, so neither the socket nor the buffer is ever empty.
+func TestAPipelineThatNeverEmptiesKeepsUpWithTheEpoch(t *testing.T) {
+	const depth, size = 12, 1000
+	request := strings.Repeat("x", size-1) + "\n"
+	a := newArrivals(t)
+	client, c := a.connect()
+	io.WriteString(client, strings.Repeat(request, depth))
+	buffered := 0
+	for i := range table.Epoch(200) {
+		a.door.SetEpoch(10 + i)
+		io.WriteString(client, request)
+		a.until(func() bool { return socket.Unread(c.wire.Conn, maxBacklog)+buffered == (depth+1)*size })
+		if err := c.Await(); err != nil {
+			t.Fatal(err)
+		}
+		if sent := 10 + max(i, depth) - depth; c.Began() > sent || c.Began()+3*depth < sent {
+			t.Fatalf("a request that was sent in epoch %d began in %d", sent, c.Began())
+		}
+		c.In.ReadSlice('\n')
+		buffered = c.In.Buffered()
+	}
+}
+
+// More may be waiting at the client then, as when the node was frozen.
+func TestWhatComesBehindALongBacklogKeepsItsEpoch(t *testing.T) {
+	const sent = maxBacklog + 16<<10
+	a := newArrivals(t)
+	client, c := a.connect()
+	io.WriteString(client, strings.Repeat("x", sent))
+	a.until(func() bool { return socket.Unread(c.wire.Conn, sent) == sent })
+	a.door.SetEpoch(200)
+	for i := range sent {
+		if got := began(c); got != 10 {
+			t.Fatalf("byte %d began in epoch %d", i, got)
+		}
 	}
 }

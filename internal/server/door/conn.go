@@ -55,6 +55,9 @@ type Conn struct {
 	peeked bool // first has yet to be passed on to In
 	// buffered is an epoch that had begun before any of the bytes in In arrived.
 	buffered table.Epoch
+	// lastArrived is the same for only the lastRead bytes that In was given last.
+	lastArrived table.Epoch
+	lastRead    int
 }
 
 // wire is a connection below TLS.
@@ -67,6 +70,7 @@ type wire struct {
 
 	inlet   *inlet
 	arrived table.Epoch // had begun before the bytes of the last read arrived
+	backlog backlog
 
 	stranger limit.Client // who is charged for a request without a token
 	use      limit.Request
@@ -203,9 +207,12 @@ func (s *source) Read(p []byte) (n int, err error) {
 	} else {
 		n, err = s.Conn.Read(p)
 	}
-	if s.In.Buffered() == 0 {
+	if left := s.In.Buffered(); left == 0 {
 		s.buffered = s.wire.arrived
+	} else if left <= s.lastRead {
+		s.buffered = s.lastArrived
 	}
+	s.lastArrived, s.lastRead = s.wire.arrived, n
 	s.wire.add(n * byteCost)
 	if s.OnRead != nil {
 		s.OnRead(p[:n])

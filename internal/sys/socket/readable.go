@@ -24,6 +24,18 @@ func Readable(connOrListener any) bool {
 	return readable
 }
 
+// Unread returns how many bytes wait in a connection, up to most. It does not wait, and returns 0 if it cannot tell.
+func Unread(conn any, most int) (n int) {
+	if conn, ok := conn.(syscall.Conn); ok {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { // fails only on a closed socket
+				n, _, _ = unix.Recvfrom(int(fd), make([]byte, most), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			})
+		}
+	}
+	return max(n, 0)
+}
+
 // SyscallConn is that of net.TCPListener.
 func (l listener) SyscallConn() (syscall.RawConn, error) {
 	return l.Listener.(syscall.Conn).SyscallConn()
