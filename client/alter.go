@@ -35,7 +35,7 @@ func (c *Client) alter(ctx context.Context, t Table, method, path string, in any
 // anew if another change has come first, unless an attempt may have landed or the table has been replaced.
 func (c *Client) alterAsItIs(ctx context.Context, table, method, path string, in any) (out Table, err error) {
 	var first string
-	for range maxRestarts {
+	for range c.restarts {
 		t, lookupErr := c.Table(ctx, table)
 		id, _, _ := strings.Cut(t.Generation, ".")
 		if first = cmp.Or(first, id); lookupErr != nil || id != first {
@@ -43,10 +43,10 @@ func (c *Client) alterAsItIs(ctx context.Context, table, method, path string, in
 		}
 		r := &request{method: method, path: tablePath(table) + path, header: http.Header{generationHeader: {t.Generation}}, into: &out}
 		if err = c.doJSON(ctx, r, in); Code(err) != "table_altered" || r.mayLand {
-			break
+			return out, err
 		}
 	}
-	return out, err
+	return out, errKeptChanging
 }
 
 // columnPath escapes dots too, because a column may be called "..".

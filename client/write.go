@@ -115,16 +115,17 @@ func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, err
 			header.Set(name, value)
 		}
 	}
-	for restarts := 0; ; restarts++ {
+	for range c.restarts {
 		receipt, again, err := c.writeToOneTable(ctx, table, header, w, callersName)
 		if err != nil {
 			c.forgetGeneration(table)
 		}
-		if !again || restarts == maxRestarts {
+		if !again {
 			return receipt, err
 		}
 		w.Generation = ""
 	}
+	return Receipt{}, errKeptChanging
 }
 
 var errWhichTable = errors.New("its name is known to the table that had this table's name before, which may be from an earlier call")
@@ -132,15 +133,16 @@ var errWhichTable = errors.New("its name is known to the table that had this tab
 // writeToOneTable ties all its attempts to one generation of one table. If that is over, and
 // the write is sure not to have landed, it reports that the write may be sent to the present one.
 func (c *Client) writeToOneTable(ctx context.Context, table string, header http.Header, w Write, callersName bool) (receipt Receipt, again bool, err error) {
-	repeat, meant := w.Generation != "", true
+	repeat, meant, to := w.Generation != "", true, parseTie(w.Generation)
 	if !repeat {
-		if w.Generation, meant, err = c.generationToWrite(ctx, table); err != nil {
+		if to, meant, err = c.generationToWrite(ctx, table); err != nil {
 			return receipt, false, err
 		}
+		w.Generation = to.String()
 	}
 	r := &request{method: http.MethodPost, path: tablePath(table) + "/rows", header: header.Clone(), body: w.Body, into: &receipt}
 	if w.Generation != "" {
-		r.header.Set(generationHeader, w.Generation)
+		r.header.Set(generationHeader, to.generation)
 	}
 	if w.Divert {
 		r.path += "?bad_rows=divert"
@@ -149,7 +151,13 @@ func (c *Client) writeToOneTable(ctx context.Context, table string, header http.
 	receipt.Retried = receipt.Duplicate && r.mayLand
 	// A generation that was kept may have been over before this call began. A producer that has started
 	// again in the new table must not be told that its rows are duplicates of those in the old one.
-	if err == nil && receipt.Former && !meant && callersName {
+	switch {
+	case err != nil:
+	case !receipt.Former:
+		c.noteLanding(table, to.generation, receipt.Version)
+	case receipt.Version <= to.seen:
+		return Receipt{}, true, errWhichTable // No attempt of this call's can have landed there, whatever became of their answers.
+	case !meant && callersName:
 		receipt, err = Receipt{}, errWhichTable
 	}
 	switch {

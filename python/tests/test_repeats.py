@@ -13,7 +13,10 @@ import turntable
 
 @pytest.fixture
 def link(directory):
-    """A client behind a proxy. link.late() delivers a copy of its last change, and link.instead loses the next one's answer."""
+    """A client behind a proxy. link.late() delivers a copy of its last change, and link.instead loses the next one's answer.
+
+    Each of link.before is called ahead of one change.
+    """
     cluster = json.loads((directory / "cluster.json").read_text())
     node = next(p["url"] for p in cluster["processes"] if p["role"] == "node")
 
@@ -25,6 +28,8 @@ def link(directory):
                 return urllib3.request(method, url, headers=headers, body=body or None, retries=False, timeout=60)
 
             if method not in ("GET", "OPTIONS"):
+                if client.before:
+                    client.before.pop()()
                 client.late, instead, client.instead = deliver, client.instead, None
                 if instead:
                     instead(deliver)
@@ -42,7 +47,7 @@ def link(directory):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         with turntable.Client(f"http://127.0.0.1:{server.server_port}", cluster["token"], try_timeout=60) as client:
-            client.instead = None
+            client.instead, client.before = None, []
             yield client
         server.shutdown()
 
@@ -102,8 +107,38 @@ def test_a_producer_that_starts_again_is_never_told_of_a_duplicate(db, link, t):
         assert db.describe(t)["rows"] == 1
         pass_on(db, t)
     link.instead = lambda deliver: deliver()
+    assert not link.append(t, {"id": 1}, producer="depot", sequence=1).duplicate
+    assert db.describe(t)["rows"] == 1
+
+
+@pytest.mark.parametrize("sequence, former", [(1, False), (2, True)])
+def test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call(db, link, t, sequence, former):
+    link.append(t, {"id": 1}, producer="depot", sequence=1)
+    if not former:
+        replace(db, t)
+    link.instead, link._nodes._retry_for = lambda deliver: deliver(), 0
+    with pytest.raises(turntable.OutcomeUnknown) as unknown:
+        link.append(t, {"id": 1}, producer="depot", sequence=sequence)
+    if former:
+        replace(db, t)
+    receipt = db.append(t, {"id": 1}, **unknown.value.name)
+    assert (receipt.duplicate, receipt.former, db.describe(t)["rows"]) == (former, former, 0 if former else 1)
+
+
+def test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call(db, link, t):
+    link.append(t, {"id": 1}, producer="depot", sequence=1)
+    db.append(t, {"id": 1}, producer="depot", sequence=2)
+    replace(db, t)
+    link.instead = lambda deliver: deliver()
     with pytest.raises(turntable.OutcomeUnknown):
-        link.append(t, {"id": 1}, producer="depot", sequence=1)
+        link.append(t, {"id": 1}, producer="depot", sequence=2)
+
+
+@pytest.mark.parametrize("call", [lambda db, t: db.append(t, {"id": 1}), lambda db, t: db.add_column(t, "note", "string")], ids=["append", "add_column"])
+def test_a_call_that_is_overtaken_again_and_again_sees_no_conflict(db, link, t, call):
+    link.before = [lambda: (db.add_column(t, "other", "int"), db.drop_column(t, "other"))] * 20
+    call(link, t)
+    assert not link.before
 
 
 def test_undrop_takes_the_table_that_was_dropped_last(db, t):

@@ -20,8 +20,8 @@ from .nodes import Nodes
 # After so many seconds without an answer, a write first asks for its table's generation again, and so learns the epoch.
 _QUIET_FOR = 120
 _MAX_GENERATIONS = 4096
-# How often a call starts anew because what it was meant for has changed.
-_MAX_RESTARTS = 16
+# In an error's name, this comes between a generation and the newest version in the receipts from before the call.
+_SEEN_MARK = "@"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,7 +42,7 @@ class Client:
     def __init__(self, urls, token, *, try_timeout=10.0, retry_for=60.0, ca_file=None):
         """A node may be silent for try_timeout seconds, and a call keeps trying for retry_for."""
         self._nodes = Nodes([urls] if isinstance(urls, str) else list(urls), token, try_timeout, retry_for, ca_file)
-        self._generations = {}  # by table
+        self._generations = {}  # by table: a generation, and the newest version in its receipts
 
     @classmethod
     def local(cls, directory="turntable-data", **options):
@@ -228,12 +228,13 @@ class Client:
 
         All attempts are tied to one generation of one table. The write goes on to the next only if it is sure not to have landed.
         """
-        for restarts in range(_MAX_RESTARTS + 1):
-            generation = name.pop("generation", None)
-            repeat = generation is not None and not restarts
-            generation, meant = (generation, True) if repeat else self._generation_to_write(table)
-            name.update(_with_generation({}, generation))
-            headers = {"Content-Type": content_type, **{_NAME_HEADERS[part]: str(value) for part, value in name.items()}}
+        for restarts in self._nodes.restarts():
+            tie = name.pop("generation", None)
+            repeat = tie is not None and not restarts
+            tie, meant = (tie, True) if repeat else self._generation_to_write(table)
+            generation, _, seen = (tie or "").partition(_SEEN_MARK)
+            headers = {"Content-Type": content_type, **{_NAME_HEADERS[part]: str(value) for part, value in _with_generation(name, generation).items()}}
+            name.update(_with_generation({}, tie))
             try:
                 response = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, name)
             except TurntableError as error:
@@ -243,23 +244,27 @@ class Client:
                     continue
                 raise
             answer = response.json()
-            if meant or made_up or not answer.get("former"):
+            former = answer.get("former", False)
+            if not former and (kept := self._generations.get(table)) and kept[0] == generation:
+                self._generations[table] = generation, max(kept[1], answer["version"])
+            earlier_call = former and answer["version"] <= int(seen or 0)
+            if not earlier_call and (meant or made_up or not former):
                 counts = answer.get("rows"), answer["duplicate"], answer.get("rejected", 0)
-                return Receipt(answer["table"], answer["version"], *counts, answer.get("former", False))
+                return Receipt(answer["table"], answer["version"], *counts, former)
             # A generation that was kept may have been over before this call began. A producer that has started
             # again in the new table must not be told that its rows are duplicates of those in the old one.
             self._generations.pop(table, None)
-            if response.may_land:
+            if response.may_land and not earlier_call:
                 raise OutcomeUnknown(name, f"its name is known to {answer['table']}, which had this name before, perhaps from an earlier call")
-        raise Unavailable(f"{table} was altered or replaced {_MAX_RESTARTS} times in a row")
 
     def _generation_to_write(self, table):
         """Returns a table's generation, and whether the cluster was asked for it just now.
 
         It is None if the node is of an older release, or a proxy does not pass the question on.
         """
-        if (kept := self._generations.get(table)) and self._nodes.quiet_for() < _QUIET_FOR:
-            return kept, False
+        kept, seen = self._generations.get(table, (None, 0))
+        if kept and self._nodes.quiet_for() < _QUIET_FOR:
+            return f"{kept}{_SEEN_MARK}{seen}" if seen else kept, False
         try:
             generation = self._nodes.request("OPTIONS", _path(table) + "/rows").headers.get("Turntable-Generation")
         except Refused as refusal:
@@ -268,7 +273,7 @@ class Client:
             generation = None
         if len(self._generations) >= _MAX_GENERATIONS:
             self._generations.clear()
-        self._generations[table] = generation
+        self._generations[table] = generation, seen if generation == kept else 0
         return generation, True
 
     def rejects(self, table, *, where=(), after=None, limit=None):
@@ -307,11 +312,11 @@ class Client:
     def _alter_as_it_is(self, method, table, path, value):
         # It starts anew if another change has come first, unless an attempt may have landed or the table has been replaced.
         generation = self.generation(table)
-        for restarts in range(_MAX_RESTARTS + 1):
+        for _ in self._nodes.restarts():
             try:
                 return self._alter(method, table, path, value, generation)
             except Refused as refusal:
-                if refusal.code != "table_altered" or refusal.may_land or restarts == _MAX_RESTARTS:
+                if refusal.code != "table_altered" or refusal.may_land:
                     raise
                 before, generation = generation, self.generation(table)
                 if before.partition(".")[0] != generation.partition(".")[0]:
@@ -359,12 +364,12 @@ class Client:
 
     def _on_name(self, method, path, value=None):
         # With the catalog's revision, a late attempt can't bring back a name that has been given up since, or hit its next owner.
-        for restarts in range(_MAX_RESTARTS + 1):
+        for _ in self._nodes.restarts():
             revision = self._nodes.request("GET", "/v1/cluster").headers.get("Turntable-Revision")
             try:
                 return self._json(method, path, value, {"Turntable-Revision": revision} if revision else {})
             except Refused as refusal:
-                if refusal.code != "overtaken" or refusal.may_land or restarts == _MAX_RESTARTS:
+                if refusal.code != "overtaken" or refusal.may_land:
                     raise
 
     def _json(self, method, path, value=None, headers=None):

@@ -1,5 +1,6 @@
 """Sends a request to one node after another until one answers."""
 
+import itertools
 import json
 import random
 import threading
@@ -15,6 +16,7 @@ MAX_RETRY_FOR = 600
 # How long a node is left alone after a failure, if it didn't say. A silent one costs
 # each caller a whole timeout, so it is left alone for longer.
 _FIRST_REST, _LAST_REST, _SILENT_REST = 0.1, 2.0, 10.0
+_QUICK_RESTARTS, _RESTART_PAUSE = 16, 0.01
 
 
 class _Passing(Exception):
@@ -48,6 +50,16 @@ class Nodes:
     def quiet_for(self):
         """Returns the seconds since any node last answered."""
         return _elapsed(self._heard) if self._heard else float("inf")
+
+    def restarts(self):
+        """Counts the starts of a call that begins anew when what it was meant for has changed. Raises once retry_for has passed."""
+        started = time.monotonic(), time.time()
+        for count in itertools.count():
+            yield count
+            if count >= _QUICK_RESTARTS:
+                if _elapsed(started) > self._retry_for:
+                    raise Unavailable("other changes came first at every attempt, and this one was not made")
+                time.sleep(_RESTART_PAUSE)
 
     def request(self, method, path, headers=None, body=None, name=None):
         """Returns a whole response. A request with a name is a write.

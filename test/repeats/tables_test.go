@@ -1,6 +1,7 @@
 package repeats
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -145,5 +146,51 @@ func TestARepeatGetsItsFirstCountsAfterAColumnIsAdded(t *testing.T) {
 	}
 	if got := s.bare(http.MethodPost, "/v1/tables/t/rows?unknown=ignore", misfit, keyed...); !got.Duplicate || got.Rows != 1 {
 		t.Errorf("the repeat of a row that no longer fits got %+v", got)
+	}
+}
+
+// Its first answer is lost as well, and it settles an unknown outcome as the documents say.
+func TestAProducerThatStartsAgainLosesNoRowsToALostAnswer(t *testing.T) {
+	s := start(t)
+	l, first := s.link(), client.Write{Body: []byte(row), Producer: "depot", Sequence: 1}
+	s.create("t")
+	must(l.Write(t.Context(), "t", first))
+	s.replace("t")
+	l.loseNext(func(deliver func()) { deliver() })
+	if got, err := l.Write(t.Context(), "t", first); err != nil || got.Duplicate || s.rows("t") != 1 {
+		t.Errorf("one call got %+v and %v", got, err)
+	}
+
+	// This time the call ends before any node has answered, and another client repeats it.
+	s.replace("t")
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	l.loseNext(func(func()) { giveUp() })
+	_, err := l.Write(ctx, "t", first)
+	unknown, ok := errors.AsType[*client.UnknownOutcomeError](err)
+	if !ok {
+		t.Fatalf("the call that was given up got %v", err)
+	}
+	if got, err := s.admin.Write(t.Context(), "t", unknown.Write); err != nil || got.Duplicate || s.rows("t") != 1 {
+		t.Errorf("its repeat got %+v and %v", got, err)
+	}
+}
+
+func TestARepeatWithAKeptGenerationIsFoundInTheFormerTable(t *testing.T) {
+	s := start(t)
+	l := s.link()
+	s.create("t")
+	must(l.Write(t.Context(), "t", client.Write{Body: []byte(row), Producer: "depot", Sequence: 1}))
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	l.loseNext(func(deliver func()) { deliver(); giveUp() })
+	_, err := l.Write(ctx, "t", client.Write{Body: []byte(row), Producer: "depot", Sequence: 2})
+	unknown, ok := errors.AsType[*client.UnknownOutcomeError](err)
+	if !ok {
+		t.Fatalf("the call that was given up got %v", err)
+	}
+	s.rotate("t")
+	if got, err := s.admin.Write(t.Context(), "t", unknown.Write); err != nil || !got.Former || s.rows("t") != 0 {
+		t.Errorf("its repeat got %+v and %v", got, err)
 	}
 }
