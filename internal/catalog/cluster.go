@@ -78,12 +78,12 @@ func (c *Client) Heartbeat(ctx context.Context, h member.Heartbeat) (member.Hear
 // It returns the view afterwards, and whether that is the one proposed.
 func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bool, error) {
 	req := &pb.TxnRequest{
-		Compare: viewIs(p.Next.ID - 1),
+		Compare: append(viewIs(p.Next.ID-1), notTooLate(ctx)...),
 		Success: []*pb.RequestOp{
 			put(viewKey, table.Marshal(p.Next.Proto())),
 			put(viewIDKey, number(p.Next.ID)),
 		},
-		Failure: []*pb.RequestOp{get(viewKey), get(groupsKey)},
+		Failure: []*pb.RequestOp{get(viewKey), get(groupsKey), get(epochKey)},
 	}
 	if c.config.Groups != 0 { // A restore may have changed them while this node was frozen or cut off.
 		req.Compare = append(req.Compare, is(groupsKey, number(uint64(c.config.Groups))))
@@ -100,6 +100,9 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 	resp, err := c.txn(ctx, callTimeout, req)
 	if err != nil || resp.Succeeded {
 		return p.Next, err == nil, err
+	}
+	if tooLate(ctx, resp, 2) { // as a request to finish an upgrade may be
+		return member.View{}, false, table.ErrTooLate
 	}
 	if err := c.checkGroups(valueOf(resp, 1)); err != nil {
 		c.Bar(err)

@@ -88,7 +88,7 @@ func (c *Client) ChangeNamespace(ctx context.Context, name string, change func(m
 		if err != nil {
 			return err
 		}
-		req := &pb.TxnRequest{Compare: unchanged}
+		req := &pb.TxnRequest{Compare: append(unchanged, notTooLate(ctx)...), Failure: []*pb.RequestOp{get(epochKey)}}
 		if next == nil {
 			req.Success, err = c.dropNamespace(ctx, name)
 		} else {
@@ -103,6 +103,8 @@ func (c *Client) ChangeNamespace(ctx context.Context, name string, change func(m
 			return fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 		} else if resp.Succeeded {
 			return nil
+		} else if tooLate(ctx, resp, 0) {
+			return table.ErrTooLate
 		}
 	}
 	return fmt.Errorf("%w: namespace %s is being changed by too many at once", table.ErrBusy, name)

@@ -48,3 +48,17 @@ func (c *Client) LastReleased(ctx context.Context, name string) (map[table.ID]in
 	}
 	return revisions, nil
 }
+
+// notTooLate returns the condition that a request has not been under way for too long. It is for changes that no holder judges.
+func notTooLate(ctx context.Context) []*pb.Compare {
+	began := table.StartOf(ctx).Epoch
+	if began == 0 {
+		return nil
+	}
+	return []*pb.Compare{compare(epochKey, pb.Compare_LESS, number(uint64(began+table.RequestEpochs+1)))}
+}
+
+// tooLate reports whether that condition has failed, given the epoch as a transaction's i-th answer.
+func tooLate(ctx context.Context, resp *pb.TxnResponse, i int) bool {
+	return table.StartOf(ctx).TooLongBefore(table.Epoch(numberAtEnd(valueOf(resp, i))))
+}

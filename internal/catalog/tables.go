@@ -56,7 +56,7 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	} else if !resp.Succeeded {
 		return 0, fmt.Errorf("table %s %w", root.Name, table.ErrExists)
 	}
-	if table.StartOf(ctx).TooLongBefore(table.Epoch(numberAtEnd(valueOf(resp, 3)))) {
+	if tooLate(ctx, resp, 3) {
 		return 0, table.ErrTooLate
 	}
 	id := table.ID(numberAtEnd(valueOf(resp, 2)) + uint64(found(resp, 1)[0].Version))

@@ -69,6 +69,8 @@ const (
 	TokenContended
 	// TokenOvertaken means that the name may have changed hands since the request began. See start.go.
 	TokenOvertaken
+	// TokenTooLate means that the request has been under way for too long.
+	TokenTooLate
 )
 
 // TokenID is a token's name and the SHA-256 of its secret, in hexadecimal.
@@ -203,8 +205,9 @@ func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, en
 		request := &pb.TxnRequest{
 			Compare: append(notWrittenSinceStart(ctx, watched), is(tokenPageKey, pageValue(page)), is(nameKey, entry)),
 			Success: append(change(next), put(tokenPageKey, pageValue(next))),
-			Failure: []*pb.RequestOp{get(tokenPageKey), get(nameKey), get(askerKey), get(watched)},
+			Failure: []*pb.RequestOp{get(tokenPageKey), get(nameKey), get(askerKey), get(watched), get(epochKey)},
 		}
+		request.Compare = append(request.Compare, notTooLate(ctx)...)
 		if asker != (TokenID{}) {
 			// Together these say that the value starts with the hash. Both fail for an absent key.
 			request.Compare = append(request.Compare,
@@ -221,6 +224,9 @@ func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, en
 		c.tokenPage.CompareAndSwap(page, pageOf(resp, 0))
 		if found := valueOf(resp, 2); asker != (TokenID{}) && string(found[:min(len(found), hashDigits)]) != asker.Hash {
 			return TokenAskerRevoked, nil
+		}
+		if tooLate(ctx, resp, 4) {
+			return TokenTooLate, nil
 		}
 		if string(valueOf(resp, 1)) != string(entry) {
 			return TokenNameRefused, nil

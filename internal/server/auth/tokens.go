@@ -232,6 +232,8 @@ func (k *Keyring) change(ctx context.Context, by string, nameRefused error, appl
 		return ErrUnauthenticated
 	case outcome == catalog.TokenOvertaken:
 		return table.ErrOvertaken
+	case outcome == catalog.TokenTooLate:
+		return table.ErrTooLate
 	case outcome == catalog.TokenContended:
 		return fmt.Errorf("%w: others keep changing the tokens", table.ErrBusy)
 	}

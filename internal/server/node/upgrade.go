@@ -14,6 +14,12 @@ const upgradeAttempts = 5
 // finishUpgrade raises the cluster's format. The view changes by compare-and-swap, so an older
 // node either joins first, and is then seen here, or finds the format raised.
 func (n *Node) finishUpgrade(ctx context.Context) error {
+	// The proposal checks this too, but only after it has left a note in the store.
+	if _, epoch, err := n.catalog.LastID(ctx); err != nil {
+		return err
+	} else if table.StartOf(ctx).TooLongBefore(epoch) {
+		return table.ErrTooLate
+	}
 	for range upgradeAttempts {
 		view, err := n.catalog.View(ctx)
 		if err != nil {

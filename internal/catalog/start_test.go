@@ -1,0 +1,46 @@
+package catalog_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// These changes make no version, so no holder judges them. Nor can the door of a node that has just woken, whose epoch is as old as the request.
+func TestAChangeOutsideTablesIsRefusedIfItBeganTooLongAgo(t *testing.T) {
+	c, ctx := open(t), t.Context()
+	_, _, err := c.Propose(ctx, member.Propose{Next: member.View{ID: 1}})
+	must(t, err)
+	for e := range table.Epoch(table.RequestEpochs + 1) {
+		must(t, c.AdvanceEpoch(ctx, e+1))
+	}
+	token := func(outcome catalog.TokenOutcome, err error) error {
+		if outcome == catalog.TokenTooLate {
+			return table.ErrTooLate
+		}
+		return err
+	}
+	late, inTime := table.WithStart(ctx, table.Start{Epoch: 1}), table.WithStart(ctx, table.Start{Epoch: 2})
+	for i, change := range []func(context.Context) error{
+		func(ctx context.Context) error {
+			return token(c.PutToken(ctx, catalog.TokenID{}, tokenID("k"), []byte("record")))
+		},
+		func(ctx context.Context) error { return token(c.RevokeToken(ctx, catalog.TokenID{}, "k", nil)) },
+		func(ctx context.Context) error {
+			return c.ChangeNamespace(ctx, "n", func(map[string]string) (map[string]string, error) { return map[string]string{}, nil })
+		},
+		func(ctx context.Context) error {
+			_, _, err := c.Propose(ctx, member.Propose{Next: member.View{ID: 2, Format: table.NewestFormat()}})
+			return err
+		},
+	} {
+		if err := change(late); !errors.Is(err, table.ErrTooLate) {
+			t.Errorf("change %d got %v", i, err)
+		}
+		must(t, change(inTime))
+	}
+}
