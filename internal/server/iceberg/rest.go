@@ -25,10 +25,6 @@ var Bases = []string{readersBase, writersBase}
 // forWriter reports whether r came through the base URI for engines that write.
 func forWriter(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, writersBase+"/") }
 
-func fromDuckDB(r *http.Request) bool {
-	return strings.Contains(strings.ToLower(r.UserAgent()), "duckdb")
-}
-
 // endpoint is one operation of the specification's. Its path continues /v1.
 type endpoint struct {
 	method, path string
@@ -178,40 +174,42 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	asked := time.Now()
 	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.describe(r, t, name)
-	if err == nil && fromDuckDB(r) {
-		err = result.Metadata.backdate(asked, time.Now())
-	}
-	return result, err
+	return s.describe(r, t, name)
 }
 
-// describe shows at least the version t of the table that the caller knows by a canonical name,
-// unless it is a load with a pin.
+// describe shows at least the version t of the table that the caller knows by a canonical name.
 func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadResult, error) {
 	id, now := t.ID, t.Epoch
-	var p *publication
-	var landed commitName
-	var err error
 	pin, pinned := pinOf(r, &t)
-	if pinned && r.Method == http.MethodGet {
-		p, landed, err = s.loadPinned(r.Context(), &t, pin)
-	} else {
-		p, err = s.load(r.Context(), t)
+	loads := r.Method == http.MethodGet
+	p, err := s.load(r.Context(), t, pinned && loads)
+	if err != nil {
+		return loadResult{}, err
+	}
+	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadataFor(p, forWriter(r)), Config: map[string]string{}}
+	if loads && pinned {
+		err = s.addPinned(r.Context(), &result.Metadata, p, &t, pin)
+	} else if loads && fromJava(r) {
+		err = s.noteLoad(r.Context(), p, now)
 	}
 	if err != nil {
 		return loadResult{}, err
 	}
-	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadata(p), Config: map[string]string{}}
 	if forWriter(r) {
 		result.Metadata.Location = s.stagingFor(r, id) + path.Base(p.Stem)
-		result.Metadata.addAlias(landed.snapshot)
 		result.Metadata.keepOnlyCurrentSchema()
 		maps.Copy(result.Metadata.Properties, writersProperties)
+	}
+	if fromDuckDB(r) {
+		pastUntil := time.Now().Add(-duckDBLead)
+		if forWriter(r) {
+			pastUntil = time.Time{} // A statement reads the snapshot that it commits onto, whatever the clocks say.
+		}
+		result.Metadata.logForDuckDB(p, pastUntil)
 	}
 	if !pinned && mayPin(r, name) {
 		result.Config["token"] = newPin(r, p, now)
