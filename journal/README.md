@@ -229,3 +229,6 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [A client took an earlier call's landing for its own, and lost a write](r4-29-former-table-swallowed-a-new-write.md)
+- [A run of alterations made clients' writes fail with 409](r4-29-clients-saw-conflicts.md)
+- [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)

@@ -12,3 +12,6 @@ Those calls cost one more round trip. After a lost answer and someone else's cha
 A request without these headers, which includes an Iceberg engine's drop or rename, is bounded only by its epoch: nothing tells it from a new one.
 
 **The tests.** The cases `late-retry-brings-back-an-old-retention-rule` and `late-retry-brings-back-a-dropped-table`; `TestALateCopyOfAnyChangeUndoesNothing`, python/tests/test_repeats.py and `TestRulings`.
+
+**The attack.** Bare requests lay in a frozen node for 68 epochs. Drops, deletes and new tables were refused, but a token was made, one was revoked, and `finish-upgrade` was taken: only the door had judged them, by its own old epoch.
+Their transactions, and a namespace's, now compare the epoch. `TestBareChangesThatLayInAFrozenNodeAreRefused` and `TestAChangeOutsideTablesIsRefusedIfItBeganTooLongAgo` show it.

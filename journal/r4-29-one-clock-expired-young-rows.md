@@ -10,3 +10,6 @@ A reject's `received_at` is never earlier than the store's clock, so a clock tha
 Rows expire up to two seconds later, and not while most members are silent. It costs a node that expires rows at most four polls a second. No format changed.
 
 **The tests.** The case `one-wrong-clock-expires-young-rows`, `TestTheAgreedClockIsThatOfAMajority` and `TestNoSingleClockExpiresRows`.
+
+**The attack.** Reading the rule for one, two and three nodes found one gap. A reading that a node took alone was kept for 250 ms, and if a peer joined in that time it passed for a majority's, without the store's clock.
+A reading now says how many had a vote (`TestALoneReadingIsKnownForOneAfterOthersJoin`).

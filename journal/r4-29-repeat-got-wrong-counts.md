@@ -9,3 +9,5 @@
 A duplicate costs one read of the catalog, and a bad write with a name one question to the holder.
 
 **The tests.** The cases `repeat-counts-rejects-as-rows`, `repeat-refused-after-added-column` and `repeat-is-told-zero-rows`, and `TestARepeatGetsItsFirstCountsAfterAColumnIsAdded`.
+
+**The attack.** An independent reading of the fix found nothing. No new variant was run.

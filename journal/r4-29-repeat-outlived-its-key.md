@@ -15,3 +15,5 @@ A request with a key that takes over 24 minutes on a busy table is refused. A fo
 
 **The tests.** The cases `frozen-repeat-lands-twice`, `frozen-repeat-of-delete-removes-new-rows` and `slow-repeat-lands-twice`; `TestSeedsWithLateRequests`, the scripts
 `bug-a-repeat-outlives-its-key` and `bug-a-slow-repeat-outlives-its-key`, `TestRulings`, door/arrival_test.go and `TestARequestThatWasOnItsWayForTooLongIsRefused`.
+
+**The attack.** With epochs of 100 ms, a connection that was idle for 90 epochs, shallow pipelines and a slow write without a name were all served. [A deep pipeline was not](r4-29-pipeline-was-too-late.md).

@@ -13,3 +13,5 @@ For 41 minutes after a name has changed hands, each keyed write to it asks the f
 
 **The tests.** The cases `client-retry-lands-in-two-tables`, `retried-write-lands-in-two-tables` and `repeated-delete-empties-the-next-table`; test/repeats/tables_test.go and python/tests/test_repeats.py,
 which also check that a new write is never called a duplicate.
+
+**The attack.** It found [a false duplicate](r4-29-former-table-swallowed-a-new-write.md) and [conflicts that reached the caller](r4-29-clients-saw-conflicts.md). Both are fixed.

@@ -7,3 +7,5 @@
 **The fix.** It is broken by the revisions of the notes that precede each drop. If those have gone, the request must name a generation. A tie costs one more read of the catalog.
 
 **The tests.** The case `undrop-brings-back-the-wrong-table`, `TestUndropTakesTheTableThatWasDroppedLast`, and its twin in python/tests/test_repeats.py.
+
+**The attack.** An independent reading of the fix found nothing. No new variant was run.
