@@ -239,3 +239,6 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
 - [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
 - [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
+- [A client took an earlier call's landing for its own, and lost a write](r4-29-former-table-swallowed-a-new-write.md)
+- [A run of alterations made clients' writes fail with 409](r4-29-clients-saw-conflicts.md)
+- [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
