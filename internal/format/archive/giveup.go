@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/store"
@@ -18,7 +19,7 @@ func (a *Archive) ForgetRemoved(ctx context.Context, m *Manifest, lost table.Row
 		if err != nil {
 			return err
 		}
-		if old.all.And(lost).IsEmpty() {
+		if old.all.And(lost).IsEmpty() && len(l.data) <= maxInlineRowList { // GiveUpRowLists leaves longer ones.
 			continue
 		}
 		next := &rowList{versions: old.versions, all: old.all.Without(lost)}
@@ -54,6 +55,65 @@ func (m *Manifest) GiveUpHistory(lost func(object string) bool) (changed bool) {
 		m.Unchunk()
 	}
 	return changed
+}
+
+// DamagedManifests returns the objects of earlier manifests, and of m itself, in which m's history can't be read.
+func (a *Archive) DamagedManifests(ctx context.Context, m *Manifest) (objects []string, _ error) {
+	for _, p := range m.Segments[History] {
+		if path.Ext(p.Object) != ".manifest" {
+			continue // Compacted segments are too many bytes to read.
+		}
+		s, err := a.openHistory(ctx, &p)
+		if err == nil {
+			_, err = a.records(ctx, s, 0, func(table.Record) bool { return true })
+		}
+		if IsDamage(err) {
+			objects = append(objects, p.Object)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return objects, nil
+}
+
+// GiveUpRowLists empties those of one content's lists of removed rows that can't be read, and returns their objects. It lists
+// again the rows that the history names, which are all but those of large removals. It uploads nothing: ForgetRemoved must follow.
+func (a *Archive) GiveUpRowLists(ctx context.Context, m *Manifest, content table.Content) (objects []string, _ error) {
+	var (
+		lists          = m.Of(content).Removed.lists()
+		named, listed  table.RowSetBuilder
+		replacement    *RowList
+		replacementFor int
+	)
+	for i, l := range lists {
+		switch contents, err := a.rowList(ctx, l); {
+		case IsDamage(err):
+			objects, replacement, replacementFor = append(objects, l.Object), l, i
+			*l = RowList{Since: l.Since, Last: l.Last}
+		case err != nil:
+			return nil, err
+		default:
+			listed.AddSet(contents.all)
+		}
+	}
+	if replacement == nil {
+		return nil, nil
+	}
+	err := a.archived(ctx, m, m.Trimmed, func(r table.Record) bool {
+		if d := r.Change.Removal; d != nil && d.Content == content {
+			named.AddSet(d.Rows)
+		}
+		return true
+	})
+	if err != nil && !IsDamage(err) {
+		return nil, err
+	}
+	contents := &rowList{all: named.Finish().Without(listed.Finish())}
+	if replacementFor >= hiddenLists {
+		contents.versions, contents.sets = []uint64{replacement.Last}, [][]byte{contents.all.Bytes()}
+	}
+	replacement.Rows, replacement.data, replacement.parsed = contents.all.Len(), contents.marshal(), contents
+	return objects, nil
 }
 
 // RowLists returns the objects that hold ids of removed rows.

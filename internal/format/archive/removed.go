@@ -69,6 +69,10 @@ func (l *rowList) weight() int {
 	return n
 }
 
+func (l *rowList) marshal() []byte {
+	return table.Marshal(&pb.RowListData{Versions: l.versions, Rows: l.sets, All: l.all.Bytes()})
+}
+
 func parseRowList(b []byte, rows int64) (*rowList, error) {
 	return table.Unmarshal(b, func(p *pb.RowListData) (l *rowList, err error) {
 		if l = (&rowList{versions: p.Versions, sets: p.Rows}); len(l.versions) != len(l.sets) || !slices.IsSorted(l.versions) {
@@ -112,7 +116,7 @@ func (a *Archive) rowList(ctx context.Context, l *RowList) (*rowList, error) {
 
 // saveRowList makes l hold contents, and uploads them if they are large.
 func (a *Archive) saveRowList(ctx context.Context, l *RowList, contents *rowList, newKey func() string) error {
-	data := table.Marshal(&pb.RowListData{Versions: contents.versions, Rows: contents.sets, All: contents.all.Bytes()})
+	data := contents.marshal()
 	*l = RowList{Rows: contents.all.Len(), Since: l.Since, Last: l.Last}
 	if len(data) <= maxInlineRowList {
 		l.data, l.parsed = data, contents
@@ -132,13 +136,13 @@ func (a *Archive) saveRowList(ctx context.Context, l *RowList, contents *rowList
 func (a *Archive) RemovedAt(ctx context.Context, m *Manifest, version uint64) (table.RowSets, error) {
 	lists := m.Removed.lists()
 	if version == 0 {
-		lists = lists[:2]
+		lists = lists[:hiddenLists]
 	}
 	sets := make([]table.RowSets, len(lists))
 	var group errgroup.Group
 	for i, l := range lists {
 		group.Go(func() (err error) {
-			if i < 2 || l.Last <= version {
+			if i < hiddenLists || l.Last <= version {
 				sets[i], err = a.allOf(ctx, l)
 			} else {
 				sets[i], err = a.removedThrough(ctx, l, version)
@@ -204,6 +208,9 @@ func (a *Archive) removedThrough(ctx context.Context, l *RowList, version uint64
 	}
 	return parts, nil
 }
+
+// hiddenLists is how many of lists come before those of Deleted.
+const hiddenLists = 2
 
 // lists returns Expired, Erasing, and then the others.
 func (r *Removed) lists() []*RowList {

@@ -31,6 +31,8 @@ type damage struct {
 	needsRepair bool
 	// lostWrites is those of the tail whose bytes are gone or damaged.
 	lostWrites map[table.File]bool
+	// relisted says that a list of removed rows is lost, and has been made again as far as that can be done.
+	relisted bool
 	// strays is the data files that are known only from their footers.
 	strays map[string]bool
 }
@@ -47,12 +49,8 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, rebuilt bool) error 
 			return err
 		}
 	}
-	lost := missing(t.manifest, t.stock)
-	if t.manifest.GiveUpHistory(t.lacks) {
-		t.needsRepair = true
-		lost = slices.DeleteFunc(lost, func(key string) bool { return path.Ext(key) == ".parquet" })
-		t.lose("the store has lost %s. Its history now starts after version %d, and a repeat of a write up to there may land again",
-			strings.Join(lost, ", "), t.manifest.Trimmed)
+	if err := r.findLostHistory(ctx, t); err != nil {
+		return err
 	}
 	for _, content := range table.Contents {
 		of := t.manifest.Of(content)
@@ -62,6 +60,9 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, rebuilt bool) error 
 				f.Live, t.needsRepair = nil, true
 			}
 			if !t.lacks(f.Object) {
+				if t.relisted {
+					f.Live = nil // It lacks the rows that are back.
+				}
 				files = append(files, f)
 				continue
 			}
@@ -74,6 +75,40 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, rebuilt bool) error 
 		of.Files = files
 	}
 	return r.findLostWrites(ctx, t)
+}
+
+// findLostHistory gives up the lists of removed rows and the history that can't be read.
+func (r *roller) findLostHistory(ctx context.Context, t *rolled) error {
+	m := t.manifest
+	damaged, err := r.archive.DamagedManifests(ctx, m)
+	if err != nil {
+		return err
+	}
+	lost := slices.DeleteFunc(slices.Concat(missing(m, t.stock), damaged), func(key string) bool { return path.Ext(key) == ".parquet" })
+	isLost := func(key string) bool { return slices.Contains(lost, key) }
+	changed := m.GiveUpHistory(isLost)
+	for _, content := range table.Contents {
+		lists, err := r.archive.GiveUpRowLists(ctx, m, content)
+		if err != nil {
+			return err
+		}
+		if len(lists) > 0 {
+			lost, t.relisted = append(lost, lists...), true
+			t.lose("%s said which rows were removed. Those of large deletes, and of those that are no longer in the history, are back", strings.Join(lists, ", "))
+		}
+	}
+	if t.relisted { // The numbers of rows in the history are no longer true.
+		m.Unchunk()
+		m.Trimmed, m.Segments[archive.History] = m.Through, nil
+		m.GiveUpHistory(isLost)
+	}
+	if changed || t.relisted {
+		slices.Sort(lost)
+		t.needsRepair = true
+		t.lose("the store has lost %s, or it is damaged. Its history now starts after version %d, and a repeat of a write up to there may land again",
+			strings.Join(slices.Compact(lost), ", "), m.Trimmed)
+	}
+	return nil
 }
 
 // missing returns the objects of m that the store lacks.
@@ -126,6 +161,26 @@ func tile(files []table.DataFile) (tiles []table.DataFile) {
 		}
 	}
 	return tiles
+}
+
+// fillGaps adds to tiles those of some files from before a restore that overlap none. A file of a history which a restore
+// has abandoned has ids that were then given to other rows, and those are in a later file. So it goes from the latest back.
+func fillGaps(tiles, earlier []table.DataFile) []table.DataFile {
+	slices.SortFunc(earlier, func(a, b table.DataFile) int {
+		return cmp.Or(cmp.Compare(epochOf(b.Object), epochOf(a.Object)), cmp.Compare(b.Rows, a.Rows))
+	})
+	for _, f := range earlier {
+		i, _ := slices.BinarySearchFunc(tiles, f.FirstRow+1, func(tile table.DataFile, row table.RowID) int { return cmp.Compare(tile.EndRow(), row) })
+		if i == len(tiles) || tiles[i].FirstRow >= f.EndRow() {
+			tiles = slices.Insert(tiles, i, f)
+		}
+	}
+	return tiles
+}
+
+func epochOf(key string) table.Epoch {
+	epoch, _ := table.EpochOf(key)
+	return epoch
 }
 
 // findLostWrites reads the tail's writes.
@@ -200,12 +255,18 @@ func (r *roller) adoptFiles(ctx context.Context, t *rolled) error {
 	for _, content := range table.Contents {
 		of := t.manifest.Of(content)
 		files := slices.DeleteFunc(of.Files, func(f table.DataFile) bool { return t.lacks(f.Object) })
+		var doubtful []table.DataFile
 		for _, f := range found {
-			if f.Last <= t.manifest.Through && f.FirstRow.Content() == content {
-				files, t.strays[f.Object] = append(files, f), true
+			if f.Last > t.manifest.Through || f.FirstRow.Content() != content || f.EndRow() > of.Head.NextRow {
+				continue
+			}
+			if t.strays[f.Object] = true; r.mayBeAbandoned(t, f.Object) {
+				doubtful = append(doubtful, f)
+			} else {
+				files = append(files, f)
 			}
 		}
-		of.Files = tile(files)
+		of.Files = fillGaps(tile(files), doubtful)
 		live, _, err := r.liveRows(ctx, of)
 		if err != nil {
 			return err
@@ -238,7 +299,7 @@ func (r *roller) liveRows(ctx context.Context, m *archive.Manifest) (live int64,
 	return live, stored, err
 }
 
-// unlisted describes the data files of t's history that none of some manifests lists.
+// unlisted describes the data files of t that none of some manifests lists.
 func (r *roller) unlisted(ctx context.Context, t *rolled, manifests ...*archive.Manifest) (files []table.DataFile, _ error) {
 	listed := map[string]bool{}
 	for _, m := range manifests {
@@ -246,10 +307,8 @@ func (r *roller) unlisted(ctx context.Context, t *rolled, manifests ...*archive.
 			listed[object] = true
 		}
 	}
-	restored := r.lastRestore(t)
 	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
-		epoch, ours := table.EpochOf(key)
-		if !ours || listed[key] || path.Base(path.Dir(key)) != table.DataFolder || restored > 0 && epoch < restored+leadEpochs {
+		if _, ours := table.EpochOf(key); !ours || listed[key] || path.Base(path.Dir(key)) != table.DataFolder {
 			continue
 		}
 		var failed error
@@ -267,19 +326,19 @@ func (r *roller) unlisted(ctx context.Context, t *rolled, manifests ...*archive.
 	return files, nil
 }
 
+// mayBeAbandoned reports whether a data file may be of a history that an earlier restore has abandoned.
+func (r *roller) mayBeAbandoned(t *rolled, key string) bool {
+	restored := r.lastRestore(t)
+	return restored > 0 && epochOf(key) < restored+leadEpochs
+}
+
 // lastRestore returns the epoch of the last restore that is known to have come before this one, or 0.
 func (r *roller) lastRestore(t *rolled) table.Epoch {
 	return max(r.sources.newest().RestoredIn, restoredIn(t.Head.Ticket.Incarnation))
 }
 
 // findAbandoned looks for signs of versions that clients were told of, and that t lacks.
-func (r *roller) findAbandoned(ctx context.Context, t *rolled, states []*state) error {
-	if further := states[0]; t.progress.compare(further.progress) < 0 {
-		lost := slices.DeleteFunc(further.manifest.RowLists(), func(key string) bool { return !t.lacks(key) })
-		t.lose("the store has lost %s, which said which rows are deleted. The table goes back from version %d to version %d",
-			strings.Join(lost, ", "), further.progress.version, t.reached)
-		return nil
-	}
+func (r *roller) findAbandoned(ctx context.Context, t *rolled) error {
 	for _, saved := range t.saved {
 		if forks, err := r.forks(ctx, t, saved); err != nil {
 			return err
@@ -298,7 +357,7 @@ func (r *roller) findAbandoned(ctx context.Context, t *rolled, states []*state) 
 	}
 	files, err := r.unlisted(ctx, t, known...)
 	for _, f := range files {
-		if f.Last > t.reached {
+		if f.Last > t.reached && !r.mayBeAbandoned(t, f.Object) {
 			t.lose("%s has rows of the versions %d to %d, but no manifest lists it, and the table ends at version %d", f.Object, f.First, f.Last, t.reached)
 		}
 	}

@@ -130,10 +130,6 @@ func (r *roller) roll(ctx context.Context, s *stock) (*rolled, error) {
 		if best != nil && (len(best.losses) == 0 || candidate.progress != best.progress) {
 			break
 		}
-		// Without those, any row of the table may be one that a user has deleted.
-		if slices.ContainsFunc(candidate.manifest.RowLists(), s.lacks) {
-			continue
-		}
 		t, err := r.assemble(ctx, s, candidate)
 		if err != nil {
 			return nil, err
@@ -145,7 +141,7 @@ func (r *roller) roll(ctx context.Context, s *stock) (*rolled, error) {
 	if best == nil {
 		return nil, nil
 	}
-	return best, r.findAbandoned(ctx, best, states)
+	return best, r.findAbandoned(ctx, best)
 }
 
 // states returns every state that the stock can make, the furthest first.

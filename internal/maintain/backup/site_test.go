@@ -28,7 +28,8 @@ type site struct {
 	catalog  *catalog.Client
 	snap     table.Snapshot
 	revision int64
-	rejects  bool // each write has one
+	origin   table.Incarnation // of its versions, if not the first
+	rejects  bool              // each write has one
 	// holder says which object has the only listed copy of each row that has not been deleted.
 	holder map[table.RowID]string
 }
@@ -48,7 +49,7 @@ func (s *site) land(change table.Change, writes ...table.Write) {
 	if writes == nil {
 		writes = []table.Write{{Name: unusedName()}}
 	}
-	r := table.Record{Kind: change.Kind, Change: change, Writes: writes, Epoch: 1, Ticket: table.Ticket{Counter: 1, Incarnation: 1}}
+	r := table.Record{Kind: change.Kind, Change: change, Writes: writes, Epoch: 1, Ticket: table.Ticket{Counter: 1, Incarnation: max(s.origin, 1)}}
 	if r.Kind == table.Append {
 		r.Change = table.Change{}
 	}
@@ -107,7 +108,7 @@ func (s *site) checkpoint(files int) string {
 	}
 	removals, err := s.scanner.Removals(ctx, scans, s.snap.Tail)
 	must(s.t, err)
-	must(s.t, s.archive.AddRemovals(ctx, m, &archive.Hidden{}, removals, archive.Periods{Length: 9}, nil))
+	must(s.t, s.archive.AddRemovals(ctx, m, &archive.Hidden{}, removals, archive.Periods{Length: 9}, s.namer(scans, "removed", "ids")))
 	key, err := s.archive.Save(ctx, m, s.namer(scans, "manifests", "manifest"))
 	must(s.t, err)
 	s.snap.Tail = nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
@@ -122,13 +121,6 @@ func (r *roller) leaveOut(ctx context.Context, result *restored, s *stock) error
 		result.leftOut = "the store has nothing of it, and its creation may have failed"
 	case len(s.unreadable) > 0:
 		result.leftOut = slices.Max(s.unreadable) + " is damaged"
-	}
-	var through uint64
-	for _, m := range s.manifests {
-		if m.Through > through {
-			lost := missing(m, s)
-			through, result.Table, result.leftOut = m.Through, m.Name, "the store has lost "+strings.Join(lost[:min(len(lost), 3)], ", ")
-		}
 	}
 	changes, err := r.lostChanges(ctx, &rolled{stock: s, manifest: &archive.Manifest{}})
 	for _, c := range changes {

@@ -71,6 +71,8 @@ class Table:
     def harm(self):
         """Loses or damages one object. It returns the rows that may be gone, and the deleted ones that may be back."""
         kinds, wish, place, damage = self.objects(), self.dice.random(), self.dice.random(), self.dice.random() < 0.3
+        if not kinds:
+            return None, set(), set()
         kind = random.Random(wish).choices(sorted(kinds), [{"manifests": 4, "data": 3, "packs": 3, "removed": 3}.get(k, 1) for k in sorted(kinds)])[0]
         key = kinds[kind][-1 - int(place ** 3 * len(kinds[kind]))]
         body, held = get(self.c, key), self.packs.get(key, set())
