@@ -11,14 +11,7 @@ import (
 // CheckRun reads one run of the dedup index in snap's manifest whole, and holds it against the
 // history: it must have just the names of the versions that it covers.
 func (a *Archive) CheckRun(ctx context.Context, snap table.Snapshot, s Series, p *Segment) error {
-	r := a.run(snap.ID, p)
-	entries, err := r.entries(ctx, nil, 0, -1)
-	for i := 0; i < len(r.bloom) && err == nil; i++ {
-		_, err = r.loadBloom(ctx, i)
-	}
-	if err == nil {
-		_, err = r.allSpans(ctx, nil)
-	}
+	entries, err := a.run(snap.ID, p).whole(ctx)
 	if err != nil {
 		return err
 	}
@@ -68,4 +61,16 @@ func (a *Archive) CheckRun(ctx context.Context, snap table.Snapshot, s Series, p
 		return fmt.Errorf("%s: has %d names that the history has not", p.Object, len(left))
 	}
 	return nil
+}
+
+// whole reads every block of r, and returns its entries.
+func (r *run) whole(ctx context.Context) ([]entry, error) {
+	entries, err := r.entries(ctx, nil, 0, -1)
+	for i := 0; i < len(r.bloom) && err == nil; i++ {
+		_, err = r.loadBloom(ctx, i)
+	}
+	if err == nil {
+		_, err = r.allSpans(ctx, nil)
+	}
+	return entries, err
 }

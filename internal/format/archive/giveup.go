@@ -57,23 +57,34 @@ func (m *Manifest) GiveUpHistory(lost func(object string) bool) (changed bool) {
 	return changed
 }
 
-// DamagedManifests returns the objects of earlier manifests, and of m itself, in which m's history can't be read.
+// DamagedManifests returns the objects of earlier manifests, and of m itself, that hold something of m which can be neither
+// read nor made again: history, or a run of the dedup index whose history is gone. Compacted segments are too many bytes to read.
 func (a *Archive) DamagedManifests(ctx context.Context, m *Manifest) (objects []string, _ error) {
-	for _, p := range m.Segments[History] {
-		if path.Ext(p.Object) != ".manifest" {
-			continue // Compacted segments are too many bytes to read.
-		}
-		s, err := a.openHistory(ctx, &p)
-		if err == nil {
-			_, err = a.records(ctx, s, 0, func(table.Record) bool { return true })
-		}
-		if IsDamage(err) {
-			objects = append(objects, p.Object)
-		} else if err != nil {
-			return nil, err
+	for _, s := range AllSeries {
+		for _, p := range m.Segments[s] {
+			if path.Ext(p.Object) != ".manifest" || s != History && p.First > m.Trimmed {
+				continue
+			}
+			if err := a.readAll(ctx, m, s, &p); IsDamage(err) {
+				objects = append(objects, p.Object)
+			} else if err != nil {
+				return nil, err
+			}
 		}
 	}
 	return objects, nil
+}
+
+func (a *Archive) readAll(ctx context.Context, m *Manifest, s Series, p *Segment) error {
+	if s != History {
+		_, err := a.run(m.Table, p).whole(ctx)
+		return err
+	}
+	segment, err := a.openHistory(ctx, p)
+	if err == nil {
+		_, err = a.records(ctx, segment, 0, func(table.Record) bool { return true })
+	}
+	return err
 }
 
 // GiveUpRowLists empties those of one content's lists of removed rows that can't be read, and returns their objects. It lists

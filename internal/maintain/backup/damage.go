@@ -132,9 +132,12 @@ func rowsIn(files []table.DataFile) (n int64) {
 // copiesOf returns other files with rows of a lost one: those that it was compacted from, or else its live copy.
 func (t *rolled) copiesOf(lost *table.DataFile, content table.Content) []table.DataFile {
 	var inputs []table.DataFile
-	for _, m := range t.manifests {
+	for key, m := range t.manifests {
+		// A manifest from before a restore may be of a history that was abandoned, unless the table still uses its object.
+		related := restoredIn(m.Head.Ticket.Incarnation) == restoredIn(t.manifest.Head.Ticket.Incarnation) ||
+			slices.ContainsFunc(t.manifest.Segments[archive.History], func(p archive.Segment) bool { return p.Object == key })
 		// The inputs of a file with holes have the erased rows too, and nothing says any more which those are.
-		if lost.Holes > 0 || restoredIn(m.Head.Ticket.Incarnation) != restoredIn(t.manifest.Head.Ticket.Incarnation) {
+		if lost.Holes > 0 || !related {
 			continue
 		}
 		for _, f := range m.Of(content).Files {

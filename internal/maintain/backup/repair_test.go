@@ -74,3 +74,33 @@ func TestALostListOfRemovedRowsCostsNoRow(t *testing.T) {
 		})
 	}
 }
+
+func TestADamagedRunThatCannotBeMadeAgainIsALoss(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	var manifests []string
+	for range 3 {
+		s.write(1)
+		s.checkpoint(0)
+		manifests = append(manifests, s.snap.Root.Manifest)
+	}
+	s.lose(manifests[1])
+	b := s.backup()
+	s.restore(b, true)
+	s.damage(manifests[0]) // Only its runs of the dedup index are still in use.
+	s.refuses(b, manifests[0])
+	s.restore(b, true)
+	s.hasAllBut()
+}
+
+func TestALostFileIsMadeUpForByItsInputsFromBeforeARestore(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(3)
+	s.checkpoint(0)
+	s.restored(4)
+	s.write(2)
+	s.lose(s.checkpoint(1))
+	s.restore(s.backup(), true)
+	if got := s.read(); !slices.Equal(got, []table.RowID{0, 1, 2}) {
+		t.Errorf("the table has %v", got)
+	}
+}

@@ -16,25 +16,42 @@ class Table:
         self.c, self.name, self.prefix, self.dice = c, f"t{number}", f"tables/{number}/", dice
         self.rows, self.deleted, self.next_id, self.sequence, self.columns = set(), set(), 0, 0, []
         self.packs, self.last_write = {}, None  # the ids that each pack adds or deletes
-        c.create(self.name, id="long", odd="boolean")
+        self.writes, self.may_forget = [], False
+        c.create(self.name, id="long", odd="boolean", at="date")
+        if number % 3 == 0:
+            self.call("PATCH", "", {"retention": {"column": "at", "keep": "1d"}}).ok()
 
     def call(self, method, path, body=None):
         return self.c.call(method, f"/v1/tables/{self.name}{path}", body)
 
     def do(self, what, send, ids=()):
-        before, reply = set(keys(self.c, "packs/")), send()
-        expect(200 <= reply.status < 300, f"{what} on {self.name} got {reply.status} {reply.text[:300]}")
-        self.packs.update({key: set(ids) for key in set(keys(self.c, "packs/")) - before if ids})
+        before, reply = set(self.uploads()), send()
+        expect(reply is None or 200 <= reply.status < 300, reply and f"{what} on {self.name} got {reply.status} {reply.text[:300]}")
+        self.packs.update({key: set(ids) for key in set(self.uploads()) - before if ids})
+
+    def uploads(self):
+        return keys(self.c, "packs/") + keys(self.c, self.prefix + "parts/")
+
+    def as_engine(self):
+        return pyiceberg(self.c).load_table(f"default.{self.name}")
+
+    def commit(self):
+        table, new = self.as_engine(), {self.next_id, self.next_id + 1}
+        self.do("a commit", lambda: table.append(pyarrow.Table.from_pylist([{"id": i} for i in sorted(new)], table.schema().as_arrow())), new)
+        self.next_id, self.rows = self.next_id + 2, self.rows | new
 
     def append(self, count, odd=lambda i: False):
         new = range(self.next_id, self.next_id + count)
         self.next_id, self.sequence = new.stop, self.sequence + 1
         headers = self.dice.choice([{"Idempotency-Key": f"key-{new.start}"}, {"Turntable-Producer": "depot", "Turntable-Sequence": str(self.sequence)}])
         rows = [{"id": i, "odd": odd(i)} for i in new]
+        if self.dice.random() < 0.3:
+            rows.append({"id": -1, "at": "2001-01-01"})  # which a rule may take at any time, so no check counts on it
         if count < LARGE and self.dice.random() < 0.3:
             rows.append({"id": "no number"})
         self.last_write = lambda: self.c.call("POST", f"/v1/tables/{self.name}/rows?bad_rows=divert", rows, headers=headers)
         self.do("a write", self.last_write, new)
+        self.writes += [self.last_write] if "Turntable-Producer" in headers else []  # Keys are forgotten with the epochs.
         self.rows |= set(new)
         return rows
 
@@ -44,15 +61,17 @@ class Table:
         self.rows -= ids
 
     def step(self):
-        kind = self.dice.choices(["append", "delete", "large", "repeat", "add", "drop"], [10, 4, 0.7, 1, 1, 1])[0]
+        kind = self.dice.choices(["append", "delete", "large", "repeat", "add", "drop", "commit"], [10, 4, 0.7, 1, 1, 1, 1])[0]
         if kind == "delete":
             i = self.dice.randrange(self.next_id + 1)  # which may match nothing
             self.delete(f"id.eq.{i}", {i})
         elif kind == "large" and self.next_id < LARGE:
             odd = random.Random(self.dice.random())
-            self.delete("odd.eq.true", {row["id"] for row in self.append(LARGE, lambda i: odd.random() < 0.5) if row["odd"]})
+            self.delete("odd.eq.true", {row["id"] for row in self.append(LARGE, lambda i: odd.random() < 0.5) if row.get("odd")})
         elif kind == "repeat" and self.last_write:
             self.do("a repeat", self.last_write)
+        elif kind == "commit":
+            self.commit()
         elif kind == "add":
             self.columns.append(f"c{self.dice.getrandbits(32)}")
             self.do("a new column", lambda: self.call("POST", "/columns", {"name": self.columns[-1], "type": "long"}))
@@ -86,22 +105,31 @@ class Table:
         return key if damage else None, held, self.deleted if kind in ("manifests", "removed") else held
 
     def check(self, when, gone=frozenset(), back=frozenset()):
-        reply = self.call("GET", "/rows?columns=id")
+        reply = self.call("GET", "/rows?columns=id&where=id.ge.0")
         expect(reply.status == 200, f"{when}, a read of {self.name} gets {reply.status} {reply.text[:300]}")
         got = [row["id"] for row in reply.lines()]
         missing, extra = self.rows - set(got) - gone, set(got) - self.rows - (back & self.deleted)
         expect(not missing, f"{when}, {self.name} lacks {len(missing)} rows that had a copy, such as {sorted(missing)[:9]}")
         expect(not extra and got == sorted(set(got)), f"{when}, {self.name} has rows twice, out of order, or that were deleted: {sorted(extra)[:9]}")
         described = self.call("GET", "").ok().json()
-        expect(described["rows"] == len(got), f"{when}, {self.name} counts {described['rows']} rows, but has {len(got)}")
-        self.rows, self.deleted = set(got), self.deleted - set(got)
-        self.columns = [column["name"] for column in described["columns"][2:]]
+        for version in range(max(described["version"] - 4, 0), described["version"] + 1):
+            for query in (f"version={version}&limit=50", f"after={version}&limit=50"):
+                reply = self.call("GET", f"/rows?{query}")
+                expect(reply.status in (200, 410), f"{when}, a read of {self.name} with {query} gets {reply.status} {reply.text[:300]}")
+        self.rows, self.deleted = set(got), (self.deleted | self.rows) - set(got)  # A restore gives rows up by deleting them.
+        self.columns = [column["name"] for column in described["columns"][3:]]
 
 
 class History:
     def __init__(self, seed, tables):
-        self.c, self.dice = Cluster("--nodes 1", epoch_length=SHORT), random.Random(seed)
+        self.dice, self.erases = random.Random(seed), seed % 2 == 1
+        self.c = Cluster("--nodes 1", epoch_length=SHORT, **({"erase_within": "30s"} if self.erases else {}))
         self.tables = [Table(self.c, n + 1, random.Random(f"{seed}/{n}")) for n in range(tables)]
+
+    def start(self, epoch_length):
+        if self.erases:  # as soon as such epochs allow
+            self.c.parts[self.c.nodes[0]]["env"].append("TURNTABLE_ERASE_WITHIN=" + {SHORT: "30s", LONG: "1h"}[epoch_length])
+        start(self.c, epoch_length)
 
     def use(self, most):
         for t in self.tables:
@@ -116,9 +144,10 @@ class History:
             expect(wait_until(archived, 60), f"{t.name} gets no checkpoint")
 
     def restore(self, *words):
-        """Returns whether a loss had to be accepted."""
+        """Returns what the refusal said, if a loss had to be accepted."""
+        words += ("--keep-retention",)
         done = tool(self.c, "restore", *words)
-        if refused := done.returncode != 0:
+        if refused := done.said if done.returncode else "":
             expect("--accept-loss" in done.said, f"the restore fails: {done.said}")
             done = tool(self.c, "restore", *words, "--accept-loss")
             expect(done.returncode == 0, f"--accept-loss does not get past this: {done.said}")
@@ -136,7 +165,7 @@ class History:
             shutil.rmtree(c.directory / "snapshot", ignore_errors=True)
             copy_disk(c, "catalog-1", "snapshot")
         archived = [(set(t.rows), t.next_id) for t in self.tables]
-        start(c, LONG)
+        self.start(LONG)
         self.use(3)
         stop(c)
 
@@ -151,7 +180,7 @@ class History:
             must(tool(c, "backup", "last.backup"))
             lose_catalog(c)
             expect(not self.restore("last.backup"), "a move that loses nothing was refused")
-            refused = False
+            refused = ""
         else:
             allowed = [(set(range(next_id, t.next_id)), rows) for t, (rows, next_id) in zip(self.tables, archived)]
             if fault == "old disk":
@@ -163,10 +192,11 @@ class History:
             else:
                 lose_catalog(c)
                 refused = self.restore("old.backup")
-        start(c, SHORT)
+        self.start(SHORT)
         for i, t in enumerate(self.tables):
             t.check(f"after {fault}, {'with' if refused else 'without'} --accept-loss", *(allowed[i] if refused else ()))
             t.last_write = None if refused else t.last_write
+            t.may_forget |= bool(refused) and (fault != "objects" or f"in {t.name}," in refused)
         if refused:
             self.verify(f"after {fault}")
 
@@ -184,9 +214,13 @@ class History:
         expect(wait_until(lambda: bait not in keys(self.c, bait), 150, 0.5), "garbage collection has stopped")
         for t in self.tables:
             t.check("after garbage collection")
-            seen = pyiceberg(self.c, "iceberg").load_table(f"default.{t.name}").scan().to_arrow()["id"].to_pylist()
+            seen = [i for i in t.as_engine().scan().to_arrow()["id"].to_pylist() if i >= 0]
             expect(sorted(seen) == sorted(t.rows), f"an engine reads {len(seen)} rows of {t.name}, which has {len(t.rows)}")
         self.verify("after garbage collection")
+        for t in self.tables:
+            for repeat in t.writes:
+                reply = repeat()
+                expect(reply.status == 200 and (t.may_forget or reply.json()["duplicate"]), f"a repeat on {t.name} gets {reply.status} {reply.text[:300]}")
 
 
 def play(seed, rounds=5, tables=6):
