@@ -69,16 +69,11 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) (keys []string, 
 	for _, p := range packs {
 		keys = append(keys, p.key)
 	}
-	// A slow upload is sent again in another pack, which is named after the same position unless the catalog has moved.
-	type copyOf struct {
-		table.Position
-		checksum uint32
-	}
-	seen := map[copyOf]bool{}
+	seen := copies{}
 	for key, files := range placed {
-		position, _ := table.ParsePosition(strings.TrimPrefix(key, table.PackPrefix))
+		here := copies{}
 		for _, f := range files {
-			seen[copyOf{position, f.Checksum}] = true
+			seen.isNew(here, key, f.Checksum)
 		}
 	}
 	var uploaded int64
@@ -95,9 +90,13 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) (keys []string, 
 			if !ok {
 				return keys, nil
 			}
+			here := copies{}
+			for _, f := range placed[p.key] {
+				seen.isNew(here, p.key, f.Checksum)
+			}
 			for _, f := range files {
-				if c := (copyOf{p.Position, table.Checksum(f.Bytes)}); !seen[c] {
-					seen[c], uploaded = true, uploaded+f.Records
+				if seen.isNew(here, p.key, table.Checksum(f.Bytes)) || landed.alike[f.Records] {
+					uploaded += f.Records
 				}
 			}
 			if uploaded > landed.since(p.Epoch) {
@@ -106,6 +105,25 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) (keys []string, 
 		}
 	}
 	return nil, nil
+}
+
+// copies tells a write from a copy of it. A slow upload is sent again in another pack of the same node, which is named after
+// the same position unless the catalog has moved. It holds the most times that any one such pack has some bytes.
+type copies map[copyOf]int
+
+type copyOf struct {
+	packs    string // their keys, but for the counter at the end
+	checksum uint32
+}
+
+// isNew takes the next file of a pack, whose earlier ones are in here, and reports whether no other pack has a copy of it.
+func (seen copies) isNew(here copies, key string, checksum uint32) bool {
+	c := copyOf{key[:max(strings.LastIndexByte(key, '-'), 0)], checksum}
+	if here[c]++; here[c] <= seen[c] {
+		return false
+	}
+	seen[c] = here[c]
+	return true
 }
 
 // laterPacks lists those packs, oldest first.
@@ -159,10 +177,27 @@ func (counts countsByEpoch) since(first table.Epoch) (n int64) {
 	return n
 }
 
+// archivedRows counts the rows of archived writes.
+type archivedRows struct {
+	countsByEpoch
+	// alike has the numbers of rows of which there are two equal writes. What looks like a copy may then be a third.
+	alike   map[int64]bool
+	digests map[uint64]bool
+}
+
+func (a archivedRows) add(epoch table.Epoch, w *table.Write) {
+	n := w.Rows + w.Rejects
+	if a.countsByEpoch[epoch] += n; n > 0 && a.digests[w.Digest] {
+		a.alike[n] = true
+	}
+	a.digests[w.Digest] = true
+}
+
 // landedRows returns where the writes of the restored tails are, and counts the rows
 // of the archived versions that may have come from packs of an epoch or a later one.
-func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (places, countsByEpoch, error) {
-	placed, landed, taken := places{}, countsByEpoch{}, map[table.ID]uint64{}
+func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (places, archivedRows, error) {
+	placed, taken := places{}, map[table.ID]uint64{}
+	landed := archivedRows{countsByEpoch{}, map[int64]bool{}, map[uint64]bool{}}
 	if r.sources.settled || r.sources.newest().Packs != nil { // The packs of its versions are not among the later ones.
 		for _, t := range r.sources.newest().Tables {
 			taken[t.ID] = t.Head.Version
@@ -176,11 +211,11 @@ func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epo
 		placed.add(t.Tail)
 		for record, err := range r.archivedSince(ctx, t, first, taken[t.id]) {
 			if err != nil {
-				return nil, nil, err
+				return nil, landed, err
 			}
 			for _, w := range record.Writes {
 				if w.Name.Kind != table.ByPart {
-					landed[record.Epoch] += w.Rows + w.Rejects
+					landed.add(record.Epoch, &w)
 				}
 			}
 		}

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A hedged upload leaves copies of one write, and clients may also send equal writes at the same moment.
+func TestEqualWritesAreNotTakenForCopiesOfOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		packs  map[string]int // how many times each has the same row, by the end of its key
+		landed int
+		lost   bool
+	}{
+		"a copy":                        {map[string]int{"a-1": 1, "a-2": 1}, 1, false},
+		"all have landed":               {map[string]int{"a-1": 2, "a-2": 1}, 3, false},
+		"in one pack":                   {map[string]int{"a-1": 2}, 1, true},
+		"by two nodes":                  {map[string]int{"a-1": 1, "b-1": 1}, 1, true},
+		"in a table that has such ones": {map[string]int{"a-1": 1, "a-2": 1, "a-3": 1}, 2, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, openCatalog(t))
+			b := s.backup()
+			f, err := rows.FromNDJSON(s.snap.Root.Schema, []byte(`{"id":0}`))
+			must(t, err)
+			prefix := fmt.Sprint(table.PackPrefix, table.Position{Epoch: 1, Revision: 1}, "-")
+			for end, n := range c.packs {
+				must(t, s.store.Put(t.Context(), prefix+end, bytes.Repeat(f.Bytes, n)))
+			}
+			file := table.File{Object: prefix + "a-1", Length: int64(len(f.Bytes)), Checksum: table.Checksum(f.Bytes)}
+			for range c.landed {
+				s.land(table.Change{Kind: table.Append}, table.Write{Name: unusedName(), Digest: 7, Rows: 1, File: file})
+			}
+			if s.checkpoint(0); c.lost {
+				s.refuses(b, "packs")
+			} else {
+				s.restore(b, false)
+			}
+		})
+	}
+}
