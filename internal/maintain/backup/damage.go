@@ -33,7 +33,8 @@ type damage struct {
 	lostWrites map[table.File]bool
 	// relisted says that a list of removed rows is lost, and has been made again as far as that can be done.
 	relisted bool
-	// strays is the data files that are known only from their footers.
+	// strays is the data files that a repair writes anew. A footer does not tell all that a manifest says of a file, and
+	// the inputs of a lost file were garbage, which a node that sleeps through the restore may yet delete.
 	strays map[string]bool
 }
 
@@ -43,7 +44,7 @@ func (d *damage) lose(format string, args ...any) {
 
 // findDamage gives t a manifest that lists only what the store has, and notes what that costs.
 func (r *roller) findDamage(ctx context.Context, t *rolled, rebuilt bool) error {
-	t.manifest = t.manifest.Clone()
+	t.manifest, t.strays = t.manifest.Clone(), map[string]bool{}
 	if rebuilt {
 		if err := r.adoptFiles(ctx, t); err != nil {
 			return err
@@ -67,6 +68,9 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, rebuilt bool) error 
 				continue
 			}
 			copies := t.copiesOf(&f, content)
+			for _, c := range copies {
+				t.strays[c.Object] = true
+			}
 			files, t.needsRepair = append(files, copies...), true
 			if n := f.Rows - rowsIn(copies); n > 0 {
 				t.lose("the store has lost %s, and with it %d rows of the versions %d to %d", f.Object, n, f.First, f.Last)
@@ -254,7 +258,6 @@ func (r *roller) adoptFiles(ctx context.Context, t *rolled) error {
 	if err != nil {
 		return err
 	}
-	t.strays = map[string]bool{}
 	for _, content := range table.Contents {
 		of := t.manifest.Of(content)
 		files := slices.DeleteFunc(of.Files, func(f table.DataFile) bool { return t.lacks(f.Object) })

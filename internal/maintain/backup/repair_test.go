@@ -104,3 +104,17 @@ func TestALostFileIsMadeUpForByItsInputsFromBeforeARestore(t *testing.T) {
 		t.Errorf("the table has %v", got)
 	}
 }
+
+// They were garbage before the restore, so a node that has slept through it may be about to delete them.
+func TestARepairedTableDoesNotDependOnALostFilesInputs(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(3)
+	input := s.checkpoint(0)
+	s.write(2)
+	s.lose(s.checkpoint(1))
+	s.restore(s.backup(), true)
+	s.lose(input)
+	if got := s.read(); !slices.Equal(got, []table.RowID{0, 1, 2}) {
+		t.Errorf("the table has %v", got)
+	}
+}
