@@ -8,3 +8,5 @@
 A checkpoint that finds such a write lost goes on without it, and those rows count as erased at once. It costs nothing. A restore with `--accept-loss` gives up a single write, or a data file.
 
 **The tests.** `TestAWriteWhosePackIsLostIsGivenUpByDeletingItsVersion`, and the case `one-lost-pack-stops-a-table-for-good`.
+
+**The attack.** A lost write that had a reject must be given up among the rejects too, which the documents did not say. That works, as `holds-a-lost-write-with-rejects-is-given-up` shows.

@@ -9,3 +9,5 @@
 It costs one comparison in each transaction. The last release ignores the key, so its nodes are not protected.
 
 **The tests.** `TestANodeThatSleptThroughARestoreCanNeitherReadNorWrite`, `TestANodeThatSleptThroughARestoreStartsAfresh`, `TestAnAbandonedHistoryNeverReplacesAShorterOneThatCameAfterIt`, and the two cases `node-that-slept-through-a-restore-…`.
+
+**The attack.** A reading of the code found that such a node could still delete garbage which a repair had taken back into use. A repair now [writes those files anew](r4-30-restore-gave-up-sound-rows.md).

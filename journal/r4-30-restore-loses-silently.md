@@ -9,3 +9,5 @@
 The costs: a restore reads every write of the tails, and with a loss it copies the recent packs. A script that restores an old backup needs the flag. A repeat after the backup looks like a loss. A gap in the history also gives up the history before it. A backup lists the recent packs, and has new fields that the last release ignores.
 
 **The tests.** `loss_test.go` in `maintain/backup`, in which `TestAnyOneObjectCostsAtMostItsOwnRows` loses or damages one object for each of 150 seeds. The cases `restore-empties-…`, `restore-silently-goes-back-…`, `one-lost-pack-costs-…`, `restore-after-a-move-…`, `restore-brings-…`, `restore-leaves-…`, `lost-manifest-…`, `lost-live-copy-…` and `damaged-garbage-…`.
+
+**The attack.** The case `random-damage-costs-only-what-was-lost` was played with about 40 seeds, some of them with nodes and backups of 08d015a, and some with restores that were killed half way. With a reading of the code it found four bugs: [rows given up that had a copy](r4-30-restore-gave-up-sound-rows.md), [a lost list](r4-30-lost-list-ends-table.md), [damage that was passed over](r4-30-restore-overlooked-damage.md) and [equal writes](r4-30-equal-writes-hid-a-loss.md).

@@ -173,8 +173,9 @@ class History:
             harmed = [t.harm() for t in self.tables]
             said = tool(c, "verify").said
             for key, *_ in harmed:
-                if key and key in said and "/data/" in key:
-                    lose(c, key)  # as the documents say
+                # The documents say to delete what a restore does not read. A damaged file that is garbage goes too, or a later round would make it a second fault.
+                if key and ("/data/" in key or key in said and re.search("/(history|index)/", key)):
+                    lose(c, key)
             allowed, refused = [rows for _, *rows in harmed], self.restore("--overwrite")
         elif fault == "move":
             must(tool(c, "backup", "last.backup"))
@@ -201,9 +202,9 @@ class History:
             self.verify(f"after {fault}")
 
     def verify(self, when):
-        # Nodes make a lost index again only when they miss it.
+        # Nodes make a lost index again only when they miss it. The repeats at the end show that they can.
         done = tool(self.c, "verify", "--json")
-        problems = [p for line in done.stdout.splitlines() for p in json.loads(line)["problems"] if "/index/" not in p]
+        problems = [p for line in done.stdout.splitlines() for p in json.loads(line)["problems"] if "/index/" not in p and not p.startswith("the dedup index")]
         expect(done.stdout and not problems, f"{when}, verify says {problems or done.said}")
 
     def finish(self):
