@@ -23,7 +23,7 @@ func TestALostManifestCostsNoRowFromBeforeAnEarlierRestore(t *testing.T) {
 	// A node that sleeps through the restore leaves a file whose ids the restored table gives to other rows.
 	sleeper := *s
 	sleeper.holder = maps.Clone(s.holder)
-	sleeper.write(4)
+	sleeper.write(1)
 	sleeper.checkpoint(1)
 	s.lose(sleeper.snap.Root.Manifest)
 

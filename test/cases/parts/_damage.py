@@ -9,6 +9,7 @@ from _engines_common import pyiceberg
 from harness import *
 
 LARGE = 30_000  # rows, of which a random half are too many ids for a manifest to list by itself
+FAULTS = ["objects"] * 4 + ["move", "old backup", "old disk"]
 
 
 class Table:
@@ -224,11 +225,10 @@ class History:
                 expect(reply.status == 200 and (t.may_forget or reply.json()["duplicate"]), f"a repeat on {t.name} gets {reply.status} {reply.text[:300]}")
 
 
-def play(seed, rounds=5, tables=6):
+def play(seed, tables=6):
     seed = int(os.environ.get("DAMAGE_SEED", seed))
     history = History(seed, tables)
-    for _ in range(rounds):
-        fault = history.dice.choices(["objects", "move", "old backup", "old disk"], [5, 1, 1, 1])[0]
+    for fault in history.dice.sample(FAULTS, len(FAULTS)):
         print(f"--- seed {seed}: {fault}")
         history.play_round(fault)
     history.finish()
