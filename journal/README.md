@@ -242,3 +242,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A client took an earlier call's landing for its own, and lost a write](r4-29-former-table-swallowed-a-new-write.md)
 - [A run of alterations made clients' writes fail with 409](r4-29-clients-saw-conflicts.md)
 - [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
+- [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
+- [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
+- [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
+- [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)

@@ -9,3 +9,5 @@
 It costs up to 4 s, and `--overwrite` no longer goes back to a backup.
 
 **The tests.** `TestOverwritingKeepsWhatIsNewerInTheCatalog`, `TestARestoreGivesWayToANodeThatStartsMeanwhile`, `TestARestoreRefusesAStoreThatNodesOfAnotherCatalogUse`, and the cases `overwrite-…`, `restore-beside-running-nodes` and `node-that-starts-during-a-restore-…`.
+
+**The attack.** Forty restores were killed at random moments and run again, and an old disk was overwritten in seeded histories. Neither lost a row that had a copy. `holds-a-rehearsal-beside-stopped-nodes-is-mended` shows that the documented way back works.

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/store"
@@ -18,7 +19,7 @@ func (a *Archive) ForgetRemoved(ctx context.Context, m *Manifest, lost table.Row
 		if err != nil {
 			return err
 		}
-		if old.all.And(lost).IsEmpty() {
+		if old.all.And(lost).IsEmpty() && len(l.data) <= maxInlineRowList { // GiveUpRowLists leaves longer ones.
 			continue
 		}
 		next := &rowList{versions: old.versions, all: old.all.Without(lost)}
@@ -54,6 +55,76 @@ func (m *Manifest) GiveUpHistory(lost func(object string) bool) (changed bool) {
 		m.Unchunk()
 	}
 	return changed
+}
+
+// DamagedManifests returns the objects of earlier manifests, and of m itself, that hold something of m which can be neither
+// read nor made again: history, or a run of the dedup index whose history is gone. Compacted segments are too many bytes to read.
+func (a *Archive) DamagedManifests(ctx context.Context, m *Manifest) (objects []string, _ error) {
+	for _, s := range AllSeries {
+		for _, p := range m.Segments[s] {
+			if path.Ext(p.Object) != ".manifest" || s != History && p.First > m.Trimmed {
+				continue
+			}
+			if err := a.readAll(ctx, m, s, &p); IsDamage(err) {
+				objects = append(objects, p.Object)
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return objects, nil
+}
+
+func (a *Archive) readAll(ctx context.Context, m *Manifest, s Series, p *Segment) error {
+	if s != History {
+		_, err := a.run(m.Table, p).whole(ctx)
+		return err
+	}
+	segment, err := a.openHistory(ctx, p)
+	if err == nil {
+		_, err = a.records(ctx, segment, 0, func(table.Record) bool { return true })
+	}
+	return err
+}
+
+// GiveUpRowLists empties those of one content's lists of removed rows that can't be read, and returns their objects. It lists
+// again the rows that the history names, which are all but those of large removals. It uploads nothing: ForgetRemoved must follow.
+func (a *Archive) GiveUpRowLists(ctx context.Context, m *Manifest, content table.Content) (objects []string, _ error) {
+	var (
+		lists          = m.Of(content).Removed.lists()
+		named, listed  table.RowSetBuilder
+		replacement    *RowList
+		replacementFor int
+	)
+	for i, l := range lists {
+		switch contents, err := a.rowList(ctx, l); {
+		case IsDamage(err):
+			objects, replacement, replacementFor = append(objects, l.Object), l, i
+			*l = RowList{Since: l.Since, Last: l.Last}
+		case err != nil:
+			return nil, err
+		default:
+			listed.AddSet(contents.all)
+		}
+	}
+	if replacement == nil {
+		return nil, nil
+	}
+	err := a.archived(ctx, m, m.Trimmed, func(r table.Record) bool {
+		if d := r.Change.Removal; d != nil && d.Content == content {
+			named.AddSet(d.Rows)
+		}
+		return true
+	})
+	if err != nil && !IsDamage(err) {
+		return nil, err
+	}
+	contents := &rowList{all: named.Finish().Without(listed.Finish())}
+	if replacementFor >= hiddenLists {
+		contents.versions, contents.sets = []uint64{replacement.Last}, [][]byte{contents.all.Bytes()}
+	}
+	replacement.Rows, replacement.data, replacement.parsed = contents.all.Len(), contents.marshal(), contents
+	return objects, nil
 }
 
 // RowLists returns the objects that hold ids of removed rows.

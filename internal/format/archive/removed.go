@@ -76,6 +76,10 @@ func (l *rowList) weight() int {
 	return n
 }
 
+func (l *rowList) marshal() []byte {
+	return table.Marshal(&pb.RowListData{Versions: l.versions, Rows: l.sets, All: l.all.Bytes()})
+}
+
 func parseRowList(b []byte, rows int64) (*rowList, error) {
 	return table.Unmarshal(b, func(p *pb.RowListData) (l *rowList, err error) {
 		if l = (&rowList{versions: p.Versions, sets: p.Rows}); len(l.versions) != len(l.sets) || !slices.IsSorted(l.versions) {
@@ -121,7 +125,7 @@ func (a *Archive) fetchRowList(ctx context.Context, l *RowList) (*rowList, error
 
 // saveRowList makes l hold contents, and uploads them if they are large.
 func (a *Archive) saveRowList(ctx context.Context, l *RowList, contents *rowList, newKey func() string) error {
-	data := table.Marshal(&pb.RowListData{Versions: contents.versions, Rows: contents.sets, All: contents.all.Bytes()})
+	data := contents.marshal()
 	*l = RowList{Rows: contents.all.Len(), Since: l.Since, Last: l.Last}
 	if len(data) <= maxInlineRowList {
 		l.data, l.parsed = data, contents
@@ -245,6 +249,9 @@ func (a *Archive) removedThrough(ctx context.Context, l *RowList, version uint64
 	}
 	return parts, nil
 }
+
+// hiddenLists is how many of lists come before those of Deleted.
+const hiddenLists = 2
 
 // lists returns Expired, Erasing, and then the others.
 func (r *Removed) lists() []*RowList {
