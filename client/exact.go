@@ -25,7 +25,7 @@ func keepExact(body *bytes.Buffer, start int, row any) error {
 	if !replaced && !mayBeFilledUp(line) {
 		return nil
 	}
-	found := findings{floats: map[string]string{}, others: map[string]bool{}}
+	found := findings{floats: map[string]*filledUp{}}
 	found.walk(reflect.ValueOf(row), 0)
 	if replaced && found.invalid != "" {
 		return fmt.Errorf("the string %.40q is not valid UTF-8", found.invalid)
@@ -35,13 +35,15 @@ func keepExact(body *bytes.Buffer, start int, row any) error {
 	}
 	var err error
 	line = token.ReplaceAllFunc(line, func(text []byte) []byte {
-		exact := found.floats[string(text)]
-		if exact == "" {
+		float := found.floats[string(text)]
+		if float == nil {
 			return text
-		} else if found.others[string(text)] {
-			err = fmt.Errorf("JSON spells both the float %s and another of its numbers as %s: give the float as an integer", exact, text)
 		}
-		return []byte(exact)
+		// Counting also finds the numbers that the walk cannot see, such as those in a json.RawMessage.
+		if float.count--; float.count < 0 {
+			err = fmt.Errorf("JSON spells both the float %s and another of its numbers as %s: give the float as an integer", float.exact, text)
+		}
+		return []byte(float.exact)
 	})
 	body.Truncate(start)
 	body.Write(line)
@@ -65,28 +67,35 @@ func mayBeFilledUp(line []byte) bool {
 
 // findings are what a row holds. Numbers are without their signs.
 type findings struct {
-	invalid string            // a string that is not UTF-8
-	floats  map[string]string // from how JSON spells a float that it fills up, to all its digits
-	others  map[string]bool   // how it spells the other whole numbers
+	invalid string               // a string that is not UTF-8
+	floats  map[string]*filledUp // by how JSON spells them
+}
+
+// filledUp is a float that JSON fills up with zeros.
+type filledUp struct {
+	exact string // all its digits
+	count int    // how often the row has it
 }
 
 // maxWalk ends a cycle among fields that encoding/json has left out, such as those that others hide.
 const maxWalk = 1024
 
 func (f *findings) walk(v reflect.Value, depth int) {
-	if !v.IsValid() || depth > maxWalk || spellsItself(v) {
+	if !v.IsValid() || depth > maxWalk {
 		return
 	}
 	switch kind := v.Kind(); {
+	case kind == reflect.Interface:
+		f.walk(v.Elem(), depth+1)
+	case spellsItself(v):
+		if text := ownText(v); !utf8.Valid(text) {
+			f.invalid = string(text)
+		}
 	case kind == reflect.String && !utf8.ValidString(v.String()):
 		f.invalid = v.String()
-	case v.CanInt():
-		f.others[string(bytes.TrimPrefix(strconv.AppendInt(nil, v.Int(), 10), []byte("-")))] = true
-	case v.CanUint():
-		f.others[strconv.FormatUint(v.Uint(), 10)] = true
 	case v.CanFloat():
 		f.addFloat(math.Abs(v.Float()), v.Type().Bits())
-	case kind == reflect.Pointer || kind == reflect.Interface:
+	case kind == reflect.Pointer:
 		f.walk(v.Elem(), depth+1)
 	case kind == reflect.Struct:
 		for field, value := range v.Fields() {
@@ -111,11 +120,24 @@ func (f *findings) addFloat(x float64, bits int) {
 		return
 	}
 	short, exact := strconv.FormatFloat(x, 'f', -1, bits), strconv.FormatFloat(x, 'f', 0, 64)
-	if known := f.floats[short]; short == exact || known != "" && known != exact {
-		f.others[short] = true
-	} else {
-		f.floats[short] = exact
+	if known := f.floats[short]; known == nil && short != exact {
+		f.floats[short] = &filledUp{exact, 1}
+	} else if known != nil && known.exact == exact {
+		known.count++
 	}
+}
+
+// ownText returns the text that encoding/json puts in quotes for v, if v has a method for that.
+func ownText(v reflect.Value) []byte {
+	if v.CanAddr() && v.Kind() != reflect.Pointer {
+		v = v.Addr()
+	}
+	if !v.CanInterface() || v.Kind() == reflect.Pointer && v.IsNil() || v.Type().Implements(reflect.TypeFor[json.Marshaler]()) {
+		return nil
+	}
+	own, _ := reflect.TypeAssert[encoding.TextMarshaler](v) // spellsItself has found one of the two methods.
+	text, _ := own.MarshalText()                            // It has just worked for encoding/json.
+	return text
 }
 
 func spellsItself(v reflect.Value) bool {

@@ -9,6 +9,10 @@ import (
 	"testing"
 )
 
+type town struct{ name string }
+
+func (t town) MarshalText() ([]byte, error) { return []byte(t.name), nil }
+
 func TestAppendSendsEachValueAsItIsOrRefuses(t *testing.T) {
 	sent := make(chan string, 1)
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -27,6 +31,10 @@ func TestAppendSendsEachValueAsItIsOrRefuses(t *testing.T) {
 		`{"a":-1152921504606846976,"b":"1152921504606847000"}`: {"a": -float64(1 << 60), "b": "1152921504606847000"},
 		`{"a":1073741952,"b":0.1,"c":100000000}`:               {"a": float32(1073741952), "b": float32(0.1), "c": 1e8},
 		"row 1: JSON spells both":                              {"a": float32(1073741952), "b": 1073742000},
+		"row 1: JSON spells both the float 123456792":          {"a": float32(123456790), "b": json.RawMessage(`{"n":123456790}`)},
+		"row 1: JSON spells both the float 123456832":          {"a": float32(123456830), "b": json.Number("123456830")},
+		`{"a":1073741952,"b":[-1073741952]}`:                   {"a": float32(1073741952), "b": []float32{-1073741952}},
+		"row 1: the string \"K\\xf6ln\" is not valid UTF-8":    {"a": town{"K\xf6ln"}},
 	} {
 		var got string
 		if _, err := Append(t.Context(), c, "t", []row{r}); err != nil {

@@ -90,9 +90,12 @@ func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error
 
 func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {
 	var form recordForm
-	for decoder := json.NewDecoder(spool); decoder.More(); {
+	for decoder := json.NewDecoder(spool); ; {
+		// Only the real end may count: a version that was read in part would be deleted whole.
 		var reject client.Reject
-		if err := decoder.Decode(&reject); err != nil {
+		if err := decoder.Decode(&reject); errors.Is(err, io.EOF) {
+			return r.endVersion(ctx, 1)
+		} else if err != nil {
 			return err
 		}
 		if reject.Version != r.version {
@@ -106,7 +109,6 @@ func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {
 			return err
 		}
 	}
-	return r.endVersion(ctx, 1)
 }
 
 func (r *resender) add(ctx context.Context, reject client.Reject, form recordForm) error {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"compress/gzip"
 	"fmt"
 	"strings"
 	"testing"
@@ -56,6 +57,7 @@ func testAnInferredTypeChangesNoValue(t *testing.T, s site) {
 	sh.prints("rename-column micros v w", "w")
 	sh.expect(false, "load --table micros", nanos, "drop the nanoseconds")
 	sh.expect(false, "load --table micros", `{"w":9007199254740993}`, "would round")
+	sh.expect(false, "load --table micros", `{"at":"2026-03-31T08:15:00\u002e123456111Z"}`, "drop the nanoseconds")
 	sh.prints("create chosen at:timestamptz", "chosen")
 	sh.expect(true, "load --table chosen", nanos, "loaded 1 row")
 
@@ -71,13 +73,27 @@ func testAnInferredTypeChangesNoValue(t *testing.T, s site) {
 	sh.write("east.csv", "zip\n02134\n")
 	sh.fails("load --table ticks ticks.parquet east.csv", "no one type")
 	sh.fails("load ticks.parquet", `row 2: column "at" is a timestamptz, which would drop the nanoseconds`)
+
+	for _, dir := range []string{"zip=10001/month=12", "zip=10001/month=01", "zip=02134/month=12"} {
+		writeBelow(t, sh, dir+"/part.csv", "n\n1\n")
+	}
+	sh.prints("load --table towns zip=10001/month=12/part.csv", "zip:long month:long")
+	sh.prints("load --table towns zip=10001/month=01/part.csv", "loaded 1 row")
+	sh.fails("load --table towns zip=02134/month=12/part.csv", "would drop the start of its directory's 02134")
 }
 
-func testLoadOfAPipeThatIsCutOff(_ *testing.T, s site) {
+func testLoadOfAPipeThatIsCutOff(t *testing.T, s site) {
 	sh := s.shell()
 	sh.prints("create cut n:long", "cut")
 	sh.expect(false, "load --table cut", "n\n1100\n12", "cut off")
 	sh.expect(false, "load --table cut --bad-rows divert", `{"n":1}`+"\n"+`{"n":12`, "cut off")
+	// gzip ends its own output properly when the program before it dies.
+	var zipped bytes.Buffer
+	zipper := gzip.NewWriter(&zipped)
+	if _, err := zipper.Write([]byte("n\n1100\n12")); err != nil || zipper.Close() != nil {
+		t.Fatal("could not compress")
+	}
+	sh.expect(false, "load --table cut", zipped.String(), "cut off")
 	sh.expect(true, "load --table cut", "n\n1100\n1200\n", "loaded 2 rows")
 	sh.expect(true, "load --table cut --last-line-is-whole", "n\n13", "loaded 1 row")
 	sh.prints("read cut --format csv", "n\n1100\n1200\n13\n")

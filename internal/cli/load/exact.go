@@ -126,11 +126,35 @@ func (types inferredTypes) checkNDJSON(body []byte) error {
 		for _, name := range names {
 			text := row[name]
 			if kind := types[name]; strings.HasPrefix(kind, "timestamp") || strings.HasPrefix(kind, "decimal") { // No other takes a string.
-				text = bytes.Trim(text, `"`)
+				text = unquoted(text)
 			}
 			if err := types.checkValue(number, name, text); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// unquoted returns the text of a JSON string, and any other value as it is.
+func unquoted(value []byte) []byte {
+	var text string
+	if bytes.Contains(value, []byte(`\`)) && json.Unmarshal(value, &text) == nil {
+		return []byte(text)
+	}
+	return bytes.Trim(value, `"`)
+}
+
+// checkPartitions looks at the directories' own text, which no batch shows. Two digits are a month, a day or an hour, and no code.
+func (types inferredTypes) checkPartitions(in *input) error {
+	for _, p := range in.partitions {
+		kind := types[p.column]
+		if kind == "" || len(p.value) == len("01") && p.value[0] == '0' {
+			continue
+		}
+		if how := changes(kind, []byte(p.value)); how != "" {
+			return fmt.Errorf("column %q is a %s, which would %s its directory's %.40s. That type was inferred: create a table first "+
+				"to choose the types, or give --allow-rounding to store such values as this one can", p.column, kind, how, p.value)
 		}
 	}
 	return nil

@@ -95,7 +95,7 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 		if err != nil {
 			return err
 		}
-		if err = cmp.Or(in.checkTypes(t), in.fillPartitions(t)); err == nil {
+		if err = cmp.Or(in.checkTypes(t), r.inferred.checkPartitions(in), in.fillPartitions(t)); err == nil {
 			err = r.send(ctx, in)
 		}
 		if err := errors.Join(err, in.close()); err != nil {

@@ -3,9 +3,11 @@ package load
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 
@@ -36,9 +38,17 @@ func (l *Loader) openStdin(ctx context.Context) (*input, error) {
 	}()
 	p := &pipe{source: source}
 	p.buffered = bufio.NewReader(p)
-	zipped := startsWith(p.buffered, gzipMagic)                    // It has a checksum at its end.
+	// gzip's checksum shows only that gzip has finished, as it does when the program before it dies.
+	if startsWith(p.buffered, gzipMagic) {
+		unzipped, err := gzip.NewReader(p.buffered)
+		if err != nil {
+			return nil, fmt.Errorf("standard input: %w", err)
+		}
+		p = &pipe{source: unzipped}
+		p.buffered = bufio.NewReader(p)
+	}
 	in, err := openStream("standard input", p.buffered, l.Dialect) // It adds no second buffer.
-	if err == nil && in.unit == "line" && !zipped && !isFile(l.Stdin) && !l.LastLineIsWhole {
+	if err == nil && in.unit == "line" && !isFile(l.Stdin) && !l.LastLineIsWhole {
 		in.pipe = p
 	}
 	return in, err

@@ -17,3 +17,14 @@ func TestADecimalTakesNoDigitsThatAFloatHasLost(t *testing.T) {
 		t.Errorf("Arrow's 2^60 goes to a decimal as %s", text)
 	}
 }
+
+func TestGosOwnSpellingsAreNoNumbers(t *testing.T) {
+	for _, kind := range []table.Primitive{table.Long, table.Float, table.Double} {
+		schema := table.NewRoot("t", table.Schema{{Name: "n", Type: table.Type{Primitive: kind}}}).Schema
+		for _, text := range []string{"2026_03", "0x1p4", "0X1P4"} {
+			if _, err := FromCSV(schema, []byte("n\n"+text)); err == nil {
+				t.Errorf("a %v takes %s", kind, text)
+			}
+		}
+	}
+}

@@ -99,7 +99,7 @@ func (v *Vector) acceptText(text []byte) bool {
 		return v.acceptInt(n)
 	case table.Float, table.Double:
 		f, err := strconv.ParseFloat(string(text), floatBits(v.Type))
-		return err == nil && v.acceptFloat(f)
+		return err == nil && !isGoLiteral(text) && v.acceptFloat(f)
 	case table.Decimal:
 		w, ok := parseDecimal(text, v.Type)
 		if ok = ok && (bytes.IndexAny(text, "eE") < printedDouble || !hidesDigits(text)); ok {
@@ -153,6 +153,16 @@ func hidesDigits(text []byte) bool {
 		_, ok = exact.Float64()
 	}
 	return !ok
+}
+
+// isGoLiteral reports whether strconv has taken text only because Go would: 2026_03 is no 202603, and 0x1p4 no 16.
+func isGoLiteral(text []byte) bool {
+	for _, c := range text {
+		if c == '_' || c == 'x' || c == 'X' {
+			return true
+		}
+	}
+	return false
 }
 
 func floatBits(t table.Type) int {
