@@ -24,6 +24,9 @@ import (
 // we allow more so that a node with a wrong clock goes on working.
 const maxSkew = 25 * time.Hour
 
+// maxSigned bounds the headers that a request may sign. Clients sign about a dozen.
+const maxSigned = 256
+
 const (
 	payloadHashHeader = "X-Amz-Content-Sha256"
 	unsignedPayload   = "UNSIGNED-PAYLOAD"
@@ -63,7 +66,8 @@ func parseSignature(r *http.Request) (s signature, ok bool) {
 				s.access, s.region, s.service = scope[0], scope[2], scope[3]
 			}
 		case "SignedHeaders":
-			s.headers = strings.Split(value, ";")
+			// The signer copies a header for each spelling of its name, before the signature is known to be good.
+			s.headers = strings.SplitN(strings.ToLower(value), ";", maxSigned+1)
 		case "Signature":
 			s.value = value
 		}
@@ -75,7 +79,7 @@ func parseSignature(r *http.Request) (s signature, ok bool) {
 	} else {
 		s.service, s.payloadHash = "s3", header.Get(payloadHashHeader)
 	}
-	return s, ok && err == nil && s.value != "" && s.payloadHash != ""
+	return s, ok && err == nil && len(s.headers) <= maxSigned && s.value != "" && s.payloadHash != ""
 }
 
 // authenticate checks the request's signature, and sets c.body to check the rest as it is read.

@@ -279,7 +279,7 @@ func (c *call) answerEmpty(err error) error {
 // readXML decodes the request's body.
 func (c *call) readXML(v any) error {
 	body, err := io.ReadAll(http.MaxBytesReader(c.w, io.NopCloser(chargedReader{c.body, c.conn, xmlByteCost}), 4<<20))
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge || err == nil && xml.Unmarshal(body, v) != nil {
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge || err == nil && unmarshalXML(body, v) != nil {
 		return errMalformedXML
 	}
 	return err
