@@ -16,6 +16,7 @@ import time
 import pyarrow.fs
 import pytest
 
+import engines
 import local
 import values
 import writers
@@ -39,7 +40,7 @@ def cluster_with(directory, epoch, *flags):
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
-    """Tables are checkpointed every few seconds, and a pin lasts for a minute."""
+    """Tables are checkpointed every few seconds, and a view lasts for a minute and a half."""
     yield from cluster_with(tmp_path_factory.mktemp("statements"), "3s")
 
 
@@ -154,6 +155,16 @@ def test_values_that_a_column_cannot_take_fail_the_commit(site):
     assert json.loads(node.call("GET", f"/v1/tables/{table}/rows")) == {"x": 2, "j": {"a": [1]}}
 
 
+@pytest.mark.parametrize("where", ["v != 7", "v NOT IN (7, 8)"])
+def test_a_delete_spares_nulls_whatever_file_they_are_in(site, writer, where):
+    table, node = new_table(site, None)
+    for rows in ([(1, 0, None)], [(2, 0, None), (3, 0, 5)]):
+        append(node, table, rows)
+        node.load(table)  # which gives those rows a file of their own
+    writer.delete(table, where)
+    assert rows_in(node, table) == [(1, 0, None), (2, 0, None)]
+
+
 def test_equal_rows_survive_a_rewrite_once_each(site):
     table, node = new_table(site, [(1, 0, 1)] * 3 + [(2, 0, 2)] * 2 + [(3, 0, 3)])
     engine = writers.PyIceberg(site, site.urls[0])
@@ -206,6 +217,22 @@ def test_a_transaction_is_one_version(site):
     assert commits_in(node, table) == [("update", 3, 2)]
 
 
+def test_a_transaction_that_touches_a_table_late_gets_its_newest_rows(site):
+    table, node = new_table(site)
+    node.load(table)
+    append(node, table, [(10, 0, 10)])
+    writer, reader = writers.DuckDB(site, site.urls[0]), engines.DuckDB(site.token_only(), site.urls[0])
+    for db in (writer.db, reader.db):
+        db.execute("BEGIN; SELECT count(*) FROM range(10)")
+    time.sleep(10)  # A node once allowed for 9 s.
+    append(node, table, [(11, 0, 11)])
+    assert sorted(reader.read(table)["n"].to_pylist()) == list(range(12))
+    writer.delete(table, "n = 10")
+    writer.insert(table, [(12, 0, 12)])
+    writer.run("COMMIT")
+    assert rows_in(node, table) == [*TEN, (11, 0, 11), (12, 0, 12)]
+
+
 def test_deleting_every_row_spares_those_that_came_meanwhile(site, writer):
     table, node = new_table(site)
     writer.delete(table, "n = 3")
@@ -247,9 +274,10 @@ def test_a_pin_works_on_any_node_and_dies_with_its_token(site):
     path = f"/iceberg/rw/v1/namespaces/default/tables/{table}"
     made = node.call("POST", "/v1/tokens", json.dumps({"name": table, "right": "write", "tables": [table]}))
     first = json.loads(local.Node(site.urls[0], json.loads(made)["token"]).call("GET", path))
-    append(node, table, [(10, 0, 10)])
+    version = append(node, table, [(10, 0, 10)])
     pinned = local.Node(site.urls[1], first["config"]["token"])
-    assert json.loads(pinned.call("GET", path))["metadata"] == first["metadata"]
+    snapshots = json.loads(pinned.call("GET", path))["metadata"]["snapshots"]
+    assert first["metadata"]["snapshots"][-1] in snapshots and snapshots[-1]["sequence-number"] >= version
     for method, other in [("GET", f"/v1/tables/{new_table(site)[0]}/rows"), ("DELETE", f"/v1/tables/{table}")]:
         with pytest.raises(RuntimeError, match="403"):
             pinned.call(method, other)
@@ -291,7 +319,7 @@ def test_a_write_token_only_appends(site, writer):
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
-def test_a_commit_for_older_columns_is_right_or_refused(site, writer):
+def test_a_commit_for_older_columns_lands(site, writer):
     table, node = new_table(site, None, [*writers.COLUMNS[:2], {"name": "v", "type": "long"}])
 
     def alter():
@@ -300,13 +328,8 @@ def test_a_commit_for_older_columns_is_right_or_refused(site, writer):
         node.call("POST", f"/v1/tables/{table}/columns", json.dumps({"name": "v", "type": "long"}))
 
     with Proxy(site.urls[0], before=alter) as proxy:
-        try:
-            type(writer)(site, proxy.url).insert(table, [(1, 2, 3)])
-            want = [(1, 2, None)]
-        except Exception:
-            assert proxy.statuses == [409]
-            want = []
-    assert rows_in(node, table) == want
+        type(writer)(site, proxy.url).insert(table, [(1, 2, 3)])
+    assert rows_in(node, table) == [(1, 2, None)]
 
 
 def test_maintenance_by_an_engine_deletes_nothing_of_ours(site):
@@ -457,9 +480,9 @@ def test_engines_paused_past_their_pins(hasty):
     tables = [new_table(hasty) for _ in writers.ALL]
     idle, node = new_table(hasty)
     session = writers.Spark(hasty, hasty.urls[0]).load(idle)
-    seen, version = session.currentSnapshot().sequenceNumber(), append(node, idle, [(10, 0, 10)])
+    version = append(node, idle, [(10, 0, 10)])
     session.refresh()
-    assert session.currentSnapshot().sequenceNumber() == seen
+    assert session.currentSnapshot().sequenceNumber() >= version
 
     def paused(kind, table, node):
         def epoch():
