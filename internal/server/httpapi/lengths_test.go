@@ -28,3 +28,7 @@ func TestANullInANewTokenDoesNotMeanAll(t *testing.T) {
 		f.send(t, "POST /v1/tokens", `{"name": "a", "right": "read", `+field+`}`).expect(t, 400, "is empty")
 	}
 }
+
+func TestAJSONBodysValuesAreCountedBeforeItIsDecoded(t *testing.T) {
+	serve(t).send(t, "PUT /v1/tables/wide", `{"columns":[`+strings.Repeat("{},", maxJSONCommas+1)+`{}]}`).expect(t, 400, "more than 30000 values")
+}

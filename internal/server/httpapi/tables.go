@@ -23,6 +23,8 @@ const (
 	jsonType = "application/json"
 	// maxJSONBody has room for the widest schema.
 	maxJSONBody = 1 << 20
+	// maxJSONCommas has too. An element of a list may take a hundred times more memory than its text.
+	maxJSONCommas = 30_000
 )
 
 // shape is the part of a description that says what a row may have.
@@ -206,6 +208,9 @@ func (h *handler) receiveJSON(w http.ResponseWriter, r *http.Request, v any, exa
 	}
 	if err := h.stillValid(bearer(r)); err != nil {
 		return err
+	}
+	if bytes.Count(b.bytes, []byte(",")) > maxJSONCommas {
+		return table.Invalidf("the body has more than %d values", maxJSONCommas)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(b.bytes))
 	decoder.DisallowUnknownFields()
