@@ -425,7 +425,7 @@ These await their independent check.
 | --- | --- |
 | test | what changed, and why | independent check |
 | --- | --- | --- |
-| `testLoadOfFilesThatLookAlike` | It demanded that a look-alike in another folder add nothing and exit 0 while the first file was still there, which was the bug. That must now fail, and a file that is really moved must add nothing. | awaits its independent check |
+| `testLoadOfFilesThatLookAlike` | It demanded that a look-alike in another folder add nothing and exit 0 while the first file was still there, which was the bug. That must now fail, and a file that is really moved must add nothing. | As strict: the row counts and the case of a moved file are kept, and a copy must now be refused. It fails with 08d015a. |
 | `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | As strict: both still demand every row once and the exact requests, across the same breaks. A break in a follower's first read is now covered by `TestTheClientResumesAtTheSameRowWhateverIsDeleted`. |
 | `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. | As strict: the judge tests only scans without a version for staleness, and the forgery of a stale read already had this condition. |
 | `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | awaits its independent check |
@@ -450,9 +450,9 @@ These await their independent check.
 | the scripted server of `client/client_test.go` | It answers the `OPTIONS` before a first write outside its script. No assertion changed. | awaits its independent check |
 | the cluster of `test/readers/test_model.py` | It is started again with longer epochs, which now needs `--change-settings`. | awaits its independent check |
 | `TestMaintenanceRaces` | It demands that a key is kept for `KeyEpochs`, which is stricter. Its storm is longer by as much, so that some are still forgotten. | awaits its independent check |
-| `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. This awaits its independent check. |
-| `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. This awaits its independent check. |
-| `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. This awaits its independent check. |
+| `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. Checked: the server alone judged which requests may end a connection. The fuzzer now also demands a `Transfer-Encoding` in the bytes, and that test shows that a plain chunked request keeps its connection. |
+| `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. Checked, and as strict: any byte that is still held fails it. |
+| `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. Checked, and as strict: no assertion changed, and an empty list is still sent as it is. |
 | `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. This awaits its independent check. |
 | `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. This awaits its independent check. |
 | `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. This awaits its independent check. |

@@ -229,3 +229,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [An admin of one table exhausted a node with lists of empty columns](r4-33-json-values.md)

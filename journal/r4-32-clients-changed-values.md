@@ -8,3 +8,5 @@
 The cost: Python asks for the columns before it sends dicts that hold bytes, and Go looks through a row whose JSON is suspect.
 
 **The tests.** `python/tests/test_exact.py`, `TestAppendSendsEachValueAsItIsOrRefuses`, and the cases `python-polars-objects-stored-as-pointers`, `python-mixed-object-column-changes-values`, `python-divert-changes-a-frames-values` and `go-append-replaces-invalid-utf8`.
+
+**The attack.** The tests fail without the fix. Go still replaced invalid UTF-8 that came from a `MarshalText`, which is now refused. Nine mixes of NumPy's widths in one column were kept or refused.

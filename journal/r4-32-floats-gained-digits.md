@@ -8,3 +8,6 @@
 The cost: the bodies of such writes have changed, so the repeat of one that an earlier client sent gets 422.
 
 **The tests.** `TestADecimalTakesNoDigitsThatAFloatHasLost`, `TestAppendSendsEachValueAsItIsOrRefuses`, `test_a_whole_float32_keeps_its_digits`, and the case `floats-gain-invented-digits`.
+
+**The attack.** The tests fail without the fix. The fix had a bug of its own: Go's `Append` also gave a float's digits to a `json.Number`, or a number in a `json.RawMessage`,
+that was spelt the same. It now counts each spelling, and refuses such a row.

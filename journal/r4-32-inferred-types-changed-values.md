@@ -8,3 +8,7 @@
 The cost: text for such a table is parsed once more, and a load may stop until it gets `--allow-rounding`. A machine without the note takes the types for chosen ones.
 
 **The tests.** `testAnInferredTypeChangesNoValue`, and the cases `load-stdin-drops-leading-zeros`, `load-csv-beside-parquet-drops-leading-zeros` and `load-infers-a-type-that-drops-nanoseconds`.
+
+**The attack.** The test fails with 08d015a. Of about 30 more spellings, three kinds were still changed, and are now refused: a directory `zip=02134` for an inferred `long`
+(`month=01` still loads), nanoseconds behind a JSON escape, and at every node Go's own `2026_03` and `0x1p4` for a `float` or `double` (`TestGosOwnSpellingsAreNoNumbers`).
+The case `load-without-its-notes-changes-values` shows what is still open.

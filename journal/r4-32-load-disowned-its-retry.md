@@ -7,3 +7,5 @@
 **The fix.** A duplicate is this run's if one of its own attempts may have landed (`Receipt.Retried`), and the version is newer than any that it had seen. For that, `OPTIONS …/rows` also gives the table's version. It costs nothing else.
 
 **The tests.** `TestADuplicateOfItsOwnAttemptCountsAsLoaded`, and the case `load-says-nothing-loaded-after-own-retry`.
+
+**The attack.** The test fails without the fix. Reading the change found nothing more.

@@ -8,3 +8,5 @@
 The cost: those columns are read twice, and such a file must be written again.
 
 **The tests.** `TestDeltasOfOver32BitsAreRefused`, `TestDeltasOf32BitsAreRead`, `TestParquetThatIsCutShortWhileItIsReadIsAnError`, and the cases `load-garbles-ints-in-duckdb-parquet` and `load-takes-a-shortened-parquet-file-for-whole`.
+
+**The attack.** The tests fail without the fix. Of 24 more v2 files from DuckDB, with nulls, unsigned and 64-bit extremes, decimals and strings, 18 came back exactly and 6 were refused.

@@ -11,3 +11,6 @@ A CSV line of over 1,000 fields is now diverted like any other.
 The cost: a longer `error`, and two commands that exit 1 where they exited 0. CSV that was diverted before has no header, and is left alone.
 
 **The tests.** `testRejectsAreSentAgain`, and the cases `csv-rejects-reloaded-are-lost`, `rejects-reloaded-twice-are-lost` and `csv-line-of-many-fields-is-not-diverted`.
+
+**The attack.** The test fails with 08d015a. Two `--resend` at once, killed 20 times, landed each of 1,200 CSV and NDJSON records once.
+An error in reading the temporary copy could pass for its end, so that a version which was sent in part was deleted. That is fixed (`TestASpoolThatCannotBeReadToItsEndEndsNoVersion`).

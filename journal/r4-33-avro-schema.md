@@ -8,3 +8,5 @@
 attributes, and no references to named types. A copy leaves no room for two parsers to read the same text differently. It costs one more parse of each header.
 
 **The tests.** `TestASchemasDefaultsAreNeverExpanded`, `FuzzAvroHeader`, and the cases `avro-schema-hangs-all-commits` and `avro-schema-kills-node`.
+
+**The attack.** Schemas of 1 MB, with 140,000 objects or 900 long names, held. So did Iceberg's JSON bodies of many or deeply nested values.

@@ -9,3 +9,5 @@ A `CONNECT` with an empty segment in its path made a handler panic. And by readi
 `CONNECT` gets 501. A panic while a Kafka request is read or answered is logged and closes its connection. One in the write path still ends the node, whose state it may have spoilt.
 
 **The tests.** `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous`, `TestAPanicCostsOnlyItsConnection`, and the case `both-lengths-keep-the-connection`.
+
+**The attack.** Reading the check of the two lengths found nothing. It was not tried on real processes again.

@@ -12,3 +12,5 @@ with a `.` or `..` segment. None of this costs speed or changes a format.
 
 **The tests.** `TestNoTextOfAForgedPinGetsIntoAKey`, `TestARestoreTakesNothingAmongThePublicationsForItsOwn`,
 `TestAKeyThatAProxyCouldResolveIsNeverPut`, and the case `write-token-makes-restore-fail`.
+
+**The attack.** By reading, the pattern for a view's name is anchored and admits no `/` or `.`. It was not tried on real processes again.

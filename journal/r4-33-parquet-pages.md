@@ -11,3 +11,5 @@ The library reads the file through a reader that fails once the request has ende
 
 **The tests.** `TestParquetCostsNoMoreThanItsBytes`, `TestReadingParquetCanBeStoppedBeforeItsFirstRow`, and the cases `parquet-gzip-page-kills-node`,
 `parquet-page-headers-kill-node` and `parquet-commit-never-ends`.
+
+**The attack.** Three footers of 8 MB, each with millions of empty list elements, were refused at once.

@@ -8,3 +8,5 @@ staged file was still there at twice the deadline for erasure.
 **The fix.** A request also ends at 256 KiB of keys. Our own keys never reach that, so it costs nothing.
 
 **The tests.** `TestLongKeysHoldUpNoDelete`, and the case `staged-names-block-erasure`.
+
+**The attack.** By reading, a key that XML cannot carry is listed in URL encoding and deleted alone, so it holds up nothing.

@@ -11,3 +11,7 @@ The cost is that engines together get about 700 reads or 200 uploads at once, an
 
 **The tests.** `TestAChunkTakesMemoryAsItsBytesCome`, `TestStrangersGiveWayWhenTheirHeadersFillTheMemory`,
 `TestOneHoldersUnfinishedRequestsAreBoundedAndRefuseNoOneElse`, and the cases `read-token-kills-store` and `strangers-exhaust-store`.
+
+**The attack.** Two more requests still killed the store. A stranger could name one long header under thousands of spellings in `SignedHeaders`, and the signer copied it for each.
+And XML of nested tags, or of attributes, took about a hundred times its bytes. Now a name has one spelling, 256 may be signed, and XML may be 8 levels deep with 16 KiB to a tag or a text.
+The tests are in `bounds_test.go`, with the cases `strangers-multiply-a-signed-header` and `read-token-kills-store-with-xml`.

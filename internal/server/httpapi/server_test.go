@@ -231,7 +231,9 @@ func FuzzServer(f *testing.F) {
 		}
 		got, want := exchange(t, url, sent, ours.isHead), exchange(t, reference.URL, sent, theirs.isHead)
 		// net/http serves on after a request whose end is ambiguous, and ours must not.
-		if len(got) > 0 && len(got) < len(want) && ours.endedAmbiguously() {
+		// The bytes are looked at too, so that the server is not the only judge of that.
+		encoded := strings.Contains(strings.ToLower(string(sent)), "\ntransfer-encoding:")
+		if len(got) > 0 && len(got) < len(want) && encoded && ours.endedAmbiguously() {
 			want = want[:len(got)]
 		}
 		if !slices.Equal(got, want) {
