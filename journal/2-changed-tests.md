@@ -453,6 +453,10 @@ These await their independent check.
 | `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. Checked: the server alone judged which requests may end a connection. The fuzzer now also demands a `Transfer-Encoding` in the bytes, and that test shows that a plain chunked request keeps its connection. |
 | `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. Checked, and as strict: any byte that is still held fails it. |
 | `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. Checked, and as strict: no assertion changed, and an empty list is still sent as it is. |
+| `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. This awaits its independent check. |
+| `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. This awaits its independent check. |
+| `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. This awaits its independent check. |
+| `TestEditsAgreeWithAModel`, and the checker's replay of deletes in `bench/history` | The model demanded that a delete of an updated row lands, and now demands the conflict. The checker let a delete leave the rows of an overlapping write, and now does not. | Both allowed [the bug](r4-31-deletes.md), and nothing else in them changed. This awaits its independent check. |
 | `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. This awaits its independent check. |
 | `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. This awaits its independent check. |
 | `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. This awaits its independent check. |
