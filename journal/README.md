@@ -246,3 +246,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
+- [An admin of one table exhausted a node with lists of empty columns](r4-33-json-values.md)
