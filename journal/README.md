@@ -158,11 +158,17 @@ The names of packages, tests and scripts in an entry are also those of its time.
 
 ## Round 4: one entry for each bug
 
+- [A run of alterations made clients' writes fail with 409](r4-29-clients-saw-conflicts.md)
+- [A client took an earlier call's landing for its own, and lost a write](r4-29-former-table-swallowed-a-new-write.md)
+- [A Kafka batch landed again once its table was erased or forgotten](r4-29-kafka-batch-outlived-its-table.md)
+- [A Kafka record was dropped when its producer's epoch came round](r4-29-kafka-epoch-wrap.md)
 - [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
 - [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
 - [A late first attempt undid a later change](r4-29-late-attempt-undid-a-change.md)
 - [One wrong clock expired young rows for good](r4-29-one-clock-expired-young-rows.md)
 - [One node's flags shortened a promise for the whole cluster](r4-29-one-node-changed-settings.md)
+- [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
+- [A Kafka producer without idempotence was reordered when nodes joined](r4-29-plain-producer-reordered.md)
 - [One refusal blocked a plain Kafka producer's partition](r4-29-plain-producer-stuck.md)
 - [A repeat got wrong counts, or was refused](r4-29-repeat-got-wrong-counts.md)
 - [A repeat outlived its key, and landed again](r4-29-repeat-outlived-its-key.md)
@@ -172,8 +178,10 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
+- [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
+- [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)
 - [A node that slept through a restore went on with its old memory](r4-30-node-sleeps-through-restore.md)
 - [A node that slept, or a raised revision, got past the guard against an old catalog](r4-30-old-catalog-outruns-guard.md)
@@ -181,7 +189,9 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
 - [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)
+- [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
 - [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
+- [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
 - [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)
 - [A flipped bit in a catalog member's database was served](r4-30-rot-in-the-catalog-was-served.md)
 - [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
@@ -192,6 +202,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A delete was acknowledged, and left an updated row or a matching row of an earlier version](r4-31-deletes.md)
 - [DuckDB read an old snapshot, and its DELETE removed nothing](r4-31-duckdb.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
+- [Incremental reads skipped rows after a delete, or went on in another table](r4-31-incremental-reads.md)
 - [Overwrites lost and doubled rows](r4-31-overwrites.md)
 - [A pin hid acknowledged writes from later statements](r4-31-pins.md)
 - [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
@@ -219,31 +230,23 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Uploads that were never sent stopped all writes](r4-33-empty-uploads.md)
 - [A read token killed a node with follows, or took all of them](r4-33-follows.md)
 - [A forged pin made `restore` fail for the whole cluster](r4-33-forged-pin.md)
+- [An admin of one table exhausted a node with lists of empty columns](r4-33-json-values.md)
 - [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
 - [An engine's Parquet file killed or occupied a node](r4-33-parquet-pages.md)
 - [A revoked token's keys replaced the rows of its successor's commit](r4-33-revoked-keys.md)
 - [A few scattered deletes took every node past 1 GiB](r4-33-scattered-deletes.md)
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
+- [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
+- [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
+- [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
+- [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
 - [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)
+- [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
+- [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
-- [A Kafka record was dropped when its producer's epoch came round](r4-29-kafka-epoch-wrap.md)
-- [A Kafka batch landed again once its table was erased or forgotten](r4-29-kafka-batch-outlived-its-table.md)
-- [A Kafka producer without idempotence was reordered when nodes joined](r4-29-plain-producer-reordered.md)
-- [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
-- [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
-- [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
-- [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
-- [A client took an earlier call's landing for its own, and lost a write](r4-29-former-table-swallowed-a-new-write.md)
-- [A run of alterations made clients' writes fail with 409](r4-29-clients-saw-conflicts.md)
-- [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
-- [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
-- [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
-- [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
-- [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
-- [An admin of one table exhausted a node with lists of empty columns](r4-33-json-values.md)
