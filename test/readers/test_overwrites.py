@@ -241,10 +241,7 @@ def test_engines_race_every_kind_of_statement_beside_a_depot(site, seed):
         writing.result()
     print(sorted(collections.Counter(outcomes).items()))
     want = [(n, 0, v + raised.count(n)) for n, _, v in TEN] + [(n, 0, 0) for n in (*doomed, *inserted) if n not in deleted]
-    have = rows_in(node, table)
-    # Snapshot isolation, as documented, lets a delete miss a row that was updated meanwhile.
-    missed = [(n, 0, 0) for n in deleted if (n, 0, 0) in have]
-    assert have == sorted(want + missed)
+    assert rows_in(node, table) == sorted(want)
 
 
 @pytest.mark.parametrize("updated, deleted_before", [("n = 4", True), ("n >= 0", False)])

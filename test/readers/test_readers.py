@@ -72,7 +72,7 @@ def idle(cluster):
 @pytest.fixture(scope="session", autouse=True)
 def staged(cluster):
     """Files that an engine stages at the start, for a table that never comes to be. XML cannot spell the second's name."""
-    store, folder = local.file_system(cluster.with_engine_keys().store), f"{cluster.store['bucket']}/staging/999999"
+    store, folder = local.file_system(cluster.with_engine_keys().store), f"{cluster.store['bucket']}/staging/999999/{'0' * 24}"
     paths = [f"{folder}/a+b %41.parquet", f"{folder}/\uffff"]
     for path in paths:
         store.open_output_stream(path).close()
