@@ -8,7 +8,7 @@ a raised revision was accepted by starting nodes, and for many seconds by runnin
 **The fix and its cost.** Markers count how many the catalog has recorded, which only a node that has just compared the two can raise. Every transaction requires the last marker that its node
 knows of (`catalog/doubt.go`). A node that has had no answer from the catalog for 3 s sends nothing more until it has compared it with the store.
 That costs one more comparison in each transaction, and a listing for each node after a freeze or an outage of the catalog. Such a node serves nothing, not even from its caches, until the store has answered.
-The count is part of format 4. A rewind to within the last marker or two is still not noticed if no node saw the revision fall.
+The count is part of format 4. A rewind to within the last marker or two takes [stamps](r4-30-catalog-rolled-back-by-a-moment.md) to notice.
 
 **The tests.** `TestAnOldCatalogIsRefusedWhateverItsRevision`, `TestAClientThatWasOutOfTouchWaitsForAComparison`, `TestANodeThatSleptRefusesAnOlderCatalog`, and the cases
 `node-that-slept-serves-a-rolled-back-catalog`, `bumped-catalog-snapshot-is-not-noticed` and `running-nodes-serve-a-bumped-catalog`.

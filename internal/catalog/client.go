@@ -70,6 +70,7 @@ type Client struct {
 	config   Config
 	router   *router
 	revision atomic.Int64 // the highest seen
+	swapSeen atomic.Int64 // see SwapSeen
 	barriers barriers
 	marker   atomic.Pointer[string] // see ExpectMarker
 	contact  contact
@@ -90,11 +91,11 @@ func Open(c Config) (*Client, error) {
 	if len(c.Endpoints) == 0 {
 		return nil, errors.New("no catalog given: pass --catalog URL")
 	}
-	r, err := newRouter(c)
-	if err != nil {
+	client := &Client{config: c, ids: lru.New[string, table.ID](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes})}
+	var err error
+	if client.router, err = newRouter(c, client.contact.part); err != nil {
 		return nil, err
 	}
-	client := &Client{config: c, router: r, ids: lru.New[string, table.ID](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes})}
 	client.restored = make(chan struct{})
 	client.closeRestored = sync.OnceFunc(func() { close(client.restored) })
 	client.room.creating = make(chan struct{}, maxCreations)

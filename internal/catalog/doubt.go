@@ -15,7 +15,8 @@ import (
 // A revision that falls is not the only sign of an old catalog, and not a sure one: a restored etcd may have had its
 // revision raised, and a node that was frozen or cut off never saw the revisions that were lost. So every transaction
 // also requires the last marker that the client knows to have been recorded. A client that has been out of touch
-// may not know the last, and sends nothing more until the catalog has been compared with the store.
+// may not know the last, and sends nothing more until the catalog has been compared with the store. Nor does one that has
+// lost every connection to it, however briefly: a catalog cannot be put back without stopping all its members.
 
 var errInDoubt = fmt.Errorf("%w: the catalog did not answer for a while, and has yet to be compared with the store", table.ErrUnavailable)
 
@@ -53,7 +54,8 @@ type contact struct {
 	doubts  chan struct{}
 }
 
-// DoubtAfter makes calls fail once the catalog has not answered for so long, until Reassure. The channel tells of each such time.
+// DoubtAfter makes calls fail once the catalog has not answered for so long or every connection has ended, until Reassure.
+// The channel tells of each such time.
 func (c *Client) DoubtAfter(silence time.Duration) <-chan struct{} {
 	c.contact.mu.Lock()
 	defer c.contact.mu.Unlock()
@@ -68,16 +70,29 @@ func (c *Client) Reassure() {
 	c.contact.inDoubt, c.contact.last = false, time.Now()
 }
 
+// part notes that the last connection has ended.
+func (k *contact) part() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.silence != 0 {
+		k.doubt()
+	}
+}
+
+func (k *contact) doubt() {
+	k.inDoubt = true
+	select {
+	case k.doubts <- struct{}{}:
+	default:
+	}
+}
+
 // check fails while there is doubt, unless ctx is from EvenIfHeld.
 func (k *contact) check(ctx context.Context, answered bool) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.silence != 0 && !k.inDoubt && time.Since(k.last) > k.silence {
-		k.inDoubt = true
-		select {
-		case k.doubts <- struct{}{}:
-		default:
-		}
+		k.doubt()
 	}
 	if answered {
 		k.last = time.Now()

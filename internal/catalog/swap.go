@@ -62,9 +62,14 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 		}
 	}
 	resp, err := c.txn(ctx, callTimeout, req)
-	if err != nil || resp.Succeeded {
+	if err != nil {
 		return table.NotRefused, s.Head(), err
 	}
+	if resp.Succeeded {
+		c.sawSwap(resp.Header.Revision)
+		return table.NotRefused, s.Head(), nil
+	}
+	c.sawSwap(lastChange(resp, 1))
 	head, err := decodeGroupHead(s.Group, valueOf(resp, 1))
 	if err != nil {
 		return table.NotRefused, head, err
@@ -76,6 +81,46 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 		err = damaged(fmt.Sprint("group ", s.Group), errors.New("a swap was refused for no reason that it shows"))
 	}
 	return refusal, head, err
+}
+
+// SwapSeen returns the revision of the last swap that Swap has made, or whose effects it or Load has seen.
+func (c *Client) SwapSeen() int64 { return c.swapSeen.Load() }
+
+func (c *Client) sawSwap(revision int64) {
+	for old := c.swapSeen.Load(); old < revision && !c.swapSeen.CompareAndSwap(old, revision); {
+		old = c.swapSeen.Load()
+	}
+}
+
+// lastChange returns the revision at which any key that the i-th operation found was last written.
+func lastChange(resp *pb.TxnResponse, i int) (revision int64) {
+	for _, kv := range found(resp, i) {
+		revision = max(revision, kv.ModRevision)
+	}
+	return revision
+}
+
+// LastSwap is the revision of the last swap of any group, with the present epoch.
+type LastSwap struct {
+	table.Position
+	RestoredIn table.Epoch // that of the last restore, or 0
+	PackStores bool        // the cluster has them
+}
+
+// LastSwap reads it, even while other calls are barred.
+func (c *Client) LastSwap(ctx context.Context) (LastSwap, error) {
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
+		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey),
+	}})
+	if err != nil {
+		return LastSwap{}, err
+	}
+	last := LastSwap{Position: table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1))), Revision: lastChange(resp, 0)}}
+	last.PackStores = len(valueOf(resp, 3)) > 0
+	if restore := valueOf(resp, 2); len(restore) >= 8 {
+		last.RestoredIn = table.Epoch(binary.BigEndian.Uint64(restore))
+	}
+	return last, nil
 }
 
 // TrialSwap sends a swap that is certain to be refused. It takes the way
@@ -101,6 +146,7 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 	if err != nil {
 		return loaded, err
 	}
+	c.sawSwap(lastChange(resp, 0))
 	if loaded.Head, err = decodeGroupHead(g, valueOf(resp, 0)); err != nil {
 		return loaded, err
 	}

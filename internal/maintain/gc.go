@@ -80,6 +80,7 @@ func (c *collector) step(ctx context.Context) (err error) {
 	}
 	if packs, ripe := c.packs.takeRipe(now); ripe {
 		c.note("delete", 0, c.delete(ctx, c.garbagePacks(ctx, packs)))
+		c.note("delete", 0, c.delete(ctx, c.garbageStamps(ctx, packs.epoch)))
 	}
 	return err
 }
@@ -218,6 +219,22 @@ func (c *collector) garbagePacks(ctx context.Context, m mark[map[string]bool]) i
 				return
 			}
 			if Garbage(o.Key, m.epoch, m.saw) && !yield(o.Key, nil) {
+				return
+			}
+		}
+	}
+}
+
+// garbageStamps yields the packs without rows whose epochs had closed. Rollback markers have long overtaken them.
+func (c *collector) garbageStamps(ctx context.Context, now table.Epoch) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for o, err := range c.Store.List(ctx, table.StampPrefix, "") {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			at, ok := table.ParsePosition(strings.TrimPrefix(o.Key, table.StampPrefix))
+			if ok && (!at.Epoch.ClosedAt(now) || !yield(o.Key, nil)) {
 				return
 			}
 		}

@@ -41,6 +41,30 @@ func ParsePosition(s string) (p Position, ok bool) {
 	return p, err == nil
 }
 
+// StampPrefix has the packs that hold no rows, and are stored only for their stamps. They are named as the others are.
+const StampPrefix = "stamps/"
+
+// IsPack reports whether a key, or a prefix, is that of packs with or without rows.
+func IsPack(key string) bool {
+	return strings.HasPrefix(key, PackPrefix) || strings.HasPrefix(key, StampPrefix)
+}
+
+// Stamped returns a pack's key with a stamp, which says that the catalog has made a swap at that revision.
+func Stamped(key string, swap int64) string { return key + "." + strconv.FormatInt(swap, 16) }
+
+// StampOf returns the stamp in a pack's key, or 0 if it has none.
+func StampOf(key string) int64 {
+	_, digits, stamped := strings.Cut(key, ".")
+	if !stamped {
+		return 0
+	}
+	swap, err := strconv.ParseInt(digits, 16, 64)
+	if err != nil {
+		return 0
+	}
+	return swap
+}
+
 // TablesPrefix is where checkpoints and compactions put their objects.
 const TablesPrefix = "tables/"
 
@@ -210,7 +234,8 @@ func DeleteFilesFrom(id ID, e Epoch) (prefix, after string) {
 func EpochOf(key string) (Epoch, bool) {
 	var digits string
 	base := 16
-	if rest, ok := strings.CutPrefix(key, PackPrefix); ok {
+	if IsPack(key) {
+		_, rest, _ := strings.Cut(key, "/")
 		digits, _, _ = strings.Cut(rest, "/")
 	} else {
 		digits, _, _ = strings.Cut(key[strings.LastIndexByte(key, '/')+1:], "-")

@@ -141,21 +141,44 @@ func (s *Service) putPack(p upload.Put) {
 		body = *buffer
 	}
 	s.metrics.packs.Inc()
-	key := s.packKey(p.Epoch)
+	key := s.packKey(p.Epoch, p.Stamp, len(body) == 0)
 	if s.config.Store.Put(s.ctx, key, body) != nil {
 		key = ""
 	}
 	s.post(upload.Stored{Pack: p.Pack, Object: key})
 }
 
-func (s *Service) packKey(epoch table.Epoch) string {
-	position := table.Position{Epoch: epoch, Revision: s.config.Catalog.Revision()}
-	return table.PackPrefix + position.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36)
+// MarkPosition stores a pack without rows that is named after the catalog's present position.
+// It does for a change that is no swap what a stamp does for one that is, unless the old catalog's revision is raised.
+func (s *Service) MarkPosition(ctx context.Context) error {
+	if !s.config.AwaitStamps {
+		return nil
+	}
+	state, err := s.config.Catalog.State(ctx)
+	if err != nil || !state.Format.Allows(table.FormatGuarded) {
+		return err
+	}
+	return s.config.Store.Put(ctx, table.StampPrefix+s.packName(state.Position), nil)
+}
+
+func (s *Service) packName(p table.Position) string {
+	return p.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36)
+}
+
+func (s *Service) packKey(epoch table.Epoch, stamp int64, empty bool) string {
+	name := s.packName(table.Position{Epoch: epoch, Revision: max(s.config.Catalog.Revision(), stamp)})
+	switch {
+	case stamp == 0:
+		return table.PackPrefix + name
+	case empty:
+		return table.Stamped(table.StampPrefix+name, stamp)
+	}
+	return table.Stamped(table.PackPrefix+name, stamp)
 }
 
 func (s *Service) probe(p machine.Probe) {
 	if p.Write {
-		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(s.ctx, s.packKey(p.Epoch), nil)})
+		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(s.ctx, s.packKey(p.Epoch, 0, true), nil)})
 	} else {
 		s.post(machine.Probed{Probe: p, Err: s.config.Look(s.ctx)})
 	}
@@ -168,12 +191,12 @@ func (s *Service) call(request commit.Effect) commit.Event {
 		began := time.Now()
 		refusal, head, err := s.config.Catalog.Swap(s.ctx, e.Swap)
 		s.metrics.swapped(e.Swap, refusal, err, began)
-		return commit.Swapped{Swap: e.Swap, Refusal: refusal, Head: head, Unknown: err != nil}
+		return commit.Swapped{Swap: e.Swap, Refusal: refusal, Head: head, Unknown: err != nil, LastSwap: s.config.Catalog.SwapSeen()}
 	case commit.TrialSwap:
 		return commit.TrialDone{TrialSwap: e, Failed: s.config.Catalog.TrialSwap(s.ctx) != nil}
 	case commit.Load:
 		snapshot, err := s.config.Catalog.Load(s.ctx, e.Group, e.Tables, e.Whole)
-		loaded := commit.Loaded{Load: e, GroupSnapshot: snapshot, Failed: err != nil}
+		loaded := commit.Loaded{Load: e, GroupSnapshot: snapshot, Failed: err != nil, LastSwap: s.config.Catalog.SwapSeen()}
 		loaded.Prepare()
 		return loaded
 	case commit.LoadNames:

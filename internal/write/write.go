@@ -39,6 +39,8 @@ import (
 type Config struct {
 	Commit commit.Config // without Self
 	Upload upload.Config
+	// AwaitStamps is machine.Config's.
+	AwaitStamps bool
 
 	Catalog *catalog.Client
 	Store   store.Store
@@ -90,7 +92,7 @@ type Service struct {
 func New(ctx context.Context, c Config) *Service {
 	s := &Service{
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
-		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
+		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64(), AwaitStamps: c.AwaitStamps}),
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: formerCacheBytes}),
@@ -327,7 +329,7 @@ var errorOf = [...]error{
 	commit.Duplicate:    nil,
 	commit.NameReused:   table.ErrNameReused,
 	commit.NotWritten:   fmt.Errorf("%w: it could not get the table's turn in time", table.ErrUnavailable),
-	commit.Unknown:      fmt.Errorf("%w: the node heard no answer after the write had left it", table.ErrOutcomeUnknown),
+	commit.Unknown:      fmt.Errorf("%w: the node heard no answer after the write had left it, or could not note it in the store", table.ErrOutcomeUnknown),
 	commit.Superseded:   table.ErrSuperseded,
 	commit.ColumnExists: fmt.Errorf("the column %w", table.ErrExists),
 	commit.Invalid:      table.Invalidf("the table cannot take this change: an added column must be optional, and among the first %d", table.MaxColumns),

@@ -261,7 +261,7 @@ func (c *catalog) load(by *incarnation, e commit.Load) {
 	c.counts[LoadedTables] += len(e.Tables)
 	fail := func() { by.step(commit.Loaded{Load: e, Failed: true}) }
 	c.call(p, callTimeout, p.host.noCatalog || p.host.hung, fail, func(*request) func() {
-		reply := commit.Loaded{Load: e, GroupSnapshot: table.GroupSnapshot{Head: c.groups[e.Group].head}}
+		reply := commit.Loaded{Load: e, GroupSnapshot: table.GroupSnapshot{Head: c.groups[e.Group].head}, LastSwap: c.stamps.ofGroup[e.Group]}
 		for _, asked := range e.Tables {
 			switch t := c.table(asked.Table); {
 			case t.noLoads:
@@ -314,7 +314,7 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.counts[Refusals]++
 			c.counts[Refusals+Counter(refusal)]++
 		}
-		reply := commit.Swapped{Swap: s, Refusal: refusal, Head: g.head}
+		reply := commit.Swapped{Swap: s, Refusal: refusal, Head: g.head, LastSwap: c.stamps.ofGroup[s.Group]}
 		return func() {
 			by.step(reply)
 			c.stage.happen(momentReply, p)
@@ -325,6 +325,7 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 
 func (c *catalog) land(by *incarnation, s *table.Swap) {
 	c.watch.onLanding(by, s)
+	c.stamps.onLanding(s)
 	c.groups[s.Group].head = s.Head()
 	for _, v := range s.Versions {
 		t, r := c.table(v.Table), v.Record

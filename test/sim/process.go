@@ -123,11 +123,15 @@ func (w *world) host(name string) *host {
 func (w *world) start(h *host, name string) {
 	p := &process{world: w, host: h, id: w.rand.Uint64(), timerAt: upload.Never}
 	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)}
-	p.account.gate = admission.NewGate(uploads.SlowestGap())
+	slack := uploads.SlowestGap()
+	if w.Stamps {
+		slack *= 2
+	}
+	p.account.gate = admission.NewGate(slack)
 	p.writes = machine.New(machine.Config{
 		Commit: commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
 		Upload: uploads,
-		Random: w.rand.Uint64(),
+		Random: w.rand.Uint64(), AwaitStamps: w.Stamps,
 	})
 	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name}, w.now)
 	h.process, h.destroyed = p, false
@@ -275,6 +279,7 @@ func (p *process) carryOut(effect machine.Effect) {
 		if e.Err != nil {
 			e.Result.Outcome = commit.NotWritten
 		}
+		p.checkStamp(e)
 		p.clients.answer(e.Caller.(*attempt), e.Result)
 	case machine.Committing:
 		for _, a := range e.Attempts {
@@ -291,7 +296,7 @@ func (p *process) carryOut(effect machine.Effect) {
 		p.watch.overBudget += e.Requests
 	case upload.Put:
 		p.counts[Packs]++
-		p.store.newest = p.store.put(p, e.Epoch, bytes.Join(e.Parts, nil), func(key string) { p.step(upload.Stored{Pack: e.Pack, Object: key}) })
+		p.store.newest = p.putPack(e, bytes.Join(e.Parts, nil))
 		p.stage.happen(momentPut, p)
 	case machine.Probe:
 		p.store.probe(p, e)
@@ -355,6 +360,9 @@ func (p *process) onStatus(s member.Status) {
 		p.host.name, s.Self, s.View.ID, s.Isolated, s.NoCatalog, s.Slow)
 	if s.Slow && !p.status.Slow {
 		p.counts[SlowNodes]++
+	}
+	if p.Stamps {
+		s.View.Format = table.FormatGuarded
 	}
 	p.status = s
 	p.step(member.Changed{Status: s})

@@ -100,7 +100,14 @@ func (s *store) call(p *process, timeout time.Duration, done func(ok bool)) {
 // put stores a new object, and has done told its key, or "" if the request failed.
 // A request that failed may still have stored it.
 func (s *store) put(p *process, epoch table.Epoch, body []byte, done func(key string)) *object {
+	return s.putStamped(p, epoch, 0, body, done)
+}
+
+func (s *store) putStamped(p *process, epoch table.Epoch, stamp int64, body []byte, done func(key string)) *object {
 	o := &object{key: table.PackPrefixOf(epoch) + strconv.Itoa(len(s.objects)), epoch: epoch, by: p.host, bytes: body}
+	if stamp != 0 {
+		o.key = table.Stamped(o.key, stamp)
+	}
 	s.objects[o.key], s.uncollected = o, append(s.uncollected, o)
 	p.requests++
 	s.watch.onPut()

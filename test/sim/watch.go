@@ -44,6 +44,7 @@ const (
 	BoundedTail     Rule = "a table's tail stays bounded"
 	WithinBudget    Rule = "in any minute the cluster keeps to its budget of PUTs, or reports by how much it has not"
 	Admits          Rule = "a node refuses writes as overloaded only under load, and its account forgets those that have ended"
+	Stamped         Rule = "the store has a stamp of each swap that was acknowledged, and of none that has not landed"
 	Protocol        Rule = "the machines keep to their interfaces"
 	Expected        Rule = "the script's expectation"
 	Enough          Rule = "a run does enough to prove something"

@@ -28,6 +28,8 @@ type Options struct {
 	// Slack keeps the model's checkpoints and its clients' retries as slow after the script as
 	// during it. The time for which they then hold up a write is not held against the cluster.
 	Slack bool
+	// Stamps makes acknowledgments wait for evidence in the store, as they do without --trust-catalog.
+	Stamps bool
 }
 
 // Result is what a run did.
@@ -91,13 +93,14 @@ type world struct {
 	watch   watch
 	stage   stage
 	demand  demand
+	stamps  stamps
 }
 
 func newWorld(o Options) *world {
 	w := &world{Options: o, groupCount: table.DefaultGroups, rand: rand.New(rand.NewPCG(o.Seed, 0))}
 	w.turnLength = commit.DefaultTurnLength >> w.rand.IntN(7) // short ones renew often enough to meet faults
 	w.network = network{world: w, blocked: map[link]time.Duration{}, latency: w.between(100*time.Microsecond, 2*time.Millisecond)}
-	w.catalog = newCatalog(w)
+	w.catalog, w.stamps.ofTable = newCatalog(w), map[table.ID][]int64{}
 	w.store = store{world: w, objects: map[string]*object{}, latency: w.between(time.Millisecond, 40*time.Millisecond)}
 	w.clients.world, w.watch.world, w.demand.world = w, w, w
 	w.clients.attempts, w.maxTail = map[table.Attempt]*attempt{}, commit.DefaultMaxTail

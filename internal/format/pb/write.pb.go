@@ -38,7 +38,12 @@ type UploadMessage struct {
 	// count toward that. Backups don't, or a slow store would cause splits.
 	Load int64 `protobuf:"varint,8,opt,name=load,proto3" json:"load,omitempty"`
 	// Without ids: how many PUT-priced requests the sender's process has made.
-	Requests      uint64 `protobuf:"varint,9,opt,name=requests,proto3" json:"requests,omitempty"`
+	Requests uint64 `protobuf:"varint,9,opt,name=requests,proto3" json:"requests,omitempty"`
+	// In a request, from format 4 on: the incarnation origin asks that the pack be stamped with this
+	// revision or a later one, and be of this epoch or a later one.
+	Origin        uint64 `protobuf:"varint,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	Stamp         int64  `protobuf:"varint,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	StampEpoch    uint64 `protobuf:"varint,12,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +134,27 @@ func (x *UploadMessage) GetRequests() uint64 {
 	return 0
 }
 
+func (x *UploadMessage) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *UploadMessage) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *UploadMessage) GetStampEpoch() uint64 {
+	if x != nil {
+		return x.StampEpoch
+	}
+	return 0
+}
+
 type CommitMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -141,7 +167,9 @@ type CommitMessage struct {
 	//	*CommitMessage_Forward_
 	//	*CommitMessage_Results_
 	//	*CommitMessage_Backlog_
-	Kind          isCommitMessage_Kind `protobuf_oneof:"kind"`
+	Kind isCommitMessage_Kind `protobuf_oneof:"kind"`
+	// From format 4 on: the catalog's revision at the last swap that the sender knows of.
+	LastSwap      int64 `protobuf:"varint,11,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +275,13 @@ func (x *CommitMessage) GetBacklog() *CommitMessage_Backlog {
 		}
 	}
 	return nil
+}
+
+func (x *CommitMessage) GetLastSwap() int64 {
+	if x != nil {
+		return x.LastSwap
+	}
+	return 0
 }
 
 type isCommitMessage_Kind interface {
@@ -783,7 +818,7 @@ var File_write_proto protoreflect.FileDescriptor
 
 const file_write_proto_rawDesc = "" +
 	"\n" +
-	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xcf\x01\n" +
+	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\x9e\x02\n" +
 	"\rUploadMessage\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
@@ -792,7 +827,13 @@ const file_write_proto_rawDesc = "" +
 	"\aoffsets\x18\x06 \x03(\x03R\aoffsets\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x12\n" +
 	"\x04load\x18\b \x01(\x03R\x04load\x12\x1a\n" +
-	"\brequests\x18\t \x01(\x04R\brequestsJ\x04\b\x04\x10\x05\"\xef\t\n" +
+	"\brequests\x18\t \x01(\x04R\brequests\x12\x16\n" +
+	"\x06origin\x18\n" +
+	" \x01(\x04R\x06origin\x12\x14\n" +
+	"\x05stamp\x18\v \x01(\x03R\x05stamp\x12\x1f\n" +
+	"\vstamp_epoch\x18\f \x01(\x04R\n" +
+	"stampEpochJ\x04\b\x04\x10\x05\"\x8c\n" +
+	"\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -801,7 +842,8 @@ const file_write_proto_rawDesc = "" +
 	"\x03ack\x18\x05 \x01(\v2\x1c.turntable.CommitMessage.AckH\x00R\x03ack\x12<\n" +
 	"\aforward\x18\x06 \x01(\v2 .turntable.CommitMessage.ForwardH\x00R\aforward\x12<\n" +
 	"\aresults\x18\a \x01(\v2 .turntable.CommitMessage.ResultsH\x00R\aresults\x12<\n" +
-	"\abacklog\x18\t \x01(\v2 .turntable.CommitMessage.BacklogH\x00R\abacklog\x1a\xbf\x01\n" +
+	"\abacklog\x18\t \x01(\v2 .turntable.CommitMessage.BacklogH\x00R\abacklog\x12\x1b\n" +
+	"\tlast_swap\x18\v \x01(\x03R\blastSwap\x1a\xbf\x01\n" +
 	"\x03Ack\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.turntable.TicketR\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// interval bounds how much a rewind can lose unnoticed, if every node is killed with it.
+	// interval bounds how much a rewind can lose unnoticed, if no stamp shows it and every node is killed with it.
 	// One node then makes a listing and two PUTs, or one before table.FormatGuarded.
 	interval   = 2 * time.Second
 	retryPause = 100 * time.Millisecond
@@ -127,6 +127,9 @@ func (g *Guard) admit(ctx context.Context) error {
 		return fmt.Errorf("%w: the catalog has been in use, but this store has no trace of it; check --store", ErrMismatch)
 	case before.Cluster == "":
 		return g.christen(ctx)
+	}
+	if err := CheckSwaps(ctx, g.Catalog, g.Store); err != nil {
+		return err
 	}
 	g.cluster = state.Cluster
 	if !state.Joined { // a new cluster starts at the format of its first member
@@ -313,6 +316,9 @@ func (g *Guard) settleDoubts(ctx context.Context, doubts <-chan struct{}) {
 		state, err := g.Catalog.State(ctx) // so that an outage of the catalog costs no listings
 		if err == nil {
 			_, state, err = g.compare(ctx, table.Position{})
+		}
+		if err == nil {
+			err = CheckSwaps(ctx, g.Catalog, g.Store)
 		}
 		// A mismatch may be the store's fault, which Look deals with and which can pass.
 		if again = nil; err == nil {

@@ -4,7 +4,7 @@
 // A rollback marker is an empty object whose name holds a position that the catalog has reached,
 // and the cluster's id. The name of every pack starts with a position too, so each write leaves
 // evidence at no cost. Markers cover what packs don't: packs are deleted within minutes, and
-// a table's creation or the very last swap is followed by none.
+// a table's creation is followed by none. The very last swaps are shown by stamps (stamps.go).
 //
 // The marker of position zero is the cluster-id object, and is never deleted. The newest marker is
 // recorded in the catalog. Every node keeps looking for it, and uploads and deletes nothing without
@@ -101,14 +101,16 @@ func List(ctx context.Context, s store.Store) (markers []Marker, err error) {
 	return nil, nil
 }
 
-// PackAbove returns the position of a pack that was named after p, or else p.
+// PackAbove returns the position of a pack, with or without rows, that was named after p, or else p.
 func PackAbove(ctx context.Context, s store.Store, p table.Position) (table.Position, error) {
-	for o, err := range s.List(ctx, table.PackPrefix, table.PackPrefix+p.String()+"~") {
-		if err != nil {
-			return p, err
-		}
-		if above, ok := table.ParsePosition(strings.TrimPrefix(o.Key, table.PackPrefix)); ok {
-			return above, confirm(ctx, s, o.Key)
+	for _, folder := range []string{table.PackPrefix, table.StampPrefix} {
+		for o, err := range s.List(ctx, folder, folder+p.String()+"~") {
+			if err != nil {
+				return p, err
+			}
+			if above, ok := table.ParsePosition(strings.TrimPrefix(o.Key, folder)); ok {
+				return above, confirm(ctx, s, o.Key)
+			}
 		}
 	}
 	return p, nil

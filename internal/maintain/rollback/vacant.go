@@ -14,7 +14,7 @@ import (
 
 // CheckNotNested fails with ErrMismatch if s lies inside a folder that another cluster cleans.
 func CheckNotNested(ctx context.Context, s *store.S3) error {
-	outer, inside, err := s.Inside(ctx, []string{table.PackPrefix, table.TablesPrefix, table.StagingPrefix}, prefix)
+	outer, inside, err := s.Inside(ctx, []string{table.PackPrefix, table.StampPrefix, table.TablesPrefix, table.StagingPrefix}, prefix)
 	if inside {
 		return fmt.Errorf("%w: %s lies inside a folder of the cluster at the prefix %q, whose garbage collection would reach it; choose another prefix",
 			ErrMismatch, s.Location(), outer)

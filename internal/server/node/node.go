@@ -70,6 +70,7 @@ type Config struct {
 	TurnLength     time.Duration
 	Groups         int
 	PutBudget      float64
+	TrustCatalog   bool // never to be rolled back, so that acknowledgments need not wait for a stamp
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
 	ChangeSettings bool // make those two the cluster's, if it has others
@@ -231,7 +232,11 @@ func (n *Node) connect() (err error) {
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
 	}
-	n.account = admission.New(c.MaxBody, uploads.SlowestGap())
+	slack := uploads.SlowestGap()
+	if !c.TrustCatalog { // a write waits for a second pack, which has its stamp
+		slack *= 2
+	}
+	n.account = admission.New(c.MaxBody, slack)
 	n.door = door.New(door.Config{TLS: c.TLS, Listener: n.account.Listener})
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()
@@ -262,7 +267,10 @@ func (n *Node) connect() (err error) {
 	n.liveness = newLiveness(n)
 	n.packs = packs.New(packs.Config{
 		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Log: n.log,
-		Needed: func(ctx context.Context) (map[string]bool, error) { return n.maintainer.PacksOfTails(ctx) },
+		// A doubt about the catalog ends only once two pack stores can be listed, which may take mending them first.
+		Needed: func(ctx context.Context) (map[string]bool, error) {
+			return n.maintainer.PacksOfTails(catalog.EvenIfHeld(ctx))
+		},
 		// A pack store that throttles is only slow, and the other two take its share.
 		Open: func(url string) (*store.S3, error) { return open(url, "packs", nil) },
 	})
@@ -274,8 +282,8 @@ func (n *Node) connect() (err error) {
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
 	n.writes = write.New(n.ctx, write.Config{
-		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},
-		Upload:  uploads,
+		Commit: commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},
+		Upload: uploads, AwaitStamps: !c.TrustCatalog,
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },

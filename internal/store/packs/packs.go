@@ -69,7 +69,7 @@ func (p *patience) learn(took time.Duration) {
 	p.Store(int64(min(max(was+time.Duration(step*float64(was)), minPatience), maxPatience)))
 }
 
-// Over returns main, but with the keys under table.PackPrefix in the pack stores, if the cluster has any.
+// Over returns main, but with the keys of packs (table.IsPack) in the pack stores, if the cluster has any.
 // Upload is not for packs.
 func (s *Stores) Over(main store.Store) store.Store { return &routed{main, s} }
 
@@ -80,7 +80,7 @@ type routed struct {
 
 // viewFor returns nil if the key belongs in the main store.
 func (r *routed) viewFor(key string) *view {
-	if v := r.packs.view.Load(); len(v.zones) > 0 && strings.HasPrefix(key, table.PackPrefix) {
+	if v := r.packs.view.Load(); len(v.zones) > 0 && table.IsPack(key) {
 		return v
 	}
 	return nil

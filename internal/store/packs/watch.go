@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -189,7 +188,7 @@ func (s *Stores) refresh(ctx context.Context) error {
 
 // freshFor reads the list again if it is too old for a pack. Run sees to it that it seldom is.
 func (s *Stores) freshFor(ctx context.Context, key string) error {
-	if e, ok := table.EpochOf(key); ok && strings.HasPrefix(key, table.PackPrefix) && e > s.view.Load().Epoch+staleEpochs {
+	if e, ok := table.EpochOf(key); ok && table.IsPack(key) && e > s.view.Load().Epoch+staleEpochs {
 		return s.refresh(ctx)
 	}
 	return nil

@@ -40,6 +40,8 @@ type (
 		Load Load
 		table.GroupSnapshot
 		Failed bool
+		// LastSwap is as in Message.
+		LastSwap int64
 
 		indexes map[table.ID]*index // see Prepare
 	}
@@ -65,6 +67,8 @@ type (
 		Unknown bool
 		Refusal table.Refusal
 		Head    table.GroupHead // as a refused swap found it
+		// LastSwap is as in Message.
+		LastSwap int64
 	}
 	// TrialDone answers TrialSwap.
 	TrialDone struct {

@@ -44,6 +44,7 @@ func FuzzMessage(f *testing.F) {
 		Message{From: 2, To: 1, Kind: Forward, Entries: []Entry{late}},
 		Message{From: 2, To: 1, Kind: Forward, Entries: []Entry{searched}},
 		Message{From: 2, To: 1, Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Forgotten}}},
+		Message{From: 2, To: 1, Kind: Claim, Ticket: table.Ticket{Counter: 2, Incarnation: 2}, LastSwap: 50},
 	)...)
 }
 

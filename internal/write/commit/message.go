@@ -18,6 +18,8 @@ type Message struct {
 
 	Kind  MessageKind
 	Group table.Group
+	// LastSwap is the catalog's revision at the last swap that the sender knows of. Only package machine uses it.
+	LastSwap int64
 
 	Ticket table.Ticket // Claim, Ack
 
@@ -51,7 +53,7 @@ const (
 
 // Proto returns m's form on the wire.
 func (m *Message) Proto() *pb.CommitMessage {
-	p := &pb.CommitMessage{From: uint64(m.From), To: uint64(m.To), Group: uint32(m.Group)}
+	p := &pb.CommitMessage{From: uint64(m.From), To: uint64(m.To), Group: uint32(m.Group), LastSwap: m.LastSwap}
 	switch m.Kind {
 	case Claim:
 		p.Kind = &pb.CommitMessage_Claim{Claim: m.Ticket.Proto()}
@@ -114,7 +116,7 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 	if p.Group >= table.MaxGroups {
 		return m, table.ErrMalformed
 	}
-	m = Message{From: table.Incarnation(p.From), To: table.Incarnation(p.To), Group: table.Group(p.Group)}
+	m = Message{From: table.Incarnation(p.From), To: table.Incarnation(p.To), Group: table.Group(p.Group), LastSwap: p.LastSwap}
 	switch kind := p.Kind.(type) {
 	case *pb.CommitMessage_Claim:
 		m.Kind = Claim

@@ -3,8 +3,8 @@
 // simulator gives it models of those.
 //
 // A write is uploaded (package upload) and then committed (package commit). This package takes it
-// from one to the other, keeps a commit machine for each incarnation (sessions.go), judges the store
-// (store.go and reads.go), and works out which nodes are fit for a role (fitness.go).
+// from one to the other, keeps a commit machine for each incarnation (sessions.go), holds an acknowledgment back until
+// the store has evidence of it (evidence.go), judges the store (store.go and reads.go), and works out which nodes are fit for a role (fitness.go).
 package machine
 
 import (
@@ -37,6 +37,8 @@ type Config struct {
 	Upload upload.Config
 	// Random starts the ids of its uploads, so that no answer to an earlier process is taken for its own.
 	Random uint64
+	// AwaitStamps makes acknowledgments wait for evidence in the store. See evidence.go.
+	AwaitStamps bool
 }
 
 // Machine is one process's writes.
@@ -58,6 +60,8 @@ type Machine struct {
 	store   storeHealth
 	reads   namesReads
 	fitness fitness
+
+	evidence evidence
 
 	// These are what settle last concluded.
 	refusal   error
@@ -85,6 +89,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 	case *Attempt:
 		m.submit(e)
 	case upload.Received:
+		m.takeStamp(e.Message)
 		m.stepUploads(e)
 	case commit.Wake:
 		m.stepUploads(upload.Wake{})
@@ -100,6 +105,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.observe(event)
 		m.settle()
 	}
+	m.askForStamp()
 	return m.effects
 }
 
@@ -111,6 +117,7 @@ func (m *Machine) observe(event Event) {
 		m.reads.tick(&m.store)
 		m.stepUploads(e)
 		m.stepSessions(commit.Tick{})
+		m.chaseStamps()
 	case member.Changed:
 		m.onStatus(e.Status)
 	case commit.EpochSeen:
@@ -233,11 +240,14 @@ func (m *Machine) stepUploads(event upload.Event) {
 		switch e := effect.(type) {
 		case upload.Put:
 			m.store.writes.began()
-			e.Epoch = m.epoch
+			e.Epoch, e.Stamp = max(m.epoch, m.evidence.stamp.Epoch), m.evidence.stamp.Revision
 			m.emit(e)
 		case upload.Done:
 			m.commit(m.onUploaded(e.Results))
-		case upload.Send, upload.OverBudget:
+		case upload.Send:
+			m.addStamp(e.Message)
+			m.emit(e)
+		case upload.OverBudget:
 			m.emit(e)
 		}
 	}
@@ -247,7 +257,12 @@ func (m *Machine) stepUploads(event upload.Event) {
 func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
 	durable := make([]*Attempt, 0, len(results))
 	for _, r := range results {
+		m.onDurable(r.Object)
 		a := m.uploading[r.ID]
+		if a == nil { // It was only for a stamp.
+			m.evidence.uploads--
+			continue
+		}
 		delete(m.uploading, r.ID)
 		// The epoch is the pack's, which another node may have named: garbage collection goes by that.
 		switch epoch, ok := table.EpochOf(r.Object); {
@@ -302,6 +317,7 @@ func (m *Machine) Report() Report {
 			r.Turns = append(r.Turns, s.Turn(g))
 		}
 	}
+	r.Unanswered += len(m.evidence.waiting)
 	r.NoStore = m.store.state(m.now.Monotonic) == lost
 	r.Drained = m.draining && !m.uploads.Busy() && r.Unanswered == 0 && len(m.fenced) == 0 && (r.Keeping == 0 || !m.status.HasQuorum())
 	return r

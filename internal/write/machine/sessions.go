@@ -65,6 +65,7 @@ func (m *Machine) receive(e commit.Message) {
 	switch s := m.current; {
 	case max(e.From, e.To) <= m.status.View.Issued:
 		if s != nil && e.To == s.Self {
+			m.evidence.swap = max(m.evidence.swap, e.LastSwap)
 			m.stepSession(s, e)
 		}
 	case len(m.early) < maxEarlyMessages:
@@ -100,6 +101,10 @@ func (m *Machine) commit(attempts []*Attempt) {
 
 func (m *Machine) onReturned(e Returned) {
 	switch answer := e.Event.(type) {
+	case commit.Swapped:
+		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
+	case commit.Loaded:
+		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
 	case commit.NamesLoaded:
 		m.store.onRead(answer.Names != nil)
 		m.reads.ended(read{session: e.Session, table: answer.Table}, answer.Undelivered)
@@ -126,13 +131,16 @@ func (m *Machine) stepSession(s *Session, event commit.Event) {
 	for _, effect := range s.Step(m.now, event) {
 		switch e := effect.(type) {
 		case commit.Message:
+			if m.guarded() {
+				e.LastSwap = m.evidence.swap
+			}
 			m.emit(Send{s.address(e.To), e})
 		case commit.Answer:
 			for _, r := range e.Results {
 				a := s.waiting[r.Attempt.Serial]
 				delete(s.waiting, r.Attempt.Serial)
 				a.Result = r
-				m.emit(a)
+				m.answer(a)
 			}
 		case commit.LoadNames, commit.Lookup:
 			m.store.reads.began()

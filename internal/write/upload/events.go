@@ -17,6 +17,8 @@ type (
 		// ID must differ from all that this node's address has used, in earlier processes too.
 		ID   uint64
 		Rows []byte
+		// Here has this node upload them itself, as it does bulk writes.
+		Here bool
 	}
 	// Received is a message from a peer.
 	Received struct {
@@ -53,6 +55,7 @@ type (
 	Put struct {
 		Pack  uint64
 		Epoch table.Epoch // of the key; package machine fills it in
+		Stamp int64       // likewise, or 0 for none
 		Parts [][]byte
 	}
 	// Done ends some of the writes that were submitted.

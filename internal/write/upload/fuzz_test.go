@@ -19,6 +19,7 @@ func FuzzMessage(f *testing.F) {
 		{Ids: []uint64{1, 2}, Rows: [][]byte{[]byte("rows"), []byte("more")}, Splits: 3, Load: 8},
 		{Ids: []uint64{2}, Refused: true}, {Requests: 2},
 		{Ids: []uint64{3, 4}, Object: "packs/00000007/a", Offsets: []int64{0, 2900}, Load: 1 << 20},
+		{Ids: []uint64{5}, Rows: [][]byte{{}}, Origin: 2, Stamp: 50, StampEpoch: 7},
 	} {
 		b := table.Marshal(sample)
 		if back, err := table.Unmarshal(b, fromA); err != nil || !proto.Equal(back.Message, sample) {

@@ -91,7 +91,7 @@ func (w *write) atWork() (n int) {
 
 func (o *origin) submit(e Submit) {
 	assert(o.byID[e.ID] == nil, "an id is used once")
-	w := &write{id: e.ID, rows: e.Rows}
+	w := &write{id: e.ID, rows: e.Rows, bulk: e.Here}
 	if size, room := len(e.Rows), batchBytes*o.thrift(); size > smallRows {
 		w.bulk = o.weight+size > room
 		w.weight = min(size, room/2)

@@ -1,0 +1,88 @@
+package rollback_test
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/trust"
+	"github.com/turntable-db/turntable/internal/local/etcd"
+	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func stamped(folder string, epoch table.Epoch, swap int64) string {
+	return table.Stamped(folder+table.Position{Epoch: epoch, Revision: swap}.String()+"-node-1", swap)
+}
+
+func TestACatalogThatLacksAStampedSwapIsRefusedWhateverItsRevision(t *testing.T) {
+	t.Parallel()
+	at, c, bucket := founded(t, table.FormatGuarded)
+	swap := &table.Swap{View: 1, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1}
+	_, _, err := c.Swap(t.Context(), swap)
+	must(t, err)
+	last := c.SwapSeen()
+	for epoch := range table.Epoch(3) { // which also raises the revision
+		must(t, c.AdvanceEpoch(t.Context(), epoch+1))
+	}
+	for key, want := range map[string]error{
+		stamped(table.StampPrefix, 4, last):   nil,
+		stamped(table.StampPrefix, 4, last+1): catalog.ErrRewound,
+		stamped(table.PackPrefix, 4, last+1):  catalog.ErrRewound,
+		stamped(table.PackPrefix, 2, last+1):  catalog.ErrRewound, // by an uploader whose epoch lags
+	} {
+		must(t, bucket.Put(t.Context(), key, nil))
+		if _, err := admit(t, at, bucket); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", key, err, want)
+		}
+		must(t, bucket.Delete(t.Context(), []string{key}))
+	}
+
+	// Whoever finds that swap's effects may answer a repeat from them, so it must know the revision too.
+	loser, reader := guard(t, at, bucket).Catalog, guard(t, at, bucket).Catalog
+	_, _, err = loser.Swap(catalog.EvenIfHeld(t.Context()), swap)
+	must(t, err)
+	_, err = reader.Load(catalog.EvenIfHeld(t.Context()), 0, nil, false)
+	must(t, err)
+	if loser.SwapSeen() != last || reader.SwapSeen() != last {
+		t.Errorf("the swap was at %d, but a refused one saw %d, and a load %d", last, loser.SwapSeen(), reader.SwapSeen())
+	}
+}
+
+func TestAStampIsFoundAmongManyPacksButNotFromBeforeARestore(t *testing.T) {
+	t.Parallel()
+	bucket := &store.Memory{}
+	for i := range int64(3000) {
+		must(t, bucket.Put(t.Context(), stamped(table.PackPrefix, 6, i+1), nil))
+	}
+	must(t, bucket.Put(t.Context(), stamped(table.PackPrefix, 6, 5001), nil))
+	for restoredIn, want := range map[table.Epoch]int64{0: 5001, 6: 5001, 7: 0} {
+		last := catalog.LastSwap{Position: table.Position{Epoch: 7, Revision: 5000}, RestoredIn: restoredIn}
+		if got, err := rollback.StampAbove(t.Context(), bucket, last); got != want || err != nil {
+			t.Errorf("after a restore in epoch %d: %d, %v", restoredIn, got, err)
+		}
+	}
+}
+
+func TestAClientDoubtsACatalogThatHasStoppedHoweverBriefly(t *testing.T) {
+	t.Parallel()
+	keys, err := trust.New(trust.NewSecret())
+	must(t, err)
+	address := etcdtest.Addresses(t, 1)[0]
+	member, err := etcd.Start(t.Context(), etcd.Config{Dir: t.TempDir(), Listen: address, Trust: keys, Log: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	c, err := admit(t, etcdtest.Catalog{Endpoints: []string{fmt.Sprint("https://", address)}, TLS: keys.ClientTLS()}, &store.Memory{})
+	must(t, err)
+	doubts := c.DoubtAfter(time.Hour)
+	member.Close()
+	select {
+	case <-doubts:
+	case <-time.After(15 * time.Second):
+		t.Error("it does not")
+	}
+}

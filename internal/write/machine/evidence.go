@@ -1,0 +1,132 @@
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/upload"
+)
+
+// A catalog may come back from a snapshot that lacks its last swaps, after every node that knew of them has
+// died. Only the store can then tell. So an attempt that has landed is acknowledged only once the store has an
+// object whose name is stamped with the revision of its swap, or of a later one. Package rollback looks for those.
+//
+// The stamp rides in the next pack. The origin asks for one by uploading no rows, so it is hedged and kept within
+// the budget like any write. Only the acknowledgment waits for that: the turn and the next swap know nothing of it.
+//
+// A stamp is always the revision of a swap that has landed, so no crash can make a sound catalog look old.
+
+const (
+	// stampWait is how long an attempt waits for its stamp, before its outcome is called unknown.
+	stampWait = 10 * time.Second
+	// shortStampWait keeps the answers of a node that is cut off within 5 s of the cut.
+	shortStampWait = 1500 * time.Millisecond
+)
+
+type evidence struct {
+	// swap is the revision of the last swap that this node knows of. It comes with each answer of the
+	// catalog and each message of a peer, so it is never below that of a swap which a result tells of.
+	swap int64
+	// stamp is what this node's packs are stamped with: the most that it or a peer has asked for.
+	stamp table.Position
+	// asked is the highest stamp that this node has asked for, and stored the highest that it knows to be durable.
+	asked, stored int64
+	uploads       int // that it has in flight for that
+	waiting       []unstamped
+}
+
+// unstamped is an attempt that has landed. It counts time in ticks, so that a pause of this process is not held against it.
+type unstamped struct {
+	*Attempt
+	swap   int64
+	waited time.Duration
+}
+
+func (e *evidence) raiseStamp(epoch table.Epoch, swap int64) {
+	e.stamp = table.Position{Epoch: max(e.stamp.Epoch, epoch), Revision: max(e.stamp.Revision, swap)}
+}
+
+func (m *Machine) guarded() bool { return m.status.View.Format.Allows(table.FormatGuarded) }
+
+// answer gives an attempt its result, unless that must wait for a stamp. No client waits for the versions that maintenance makes.
+func (m *Machine) answer(a *Attempt) {
+	e, kind := &m.evidence, a.Change.Kind
+	landed := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate
+	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
+	if !m.config.AwaitStamps || !m.guarded() || !landed || maintenance || e.swap <= e.stored {
+		m.emit(a)
+		return
+	}
+	// The attempt's epoch was open when it landed, and only the open ones are searched for stamps.
+	e.raiseStamp(max(m.epoch, a.Epoch), e.swap)
+	e.waiting = append(e.waiting, unstamped{Attempt: a, swap: e.swap})
+}
+
+// askForStamp makes one request for all the attempts that have landed in a step.
+func (m *Machine) askForStamp() {
+	if e := &m.evidence; len(e.waiting) > 0 && e.waiting[len(e.waiting)-1].swap > e.asked {
+		m.uploadNothing(m.current == nil)
+	}
+}
+
+func (m *Machine) uploadNothing(here bool) {
+	e := &m.evidence
+	e.asked, e.uploads = e.waiting[len(e.waiting)-1].swap, e.uploads+1
+	m.lastID++
+	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here})
+}
+
+// addStamp has a request to an uploader ask for this node's stamp.
+func (m *Machine) addStamp(request *upload.Message) {
+	if e := &m.evidence; len(request.Rows) > 0 && len(e.waiting) > 0 {
+		request.Origin, request.StampEpoch, request.Stamp = uint64(m.status.Self), uint64(e.stamp.Epoch), e.stamp.Revision
+	}
+}
+
+// takeStamp believes only a member. Any other node may have slept through a restore, and count in another catalog's revisions.
+func (m *Machine) takeStamp(request *upload.Message) {
+	if request.Stamp == 0 {
+		return
+	}
+	if _, isMember := m.status.View.Find(table.Incarnation(request.Origin)); isMember {
+		m.evidence.raiseStamp(table.Epoch(request.StampEpoch), request.Stamp)
+	}
+}
+
+// onDurable acknowledges the attempts that an object's stamp covers.
+func (m *Machine) onDurable(object string) {
+	e := &m.evidence
+	e.stored = max(e.stored, table.StampOf(object))
+	n := 0
+	for ; n < len(e.waiting) && e.waiting[n].swap <= e.stored; n++ {
+		m.emit(e.waiting[n].Attempt)
+	}
+	e.waiting = slices.Delete(e.waiting, 0, n)
+}
+
+// chaseStamps gives up on the attempts that have waited too long. If the others' requests
+// have all failed, or were not believed, this node makes the next one itself.
+func (m *Machine) chaseStamps() {
+	e := &m.evidence
+	for i := range e.waiting {
+		e.waiting[i].waited += member.TickInterval
+	}
+	e.waiting = slices.DeleteFunc(e.waiting, func(u unstamped) bool {
+		// A drop is how a full store is emptied, so it must work without a PUT.
+		drop := u.Change.Kind == table.DropTable
+		if u.waited < shortStampWait || u.waited < stampWait && !drop && m.noQuorum() == nil {
+			return false
+		}
+		if !drop {
+			u.Result = commit.Result{Attempt: u.Result.Attempt, Outcome: commit.Unknown}
+		}
+		m.emit(u.Attempt)
+		return true
+	})
+	if len(e.waiting) > 0 && e.uploads == 0 {
+		m.uploadNothing(true)
+	}
+}

@@ -1,0 +1,151 @@
+package machine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/upload"
+)
+
+func statusAt(format table.Format, self table.Incarnation, members ...table.Incarnation) member.Changed {
+	s := statusOf(self, members...)
+	s.Status.View.Format = format
+	return s
+}
+
+// forwarded is incarnation 1, which has forwarded a change to its peer, the holder.
+func forwarded(kind table.Kind, format table.Format) *lone {
+	l := newLone()
+	l.config.AwaitStamps = true
+	l.step(statusAt(format, 1, 1, 2))
+	l.step(claim(2, 1))
+	a := change()
+	a.Change.Kind = kind
+	l.step(a)
+	l.log = nil
+	return l
+}
+
+// hear brings the holder's result, after a swap at revision 50.
+func (l *lone) hear(outcome commit.Outcome) {
+	result := commit.Result{Attempt: table.Attempt{Origin: 1, Serial: l.current.serial}, Outcome: outcome, Version: 3}
+	l.step(commit.Message{From: 2, To: 1, Kind: commit.Results, Results: []commit.Result{result}, LastSwap: 50})
+}
+
+// lastRequest returns the last request to the peer for an upload, or nil.
+func (l *lone) lastRequest() *upload.Message {
+	for _, s := range slices.Backward(logged[upload.Send](l)) {
+		if len(s.Message.Rows) > 0 {
+			return s.Message
+		}
+	}
+	return nil
+}
+
+// storeAll stores the packs that the node has sent since the last call, under the stamps that it gave them.
+func (l *lone) storeAll() {
+	puts := logged[upload.Put](l)
+	l.log = nil
+	clear(l.replies)
+	for _, p := range puts {
+		l.step(upload.Stored{Pack: p.Pack, Object: table.Stamped(table.StampPrefix+table.Position{Epoch: p.Epoch}.String(), p.Stamp)})
+	}
+}
+
+// useThePeer makes the peer this node's uploader.
+func (l *lone) useThePeer() {
+	l.stepUploads(upload.MembersChanged{Addresses: []string{"peer", "self"}})
+}
+
+func (l *lone) peerStores(request *upload.Message, stamp int64) {
+	object := table.Stamped(table.PackPrefixOf(1)+"a", stamp)
+	l.step(upload.Received{From: "peer", Message: &upload.Message{Ids: request.Ids, Offsets: []int64{0}, Object: object}})
+}
+
+func TestAnAcknowledgmentWaitsForAStampOfItsSwap(t *testing.T) {
+	for _, kind := range []table.Kind{table.Append, table.Delete, table.Update, table.AddColumn, table.DropTable} {
+		for _, outcome := range []commit.Outcome{commit.Landed, commit.Duplicate} {
+			l := forwarded(kind, table.FormatGuarded)
+			l.useThePeer()
+			l.hear(outcome)
+			request := l.lastRequest()
+			check(t, len(l.answered) == 0 && request != nil && request.Stamp == 50, "it does not ask for one")
+			l.peerStores(request, 50)
+			check(t, len(l.answered) == 1 && l.answered[0].Result.Outcome == outcome, "it is not acknowledged")
+
+			l.step(&Attempt{Entry: l.answered[0].Entry})
+			l.hear(commit.Duplicate)
+			check(t, len(l.answered) == 2, "a repeat waits for a stamp that is there already")
+		}
+	}
+}
+
+func TestAnEarlierStampDoesNotCountAndTheNodeThenStoresItsOwn(t *testing.T) {
+	l := forwarded(table.Append, table.FormatGuarded)
+	l.useThePeer()
+	l.hear(commit.Landed)
+	l.peerStores(l.lastRequest(), 49)
+	check(t, len(l.answered) == 0, "it counts")
+	l.step(Drain{})
+	check(t, !l.Report().Drained, "a drain does not wait")
+	l.clock += member.TickInterval
+	l.step(upload.Tick{})
+	l.storeAll()
+	check(t, len(l.answered) == 1 && l.answered[0].Result.Outcome == commit.Landed, "it stores none")
+}
+
+func TestOnlyWhatAClientTakesForSavedWaitsForAStamp(t *testing.T) {
+	refused, maintenance, old := forwarded(table.Append, table.FormatGuarded), forwarded(table.Checkpoint, table.FormatGuarded), forwarded(table.Append, table.FormatShortRoots)
+	trusting := forwarded(table.Append, table.FormatGuarded)
+	trusting.config.AwaitStamps = false
+	for l, outcome := range map[*lone]commit.Outcome{refused: commit.Stale, maintenance: commit.Landed, old: commit.Landed, trusting: commit.Landed} {
+		l.hear(outcome)
+		check(t, len(l.answered) == 1 && l.lastRequest() == nil && len(logged[upload.Put](l)) == 0, "it waits, or costs a request")
+	}
+}
+
+func TestWithoutAStampOnlyADropIsAcknowledged(t *testing.T) {
+	isolated := statusAt(table.FormatGuarded, 1, 1, 2)
+	isolated.Status.Isolated = true
+	for _, c := range []struct {
+		kind   table.Kind
+		cutOff bool
+		want   commit.Outcome
+	}{{table.Append, false, commit.Unknown}, {table.Append, true, commit.Unknown}, {table.DropTable, false, commit.Landed}} {
+		l, wait := forwarded(c.kind, table.FormatGuarded), stampWait
+		l.writes = failing
+		l.hear(commit.Landed)
+		if c.cutOff {
+			l.step(isolated)
+		}
+		if c.cutOff || c.kind == table.DropTable {
+			wait = shortStampWait
+		}
+		l.wait(wait - member.TickInterval)
+		check(t, len(l.answered) == 0, "it gives up early")
+		l.wait(member.TickInterval)
+		check(t, len(l.answered) == 1 && l.answered[0].Err == nil && l.answered[0].Result.Outcome == c.want, "the answer is late, or wrong")
+	}
+}
+
+func TestAnUploaderStampsForMembersOnly(t *testing.T) {
+	for origin, want := range map[uint64]table.Position{2: {Epoch: 2, Revision: 50}, 7: {Epoch: 1}} {
+		l := newPair()
+		l.step(upload.Received{From: "peer", Message: &upload.Message{Ids: []uint64{1}, Rows: [][]byte{{}}, Origin: origin, Stamp: 50, StampEpoch: 2}})
+		put := logged[upload.Put](l)[0]
+		check(t, table.Position{Epoch: put.Epoch, Revision: put.Stamp} == want, "the stamp is wrong")
+	}
+}
+
+func TestMessagesTellOfTheLastSwapThatTheCatalogHasShown(t *testing.T) {
+	for _, answer := range []commit.Event{commit.Swapped{Swap: &table.Swap{}, LastSwap: 50}, commit.Loaded{Failed: true, LastSwap: 50}} {
+		l := newPair()
+		l.step(statusAt(table.FormatGuarded, 1, 1, 2))
+		l.step(Returned{Event: answer})
+		l.step(claim(2, 1))
+		check(t, logged[Send](l)[0].LastSwap == 50, "they do not")
+	}
+}

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
+	"github.com/turntable-db/turntable/internal/write/upload"
+)
+
+// stamps is what Options.Stamps adds to a run. The model's revision counts the swaps of all groups.
+type stamps struct {
+	revision int64
+	ofGroup  [table.MaxGroups]int64
+	ofTable  map[table.ID][]int64 // that of each version, from 1
+	durable  int64                // the highest stamp that the store has acknowledged
+}
+
+func (s *stamps) onLanding(swap *table.Swap) {
+	s.revision++
+	s.ofGroup[swap.Group] = s.revision
+	for _, v := range swap.Versions {
+		s.ofTable[v.Table] = append(s.ofTable[v.Table], s.revision)
+	}
+}
+
+func (p *process) putPack(e upload.Put, body []byte) *object {
+	if e.Stamp > p.stamps.revision {
+		p.violate(Stamped, "%s stamps a pack with %d, and the catalog is at %d", p.host.name, e.Stamp, p.stamps.revision)
+	}
+	return p.store.putStamped(p, e.Epoch, e.Stamp, body, func(key string) {
+		p.stamps.durable = max(p.stamps.durable, table.StampOf(key))
+		p.step(upload.Stored{Pack: e.Pack, Object: key})
+	})
+}
+
+func (p *process) checkStamp(a *machine.Attempt) {
+	landed, kind := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate, a.Change.Kind
+	if !p.Stamps || !landed || kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable || kind == table.DropTable {
+		return
+	}
+	if swap := p.stamps.ofTable[a.Table][a.Result.Version-1]; swap > p.stamps.durable {
+		p.violate(Stamped, "%s acknowledges the swap at %d, and the store knows only of %d", p.host.name, swap, p.stamps.durable)
+	}
+}
