@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -43,6 +44,11 @@ func ListPacks(ctx context.Context, c *catalog.Client, s store.Store) (map[uint6
 			highest = position
 		}
 		digests[table.Digest([]byte(o.Key))] = true
+	}
+	if err := rollback.CheckSwaps(ctx, c, s); errors.Is(err, catalog.ErrRewound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	if state, err = c.State(ctx); err != nil || state.Less(highest) || rollback.Behind(state, markers) {
 		return nil, err

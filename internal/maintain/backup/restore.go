@@ -92,6 +92,9 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if err != nil {
 		return nil, err
 	}
+	if err := from.heedStamps(ctx, c, s, contents.Settings[table.PackStoresSetting] != nil); err != nil {
+		return nil, err
+	}
 
 	r := newRoller(s, contents.Epoch)
 	r.sources, r.keepRetention = from, o.KeepRetention

@@ -96,6 +96,28 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 	return from, nil
 }
 
+// heedStamps stops trusting the newest source about the packs that were stored before it, if a version has been
+// acknowledged since. That may be of a write which was under way. The store must lead to the cluster's packs by now.
+func (s *sources) heedStamps(ctx context.Context, c *catalog.Client, objects store.Store, packStores bool) error {
+	newest := s.newest()
+	if newest == s.present {
+		err := rollback.CheckSwaps(ctx, c, objects)
+		if errors.Is(err, catalog.ErrRewound) {
+			s.settled, err = false, nil
+		}
+		return err
+	}
+	if s.settled || newest.Packs == nil {
+		return nil
+	}
+	stamp, err := rollback.StampAbove(ctx, objects, catalog.LastSwap{Position: newest.position(), RestoredIn: newest.RestoredIn, PackStores: packStores})
+	if stamp != 0 {
+		overtaken := *newest
+		overtaken.Packs, s.all[0] = nil, &overtaken
+	}
+	return err
+}
+
 // CheckNoNodeRuns fails if a node answers.
 func CheckNoNodeRuns(ctx context.Context, c *catalog.Client) error {
 	runs, err := c.AnyNodeRuns(ctx, quietFor)
