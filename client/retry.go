@@ -102,6 +102,9 @@ func elapsed(start time.Time) time.Duration {
 // passing reports whether another attempt may fare better.
 func passing(err error) bool {
 	if refusal, ok := errors.AsType[*Error](err); ok {
+		if refusal.Code == "revocation_not_noted" { // another attempt would only find the token gone
+			return false
+		}
 		return refusal.Status >= http.StatusInternalServerError && !unsupported(err) || refusal.Status == http.StatusTooManyRequests ||
 			refusal.Code == "incomplete_body"
 	}

@@ -10,4 +10,4 @@ The costs: no table can be altered while the store takes no uploads, though it c
 
 **The tests.** `TestAMoveLosesNothingAndAddsNoVersion`, `TestARevokedTokenStaysRevoked`, `TestAChangeThatCannotBeNotedIsRefused`, `TestWritesAfterTheBackupAreNamedAndSetAside`, and the cases `restore-forgets-…`, `a-restore-forgets-…`, `spark-stream-doubles-…`, `restore-revives-…`, `restore-silently-undoes-…` and `reader-resumes-across-…`.
 
-**The attack.** Moves after a stop, and after a kill under load, were never refused and kept every row and every producer's name. A token that is revoked while the store is down, by a node that stops before it is back, is still revived in silence: `restore-revives-a-token-revoked-while-the-store-was-down` is expected to fail.
+**The attack.** Moves after a stop, and after a kill under load, were never refused and kept every row and every producer's name. A token that is revoked while the store is down, by a node that stops before it is back, was still revived in silence. [That revocation is no longer acknowledged](r4-30-revocation-was-not-noted.md).

@@ -25,6 +25,16 @@ type Notes struct {
 	Catalog *catalog.Client
 	Store   store.Store
 	Log     *slog.Logger
+	// Mark, if set, leaves the catalog's position in the store, so that a rollback of what has just been noted is noticed.
+	Mark func(context.Context) error
+}
+
+// put stores an empty note of something that the catalog has done without a swap, and so without a stamp.
+func (n Notes) put(ctx context.Context, key string) error {
+	if err := n.Store.Put(ctx, key, nil); err != nil || n.Mark == nil {
+		return err
+	}
+	return n.Mark(ctx)
 }
 
 // Created notes the name of a table that has just been created. If that fails, rollback markers still have its id.
@@ -34,7 +44,7 @@ func (n Notes) Created(ctx context.Context, name string) {
 		if err != nil {
 			return err
 		}
-		return n.Store.Put(ctx, table.CreatedPrefixOf(t.ID)+t.Root.Name, nil)
+		return n.put(ctx, table.CreatedPrefixOf(t.ID)+t.Root.Name)
 	})
 }
 
@@ -61,18 +71,19 @@ func (n Notes) Changing(ctx context.Context, t *table.Snapshot, c table.Change) 
 
 // Revoked notes the hash of a revoked token. A revocation must work while the store is down, so the note comes
 // after it, and is then tried again until ctx ends. At most every token that there is can be waiting.
-func (n Notes) Revoked(ctx context.Context, hash string) {
+// The error is that of the first try, after which the revocation must not be acknowledged.
+func (n Notes) Revoked(ctx context.Context, hash string) error {
 	put := func() error {
 		ctx, cancel := context.WithTimeout(ctx, noteWait)
 		defer cancel()
-		return n.Store.Put(ctx, table.RevokedPrefix+hash, nil)
+		return n.put(ctx, table.RevokedPrefix+hash)
 	}
 	err := put()
 	if err == nil {
-		return
+		return nil
 	}
 	n.Log.Warn("until the store answers, a restore from an earlier backup would bring a revoked token back", "error", err)
-	go func() {
+	go func(err error) {
 		for ticks := time.Tick(noteWait); err != nil; err = put() {
 			select {
 			case <-ctx.Done():
@@ -80,7 +91,8 @@ func (n Notes) Revoked(ctx context.Context, hash string) {
 			case <-ticks:
 			}
 		}
-	}()
+	}(err)
+	return err
 }
 
 func listRevoked(ctx context.Context, s store.Store) (map[string]bool, error) {

@@ -42,7 +42,7 @@ type Keyring struct {
 	// block, and may be set before the Keyring is used.
 	OnRevoked func(id string)
 	// NoteRevocation, if it is set before the Keyring is used, is given the hash of each token that a user has or may have revoked through this node.
-	NoteRevocation func(hash string)
+	NoteRevocation func(hash string) error
 
 	admin    AdminToken
 	key      markKey

@@ -375,3 +375,17 @@ func TestAClockThatRunsAheadDestroysNoTokenAndStillRevokes(t *testing.T) {
 		create(t, ahead, Token{Name: "depot", Right: Read})
 	})
 }
+
+func TestARevocationThatCannotBeNotedIsInForceButNotAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeyring(&fakeCatalog{})
+		k.NoteRevocation = func(string) error { return errors.New("the store is down") }
+		secret := create(t, k, Token{Name: "depot", Right: Read})
+		if err := k.Revoke(t.Context(), "root", "depot"); !errors.Is(err, ErrNotNoted) {
+			t.Errorf("revoking it: %v", err)
+		}
+		if err := k.Authorize(secret, Read, ""); !errors.Is(err, ErrUnauthenticated) {
+			t.Errorf("using it: %v", err)
+		}
+	})
+}

@@ -138,7 +138,10 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 	})
 }
 
-// Revoke removes a token. Within MaxAge no node accepts it.
+// ErrNotNoted means that only the catalog knows of a revocation, which is therefore in force but not yet safe.
+var ErrNotNoted = errors.New("the token is revoked, but the store could not be told, so a restore from an earlier backup could bring it back")
+
+// Revoke removes a token. Within MaxAge no node accepts it, even after ErrNotNoted.
 func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 	expired, revoked := false, ""
 	err := k.change(ctx, by, ErrNoSuchToken, func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
@@ -147,8 +150,9 @@ func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 			return true // By the other nodes' clocks it may still be valid.
 		})
 	})
+	var unnoted error
 	if k.NoteRevocation != nil && revoked != "" && (err == nil || errors.Is(err, table.ErrOutcomeUnknown)) {
-		k.NoteRevocation(revoked)
+		unnoted = k.NoteRevocation(revoked)
 	}
 	if err == nil && expired {
 		return ErrNoSuchToken
@@ -157,6 +161,9 @@ func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 		ctx, cancel := context.WithTimeout(ctx, refreshWait)
 		defer cancel()
 		_ = k.load(ctx, time.Now()) // so that this node follows at once; failing that, within MaxAge
+	}
+	if err == nil && unnoted != nil {
+		return fmt.Errorf("%w: %v", ErrNotNoted, unnoted) //nolint:errorlint // the cause must not decide the status
 	}
 	return err
 }

@@ -827,7 +827,7 @@ components:
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
-             body_too_large, unsupported_media_type, too_late, key_forgotten, overtaken, table_erased,
+             body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased,
              key_reused, version_expired, token_not_found, token_exists, overloaded, unavailable, outcome_unknown]
         detail: {type: string}
         outcome: {type: string, enum: [not_written, unknown]}

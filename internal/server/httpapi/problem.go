@@ -41,6 +41,7 @@ const lateAdvice = "send it again if its first attempt was less than 15 minutes 
 var problemKinds = []problemKind{
 	{table.ErrForgotten, http.StatusGatewayTimeout, "key_forgotten", lateAdvice},
 	{table.ErrOutcomeUnknown, http.StatusGatewayTimeout, "outcome_unknown", "send it again under the same name, to any node"},
+	{auth.ErrNotNoted, http.StatusGatewayTimeout, "revocation_not_noted", "take a new backup, or keep this node running until the store is back"},
 	{table.ErrBusy, http.StatusTooManyRequests, "overloaded", "wait, or try another node"},
 	{table.ErrTooLate, http.StatusServiceUnavailable, "too_late", lateAdvice},
 	{table.ErrUnavailable, http.StatusServiceUnavailable, "unavailable", "wait, or try another node"},

@@ -304,8 +304,8 @@ func (n *Node) connect() (err error) {
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
-	notes := backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log}
-	n.keyring.NoteRevocation = func(hash string) { notes.Revoked(n.ctx, hash) }
+	notes := backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log, Mark: n.writes.MarkPosition}
+	n.keyring.NoteRevocation = func(hash string) error { return notes.Revoked(n.ctx, hash) }
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
 	exports := iceberg.New(iceberg.Config{
