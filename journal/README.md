@@ -197,6 +197,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)
 - [A flipped bit in a catalog member's database was served](r4-30-rot-in-the-catalog-was-served.md)
 - [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
+- [A snapshot of the store from the last moment took writes](r4-30-store-snapshot-of-the-last-moment.md)
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)

@@ -13,8 +13,7 @@ A starting node asks the members for a fresh marker, and must find it in its own
 - Availability: a start takes up to half a second longer, and 2 s if the view's other members are dead.
 - Format: two catalog keys and a count in markers' names, under format 4.
 
-A snapshot that was taken after the last recorded marker still passes, which needs the store or all nodes to die within 2 s of it. What it lacks cannot be told from
-a lost pack, which must not stop the other tables. `store-snapshot-of-the-last-moment-takes-writes` shows this, and is expected to fail.
+A snapshot that was taken after the last recorded marker [takes another check](r4-30-store-snapshot-of-the-last-moment.md).
 
 **The tests.** `TestAnOldStoreIsRefusedUntilTheRightOneIsBack`, `TestANodeOnAFreshCopyOfTheStoreIsRefused`, `TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject`,
 `TestANodeRefusesASnapshotOfTheStoreFromJustBeforeItStopped`, and the cases `old-store-disk-*`, `foreign-store-back-empty-loses-writes` and `node-on-a-copy-of-the-store-loses-writes`.

@@ -14,6 +14,8 @@ const (
 	markerKey = Prefix + "store-marker"
 	// markerRequestKey is written by a node that wants to see a fresh marker. Only its revision matters.
 	markerRequestKey = Prefix + "store-marker-request"
+	// lastPackKey names a pack of the last swap that brought one in, which may be newer than the marker.
+	lastPackKey = Prefix + "store-pack"
 )
 
 // RecordMarker replaces State.Marker if that is still old.

@@ -63,33 +63,11 @@ type router struct {
 	nudge  chan struct{}
 	stop   context.CancelFunc
 	done   sync.WaitGroup
-	// open counts the connections to members. parted is called whenever the last one ends.
-	open   atomic.Int64
-	parted func()
-}
-
-// link is a connection that router.open counts.
-type link struct {
-	net.Conn
-	ended func()
-}
-
-func (l link) Close() error {
-	l.ended()
-	return l.Conn.Close()
-}
-
-func (r *router) count(conn net.Conn) net.Conn {
-	r.open.Add(1)
-	return link{conn, sync.OnceFunc(func() {
-		if r.open.Add(-1) == 0 {
-			r.parted()
-		}
-	})}
+	open   socket.Open
 }
 
 func newRouter(c Config, parted func()) (*router, error) {
-	r := &router{config: c, parted: parted, nudge: make(chan struct{}, 1)}
+	r := &router{config: c, open: socket.Open{Parted: parted}, nudge: make(chan struct{}, 1)}
 	for _, u := range c.Endpoints {
 		e, err := r.dial(u)
 		if err != nil {
@@ -126,7 +104,7 @@ func (r *router) dial(raw string) (*endpoint, error) {
 			if err != nil {
 				return nil, err
 			}
-			return r.count(socket.Counted(conn, r.config.OnSent, r.config.OnReceived)), nil
+			return r.open.Add(socket.Counted(conn, r.config.OnSent, r.config.OnReceived)), nil
 		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: retryPause, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second / 2},

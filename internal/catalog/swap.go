@@ -61,6 +61,9 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 			addNaming(req, v)
 		}
 	}
+	if pack := newestPack(s); pack != "" {
+		req.Success = append(req.Success, put(lastPackKey, []byte(pack)))
+	}
 	resp, err := c.txn(ctx, callTimeout, req)
 	if err != nil {
 		return table.NotRefused, s.Head(), err
@@ -81,6 +84,18 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 		err = damaged(fmt.Sprint("group ", s.Group), errors.New("a swap was refused for no reason that it shows"))
 	}
 	return refusal, head, err
+}
+
+// newestPack returns the key of the last pack that a swap brings in, if any.
+func newestPack(s *table.Swap) (key string) {
+	for _, v := range s.Versions {
+		for i := range v.Record.Writes {
+			if object := v.Record.Writes[i].File.Object; object > key && table.IsPack(object) {
+				key = object
+			}
+		}
+	}
+	return key
 }
 
 // SwapSeen returns the revision of the last swap that Swap has made, or whose effects it or Load has seen.
@@ -105,18 +120,22 @@ type LastSwap struct {
 	table.Position
 	RestoredIn table.Epoch // that of the last restore, or 0
 	PackStores bool        // the cluster has them
+	// Pack is the newest that any swap has brought in, at the revision PackSwap. Marker is State.Marker.
+	Pack, Marker string
+	PackSwap     int64
 }
 
 // LastSwap reads it, even while other calls are barred.
 func (c *Client) LastSwap(ctx context.Context) (LastSwap, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
-		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey),
+		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), get(lastPackKey), get(markerKey),
 	}})
 	if err != nil {
 		return LastSwap{}, err
 	}
 	last := LastSwap{Position: table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1))), Revision: lastChange(resp, 0)}}
 	last.PackStores = len(valueOf(resp, 3)) > 0
+	last.Pack, last.PackSwap, last.Marker = string(valueOf(resp, 4)), lastChange(resp, 4), string(valueOf(resp, 5))
 	if restore := valueOf(resp, 2); len(restore) >= 8 {
 		last.RestoredIn = table.Epoch(binary.BigEndian.Uint64(restore))
 	}

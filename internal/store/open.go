@@ -70,6 +70,7 @@ type S3 struct {
 	keys, fallback aws.CredentialsProvider
 	fallenBack     atomic.Bool
 	required       atomic.Pointer[requirement]
+	restarts       restarts
 	date           atomic.Pointer[string] // see Clock
 	signer         *v4.Signer
 	transport      *http.Transport
@@ -103,6 +104,7 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		waitingOut:  make(chan struct{}, 1),
 		reads:       semaphore.NewWeighted(maxReads),
 	}
+	s.restarts.watch(s.transport)
 	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {
 		s.transport.TLSClientConfig = &tls.Config{RootCAs: sdk.GetTransport().TLSClientConfig.RootCAs}

@@ -120,7 +120,9 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 			return body, nil
 		}
 		again := true
-		if refused, ok := errors.AsType[*refusal](err); ok {
+		if errors.Is(err, ErrWrongStore) {
+			again = false
+		} else if refused, ok := errors.AsType[*refusal](err); ok {
 			again = refused.passing()
 			// Someone's own AWS keys in the environment must not lock them out of the bundled store.
 			if refused.Code == "InvalidAccessKeyId" && s.fallback != nil && !fallenBack {
@@ -159,6 +161,11 @@ func (s *S3) attempt(ctx context.Context, r request, payloadHash string, fallenB
 		cancel(nil)
 	}()
 
+	if r.method != http.MethodGet && r.method != http.MethodHead {
+		if err := s.restarts.allow(ctx); err != nil {
+			return nil, err
+		}
+	}
 	req, err := s.sign(ctx, r, payloadHash, fallenBack)
 	if err != nil {
 		return nil, err

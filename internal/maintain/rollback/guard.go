@@ -60,7 +60,9 @@ type Guard struct {
 	Vet func(context.Context) error
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
-	Log     *slog.Logger
+	// Stamps says that acknowledgments wait for stamps, without which CheckLastPack would take a lost pack for an old store.
+	Stamps bool
+	Log    *slog.Logger
 
 	cluster string
 
@@ -139,6 +141,11 @@ func (g *Guard) admit(ctx context.Context) error {
 	}
 	if state.Marker != "" { // before anything is put into a store that may be the wrong one
 		if err := g.checkAge(ctx); err != nil {
+			return err
+		}
+	}
+	if g.Stamps {
+		if err := CheckLastPack(ctx, g.Catalog, g.Store); err != nil {
 			return err
 		}
 	}

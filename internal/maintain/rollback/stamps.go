@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -13,7 +14,7 @@ import (
 // one (see write/machine/evidence.go). So a catalog that lacks an acknowledged version has a last swap below some stamp.
 // Unlike the catalog's own revision, that of its last swap stays as it was when a restored etcd's is raised.
 
-// SwapReader is what CheckSwaps needs of *catalog.Client.
+// SwapReader is what CheckSwaps and CheckLastPack need of *catalog.Client.
 type SwapReader interface {
 	LastSwap(context.Context) (catalog.LastSwap, error)
 }
@@ -67,4 +68,35 @@ func stampUnder(ctx context.Context, s store.Store, prefix string, from table.Po
 		}
 	}
 	return 0, nil
+}
+
+// CheckLastPack fails with ErrMismatch if s is a snapshot from between the recorded marker and the last write.
+//
+// It then lacks the pack of that write. So does the right store if it has lost that one object,
+// which must not stop the cluster. But the right store has a stamp of the write's swap, if that was acknowledged.
+func CheckLastPack(ctx context.Context, c SwapReader, s store.Store) error {
+	last, err := c.LastSwap(ctx)
+	if err != nil {
+		return err
+	}
+	marker, recorded := parseMarker(last.Marker)
+	epoch, named := table.EpochOf(last.Pack)
+	// The pack of an epoch that has closed may have been deleted. Pack stores have checks of their own.
+	if !recorded || !named || marker.Revision >= last.PackSwap || epoch.ClosedAt(last.Epoch) || last.PackStores {
+		return nil
+	}
+	if err := confirm(ctx, s, last.Pack); !errors.Is(err, store.ErrNotFound) {
+		if errors.Is(err, store.ErrDamaged) {
+			return nil
+		}
+		return err
+	}
+	before := catalog.LastSwap{Position: table.Position{Epoch: epoch, Revision: last.PackSwap - 1}, RestoredIn: last.RestoredIn}
+	if stamp, err := StampAbove(ctx, s, before); err != nil || stamp != 0 {
+		return err
+	}
+	if now, err := c.LastSwap(ctx); err != nil || epoch.ClosedAt(now.Epoch) { // while this node was paused
+		return err
+	}
+	return fmt.Errorf("%w: %w: it lacks %s and all that came after it; %s", ErrMismatch, store.ErrWrongStore, last.Pack, storeRemedy)
 }

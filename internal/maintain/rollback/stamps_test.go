@@ -1,9 +1,11 @@
 package rollback_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/etcd"
 	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
+	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -85,4 +88,43 @@ func TestAClientDoubtsACatalogThatHasStoppedHoweverBriefly(t *testing.T) {
 	case <-time.After(15 * time.Second):
 		t.Error("it does not")
 	}
+}
+
+func TestAStoreThatLacksTheLastPackAndItsStampIsOld(t *testing.T) {
+	t.Parallel()
+	at, c, bucket := founded(t, table.FormatGuarded)
+	must(t, guard(t, at, bucket).Admit(t.Context()))
+	old, pack := snapshot(t, bucket), table.PackPrefix+table.Position{Epoch: 1}.String()+"-node-1"
+	record := &table.Record{Version: 1, Kind: table.Append, Writes: []table.Write{{File: table.File{Object: pack}}}}
+	swap := &table.Swap{View: 1, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1, Versions: []table.Version{{Table: 1, Record: record}}}
+	_, _, err := c.Swap(t.Context(), swap)
+	must(t, err)
+	for what, key := range map[string]string{"a crash before the stamp": pack, "a lost pack": stamped(table.StampPrefix, 1, c.SwapSeen())} {
+		right := snapshot(t, old)
+		must(t, right.Put(t.Context(), key, nil))
+		if err := rollback.CheckLastPack(t.Context(), c, right); err != nil {
+			t.Errorf("after %s: %v", what, err)
+		}
+	}
+	g := guard(t, at, old)
+	g.Stamps = true
+	if err := g.Admit(t.Context()); !errors.Is(err, rollback.ErrMismatch) {
+		t.Errorf("the snapshot: %v", err)
+	}
+}
+
+func TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange(t *testing.T) {
+	t.Parallel()
+	s, verdict, checks := objectstest.Client(t, objectstest.Start(t)+"/turntable", objectstest.Keys), store.ErrWrongStore, 0
+	must(t, s.Put(t.Context(), "first", nil))
+	s.CheckAfterRestarts(func(context.Context) error { checks++; return verdict })
+	for began := time.Now(); checks == 0 && time.Since(began) < 10*time.Second; {
+		s.Close() // which ends the connection once it is idle
+		_ = s.Delete(t.Context(), []string{"first"})
+	}
+	if err := s.Put(t.Context(), "second", nil); !errors.Is(err, store.ErrWrongStore) || slices.Contains(keysOf(t, s), "second") {
+		t.Errorf("the upload gave %v, and the store has %q", err, keysOf(t, s))
+	}
+	verdict = nil
+	must(t, s.Put(t.Context(), "second", nil))
 }

@@ -277,9 +277,12 @@ func (n *Node) connect() (err error) {
 	objects, reader := n.packs.Over(n.bucket), n.packs.Over(store.Hedge(n.bucket))
 	n.archive = archive.New(reader)
 	n.guard = &rollback.Guard{
-		Catalog: n.catalog, Store: objects, Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
+		Catalog: n.catalog, Store: objects, Packs: n.packs, Keeps: n.ownsClusterJobs, Stamps: !c.TrustCatalog, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
+	}
+	if n.guard.Stamps {
+		n.bucket.CheckAfterRestarts(func(ctx context.Context) error { return rollback.CheckLastPack(ctx, n.catalog, n.bucket) })
 	}
 	n.writes = write.New(n.ctx, write.Config{
 		Commit: commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},
