@@ -450,3 +450,5 @@ An engineer who made none of them read each one.
 | `TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused` | It runs the node itself, and demands that it ends with an error as well as the message. | The test was wrong: the node must end, and the harness failed it whenever it saw that in time. This awaits its independent check. |
 | `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` | After a lost answer it demanded an unknown outcome. It now demands that the rows land. | [That outcome's repeat lost the rows](r4-29-former-table-swallowed-a-new-write.md). A new test demands the unknown outcome where it is still right. This awaits its independent check. |
 | the `staged` files of `test/readers` | They lie in a token's folder, as every location does that a node gives an engine. Their names are the same. Garbage collection [no longer takes](r4-30-unchecked-deletes.md) other things under `staging/`. | awaits its independent check |
+| the length of the record in `mixed-history-checker-catches-forgeries` | It is 30 s, where it was 15. On a busy machine PyIceberg had made no scan by then, so there was none to forge. Every forgery must still be caught. | awaits its independent check |
+| the planted bug `admission-early-writes-queue` | A test of the gate now catches it. The simulator's script did so only on some seeds, and no longer does on its two since membership changed. The script itself is the same. | awaits its independent check |

@@ -246,6 +246,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
+- [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)

@@ -366,3 +366,17 @@ func BenchmarkWrite(b *testing.B) {
 		a.Release(writes[(i+len(writes)-180)%len(writes)], true)
 	}
 }
+
+func TestWritesThatWaitForAnEarlierOneAreNoQueue(t *testing.T) {
+	const waiting = 1000
+	for _, early := range []int{0, waiting} {
+		g, now := finishing(t, 1)
+		for range waiting {
+			offer(&g, now, 0, "flood", 100)
+		}
+		g.Observe(early, false)
+		if refused := offer(&g, now.Add(250*ms), 0, "flood", 100) == nil; refused != (early == 0) {
+			t.Errorf("with %d of %d writes waiting for an earlier one, refused is %v", early, waiting, refused)
+		}
+	}
+}

@@ -17,6 +17,8 @@ const (
 	overdraft = 3 * time.Second
 	// However deep the debt, a pack goes within longestGap. Beyond that it is the budget that gives way, not the writes.
 	longestGap = 2 * time.Second
+	// A request is on the balance after at most so many ticks: one at its node, one here, and the rest on the way.
+	lateTicks = 4
 )
 
 type budget struct {
@@ -26,6 +28,8 @@ type budget struct {
 	counts   map[string]count // the newest that has been charged, by address
 	told     count            // this node's, as last sent
 	ticked   time.Duration
+	// What has been charged since the last tick, and between that and the one before.
+	spent, spentBefore float64
 }
 
 type count struct {
@@ -42,7 +46,8 @@ func (b *budget) charge(address string, requests uint64) {
 		return
 	}
 	if known && requests > old.requests {
-		b.balance -= float64(requests-old.requests) * overdraft.Seconds() / silence.Seconds()
+		n := float64(requests-old.requests) * overdraft.Seconds() / silence.Seconds()
+		b.balance, b.spent = b.balance-n, b.spent+n
 	}
 	b.counts[address] = count{requests, b.m.now}
 }
@@ -67,13 +72,19 @@ func (b *budget) onTick(requests uint64) {
 	// Only the first of them that is still heard from reports, or each request would be reported several times.
 	heard := func(address string) bool { return m.now-b.counts[address].at < overdraft }
 	if b.balance < -limit && m.rank < len(uploaders) && !slices.ContainsFunc(m.members[:max(m.rank, 0)], heard) {
-		// The overdraft is reported too, which covers requests whose counts have yet to come.
-		m.emit(OverBudget{Requests: b.reported - b.balance})
-		b.reported = -limit
+		// The overdraft is reported too, which covers requests whose counts have yet to come. In a storm they are more than that.
+		ahead := max(lateTicks*min(b.spent, b.spentBefore)-limit, 0)
+		if untold := b.reported - b.balance + ahead; untold > 0 {
+			m.emit(OverBudget{Requests: untold})
+		} else {
+			ahead -= untold
+		}
+		b.reported = -limit - ahead
 	} else if b.balance >= 0 {
 		b.reported = 0
 	}
 	b.balance = min(max(b.balance, -limit), 0)
+	b.spent, b.spentBefore = 0, b.spent
 }
 
 // gap returns the time between packs that a balance allows each of so many uploaders.
