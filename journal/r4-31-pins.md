@@ -16,3 +16,5 @@ What is left: with its cache on, Spark makes no load before a statement, so its 
 
 **The tests.** `TestAPinnedLoadShowsTheNewestVersionWithItsViewAsAnAncestor`, `test_statements_land_though_their_files_and_snapshots_go_between_loads`, `test_a_truncate_takes_every_row_from_before_it`, and the cases
 `spark-truncate-leaves-earlier-rows`, `spark-updates-of-different-rows-conflict`, `pyiceberg-new-load-is-stale` and `pyiceberg-delete-gets-a-conflict`.
+
+**A bug of this fix.** Each waiting load kept its table's columns, so 12,000 loads of a wide table took a node to 1.9 GiB. `TestIcebergLoadsThatAreNeverRead` showed that, and they now drop them first.

@@ -183,6 +183,8 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 
 // describe shows at least the version t of the table that the caller knows by a canonical name.
 func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadResult, error) {
+	// Thousands of loads may wait below, and must not each keep a wide table's columns.
+	t.Root = table.Root{Name: t.Root.Name, Generation: t.Root.Generation}
 	id, now := t.ID, t.Epoch
 	pin, pinned := pinOf(r, &t)
 	loads := r.Method == http.MethodGet
