@@ -332,7 +332,10 @@ class Judge:
                 lapsed = event["end"] - event["loading"] > 21 * self.start["epoch"]
                 changed = event["kind"] == "update" and any(event["loaded"] < fate <= table.ceiling(event["end"]) for lot in self.read_by(event) for fate in lot.fates)
                 moved = name not in FIXED and altered
-                self.check("P7", f"engine-{event['kind']}-conflict" + ("-after-an-alteration" if altered else "-on-a-lapsed-view" if lapsed else ""), status != 409 or changed or moved, shown)
+                updated = event["kind"] == "delete" and any(event["loaded"] < fate <= table.ceiling(event["end"]) and table.history[fate]["kind"] == "update"
+                                                            for lot in self.read_by(event) for fate in lot.fates)
+                why = "-with-an-update" if updated else "-after-an-alteration" if altered else "-on-a-lapsed-view" if lapsed else ""
+                self.check("P7", f"engine-{event['kind']}-conflict{why}", status != 409 or changed or moved, shown)
                 self.check("P63", "engine-commit-refused", status not in (400, 403, 404, 422) or moved, shown)
                 landed = event["w"] in table.landed or any(key in self.removed_in for key in event["keys"])
                 self.check("P62", "landed-and-told-that-it-failed", not (landed and 400 <= status < 429), lambda: self.told(self.deletes[event["keys"][0]]))
@@ -425,6 +428,8 @@ class Judge:
 
     def recovery(self):
         end = self.events["end"][0]
+        for verdict in self.events["verdict"]:
+            self.check(verdict["promise"], verdict["kind"], verdict["holds"], lambda: verdict["detail"])
         self.check("P9", "claims-stay-open", not end["claiming"], lambda: end["claiming"])
         self.check("P89", "verify-fails", not end["verify"], lambda: end["verify"])
         self.check("P78", "part-exited", not end["panics"] and not self.events["exit"], lambda: (end["panics"], self.events["exit"]))

@@ -1,0 +1,118 @@
+"""The mixed history's faults of disks: old, empty, full and damaged ones, and restores that have no right to lose anything."""
+import os, pathlib, shutil, signal, subprocess, tempfile, time
+
+from harness import wait_until
+from _durability_parts import copy_disk, flip, lose_catalog, swap_disk, tool
+from _mixed_clients import now
+from _mixed_faults import Faults
+
+ROOM = 8 << 30
+
+
+def small_disk():
+    """A directory for a cluster, on a disk whose size can be changed."""
+    directory = tempfile.mkdtemp()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={ROOM}", "disk", directory], check=True)
+    return directory
+
+
+class DiskFaults(Faults):
+    MEMBERS = ["old member", "empty member", "damaged member"]
+    DISKS = MEMBERS + ["old store", "empty store", "full store", "overwrite the catalog", "move the catalog"]
+    PACKS = ["old pack store", "empty pack store"]
+
+    def snapshot(self, part):
+        shutil.rmtree(self.cluster.directory / f"{part}.old", ignore_errors=True)
+        copy_disk(self.cluster, part, f"{part}.old")
+
+    def harmed_member(self, kind, member):
+        """The fault lasts until the member serves again, since two lost disks of three are beyond the promise."""
+        directory, starts = self.cluster.directory / member, self.cluster.log(member).count("is serving")
+        self.cluster.kill(member)
+        if kind == "damaged member":
+            file = self.random.choice([directory / "member/snap/db", max((directory / "member/wal").glob("*.wal"))])
+            used = len(file.read_bytes().rstrip(b"\0"))
+            for _ in range(self.random.choice([1, 20])):
+                flip(file, self.random.randrange(used))
+        else:
+            shutil.rmtree(directory)
+            if kind == "old member":
+                os.rename(f"{directory}.old", directory)
+        self.cluster.start(member)
+
+        def mend():
+            if not wait_until(lambda: self.cluster.log(member).count("is serving") > starts, 40):
+                self.client.note("verdict", promise="P11", kind="member-never-caught-up", holds=False, detail=f"{kind} {member}: {self.cluster.log(member)[-900:]}")
+        return mend
+
+    def swapped(self, part, back=None):
+        """The part runs on another disk, until the operator notices and puts the right one back."""
+        swap_disk(self.cluster, part, f"{part}.right", back)
+
+        def mend():
+            swap_disk(self.cluster, part, f"{part}.wrong", f"{part}.right")
+            shutil.rmtree(self.cluster.directory / f"{part}.wrong")
+        return mend
+
+    def lost(self, part, back=None):
+        swap_disk(self.cluster, part, f"{part}.lost", back)
+        return lambda: shutil.rmtree(self.cluster.directory / f"{part}.lost")
+
+    def full(self):
+        """The stores refuse uploads, while the catalog and the logs still have room."""
+        resize = lambda size: subprocess.run(["mount", "-o", f"remount,size={size}", self.cluster.directory], check=True)
+        resize(shutil.disk_usage(self.cluster.directory).used + (200 << 20))
+        return lambda: resize(ROOM)
+
+    def restored(self, moved):
+        """The nodes are stopped before the backup, so nothing may be lost, and a restore may not ask to lose anything."""
+        self.cluster.signal(self.random.choice([signal.SIGTERM, signal.SIGKILL]), *self.nodes)
+        wait_until(lambda: not any(map(self.cluster.is_running, self.nodes)), 30)
+        self.cluster.kill(*self.nodes)
+        backup = pathlib.Path(tempfile.mkdtemp(), "backup")
+        saved = tool(self.cluster, "backup", backup)
+        assert saved.returncode == 0, saved.said
+        if moved:
+            lose_catalog(self.cluster)
+        words = ["restore", backup, "--keep-retention", *["--overwrite"] * (not moved)]
+        done = tool(self.cluster, *words)
+        self.client.note("verdict", promise="P88", kind="restore-of-everything-refused", holds=done.returncode == 0, detail=done.said)
+        assert done.returncode == 0 or tool(self.cluster, *words, "--accept-loss").returncode == 0, done.said
+        return lambda: self.cluster.start(*self.nodes)
+
+    def of_services(self, kind):
+        match kind:
+            case "old member" | "empty member" | "damaged member": return self.harmed_member(kind, self.part), [], []
+            case "old store": return self.swapped("store", "store.old"), self.nodes, []
+            case "empty store": return self.swapped("store"), self.nodes, []
+            case "full store": return self.full(), self.nodes, []
+            case "old pack store": return self.lost(self.part, f"{self.part}.old"), [], []
+            case "empty pack store": return self.lost(self.part), [], []
+            case "overwrite the catalog" | "move the catalog": return self.restored(kind == "move the catalog"), self.nodes, []
+        return super().of_services(kind)
+
+    def play(self, until, only_long=False):
+        """Each kind in turn, with a short fault of a node before it, and beside it where that node may start on what is left."""
+        kinds, pack = [], self.random.choice(self.packs or [None])  # only one pack store ever loses its disk
+        while now() < until - 8:
+            kinds = kinds or self.random.sample(all := self.DISKS + self.PACKS * bool(pack), len(all))
+            kind = kinds.pop()
+            self.part = self.random.choice(self.members) if kind in self.MEMBERS else pack if kind in self.PACKS else "store"
+            if kind.startswith("old"):
+                self.snapshot(self.part)
+            end = self.begin(self.random.choice(self.NODES), self.victims(alone=False))
+            time.sleep(self.random.choice([0.1, 0.7, 1.5]))
+            end(now())
+            self.cluster.await_ready(seconds=15)
+            time.sleep(4.5 if kind == "old store" else 0.5)  # a snapshot of the last 2 s is a known issue, with a case of its own
+            ends = [self.begin(kind)]
+            if "catalog" not in kind:
+                if self.client.chance(0.5):
+                    starts = kind not in ("old store", "empty store")  # a node that starts on the wrong store exits, as documented
+                    ends.append(self.begin(self.random.choice(["pause", "cut from peers", "isolate"] + ["kill"] * 2 * starts), self.victims(alone=True)))
+                time.sleep(self.random.choice([0.3, 1.5, 4]))
+            mending = now()
+            for end in reversed(ends):
+                end(mending)
+            time.sleep(1)
+            self.check_parts()
