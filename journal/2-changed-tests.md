@@ -421,18 +421,18 @@ An engineer who made none of them read each one.
 
 | test | what changed, and why | independent check |
 | --- | --- | --- |
-| `TestJoining/takeover`, `takeover-with-a-stuck-node`, `our-side-takes-over` | The other evicted node now has its address in its heartbeat record, since that is how nodes outside find each other. The limits and expectations are the same. The planted bugs of the takeover were ported to its new rule. | awaits its independent check |
+| `TestJoining/takeover`, `takeover-with-a-stuck-node`, `our-side-takes-over` | The other evicted node now has its address in its heartbeat record, since that is how nodes outside find each other. The limits and expectations are the same. The planted bugs of the takeover were ported to its new rule. | As strict: one line of set-up was added, and no limit or expectation changed. Each ported patch still breaks the rule that it names. |
 | `testLoadOfFilesThatLookAlike` | It demanded that a look-alike in another folder add nothing and exit 0 while the first file was still there, which was the bug. That must now fail, and a file that is really moved must add nothing. | As strict: the row counts and the case of a moved file are kept, and a copy must now be refused. It fails with 08d015a. |
 | `TestRowsCarryOnInTheSameVersion`, `TestFollowCarriesOnFromInsideAVersion` | They demanded that the client resume by a count of rows, which was the bug. They now demand the same rows by `from_row`. | As strict: both still demand every row once and the exact requests, across the same breaks. A break in a follower's first read is now covered by `TestTheClientResumesAtTheSameRowWhateverIsDeleted`. |
 | `mixed-history-checker-catches-forgeries` | The forgery of a stale scan no longer picks a scan that asked for an old snapshot. The test was wrong: such a scan is right at any time, so nothing was forged and the judge was rightly silent. In three records, all 5 such scans went unreported and all 14 others were caught. The same report is demanded. | As strict: the judge tests only scans without a version for staleness, and the forgery of a stale read already had this condition. |
-| `TestTimeTravelShowsAMomentCloseByOrFails`, `TestDuckDBGetsAnErrorForAHeadLongAfterItsQuery` | The backdating that they tested [has gone](r4-31-duckdb.md), and the second with it. The first now checks DuckDB's log under every seed, and allows it no error of time at all. | awaits its independent check |
-| `test_time_travel_shows_a_moment_close_by_or_fails` | DuckDB must now give the exact rows or fail. It is no longer asked to answer for two times at which the only snapshot is 1 and 30 s out of date. | awaits its independent check |
-| `TestDuckDBIsToldThatTheHeadPrecedesItsQuery` | It asks for the same of the new log, entry by entry. | awaits its independent check |
-| `test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows` | DuckDB must still fail, now with its own message. | awaits its independent check |
-| `TestOnlyWritersArePinned`, `test_a_pin_works_on_any_node_and_dies_with_its_token`, `test_engines_paused_past_their_pins` | They asked that a pinned load hide an acknowledged write, which [was the bug](r4-31-pins.md). They now ask that it show it. | awaits its independent check |
-| `TestAPinMovesOnEveryPeriodAndKeepsItsFiles`, `TestAPinKeepsEachViewForAWholePeriod`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestACommitMovesOnlyItsOwnPin` | Pins no longer move. The first three give way to `TestAPinnedLoadShowsTheNewestVersionWithItsViewAsAnAncestor`, and the last is now `TestACommitIsShownOnlyToItsOwnPin`. | awaits its independent check |
-| `TestAViewLapsesBeforeItsFilesGo`, `TestCommitsThatCannotBeRebased`, `TestNoTextOfAForgedPinGetsIntoAKey` | They expected a 409 for an append, which [must never get one](r4-31-appends.md). They ask for it for a delete, and the first two also that an append is let through. | awaits its independent check |
-| `test_a_commit_for_older_columns_is_right_or_refused` | It is now `test_a_commit_for_older_columns_lands`, and accepts no 409. | awaits its independent check |
+| `TestTimeTravelShowsAMomentCloseByOrFails`, `TestDuckDBGetsAnErrorForAHeadLongAfterItsQuery` | The backdating that they tested [has gone](r4-31-duckdb.md), and the second with it. The first now checks DuckDB's log under every seed, and allows it no error of time at all. | Stricter: the other engines' log is now checked under every seed, and DuckDB may never find fewer rows than the table had. The removed test asked for an error that only guarded the backdating. |
+| `test_time_travel_shows_a_moment_close_by_or_fails` | DuckDB must now give the exact rows or fail. It is no longer asked to answer for two times at which the only snapshot is 1 and 30 s out of date. | Stricter on answers, and it asks for two answers fewer. No exact answer exists for those two times, and P67 allows a failure. The idle table must still answer four times, so DuckDB can't pass by always failing. |
+| `TestDuckDBIsToldThatTheHeadPrecedesItsQuery` | It asks for the same of the new log, entry by entry. | As strict: the head's entry in the log still precedes the query through its stand-in, which must have the head's files. |
+| `test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_rows` | DuckDB must still fail, now with its own message. | As strict: only DuckDB's expected words changed, and both reads must still fail. |
+| `TestOnlyWritersArePinned`, `test_a_pin_works_on_any_node_and_dies_with_its_token`, `test_engines_paused_past_their_pins` | They asked that a pinned load hide an acknowledged write, which [was the bug](r4-31-pins.md). They now ask that it show it. | They asserted a breach of P4. As strict: a pin must still be given only to writers, list the first snapshot on another node, die with its token, and refuse a lapsed delete. |
+| `TestAPinMovesOnEveryPeriodAndKeepsItsFiles`, `TestAPinKeepsEachViewForAWholePeriod`, `TestAPinWaitsForAClientThatIsOneViewBehind`, `TestACommitMovesOnlyItsOwnPin` | Pins no longer move. The first three give way to `TestAPinnedLoadShowsTheNewestVersionWithItsViewAsAnAncestor`, and the last is now `TestACommitIsShownOnlyToItsOwnPin`. | The three tested only when a pin moves. The new one reads the files in every epoch of a view, and `TestAViewLapsesBeforeItsFilesGo` still reads the pinned view's. The last is as strict. |
+| `TestAViewLapsesBeforeItsFilesGo`, `TestCommitsThatCannotBeRebased`, `TestNoTextOfAForgedPinGetsIntoAKey` | They expected a 409 for an append, which [must never get one](r4-31-appends.md). They ask for it for a delete, and the first two also that an append is let through. | They asserted a breach of P7. As strict: every refusal is still demanded, in the same epoch and words, of a delete. |
+| `test_a_commit_for_older_columns_is_right_or_refused` | It is now `test_a_commit_for_older_columns_lands`, and accepts no 409. | Stricter: one of its two outcomes is no longer accepted. |
 | `TestRoll`, `TestRollRefusesAStoreThatIsOlderThanTheBackup`, `TestARestoreDoesWithoutALookupIndex…`, `TestTheRestoresOwnVersionHidesNoLostDrop`, `TestARestoreNeverGivesAnIDAgain` | Two rows of `TestRoll` demanded that a restore go back past a lost file or pack, which was the bug. `loss_test.go` replaces them. The others call the new functions, and expect a refusal or give `AcceptLoss` where something is lost. | As strict, by an independent check. Where rows were given up, a refusal is demanded and then more rows than before. The abandoned history of `TestRoll` now has a restore's incarnation, as any real one has, and must give the same result. |
 | the tests of restores in `test/removal`, `test/alter`, `test/kafka`, `test/upgrade`, `test/operating` and `server/node` | They lost versions by `restore --overwrite` of a sound catalog, which now keeps them. They now empty the catalog first, and give `--accept-loss` where something is lost. | They demand the same words and rows, and `TestRestoreBringsBackTheTail` also the refusal. An independent check found no assertion changed. The helper of `test/removal` always accepts a loss, so it can't notice a false refusal; `test/alter`, `TestRejectsSurviveCompactionCollectionAndARestore` and the moves of `random-damage-costs-only-what-was-lost` do. |
 | `TestAfterALongFreezeANodeRefusesKeyedWritesForASecond` | It went with its timer, [which was the bug](r4-29-repeat-outlived-its-key.md). `TestRulings`, `TestRequestsThatLayUnreadKeepTheirEpoch` and `TestSeedsWithLateRequests` test the rule that replaces it. | Stricter: the sweep demands that nothing lands twice however long a request lies, and its planted bug must be caught. |
@@ -443,10 +443,14 @@ An engineer who made none of them read each one.
 | `FuzzServer` | Where net/http serves on after a request with two lengths, or with chunks in HTTP/1.0, ours may stop. | It asserted the bug. All answers up to that request must still be alike, and `TestNothingIsServedAfterARequestWhoseEndIsAmbiguous` says which requests those are. Checked: the server alone judged which requests may end a connection. The fuzzer now also demands a `Transfer-Encoding` in the bytes, and that test shows that a plain chunked request keeps its connection. |
 | `inWorld` in `read/follow` | It asks the feeds' memory how much is held, where it tried to take all of it. | The semaphore became a `limit.Limit`, and both say that nothing is left. Checked, and as strict: any byte that is still held fails it. |
 | `token_only` in `test/readers`, `token` in `test/alter` | They leave `tables` out where they sent null. | Null is now refused, and they get the same token as before. Checked, and as strict: no assertion changed, and an empty list is still sent as it is. |
-| `TestEditsAgreeWithAModel`, and the checker's replay of deletes in `bench/history` | The model demanded that a delete of an updated row lands, and now demands the conflict. The checker let a delete leave the rows of an overlapping write, and now does not. | Both allowed [the bug](r4-31-deletes.md), and nothing else in them changed. This awaits its independent check. |
-| `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. This awaits its independent check. |
-| `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. This awaits its independent check. |
+| `TestEditsAgreeWithAModel`, and the checker's replay of deletes in `bench/history` | The model demanded that a delete of an updated row lands, and now demands the conflict. The checker let a delete leave the rows of an overlapping write, and now does not. | Both allowed [the bug](r4-31-deletes.md), and nothing else in them changed. Checked. Stricter: the checker demands every matching row, and the model demands the conflict exactly where a row was updated. That conflict breaks P7, and `engine-delete-of-an-updated-row-gets-a-conflict` now shows it. |
+| `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. Checked. As strict together: the first has its old fault and its 30 s, and the second has the dropped assertion. |
+| `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. Checked. As strict: only the numbers changed, and `--accept-loss`, which has its own row. |
 | `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. Checked independently: only the flag was added. |
-| `TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused` | It runs the node itself, and demands that it ends with an error as well as the message. | The test was wrong: the node must end, and the harness failed it whenever it saw that in time. This awaits its independent check. |
-| `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` | After a lost answer it demanded an unknown outcome. It now demands that the rows land. | [That outcome's repeat lost the rows](r4-29-former-table-swallowed-a-new-write.md). A new test demands the unknown outcome where it is still right. This awaits its independent check. |
-| the `staged` files of `test/readers` | They lie in a token's folder, as every location does that a node gives an engine. Their names are the same. Garbage collection [no longer takes](r4-30-unchecked-deletes.md) other things under `staging/`. | awaits its independent check |
+| `TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused` | It runs the node itself, and demands that it ends with an error as well as the message. | The test was wrong: the node must end, and the harness failed it whenever it saw that in time. Checked. Stricter: it demands the same words, and a failing exit too. |
+| `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` | After a lost answer it demanded an unknown outcome. It now demands that the rows land. | [That outcome's repeat lost the rows](r4-29-former-table-swallowed-a-new-write.md). A new test demands the unknown outcome where it is still right. Checked. Stricter: it demands no duplicate and one row, where it accepted an error. |
+| the `staged` files of `test/readers` | They lie in a token's folder, as every location does that a node gives an engine. Their names are the same. Garbage collection [no longer takes](r4-30-unchecked-deletes.md) other things under `staging/`. | As strict for engines: 08d015a's folders have the same shape, and the names and the deadline are unchanged. What lasting keys put elsewhere under `staging/` is no longer collected, and no commit can use it. |
+| `check` in `test/cases/parts/_damage.py` | When its tables got retention rules, it stopped comparing a description's count of rows with a read. This change had no row. | It was weaker. The independent check put the comparison back, for a description and a read of the same version. |
+| `store-snapshot-of-the-last-moment-takes-writes` | It waits 3 s before it asks whether the right disk is accepted, since an answer from before the nodes had looked passed it wrongly. This change had no row. | The wait is right, but made the limit 18 s. The independent check made it 15 s again. |
+| 29 patches in `test/planted`, the simulator, and `test_engines_race_every_kind_of_statement_beside_a_depot` | The patches were ported to the changed code, and none was removed. The simulator knows the new outcome `Forgotten`, which a client is told as unknown. The race no longer lets a delete miss an updated row. These changes had no row. | As strict or stricter, by an independent reading of the differences. No script, seed or limit of the simulator changed. |
+| the judge of the mixed history | An engine's delete that gets 409 because a row was updated is reported under a name of its own. It also reports the verdicts that new faults note. | All that it reported is still reported, under the same promise. This awaits its independent check. |

@@ -18,7 +18,7 @@ def case():
     time.sleep(3)
     swap_disk(c, "store", "snapshot", "right")
     time.sleep(3)  # for the nodes to look at it
-    back = c.await_ready(seconds=15)
+    back = c.await_ready(seconds=12)
     expect(not taken and back, f"the snapshot {'took' if taken else 'refused'} a write, and the right disk is {'accepted' if back else 'refused'}")
 
 

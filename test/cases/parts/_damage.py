@@ -112,7 +112,11 @@ class Table:
         missing, extra = self.rows - set(got) - gone, set(got) - self.rows - (back & self.deleted)
         expect(not missing, f"{when}, {self.name} lacks {len(missing)} rows that had a copy, such as {sorted(missing)[:9]}")
         expect(not extra and got == sorted(set(got)), f"{when}, {self.name} has rows twice, out of order, or that were deleted: {sorted(extra)[:9]}")
-        described = self.call("GET", "").ok().json()
+        for _ in range(20):  # A rule may take rows between the two requests.
+            described, whole = self.call("GET", "").ok().json(), self.call("GET", "/rows?columns=id").ok()
+            if int(whole.headers["Turntable-Version"]) == described["version"]:
+                expect(described["rows"] == len(whole.lines()), f"{when}, {self.name} counts {described['rows']} rows, but has {len(whole.lines())}")
+                break
         for version in range(max(described["version"] - 4, 0), described["version"] + 1):
             for query in (f"version={version}&limit=50", f"after={version}&limit=50"):
                 reply = self.call("GET", f"/rows?{query}")

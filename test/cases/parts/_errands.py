@@ -201,10 +201,18 @@ def lost_indexes(client):
             with contextlib.suppress(OSError, http.client.HTTPException, AssertionError):
                 lost += sum(s3(client.cluster, "DELETE", f"/turntable/{key}")[0] == 204 for key in keys(client.cluster, folder + "index/"))
     client.await_calm()
-    client.note("lost", runs=lost)
-    for n in range(0, len(sent), 3):
-        client.verdict("P82", "repeat-taken-for-new", (answer := send(n))["duplicate"], answer)
-    client.verdict("P82", "rows-lost-or-doubled", client.count("indexed") == collections.Counter(range(len(sent))))
+    client.note("lost", runs=lost, writes=len(sent))
+
+
+def rebuilt_indexes(client):
+    """A run is rebuilt once a node needs it, so the nodes lose what they have cached, and the old writes come again."""
+    for writes in [event["writes"] for event in events_of(client.run) if event["op"] == "lost"]:
+        client.cluster.kill(*client.cluster.nodes)
+        client.cluster.start(*client.cluster.nodes)
+        for n in range(0, writes, 3):
+            answer = client.sure("POST", "/v1/tables/indexed/rows", [{"id": n}], headers={"Turntable-Producer": "lost_indexes", "Turntable-Sequence": str(n + 1)}).ok().json()
+            client.verdict("P82", "repeat-taken-for-new", answer["duplicate"], answer)
+        client.verdict("P82", "rows-lost-or-doubled", client.count("indexed") == collections.Counter(range(writes)))
 
 
 def large_frames(client):
@@ -306,7 +314,7 @@ def garbage(client):
     """Once all is quiet, no pack and nothing that an engine has staged may be left, and every table must be sound."""
     left = lambda: [(part, key) for part, key in objects(client.cluster) if re.match(r"packs/\d|staging/", key)]
     client.verdict("P81", "garbage-stays", wait_until(lambda: not left(), 120 * EPOCH, 2), left()[:5])
-    client.verdict("P89", "verify-fails", (done := client.cluster.cli("verify")).returncode == 0, (done.stdout + done.stderr)[-1100:])
+    client.verdict("P89", "verify-fails", (done := client.cluster.cli("verify")).returncode == 0, [line for line in (done.stdout + done.stderr).splitlines() if ": ok; " not in line])
 
 
 def handshake(address, newest):
@@ -355,4 +363,4 @@ def doors(client):
 
 ERRANDS = [slow_repeats, late_repeats, changed_rules, plain_producers, kafkajs, stolen_producer_ids, expiring_tokens, vended_keys, lost_indexes, large_frames,
            loads_and_large_deletes, erasure]
-AFTERWARDS = [garbage, doors]
+AFTERWARDS = [doors, rebuilt_indexes, garbage]

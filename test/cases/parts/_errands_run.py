@@ -88,7 +88,7 @@ def events_of(run):
 
 
 def play(errands, afterwards, wrong_clock=False, disks=False):
-    """`afterwards` are errands that begin once the others are done."""
+    """`afterwards` are errands that are played one by one, once the others are done."""
     seed, only = int(os.environ.get("SEED", 1)), os.environ.get("ONLY")
     pick, skewed = random.Random(seed), wrong_clock and build_with_wrong_clock()
     flags = f"--turns {os.environ.get('TURNS', 'shared')} --catalog-members 3 --nodes {pick.choice([3, 3, 5])}" + pick.choice(["", "", " --pack-stores 3"])
@@ -105,7 +105,7 @@ def play(errands, afterwards, wrong_clock=False, disks=False):
                                 calm=context.Event(), wrong_clock=wrong, restores=disks)
     injector = (DiskFaults if disks else Faults)(Client(run, "faults"))
     errands = [errand for errand in errands if not only or errand.__name__ in only.split(",")]
-    for batch in errands, afterwards:
+    for batch in errands, *([errand] for errand in afterwards):
         processes = [context.Process(target=work, args=(run, errand)) for errand in batch]
         for process in processes:
             process.start()
