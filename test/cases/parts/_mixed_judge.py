@@ -5,6 +5,7 @@ from _mixed_clients import COLUMNS, EXPIRING, FIXED, RESCUING, STRICT, TRIMMED, 
 from _mixed_model import ALTERATIONS, NEVER, SLACK, Table, described, seconds, table_id
 
 BOUND = 15
+RESTORES = "overwrite the catalog", "move the catalog"
 
 
 def lines(text):
@@ -334,7 +335,8 @@ class Judge:
                 moved = name not in FIXED and altered
                 updated = event["kind"] == "delete" and any(event["loaded"] < fate <= table.ceiling(event["end"]) and table.history[fate]["kind"] == "update"
                                                             for lot in self.read_by(event) for fate in lot.fates)
-                why = "-with-an-update" if updated else "-after-an-alteration" if altered else "-on-a-lapsed-view" if lapsed else ""
+                restored = any(fault["kind"] in RESTORES and event["loading"] < fault["end"] and fault["begin"] < event["end"] for fault in self.events["fault"])
+                why = "-with-an-update" if updated else "-across-a-restore" if restored else "-after-an-alteration" if altered else "-on-a-lapsed-view" if lapsed else ""
                 self.check("P7", f"engine-{event['kind']}-conflict{why}", status != 409 or changed or moved, shown)
                 self.check("P63", "engine-commit-refused", status not in (400, 403, 404, 422) or moved, shown)
                 landed = event["w"] in table.landed or any(key in self.removed_in for key in event["keys"])
