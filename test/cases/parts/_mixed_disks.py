@@ -2,7 +2,7 @@
 import os, pathlib, shutil, signal, subprocess, tempfile, time
 
 from harness import wait_until
-from _durability_parts import copy_disk, flip, lose_catalog, must, restore_anyway, swap_disk, tool
+from _durability_parts import add_part, copy_disk, flip, lose_catalog, must, restore_anyway, swap_disk, tool
 from _mixed_clients import now
 from _mixed_faults import Faults
 
@@ -118,3 +118,35 @@ class DiskFaults(Faults):
                 end(mending)
             time.sleep(1)
             self.check_parts()
+
+
+class PackFaults(Faults):
+    """Replaces one pack store after another beside other faults, and destroys the old one as soon as the command allows."""
+
+    def replace(self, old, new):
+        cluster, was = self.cluster, self.cluster.parts[old]["url"]
+        url = add_part(cluster, new, "store", 6000 + len(self.replaced))
+        end = self.begin(self.random.choice(["pause", "cut from peers", "isolate", "stutter"]), self.victims(alone=True))
+        listed = lambda: url in tool(cluster, "pack-stores").said
+        while now() < self.client.run.until and not listed():
+            tool(cluster, "pack-stores", "replace", was, url)
+            end = end and end(now())
+            time.sleep(0.5)
+        end and end(now())
+        if listed():
+            cluster.kill(old)
+            del cluster.parts[old]
+            self.replaced.append(old)
+            for node in self.nodes:
+                cluster.parts[node]["argv"] = [word.replace(was, url) for word in cluster.parts[node]["argv"]]
+
+    def play(self, until, only_long=False):
+        packs, self.replaced, self.stores = list(self.packs), [], ["store"]  # A new store has the clients' address, so no cut may name it.
+        while now() < until - 10:
+            self.replace(packs.pop(0), new := f"spare-{len(self.replaced)}")
+            packs.append(new)
+            end = self.begin("kill all nodes")  # which leaves no copy of a pack in memory
+            end(now())
+            time.sleep(2)
+            self.check_parts()
+        assert self.replaced
