@@ -67,6 +67,7 @@ func storeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&listen, "listen", "127.0.0.1:7900", "the address to serve S3 on")
 	flags.StringVar(&config.Dir, "dir", "./turntable-store", "where the objects are kept")
+	flags.BoolVar(&config.AcceptLoss, "accept-loss", false, "start although records of the log are damaged, and give up their objects")
 	flags.DurationVar(&config.Latency, "latency", 0, "imitate cloud storage: add this to each request at the median, and five times this at p99")
 	flags.StringVar(&config.Profile, "store-profile", "", "in place of --latency: s3 imitates S3 Standard, and s3-express S3 Express One Zone")
 	flags.BoolVar(&config.OrderedListings, "ordered-listings", false, "list in order even with s3-express, as a main store must")

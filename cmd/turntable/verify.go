@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/maintain/verify"
 )
 
@@ -34,6 +35,8 @@ func verifyCommand() *cobra.Command {
 				return err
 			}
 			at.describePacks(cmd.ErrOrStderr())
+			// Every table of an old catalog may be sound, although acknowledged writes are missing.
+			older := rollback.Check(cmd.Context(), at.catalog, at.store)
 			var unreadable error
 			if len(names) == 0 {
 				all, err := at.catalog.Tables(cmd.Context())
@@ -59,9 +62,9 @@ func verifyCommand() *cobra.Command {
 				}
 			}
 			if damaged > 0 {
-				return errors.Join(fmt.Errorf("found problems in %d of %d tables", damaged, len(names)), unreadable)
+				return errors.Join(fmt.Errorf("found problems in %d of %d tables", damaged, len(names)), unreadable, older)
 			}
-			return unreadable
+			return errors.Join(unreadable, older)
 		},
 	}
 	flags.register(cmd.Flags())

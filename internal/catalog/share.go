@@ -14,6 +14,8 @@ import (
 const (
 	// droppedShare is the part of growthLimit that the dropped tables of one such admin may take.
 	droppedShare = 16
+	// limitedRoom is the part of growthLimit up to which any such admin may make a table. The rest is the operator's.
+	limitedRoom = 0.75
 	// tableOverhead is about what a table takes besides its root.
 	tableOverhead = 1 << 10
 
@@ -39,6 +41,9 @@ func (c *Client) checkShare(ctx context.Context) error {
 	share := growthLimit(quotaOf(last)) / droppedShare
 	if !limited || last.GetDbSizeInUse() <= share {
 		return nil
+	}
+	if c.RoomUsed() > limitedRoom {
+		return fmt.Errorf("%w for tokens that are limited to some tables", table.ErrNoRoom)
 	}
 	counts := func(r *table.Root) bool { return r.Dropped != 0 && covers(r.Name) }
 	all, err := c.list(ctx, counts)

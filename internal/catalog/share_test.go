@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -52,5 +54,16 @@ func TestALargeChangeComesWithEntriesInProportion(t *testing.T) {
 	after, _ := c.measure(t.Context())
 	if entries := after.GetRaftIndex() - before.GetRaftIndex(); err != nil || entries < table.MaxColumns*table.MaxColumnNameSize/entryBytes {
 		t.Errorf("%d entries, and %v", entries, err)
+	}
+}
+
+func TestLimitedAdminsTogetherLeaveRoomForTheOperator(t *testing.T) {
+	c, _ := openWithWidestRoot(t)
+	c.room.last.Store(&pb.StatusResponse{DbSizeQuota: 8 << 30, DbSizeInUse: growthLimit(8<<30) * 4 / 5})
+	if err := c.checkShare(WithScope(t.Context(), func(string) bool { return false })); !errors.Is(err, table.ErrNoRoom) {
+		t.Errorf("a limited admin without dropped tables got %v", err)
+	}
+	if err := c.checkShare(t.Context()); err != nil {
+		t.Errorf("an admin of all tables got %v", err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -90,7 +92,12 @@ func (c *collector) step(ctx context.Context) (err error) {
 func (c *collector) mark(ctx context.Context, owner bool) error {
 	began, snaps, err := c.allHeads(ctx)
 	c.epoch = max(c.epoch, began)
-	if err != nil || snaps == nil {
+	// An unreadable table is missing from the marks of roots, which spares its objects.
+	var unreadable []table.ID
+	if lacking, ok := errors.AsType[*catalog.UnreadableTables](err); ok {
+		unreadable = lacking.IDs
+		c.note("delete", unreadable[0], err)
+	} else if err != nil || snaps == nil {
 		return err
 	}
 	ended := began
@@ -113,7 +120,11 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 		c.pending[i].update(snaps)
 	}
 	if n := len(c.pending); owner && (n == 0 || c.pending[n-1].epoch < began) {
-		c.pending = append(c.pending, newPendingMark(began, snaps))
+		p := newPendingMark(began, snaps)
+		for _, id := range unreadable {
+			p.waiting[id] = math.MaxUint64 // Only its records can say which packs it needs.
+		}
+		c.pending = append(c.pending, p)
 	}
 	for i, p := range slices.Backward(c.pending) {
 		if len(p.waiting) == 0 || began >= p.epoch+c.Limits.TailEpochs {
@@ -185,6 +196,9 @@ func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Ep
 			snap, err := c.Catalog.ReadID(ctx, id, 0)
 			if errors.Is(err, table.ErrNotFound) {
 				return nil // it has been erased
+			}
+			if errors.Is(err, catalog.ErrUnreadable) {
+				snap.Tail, err = c.Catalog.Untrimmed(ctx, id)
 			}
 			mu.Lock()
 			defer mu.Unlock()

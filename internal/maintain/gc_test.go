@@ -2,10 +2,13 @@ package maintain
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -50,4 +53,69 @@ func TestAPartIsKeptWhileItsTableHasNoCheckpoint(t *testing.T) {
 			t.Error("a part that never landed is still there")
 		}
 	})
+}
+
+func (c *instant) Untrimmed(ctx context.Context, id table.ID) ([]table.Record, error) {
+	snap, err := c.ReadID(ctx, id, 0)
+	return snap.Tail, err
+}
+
+func (maintainerLink) Untrimmed(context.Context, table.ID) ([]table.Record, error) {
+	return nil, errors.ErrUnsupported // No root is unreadable in that world.
+}
+
+func (*distant) Untrimmed(context.Context, table.ID) ([]table.Record, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// unreadableRoot is a catalog whose copy of table 1 is damaged.
+type unreadableRoot struct {
+	*instant
+	recordsToo bool
+}
+
+func (c unreadableRoot) Heads(ctx context.Context, ids []table.ID) ([]table.Snapshot, error) {
+	all, _ := c.instant.Heads(ctx, slices.Clone(ids[1:]))
+	return all, &catalog.UnreadableTables{IDs: ids[:1]}
+}
+
+func (c unreadableRoot) ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {
+	if id == 1 {
+		return table.Snapshot{}, catalog.ErrUnreadable
+	}
+	return c.instant.ReadID(ctx, id, after)
+}
+
+func (c unreadableRoot) Untrimmed(ctx context.Context, id table.ID) ([]table.Record, error) {
+	if c.recordsToo {
+		return nil, catalog.ErrUnreadable
+	}
+	return c.instant.Untrimmed(ctx, id)
+}
+
+func TestAnUnreadableTableKeepsItsObjectsAndNoOtherGarbage(t *testing.T) {
+	for _, recordsToo := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, needed := newInstant(2), table.PackPrefixOf(1)+"needed"
+			kept := map[string]bool{
+				needed: true, table.NewPartKey(1, 1): true,
+				table.PackPrefixOf(1) + "garbage": recordsToo, table.NewPartKey(2, 1): false,
+			}
+			for key := range kept {
+				_ = c.Put(t.Context(), key, nil)
+			}
+			c.write(1, "key", needed)
+			gc := newCollector(c.maintainer())
+			gc.Catalog = unreadableRoot{c, recordsToo}
+			for range 2 * DefaultLimits.GraceEpochs {
+				_ = gc.step(t.Context())
+				time.Sleep(table.EpochLength)
+			}
+			for key, want := range kept {
+				if _, err := c.Get(t.Context(), key, 0, 0); (err == nil) != want {
+					t.Errorf("with unreadable records %v, reading %s gives %v", recordsToo, key, err)
+				}
+			}
+		})
+	}
 }

@@ -48,6 +48,7 @@ type Catalog interface {
 	LastID(ctx context.Context) (table.ID, table.Epoch, error)
 	Heads(ctx context.Context, ids []table.ID) ([]table.Snapshot, error)
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
+	Untrimmed(ctx context.Context, id table.ID) ([]table.Record, error)
 	Trim(ctx context.Context, id table.ID, through uint64) error
 	Forget(ctx context.Context, id table.ID) error
 }

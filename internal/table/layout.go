@@ -174,6 +174,15 @@ var stagedKey = regexp.MustCompile(`^` + StagingPrefix + `\d+/[0-9a-f]{24}/`)
 // IsStagedKey reports whether a key lies under some StagingPrefixOf. Others may keep things under so common a name as StagingPrefix.
 func IsStagedKey(key string) bool { return stagedKey.MatchString(key) }
 
+// IsMaintenanceKey reports whether a key, which may begin with a cluster's prefix, is of an object
+// that deletes or checkpoints write. Those bring no new rows into the store, and no engine can write them.
+func IsMaintenanceKey(key string) bool {
+	return tablesKey.MatchString(key) && !strings.Contains(key, StagingPrefix) && !strings.Contains(key, "/"+icebergFolder+"/") &&
+		!strings.HasSuffix(key, StrayDeletesSuffix)
+}
+
+var tablesKey = regexp.MustCompile(`(^|/)` + TablesPrefix + `\d+/`)
+
 // StrayDeletesSuffix ends the name of a file of position deletes from DuckDB, and of none of our objects. DuckDB
 // puts those beside the data file that they concern, whatever it is told. So they are the one kind of file
 // that an engine may stage under a table's EnginePrefixes.

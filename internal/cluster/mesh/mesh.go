@@ -81,7 +81,7 @@ func New(c Config) *Mesh {
 // Serve accepts peers' connections in the background, until Close.
 func (m *Mesh) Serve(listener net.Listener) {
 	context.AfterFunc(m.ctx, func() { _ = listener.Close() })
-	handshakes := make(chan struct{}, maxHandshakes)
+	waiting := &handshakes{limit: maxHandshakes}
 	m.done.Go(func() {
 		for m.ctx.Err() == nil {
 			conn, err := listener.Accept()
@@ -89,12 +89,8 @@ func (m *Mesh) Serve(listener net.Listener) {
 				time.Sleep(firstRedial) // closed, or out of descriptors
 				continue
 			}
-			select {
-			case handshakes <- struct{}{}:
-				m.done.Go(func() { m.receive(conn, handshakes) })
-			default:
-				_ = conn.Close()
-			}
+			waiting.begin(conn)
+			m.done.Go(func() { m.receive(conn, waiting) })
 		}
 	})
 }
@@ -149,13 +145,13 @@ func (m *Mesh) forget(l *link) {
 	delete(m.links, l.address)
 }
 
-func (m *Mesh) receive(raw net.Conn, handshakes chan struct{}) {
+func (m *Mesh) receive(raw net.Conn, waiting *handshakes) {
 	defer context.AfterFunc(m.ctx, func() { _ = raw.Close() })()
 	defer func() { _ = raw.Close() }()
 	in := bufio.NewReaderSize(tls.Server(raw, m.config.ServerTLS), 2048)
 	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout))
 	hello, err := readFrame(in)
-	<-handshakes
+	waiting.end(raw)
 	if err != nil {
 		m.config.Log.Debug("turned away a connection to the peer port", "from", raw.RemoteAddr(), "error", err)
 		return

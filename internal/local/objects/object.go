@@ -11,6 +11,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/local/objects/disk"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 const copySourceHeader = "X-Amz-Copy-Source"
@@ -37,13 +38,22 @@ func (c *call) condition() disk.Condition {
 	}
 }
 
+// write stores the call's object, or a part of it, under key. A full store still takes the files of tables,
+// which deletes, retention and erasure must write before they free anything.
+func (s *Server) write(c *call, key string, body io.Reader, size int64, condition disk.Condition) (disk.Info, error) {
+	if table.IsMaintenanceKey(c.key) {
+		return s.disk.PutForMaintenance(key, body, size, condition)
+	}
+	return s.disk.Put(key, body, size, condition)
+}
+
 func (s *Server) put(c *call, key string, condition disk.Condition) error {
 	if c.size < 0 {
 		return errNoLength
 	} else if c.size > maxBody {
 		return errTooLarge
 	}
-	info, err := s.disk.Put(key, c.body, c.size, condition)
+	info, err := s.write(c, key, c.body, c.size, condition)
 	if err == nil {
 		c.w.Header()["ETag"] = []string{etag(info)}
 	}
@@ -81,7 +91,7 @@ func (s *Server) putFrom(c *call, size int64, write func(io.Writer) error) (disk
 		defer close(written)
 		w.CloseWithError(write(w))
 	}()
-	info, err := s.disk.Put(c.key, r, size, c.condition())
+	info, err := s.write(c, c.key, r, size, c.condition())
 	r.CloseWithError(err)
 	<-written
 	return info, err

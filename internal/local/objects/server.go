@@ -50,6 +50,8 @@ type Config struct {
 	// OrderedListings leaves ProfileExpress only its latency, so that it can be a main store.
 	OrderedListings bool
 	Throttle        Throttle
+	// AcceptLoss gives up the objects whose records in the log are damaged.
+	AcceptLoss bool
 }
 
 // Server is an open store.
@@ -92,7 +94,11 @@ func Open(c Config) (*Server, error) {
 		}
 	}
 	var err error
-	if s.disk, err = disk.Open(c.Dir); err != nil {
+	open := disk.Open
+	if c.AcceptLoss {
+		open = disk.OpenAcceptingLoss
+	}
+	if s.disk, err = open(c.Dir); err != nil {
 		return nil, err
 	}
 	return s, nil

@@ -61,7 +61,7 @@ func (s *Server) routeUpload(c *call) error {
 
 func (s *Server) beginUpload(c *call) error {
 	id := fmt.Sprintf("%012x%s", time.Now().Unix(), rand.Text())
-	if _, err := s.disk.Put(uploadFolder(id), strings.NewReader(c.key), int64(len(c.key)), nil); err != nil {
+	if _, err := s.write(c, uploadFolder(id), strings.NewReader(c.key), int64(len(c.key)), nil); err != nil {
 		return err
 	}
 	return c.answer("InitiateMultipartUploadResult", struct {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -90,22 +89,22 @@ func (s *Server) current(ctx context.Context, id table.ID, now table.Epoch) (*pu
 	return p, pointer, err
 }
 
-// fetch returns a publication, or nil if it is no longer in the store.
+// fetch returns a publication, or nil if the store has lost it.
 func (s *Server) fetch(ctx context.Context, id table.ID, stem string) (*publication, error) {
 	if p, ok := s.seen.Get(id); ok && p.Stem == stem {
 		return p, nil
 	}
 	state, err := s.cfg.Store.Get(ctx, stem+metadataSuffix, 0, -1)
-	if errors.Is(err, store.ErrNotFound) {
-		return nil, nil // someone deleted it; all of it can be made again
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged) {
+		return nil, nil // all of it can be made again
 	} else if err != nil {
 		return nil, err
 	}
 	var stored struct {
 		Publication *publication `json:"turntable"` // as in storedMetadata
 	}
-	if err := json.Unmarshal(state, &stored); err != nil {
-		return nil, fmt.Errorf("%s: %w", stem+metadataSuffix, err)
+	if json.Unmarshal(state, &stored) != nil {
+		stored.Publication = nil // It is damaged, on a store that has not noticed.
 	}
 	return stored.Publication, nil
 }

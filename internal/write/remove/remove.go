@@ -199,7 +199,7 @@ func (r *Remover) commitMarked(ctx context.Context, tableName string, found scan
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
 	defer cancel()
 	if err == nil {
-		if landed, err = r.landed(ctx, found.Table, receipt.Version); err != nil {
+		if landed, err = r.landed(ctx, found.Table, receipt.Version); err != nil && !errors.Is(err, table.ErrNameReused) {
 			err = fmt.Errorf("%w: it has landed, but its record could not be read: %w", table.ErrOutcomeUnknown, err)
 		}
 	}
@@ -276,6 +276,10 @@ func (r *Remover) landed(ctx context.Context, id table.ID, version uint64) (tabl
 	for record, err := range r.Archive.History(ctx, snap, version-1) {
 		if err != nil || record.Change.Removal != nil {
 			return record, err
+		}
+		// A write whose body is what removalDigest was made from can have taken a delete's name.
+		if record.Version == version && slices.ContainsFunc(record.Writes, func(w table.Write) bool { return w.Digest == removalDigest }) {
+			return table.Record{}, table.ErrNameReused
 		}
 		break
 	}

@@ -59,6 +59,7 @@ type environment struct {
 	reclaimEvery time.Duration
 	sync         func(*os.File) error
 	freeSpace    func(dir string) (int64, error)
+	acceptLoss   bool
 }
 
 // Disk is an open directory of objects. Its methods are safe for concurrent use.
@@ -80,9 +81,16 @@ type Disk struct {
 }
 
 // Open recovers the objects in dir, which it creates if need be and locks until Close.
-func Open(dir string) (*Disk, error) {
-	return open(dir, environment{segmentSize: 64 << 20, reclaimEvery: time.Second, sync: (*os.File).Sync, freeSpace: freeSpace})
+func Open(dir string) (*Disk, error) { return open(dir, realEnvironment) }
+
+// OpenAcceptingLoss is Open, but gives up the records that are damaged where that would fail.
+func OpenAcceptingLoss(dir string) (*Disk, error) {
+	env := realEnvironment
+	env.acceptLoss = true
+	return open(dir, env)
 }
+
+var realEnvironment = environment{segmentSize: 64 << 20, reclaimEvery: time.Second, sync: (*os.File).Sync, freeSpace: freeSpace}
 
 func open(dir string, env environment) (*Disk, error) {
 	d := &Disk{

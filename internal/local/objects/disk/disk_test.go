@@ -229,11 +229,11 @@ func TestATornTailIsDropped(t *testing.T) {
 
 func TestDamageIsNotTakenForATornTail(t *testing.T) {
 	log := crashed(t)
-	log[110] ^= 1
+	log[110] ^= 3
 	if _, err := openLog(t, log); !errors.Is(err, ErrDamaged) {
 		t.Errorf("with a damaged header, opening gave %v", err)
 	}
-	log[110] ^= 1
+	log[110] ^= 3
 	log[180] ^= 1
 	d := must(openLog(t, log))
 	if got, err := get(d, "b_"); got != "" || !errors.Is(err, ErrDamaged) {
@@ -244,7 +244,7 @@ func TestDamageIsNotTakenForATornTail(t *testing.T) {
 	// After a clean stop, even the last batch is known to have been durable.
 	check(d.Close())
 	log = must(os.ReadFile(d.segments[0].file.Name()))
-	log[310] ^= 1
+	log[310] ^= 3
 	if _, err := openLog(t, log); !errors.Is(err, ErrDamaged) {
 		t.Errorf("with the last header damaged, opening gave %v", err)
 	}

@@ -18,6 +18,8 @@ const (
 	maxSmall = 1 << 20
 	// reserve is the space that puts leave on the file system, so that deleting can still work.
 	reserve = 256 << 20
+	// Maintenance may use the reserve down to maintenanceReserve, since removing rows means writing files first.
+	maintenanceReserve = 96 << 20
 	// Empty objects may use the reserve down to lastReserve. Nodes need them to start, and to erase a dropped table.
 	lastReserve = reserve / 16
 	// Objects are read and written this many bytes at a time.
@@ -37,11 +39,20 @@ var buffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 // Put stores size bytes from body under key, and returns once they are durable.
 // It stores nothing unless body then ends with io.EOF, so body can refuse at the last moment.
 func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) (Info, error) {
+	return d.put(key, body, size, condition, reserve)
+}
+
+// PutForMaintenance is Put for an object without which no space can be freed. It may use some of the reserve.
+func (d *Disk) PutForMaintenance(key string, body io.Reader, size int64, condition Condition) (Info, error) {
+	return d.put(key, body, size, condition, maintenanceReserve)
+}
+
+func (d *Disk) put(key string, body io.Reader, size int64, condition Condition, spare int64) (Info, error) {
 	if key == "" || len(key) > MaxKey || size < 0 {
 		return Info{}, fmt.Errorf("cannot store %d bytes under a key of %d", size, len(key))
 	}
 	// So far the size is only a claim. Space is taken for the bytes that have come, or claims could fill the disk.
-	if !fits(size, d.free.Load()) {
+	if !fits(size, d.free.Load(), spare) {
 		return Info{}, ErrFull
 	}
 
@@ -53,11 +64,11 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 	var err error
 	if size <= maxSmall {
 		if ch.blocks, err = in.next(make([]byte, blocksLength(size))); err == nil {
-			err = d.takeSpace(size)
+			err = d.takeSpace(size, spare)
 		}
 	} else {
 		ch.kind, ch.large = largeObject, rand.Uint64()|1
-		err = d.writeLarge(ch.large, &in)
+		err = d.writeLarge(ch.large, &in, spare)
 	}
 	if err == nil {
 		ch.Info = Info{Size: size, Modified: time.Now().UnixNano(), CRC32C: in.crc}
@@ -70,13 +81,13 @@ func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) 
 	return ch.Info, err
 }
 
-func fits(size, free int64) bool { return free-size >= reserve || size == 0 && free >= lastReserve }
+func fits(size, free, spare int64) bool { return free-size >= spare || size == 0 && free >= lastReserve }
 
-// takeSpace counts bytes that are about to be written, unless they would reach into the reserve.
-func (d *Disk) takeSpace(size int64) error {
+// takeSpace counts bytes that are about to be written, unless they would leave less than spare.
+func (d *Disk) takeSpace(size, spare int64) error {
 	for {
 		free := d.free.Load()
-		if !fits(size, free) {
+		if !fits(size, free, spare) {
 			return ErrFull
 		}
 		if d.free.CompareAndSwap(free, free-size) {
@@ -85,7 +96,7 @@ func (d *Disk) takeSpace(size int64) error {
 	}
 }
 
-func (d *Disk) writeLarge(id uint64, in *intake) (err error) {
+func (d *Disk) writeLarge(id uint64, in *intake, spare int64) (err error) {
 	f, err := os.OpenFile(d.largePath(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return asFull(err)
@@ -102,7 +113,7 @@ func (d *Disk) writeLarge(id uint64, in *intake) (err error) {
 		if err != nil {
 			return err
 		}
-		if err := d.takeSpace(int64(len(blocks))); err != nil {
+		if err := d.takeSpace(int64(len(blocks)), spare); err != nil {
 			return err
 		}
 		if _, err := f.Write(blocks); err != nil {

@@ -88,6 +88,9 @@ func (d *Disk) moveLiveRecords(s *segment) error {
 		offset := next
 		r, ok := parseRecord(contents, s.id, offset)
 		if !ok {
+			r, ok = mendRecord(contents, s.id, offset)
+		}
+		if !ok {
 			return fmt.Errorf("%s, at byte %d: %w", s.file.Name(), offset, ErrDamaged)
 		}
 		next += r.length()

@@ -73,9 +73,14 @@ func (d *Disk) replay(id uint64, last bool, logged map[uint64]bool) error {
 			}
 		}
 		// Damaged blocks spoil one object, and reading it says so. Behind a damaged header could
-		// be any change to any key, so no answer could be trusted.
+		// be any change to any key, so no answer could be trusted until it is mended or given up.
 		if !ok {
-			return fmt.Errorf("%s, at byte %d: %w", path, s.size, ErrDamaged)
+			if r, ok = mendRecord(contents, id, s.size); !ok {
+				if contents, err = d.giveUpRecords(f, contents, id, s.size); err != nil {
+					return err
+				}
+				continue
+			}
 		}
 		if r.large != 0 {
 			logged[r.large] = true

@@ -1,0 +1,50 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestAFlippedBitInAHeaderCostsNothing(t *testing.T) {
+	log := crashed(t)
+	for at := 100; at < 100+headerSize+len("b_"); at++ {
+		flipped := bytes.Clone(log)
+		flipped[at] ^= 1 << (at % 8)
+		d := must(openLog(t, flipped))
+		if all := contents(d); len(all) != 4 || all["b_"] != strings.Repeat("b", 38) {
+			t.Errorf("with a bit of byte %d flipped, the store has %q", at, all)
+		}
+		check(errors.Join(d.moveLiveRecords(d.segments[0]), d.Close()))
+	}
+}
+
+func TestDamagedRecordsAreGivenUpOnlyOnRequestAndCostNoOthers(t *testing.T) {
+	for _, size := range []int{0, MaxKey, MaxKey + 10, 5000, 70_000} { // The last fills a segment.
+		dir, env := t.TempDir(), testEnvironment()
+		d := must(open(dir, env))
+		check(errors.Join(put(d, "before", ""), put(d, "lost", strings.Repeat("x", size)), put(d, "after", "y"), d.Close()))
+		path := filepath.Join(dir, "log", fileName(1))
+		log := must(os.ReadFile(path))
+		clear(log[headerSize+len("before"):][:headerSize])
+		check(os.WriteFile(path, log, 0o600))
+		if _, err := open(dir, env); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("opening gave %v", err)
+		}
+		for _, env.acceptLoss = range []bool{true, false} {
+			d = must(open(dir, env))
+			if got := slices.Sorted(maps.Keys(contents(d))); !slices.Equal(got, []string{"after", "before"}) {
+				t.Errorf("after losing %d bytes, the store has %q", size, got)
+			}
+			check(d.Close())
+		}
+		if aside := must(filepath.Glob(filepath.Join(dir, "damaged-*"))); len(aside) != 1 || !bytes.Contains(must(os.ReadFile(aside[0])), []byte("lost")) {
+			t.Errorf("set aside: %q", aside)
+		}
+	}
+}
