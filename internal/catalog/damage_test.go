@@ -35,13 +35,3 @@ func TestRecordsStandInForATailOnlyIfTheRootAloneIsDamaged(t *testing.T) {
 		t.Errorf("with a gap: %v", err)
 	}
 }
-
-func TestACatalogFromBeforeClustersHadIDsIsRefusedAsOld(t *testing.T) {
-	c, _ := openWithWidestRoot(t)
-	if _, err := c.do(t.Context(), put(viewKey, []byte{1, 1, 1, 1})); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := c.State(t.Context()); !errors.Is(err, table.ErrOldFormat) {
-		t.Errorf("got %v", err)
-	}
-}

@@ -105,9 +105,6 @@ func (c *Client) State(ctx context.Context) (State, error) {
 		return State{}, err
 	}
 	view, err := decodeView(valueOf(resp, 5))
-	if err != nil && valueOf(resp, 2) == nil { // The earliest builds gave a cluster no id.
-		return State{}, fmt.Errorf("the catalog %w", table.ErrOldFormat)
-	}
 	if err == nil && view.Format != 0 {
 		err = view.Format.Check("the cluster")
 	}

@@ -125,25 +125,22 @@ func findFooter(size int64, get func(offset, length int64) ([]byte, error)) (_ *
 	return footer, data, err
 }
 
-// ErrNoLineage is the error for the data files of the first builds of format 3.
-var ErrNoLineage = malformed("the file lacks the lineage columns; another version of Turntable may have written it")
-
 func parseFooter(data []byte, fileSize int64) (*Footer, error) {
 	meta, err := newThriftReader().readFooter(data)
 	if err != nil {
 		return nil, err
+	}
+	var notes []groupNotes
+	if kv := meta.KeyValueMetadata; len(kv) != 1 || kv[0].Key != notesKey ||
+		json.Unmarshal([]byte(kv[0].Value), &notes) != nil || len(notes) != len(meta.RowGroups) || len(notes) == 0 {
+		return nil, malformed("the footer lacks %s; another version of Turntable may have written it", notesKey)
 	}
 	schema, err := storedSchema(meta)
 	if err != nil {
 		return nil, err
 	}
 	if !slices.Equal(schema[max(len(schema)-len(lineage), 0):], lineage) {
-		return nil, ErrNoLineage
-	}
-	var notes []groupNotes
-	if kv := meta.KeyValueMetadata; len(kv) != 1 || kv[0].Key != notesKey ||
-		json.Unmarshal([]byte(kv[0].Value), &notes) != nil || len(notes) != len(meta.RowGroups) || len(notes) == 0 {
-		return nil, malformed("the footer lacks %s; another version of Turntable may have written it", notesKey)
+		return nil, malformed("the file lacks the lineage columns; another version of Turntable may have written it")
 	}
 	footer := &Footer{Groups: make([]Group, len(notes)), meta: meta, schema: schema}
 	for i := range footer.Groups {

@@ -169,10 +169,6 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 			failed <- err
 			return
 		}
-		if err := n.admitFiles(life); err != nil {
-			failed <- err
-			return
-		}
 		if err := n.admitTiming(life); err != nil {
 			failed <- err
 			return
