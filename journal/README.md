@@ -178,6 +178,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
+- [One damaged record kept the bundled store from starting](r4-30-damaged-log-record.md)
+- [A damaged metadata file failed every load of its table](r4-30-damaged-metadata.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
@@ -198,6 +200,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
+- [`verify` passed a catalog that the nodes refused as old](r4-30-verify-passed-an-old-catalog.md)
 - [An engine's append got a conflict](r4-31-appends.md)
 - [A delete was acknowledged, and left an updated row or a matching row of an earlier version](r4-31-deletes.md)
 - [DuckDB read an old snapshot, and its DELETE removed nothing](r4-31-duckdb.md)
@@ -233,10 +236,12 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An admin of one table exhausted a node with lists of empty columns](r4-33-json-values.md)
 - [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
 - [An engine's Parquet file killed or occupied a node](r4-33-parquet-pages.md)
+- [A stranger could keep peers from connecting to a node](r4-33-peer-handshakes.md)
 - [A revoked token's keys replaced the rows of its successor's commit](r4-33-revoked-keys.md)
 - [A few scattered deletes took every node past 1 GiB](r4-33-scattered-deletes.md)
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
+- [A write under a delete's key left the delete's outcome unknown](r4-33-write-took-a-deletes-key.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)

@@ -4,6 +4,7 @@
 
 **The cause.** Reads of many tables gave up at the first that could not be decoded.
 
-**The fix.** They return the others, with an error that names the unreadable ones. The list, `backup`, `verify` and checkpoints go on and name them. Garbage collection still stops for all tables, since it cannot know which packs that one needs, until a restore has brought it back from a backup or its last checkpoint. It costs nothing.
+**The fix.** They return the others, with an error that names the unreadable ones. The list, `backup`, `verify` and checkpoints go on and name them. Garbage collection spares that table's objects, and the packs that its version records name, and goes on with all else. It costs nothing.
+If a version record is damaged too, it cannot know which packs the table needs, and keeps all packs until a restore has brought the table back.
 
-**The tests.** `TestAnUnreadableRootCostsOnlyItsTable`, and the case `one-unreadable-root-fails-every-table`.
+**The tests.** `TestAnUnreadableRootCostsOnlyItsTable`, `TestAnUnreadableTableKeepsItsObjectsAndNoOtherGarbage`, `TestRecordsStandInForATailOnlyIfTheRootAloneIsDamaged`, and the case `one-unreadable-root-fails-every-table`.

@@ -6,6 +6,6 @@
 
 **The fix.** A token with `--tables` gets 403 `catalog_full` for a new table while the dropped and unfinished tables of its names take a sixteenth of the room.
 The count is made from the catalog, so it holds across nodes and restarts. It costs such a token a list of the tables for each create, once the catalog holds over 32 MiB.
-An admin of all tables can still fill the catalog, and so can sixteen limited ones together.
+Sixteen such tokens together could still fill it, so none gets a new table once three quarters of the room are in use. Twelve can thus keep other limited admins from making tables, but not the operator.
 
-**The tests.** `TestATokensDroppedTablesHaveOnlyAShareOfTheRoom`, and the case `one-table-admin-fills-catalog`.
+**The tests.** `TestATokensDroppedTablesHaveOnlyAShareOfTheRoom`, `TestLimitedAdminsTogetherLeaveRoomForTheOperator`, and the case `one-table-admin-fills-catalog`.
