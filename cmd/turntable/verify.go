@@ -37,6 +37,10 @@ func verifyCommand() *cobra.Command {
 			at.describePacks(cmd.ErrOrStderr())
 			// Every table of an old catalog may be sound, although acknowledged writes are missing.
 			older := rollback.Check(cmd.Context(), at.catalog, at.store)
+			if older != nil && !errors.Is(older, catalog.ErrRewound) && !errors.Is(older, rollback.ErrMismatch) {
+				fmt.Fprintln(cmd.ErrOrStderr(), "could not check whether the catalog is older than the store:", older)
+				older = nil
+			}
 			var unreadable error
 			if len(names) == 0 {
 				all, err := at.catalog.Tables(cmd.Context())
