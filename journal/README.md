@@ -256,3 +256,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [What became of each thing that was admitted](r4-35-verdicts.md)

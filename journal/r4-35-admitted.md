@@ -1,6 +1,7 @@
 # What the project admitted (commit 08d015a)
 
 Every open way to lose data, answer wrongly, crash, hang, open a hole or break a promise that the project admitted when round 4 began.
+[What became of each](r4-35-verdicts.md) is a page of its own.
 These rows come from reading, and not all were reproduced; those that were are among [the cases](../test/cases/README.md).
 `d/` is docs/, `j/` is journal/, and code is under internal/. Line numbers are those of 08d015a.
 "Round 3" marks what was known to be open at the end of that round, but was not written down in the repository.

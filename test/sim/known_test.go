@@ -4,7 +4,8 @@ package sim
 
 import "testing"
 
-// This shows an open bug, and is skipped for as long as it does. Move a script to slow_test.go once it passes.
+// The tests in this file show open bugs, and are skipped for as long as they do.
+
 func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 	for name, fault := range map[string]string{
 		"at a light load":          "load 20; wait 3s; move victims 40ms",
@@ -17,5 +18,12 @@ func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestTheBudgetIsExpectedToBeOverspentUnreported(t *testing.T) {
+	const script = "turns shared 10s; budget 20; nodes 3; tables 2; edits 12; load 20; wait 2s; pause n1; wait 20s; resume n1; wait 50s"
+	if _, err := Run(script, options(93)); err != nil {
+		t.Skip(err)
 	}
 }
