@@ -81,7 +81,9 @@ func (d *Disk) put(key string, body io.Reader, size int64, condition Condition, 
 	return ch.Info, err
 }
 
-func fits(size, free, spare int64) bool { return free-size >= spare || size == 0 && free >= lastReserve }
+func fits(size, free, spare int64) bool {
+	return free-size >= spare || size == 0 && free >= lastReserve
+}
 
 // takeSpace counts bytes that are about to be written, unless they would leave less than spare.
 func (d *Disk) takeSpace(size, spare int64) error {
