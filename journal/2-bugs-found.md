@@ -253,5 +253,5 @@
 | Of two overwrites at once, each could delete rows that the other had written, since a row that came back equal counted as untouched. | an independent check | Only the files of a delete's rewrite can hold survivors. Two tests' expected histories changed with that. `test_of_two_overwrites_at_once_one_is_refused` |
 | A node that was frozen during a restore to another number of groups joined again with its old number. | a second reading | `TestNodesThatSleptThroughAChangeOfGroupsAreRefused` |
 | A repeat lay unread in a frozen node until its key was forgotten, and then landed again. | the simulator, seed 2922 of `TestSeedsWithOtherNumbersOfGroups` | A node that was frozen while four epochs passed refuses keyed writes for a second. That relies on its reading them in that time. `TestAfterALongFreezeANodeRefusesKeyedWritesForASecond` |
-| **Open:** when every node's starvation jumps from 200 to 500 ms, one is now and then evicted as silent. | the simulator, `16-a-starved-cluster-stays`: seed 27, and before the successor's loads came back, seed 823 of 5,000 | not fixed |
+| **Open:** when every node's starvation jumps from 200 to 500 ms, one is now and then evicted as silent. | the simulator, `16-a-starved-cluster-stays`: seed 27, and before the successor's loads came back, seed 823 of 5,000 | not fixed; in round 4, seeds 1 to 537 did not show it |
 | Just after all nodes became much shorter of CPU, one was evicted as silent, because the allowance followed an average. | the simulator, seed 27 of `16-a-starved-cluster-stays` | The judge's last tick counts too. That script passes 3,000 seeds. |

@@ -47,12 +47,12 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K39 | no bug | Those are the types' precisions, as in Iceberg. Types that `load` chose by itself are [fixed](r4-32-inferred-types-changed-values.md). |
 | K40 | no bug | A digest is compared only under one name, so a collision needs a client that reuses its own name, and has one chance in 2⁶⁴. A dropped column's leaving every version is itself promised (P51). Dropping one by mistake is [harder now](r4-30-ignored-parameters.md). |
 | K41 | open | Appends are [fixed](r4-31-appends.md). [The conflict over one row](r4-35-same-row-conflict.md) can't be: `engine-delete-of-an-updated-row-gets-a-conflict`. |
-| K42 | undecided | No peer has failed there, so promise 4 is not at stake. 48 nodes on a catalog 600 ms away broke none of the simulator's checks in two runs, which is too few to remove the caveat. |
-| K43 | undecided | Not run again here: a sweep of its scripts did not end in the time there was. Its twin is open: the script `many-nodes-lose-only-their-full-swaps`. |
+| K42 | undecided | No peer has failed there, so promise 4 is not at stake. 48 nodes on a catalog 600 ms away kept within 15 s in three simulated runs. Larger clusters were not tried, so the caveat stays. |
+| K43 | undecided | Not shown again in 72 simulated runs with twelve of 24 nodes hanging, but no fix is known to have ended it. Its twin is open: the script `many-nodes-lose-only-their-full-swaps`. |
 | K44 | undecided | Changes of one table still land one to a swap. No seed of 20,000 with alterations showed a wait of 15 s at 08d015a, and no script was written for it. |
 | K45 | fixed | [The entry](r4-34-majority-locked-out.md). |
 | K46 | no bug | Promise 4 is about peers. No bound is possible on a network that may lose every packet, or a catalog that does not answer. One node's bad link is [fixed](r4-34-holder-with-small-packets.md). |
-| K47 | undecided | An eviction under starvation breaks P74 and costs only time. It was not shown again here, and `16-a-starved-cluster-stays` passes on its seeds. |
+| K47 | undecided | An eviction under starvation breaks P74 and costs only time. `16-a-starved-cluster-stays` passed under 537 seeds. It was not tried again on real processes. |
 | K48 | open | The late verdict is `TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles`. The starved holder was seen only on separate machines, and was not tried again. |
 | K49 | fixed | [The entry](r4-34-storeless-owner.md). |
 | K50 | fixed | [The entry](r4-30-lost-pack-ends-table.md). Until the operator does that, other tables' erasure waits, which is open as K75. |
