@@ -1,5 +1,7 @@
 package catalog
 
+import "context"
+
 // UseTokenPages sets changesPerPage and revocationPages until restore is called.
 func UseTokenPages(changes int, revocations uint64) (restore func()) {
 	oldChanges, oldRevocations := changesPerPage, revocationPages
@@ -8,3 +10,9 @@ func UseTokenPages(changes int, revocations uint64) (restore func()) {
 }
 
 const MaxFormer = maxFormer
+
+// PutView stores any bytes as the view.
+func (c *Client) PutView(ctx context.Context, value []byte) error {
+	_, err := c.do(ctx, put(viewKey, value))
+	return err
+}

@@ -42,3 +42,14 @@ func TestNoCallOfAnOlderBuildGetsThroughAfterAnUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestACatalogWithoutAnIDOrTagsIsOfAnEarlierRelease(t *testing.T) {
+	etcd := etcdtest.Start(t)
+	c, err := catalog.Open(catalog.Config{Endpoints: etcd.Endpoints, TLS: etcd.TLS})
+	must(t, err)
+	defer c.Close()
+	must(t, c.PutView(t.Context(), []byte("\x01\x03\x03\x01\x01\x06node-1")))
+	if _, err := c.State(t.Context()); !errors.Is(err, table.ErrOldFormat) {
+		t.Errorf("got %v", err)
+	}
+}

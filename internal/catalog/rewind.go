@@ -105,7 +105,9 @@ func (c *Client) State(ctx context.Context) (State, error) {
 		return State{}, err
 	}
 	view, err := decodeView(valueOf(resp, 5))
-	if err == nil && view.Format != 0 {
+	if err != nil && valueOf(resp, 2) == nil { // The earliest builds gave a cluster no id, and their views had no tags.
+		err = fmt.Errorf("the catalog %w", table.ErrOldFormat)
+	} else if err == nil && view.Format != 0 {
 		err = view.Format.Check("the cluster")
 	}
 	if err != nil {

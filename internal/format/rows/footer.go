@@ -14,6 +14,9 @@ import (
 // notesKey is the footer's entry with a groupNotes for each row group, as JSON.
 const notesKey = "turntable.groups.v1"
 
+// ErrNoLineage means that a data file is sound but for the columns with its rows' versions and ids.
+var ErrNoLineage = malformed("the file lacks the lineage columns; another version of Turntable may have written it")
+
 // groupNotes is what we keep about a row group beyond what Parquet does. The manifest
 // has the footer's checksum and the footer has these, so every ranged read can be checked.
 type groupNotes struct {
@@ -140,7 +143,7 @@ func parseFooter(data []byte, fileSize int64) (*Footer, error) {
 		return nil, err
 	}
 	if !slices.Equal(schema[max(len(schema)-len(lineage), 0):], lineage) {
-		return nil, malformed("the file lacks the lineage columns; another version of Turntable may have written it")
+		return nil, ErrNoLineage
 	}
 	footer := &Footer{Groups: make([]Group, len(notes)), meta: meta, schema: schema}
 	for i := range footer.Groups {

@@ -2,9 +2,12 @@ package rollback
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -53,8 +56,37 @@ func CheckStore(ctx context.Context, s store.Store) error {
 	f, err := StoreFormat(ctx, s, member.View{})
 	if err == nil && f <= table.FormatTagged {
 		return f.Check("the store")
+	} else if err == nil && !f.Allows(table.FormatGuarded) {
+		return checkLineage(ctx, s)
 	}
 	return err
+}
+
+// checkLineage refuses the store of a build that had format 3 before data files got their lineage columns. Neither
+// build can read the other's files, and nothing but those files tells them apart. One of them is enough.
+func checkLineage(ctx context.Context, s store.Store) error {
+	for o, err := range s.List(ctx, table.TablesPrefix, "") {
+		if err != nil {
+			return err
+		}
+		if _, ours := table.EpochOf(o.Key); !ours || path.Base(path.Dir(o.Key)) != table.DataFolder || path.Ext(o.Key) != ".parquet" {
+			continue
+		}
+		var unread error
+		_, err := rows.GroupsOf(o.Size, func(offset, length int64) (b []byte, _ error) {
+			b, unread = s.Get(ctx, o.Key, offset, length)
+			return b, unread
+		})
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, rows.ErrNoLineage):
+			return fmt.Errorf("the store, whose file %s lacks the lineage columns, %w", o.Key, table.ErrOldFormat)
+		case unread != nil && !errors.Is(unread, store.ErrNotFound) && !errors.Is(unread, store.ErrDamaged):
+			return unread
+		} // A file that is gone or damaged says nothing.
+	}
+	return nil
 }
 
 // StoreFormat returns the highest format that the store's objects may be in. known is a view that

@@ -106,9 +106,12 @@ func (g *Guard) admit(ctx context.Context) error {
 		return err
 	}
 	if before.Cluster == "" { // otherwise the catalog has said which format the cluster is at
-		if err := CheckStore(ctx, g.Store); err != nil {
-			return err
-		}
+		err = CheckStore(ctx, g.Store)
+	} else if before.Format == table.FormatShortRoots {
+		err = checkLineage(ctx, g.Store)
+	}
+	if err != nil {
+		return err
 	}
 	if before.Cluster != "" && g.Packs != nil {
 		if err := g.Packs.Admit(ctx, before); err != nil {
