@@ -110,8 +110,6 @@ type Column struct {
 
 // Table describes a table at its newest version.
 type Table struct {
-	// ID tells the table from every other, in any cluster, whatever it is called. Only Columns fills it in.
-	ID      string   `json:"id,omitempty"`
 	Name    string   `json:"name"`
 	Columns []Column `json:"columns"`
 	Version uint64   `json:"version"`
@@ -124,6 +122,8 @@ type Table struct {
 	Rescue     string     `json:"rescue,omitempty"` // see SetRescue
 	// EarlierNames leads from each name that writes may still use to the column's present one.
 	EarlierNames map[string]string `json:"earlier_names,omitempty"`
+	// Inferred lists the columns that CreateInferred made. Only Columns fills it in.
+	Inferred []string `json:"inferred,omitempty"`
 }
 
 // Cluster lists the live nodes.

@@ -11,4 +11,4 @@ The cost: text for such a table is parsed once more, and a load may stop until i
 
 **The attack.** The test fails with 08d015a. Of about 30 more spellings, three kinds were still changed, and are now refused: a directory `zip=02134` for an inferred `long`
 (`month=01` still loads), nanoseconds behind a JSON escape, and at every node Go's own `2026_03` and `0x1p4` for a `float` or `double` (`TestGosOwnSpellingsAreNoNumbers`).
-The case `load-without-its-notes-changes-values` shows what is still open.
+The note has since [moved into the cluster](r4-32-load-depended-on-its-machine.md).

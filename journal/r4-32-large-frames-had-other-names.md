@@ -10,5 +10,5 @@ The cost: one more write for such a frame. A frame whose last two pieces are one
 
 **The tests.** `python/tests/test_exact.py`, and the cases `python-last-sequence-omits-large-frames` and `python-replayed-frame-lands-twice`.
 
-**The attack.** The tests fail with 08d015a. The cases `python-frame-lands-whole-and-in-pieces` and `python-last-sequence-omits-frames-of-huge-rows` show what is still open.
+**The attack.** The tests fail with 08d015a. The cases `python-frame-lands-whole-and-in-pieces` and `python-last-sequence-omits-frames-of-huge-rows` showed what was left, which [is fixed too](r4-32-a-frame-landed-in-two-forms.md).
 Both need to know whether a name has been used. Asking with a body that cannot land was tried, and failed: a node answers 400 either way.

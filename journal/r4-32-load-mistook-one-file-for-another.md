@@ -12,4 +12,4 @@ The cost: two small files for each file loaded. A file that is overwritten with 
 **The tests.** `testLoadOfAFileWithAnotherFirstRow`, `testLoadOfFilesThatLookAlike`, and the cases `load-doubles-a-file-whose-first-row-was-corrected` and `load-skips-another-file-of-the-same-name`.
 
 **The attack.** The tests fail with 08d015a. Three loads of one file at once, killed eight times, landed each of 30,000 rows once and were never refused at the end.
-The cases `load-without-its-notes-mistakes-files` and `load-doubles-a-file-whose-rows-were-all-respelt` show what is still open.
+The cases `load-without-its-notes-mistakes-files` and `load-doubles-a-file-whose-rows-were-all-respelt` showed what was left, and the notes have since [moved into the cluster](r4-32-load-depended-on-its-machine.md).

@@ -30,6 +30,7 @@ func loadCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.BadRows, "bad-rows", "refuse", "refuse, to stop at a bad row; or divert, to keep it as a reject and go on (CSV and NDJSON)")
 	cmd.Flags().BoolVar(&options.AllowRounding, "allow-rounding", false, "go on where an inferred type would round a value, drop its nanoseconds or read 007 as 7")
 	cmd.Flags().BoolVar(&options.LastLineIsWhole, "last-line-is-whole", false, "take a pipe's last line even if it has no line end")
+	cmd.Flags().BoolVar(&options.SameFile, "same-file", false, "take a file for the one with its name and first row that was loaded from another place")
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only print the columns that a new table would get; needs no cluster")
 	run := func(ctx context.Context, s *cli.Session, paths []string) error {
 		return s.Load(ctx, options, paths, cmd.InOrStdin())

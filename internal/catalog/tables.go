@@ -15,7 +15,13 @@ import (
 // Create makes a table at version 0. One that exists with other columns is table.ErrExists.
 // The name must be canonical.
 func (c *Client) Create(ctx context.Context, name string, columns table.Schema) (created bool, err error) {
-	_, refusal := c.CreateRoot(ctx, table.NewRoot(name, columns))
+	return c.Ensure(ctx, table.NewRoot(name, columns))
+}
+
+// Ensure is Create for a root that has more than columns. A table that exists is compared only by those.
+func (c *Client) Ensure(ctx context.Context, root table.Root) (created bool, err error) {
+	name, columns := root.Name, root.Schema
+	_, refusal := c.CreateRoot(ctx, root)
 	if !errors.Is(refusal, table.ErrExists) && !errors.Is(refusal, table.ErrNoRoom) {
 		return refusal == nil, refusal
 	}

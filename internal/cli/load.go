@@ -34,7 +34,7 @@ type LoadOptions struct {
 	Table, As, Delimiter           string
 	BadRows                        string // "divert", or else "refuse" or nothing
 	Nulls                          []string
-	PartitionColumns               bool
+	PartitionColumns, SameFile     bool
 	AllowRounding, LastLineIsWhole bool
 	// DryRun only shows the columns that a new table would get, and so needs no Client.
 	DryRun bool
@@ -67,9 +67,9 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 	loader := load.Loader{
 		Client: s.Client, Table: name, As: o.As, Stdin: stdin, PartitionColumns: o.PartitionColumns, Divert: o.BadRows == "divert",
 		Dialect:       load.Dialect{Delimiter: delimiter, Nulls: o.Nulls},
-		AllowRounding: o.AllowRounding, LastLineIsWhole: o.LastLineIsWhole,
-		NoNotes: func(err error) {
-			fmt.Fprintf(s.Err, "A later load cannot be checked against this one. Set XDG_STATE_HOME to a directory for its notes: %v\n", err)
+		AllowRounding: o.AllowRounding, LastLineIsWhole: o.LastLineIsWhole, SameFile: o.SameFile,
+		NoNotes: func() {
+			fmt.Fprintln(s.Err, "A node runs an earlier release, so this load is compared with others only by its files' names and first rows")
 		},
 		Inferring: func(file string) { bar.print("Reading " + file + " to infer the columns") },
 		Created: func(t client.Table) {
@@ -110,7 +110,6 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 			return printGrid(s.Out, columns, func(c client.Column) []string { return []string{c.Name, c.Type} }, "COLUMN", "TYPE")
 		})
 	}
-	loader.NotesDir = load.NotesDir()
 	if err := loader.Load(ctx, paths); err != nil {
 		return err
 	}

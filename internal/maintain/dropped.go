@@ -78,7 +78,7 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	if err := c.Store.Put(ctx, table.ErasedKey(s.ID), nil); err != nil {
 		return err
 	}
-	if err := c.delete(ctx, c.keysUnder(ctx, table.Prefix(s.ID), table.DroppedPrefixOf(s.ID), table.CreatedPrefixOf(s.ID))); err != nil {
+	if err := c.delete(ctx, c.keysUnder(ctx, table.Prefix(s.ID), table.DroppedPrefixOf(s.ID), table.CreatedPrefixOf(s.ID), table.LoadNotesPrefixOf(s.ID))); err != nil {
 		return err
 	}
 	c.Log.Info("erased a dropped table", "table", s.Root.Name, "table_id", s.ID)

@@ -93,10 +93,11 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 	if err != nil || snaps == nil {
 		return err
 	}
-	ended := began
+	ended, rejects := began, 0.0
 	for i := range snaps {
-		ended = max(ended, snaps[i].Epoch)
+		ended, rejects = max(ended, snaps[i].Epoch), rejects+float64(snaps[i].Head.Rejects.Received)
 	}
+	c.metrics.rejects.Set(rejects)
 	if owner {
 		c.note("trim", 0, c.trimQuiet(ctx, snaps))
 		c.eraseDropped(ctx, snaps)

@@ -2,12 +2,14 @@ package maintain
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/turntable-db/turntable/internal/sys/metric"
 )
 
 type metrics struct {
 	checkpoints, superseded, compactedBytes, deleted prometheus.Counter
+	rejects                                          prometheus.Gauge
 	failures                                         *prometheus.CounterVec
 }
 
@@ -19,6 +21,10 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		deleted:        metric.Counter(r, "turntable_deleted_objects_total", "Objects that this node's garbage collection deleted."),
 		failures:       metric.Counters(r, "turntable_maintenance_failures_total", "Maintenance tasks that failed and will be tried again.", "task"),
 	}
+	// A node's counter of rejects misses those of a write whose answer it never got. The tables' heads miss none.
+	m.rejects = promauto.With(r).NewGauge(prometheus.GaugeOpts{
+		Name: "turntable_rejects_received", Help: "Rejects that all tables have ever received, when this node last collected garbage.",
+	})
 	for _, task := range []string{"checkpoint", "compaction", "delete", "mark", "poll", "repair", "trim"} {
 		m.failures.WithLabelValues(task) // An alert sees the first failure only if there was a 0 before.
 	}

@@ -3,6 +3,7 @@ package table
 import (
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
 )
@@ -15,10 +16,30 @@ const (
 	MaxAnnotationBytes = 16 << 10
 )
 
-// Annotations is what Iceberg engines have noted about a table. It is kept for them, and means nothing here.
+// Annotations is what Iceberg engines have noted about a table. It is kept for them, and means nothing here, but for inferredProperty.
 type Annotations struct {
 	Properties map[string]string
 	Comments   map[FieldID]string // on columns
+}
+
+// inferredProperty has the last field id of the columns whose types `turntable load` has inferred. It is
+// stored with the table's first root, so that no crash can leave those types looking as if they had been chosen.
+const inferredProperty = "turntable.inferred-through-field"
+
+// MarkInferred says so of all the columns of a new root.
+func (r *Root) MarkInferred() {
+	r.Annotations.Properties = map[string]string{inferredProperty: strconv.Itoa(int(r.LastField))}
+}
+
+// Inferred returns the present names of those columns.
+func (r *Root) Inferred() (names []string) {
+	last, _ := strconv.Atoi(r.Annotations.Properties[inferredProperty]) // An engine may have set it to anything.
+	for _, c := range r.Schema {
+		if int(c.ID) <= last {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // Size is about how many bytes a takes when it is stored.

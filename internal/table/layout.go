@@ -54,6 +54,15 @@ const CreatedPrefix = "created-tables/"
 // CreatedPrefixOf starts that key for one table.
 func CreatedPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", CreatedPrefix, id) }
 
+// LoadNotesPrefixOf holds what `turntable load` has noted about one table's inputs, until the table is erased.
+func LoadNotesPrefixOf(id ID) string { return fmt.Sprintf("load-notes/%d/", id) }
+
+// LoadNoteKey names one such note. Unlike other objects, it is overwritten.
+func LoadNoteKey(id ID, name string) string {
+	digest := sha256.Sum256([]byte(name))
+	return fmt.Sprintf("%s%x", LoadNotesPrefixOf(id), digest[:16])
+}
+
 // DroppedPrefix holds empty objects that tell a restore, and garbage collection, which tables a
 // user has dropped. They are written only after the version that they tell of has landed.
 const DroppedPrefix = "dropped-tables/"

@@ -60,6 +60,15 @@ func (s *Service) Settle(ctx context.Context, w Write, meant table.ID) (Earlier,
 	return s.ask(w, &snap)
 }
 
+// Taken reports whether a write of that name has landed in a table, with whatever body. One that is under way may land afterwards.
+func (s *Service) Taken(in *table.Snapshot, name table.Name) (bool, error) {
+	version, err := s.inquire(Write{Table: in.ID, Generation: in.Root.Generation, Name: name})
+	if err != nil && !errors.Is(err, table.ErrNameReused) {
+		return false, fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // a question changes nothing, so its outcome is not unknown
+	}
+	return version != 0 || err != nil, nil
+}
+
 // Renamed looks for a write with a key in the tables that had its table's name lately, and have been
 // renamed. It returns the landings with the same digest, from when those tables had the name.
 // After an error there may be more of them.

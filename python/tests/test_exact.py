@@ -51,7 +51,8 @@ def test_a_whole_float32_keeps_its_digits(db):
 
 
 @pytest.mark.parametrize("count", [2, frames.PIECE_ROWS + 1, frames.PIECE_ROWS + 2])
-def test_last_sequence_counts_a_frame_in_pieces_once_it_is_whole(db, count):
+def test_last_sequence_counts_a_frame_in_pieces_once_it_is_whole(db, count, monkeypatch):
+    monkeypatch.setattr(frames, "MAX_ROWS", 1)
     name, rows = f"counted_{count}", pa.table({"n": range(count)})
     db.create_table(name, {"n": "int"})
     with pytest.raises(turntable.PartlyWritten):
@@ -80,3 +81,24 @@ def test_unused_categories_do_not_send_a_frame_in_pieces():
 def test_a_frame_that_is_partly_written_cannot_go_on_with_divert(db):
     with pytest.raises(ValueError, match="repeat the pieces"):
         db.append("any", pa.table({"n": [1]}), key="k", in_pieces=True, divert=True)
+
+
+def test_a_name_lands_in_one_form_only(db, monkeypatch):
+    monkeypatch.setattr(frames, "MAX_ROWS", 2)
+    monkeypatch.setattr(frames, "PIECE_ROWS", 1)
+    db.create_table("forms", {"n": "int"})
+    small, large = pa.table({"n": [1, 2]}), pa.table({"n": [1, 2, 3]})
+    for name in {"key": "whole"}, {"producer": "whole", "sequence": 1}:
+        assert [db.append("forms", small, **name, in_pieces=second).duplicate for second in (False, True)] == [False, True]
+        with pytest.raises(turntable.Refused):
+            db.append("forms", large, **name)
+    for name in {"key": "cut"}, {"producer": "cut", "sequence": 1}:
+        with pytest.raises(turntable.PartlyWritten):
+            db.append("forms", pa.table({"n": [1, 2**40, 3]}), **name)
+        with pytest.raises(ValueError, match="repeat the pieces"):
+            db.append("forms", small, **name, divert=True)
+        assert [db.append("forms", small, **name).duplicate for _ in range(2)] == [False, True]
+    with pytest.raises(turntable.PartlyWritten):
+        db.append("forms", large, producer="cut", sequence=1)
+    assert db.last_sequence("forms", "cut") == 1
+    assert db.read("forms")["n"].to_pylist() == [1, 2] * 4

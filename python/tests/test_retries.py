@@ -1,5 +1,6 @@
 """Answers that a real cluster gives too rarely to test."""
 
+import contextlib
 import http.server
 import json
 import threading
@@ -70,3 +71,36 @@ def test_a_delete_may_take_longer_than_retry_for():
         db = turntable.Client(f"http://127.0.0.1:{server.server_port}", "token", try_timeout=0.2, retry_for=0.1)
         assert db.delete("t", "n.eq.1", generation="1.0").rows == 7
         server.shutdown()
+
+
+@contextlib.contextmanager
+def behind(post, **options):
+    handler = type("Handler", (http.server.BaseHTTPRequestHandler,), {"do_POST": post})
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield turntable.Client(f"http://127.0.0.1:{server.server_port}", "token", **options)
+        server.shutdown()
+
+
+def test_a_proxys_refusal_says_nothing_of_the_outcome():
+    def post(request):
+        request.rfile.read(int(request.headers["Content-Length"]))
+        request.send_error(408)
+
+    with behind(post) as db, pytest.raises(turntable.OutcomeUnknown):
+        db.append("t", {"n": 1})
+
+
+def test_an_upload_may_take_longer_than_try_timeout():
+    def post(request):
+        left = int(request.headers["Content-Length"])
+        for _ in range(40):  # 6 s for the first 20 MiB, and the rest is more than the sockets hold
+            left -= len(request.rfile.read(512 << 10))
+            time.sleep(0.15)
+        request.rfile.read(left)
+        request.send_response(200)
+        request.end_headers()
+        request.wfile.write(b'{"table": "t", "version": 1, "rows": 1, "duplicate": false}')
+
+    with behind(post, try_timeout=5, retry_for=0) as db:
+        assert db.append("t", {"s": "x" * (64 << 20)}).rows == 1

@@ -129,8 +129,8 @@ class Client:
 
         A frame that is too large for one write goes as several, which land once each and in
         order, but not together. The Receipt then has all their rows, and the last one's version.
-        in_pieces does that for a frame of any size. An error's name has it, in case a correction
-        makes the frame small enough for one write.
+        in_pieces is in the name of such a write's error, in case a correction makes the frame
+        small enough for one write. It also lets a frame go in pieces if a node finds it too large.
 
         divert keeps each bad row as a reject, and lets the others land. A frame then goes as dicts,
         in one write, and may have no nested values and nothing for a json column.
@@ -142,16 +142,35 @@ class Client:
         name = {part: value for part, value in given.items() if value is not None}
         made_up, name = not name, name or {"key": uuid.uuid4().hex}
         frame = frames.as_table(rows)
+        # Whether a frame goes whole or in pieces depends only on its rows and on what has landed. The two
+        # forms have different names, so two attempts that chose differently could both land.
+        begun = frame is not None and not made_up and self._has_landed(table, _piece_name(name, 1), generation)
         if frame is None or divert:
-            if in_pieces and frame is not None:
-                raise ValueError("divert sends one write, which would repeat the pieces that have landed: leave out one of the two")
+            if (in_pieces or begun) and frame is not None:
+                raise ValueError("divert sends one write, which would repeat the pieces that have landed: leave it out")
             rows = self._as_dicts(table, frame) if frame is not None else [rows] if isinstance(rows, dict) else list(rows)
             body = as_ndjson(rows)
             self._check_bytes(table, rows)
             return self._write(table, NDJSON, body, _with_generation(name, generation), "?bad_rows=divert" if divert else "", made_up)
-        if not (in_pieces and frame.num_rows) and (body := frames.as_one_body(frame)):
-            return self._write(table, ARROW, body, _with_generation(name, generation), made_up=made_up)
-        return self._write_pieces(table, frame, name, generation)
+        # With a generation, the name is that of an error, and its first piece may yet land.
+        begun = begun or in_pieces and (begun is None or generation)
+        if not (begun and frame.num_rows) and (body := frames.as_one_body(frame)):
+            try:
+                return self._write(table, ARROW, body, dict(_with_generation(name, generation)), made_up=made_up)
+            except Refused as refusal:
+                if not (in_pieces and refusal.status == 413):
+                    raise
+        return self._write_pieces(table, frame, name, generation, made_up)
+
+    def _has_landed(self, table, name, generation):
+        """Returns whether a write of that name has landed, or None if that can't be told, as by a node of an earlier release."""
+        try:
+            response = self._nodes.request("OPTIONS", _path(table) + "/rows", _headers_of(name))
+        except Refused:
+            return None  # If it is for a lack of the table or the right, the write will say so.
+        if generation and generation.partition(".")[0] != response.headers.get("Turntable-Generation", "").partition(".")[0]:
+            return None
+        return response.json().get("landed")
 
     def _types(self, table):
         """Returns a table's types, by each name that a write may use."""
@@ -178,15 +197,16 @@ class Client:
             if types.get(name) == "string":
                 raise ValueError(f"column {name!r} is a string, and was given bytes: decode them first")
 
-    def _write_pieces(self, table, frame, own, generation):
-        # They are numbered and not keyed, since a key might be forgotten before the last one is sent.
-        spelt = json.dumps({part: str(value) for part, value in own.items()}, sort_keys=True)
-        series = "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32]
+    def _write_pieces(self, table, frame, own, generation, made_up):
         name, receipts = {**own, "in_pieces": True}, []
+        # Once its own name has landed, a write is complete, and no piece of it can be new.
+        complete = not made_up and self._has_landed(table, own, generation)
 
         def send(start, end, piece):
             piece = _with_generation(piece, generation)
             try:
+                if complete and "series" in piece and self._has_landed(table, _piece_name(own, piece["sequence"]), generation) is False:
+                    raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
                 receipts.append(self._write(table, ARROW, frames.piece(frame, start, end), piece))
             except (OutcomeUnknown, Unavailable, Refused) as error:
                 name.update(_with_generation(name, generation or piece.get("generation")))
@@ -204,7 +224,9 @@ class Client:
         spans = list(itertools.pairwise(frames.cuts(frame)))
         shortened = max((i for i, (start, end) in enumerate(spans) if end - start > 1 and end >= frame.num_rows - 1), default=None)
         for i, (start, end) in enumerate(spans):
-            piece = {"series": series, "sequence": i + 1}
+            piece = _piece_name(own, i + 1)
+            if shortened is None and end == frame.num_rows and "producer" in own and self._has_landed(table, piece, generation) is False:
+                piece = dict(own)  # Its rows are so large that no piece can spare one.
             if i == shortened and "producer" in own and self._lands(send, start, end - 1, piece):
                 send(end - 1, frame.num_rows, dict(own))
                 break
@@ -233,7 +255,7 @@ class Client:
             repeat = tie is not None and not restarts
             tie, meant = (tie, True) if repeat else self._generation_to_write(table)
             generation, _, seen = (tie or "").partition(_SEEN_MARK)
-            headers = {"Content-Type": content_type, **{_NAME_HEADERS[part]: str(value) for part, value in _with_generation(name, generation).items()}}
+            headers = {"Content-Type": content_type, **_headers_of(_with_generation(name, generation))}
             name.update(_with_generation({}, tie))
             try:
                 response = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, name)
@@ -384,6 +406,16 @@ _NAME_HEADERS = {
     "sequence": "Turntable-Sequence",
     "generation": "Turntable-Generation",
 }
+
+
+def _headers_of(name):
+    return {_NAME_HEADERS[part]: str(value) for part, value in name.items()}
+
+
+def _piece_name(own, number):
+    # Pieces are numbered and not keyed, since a key might be forgotten before the last one is sent.
+    spelt = json.dumps({part: str(value) for part, value in own.items()}, sort_keys=True)
+    return {"series": "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], "sequence": number}
 
 
 def _with_generation(name, generation):

@@ -35,7 +35,7 @@ func (s site) shell() shell {
 
 func (sh shell) command(line string) *exec.Cmd {
 	cmd := exec.CommandContext(sh.t.Context(), cluster.Binary(sh.t), strings.Fields(line)...)
-	cmd.Dir, cmd.Env = sh.dir, []string{"GORACE=atexit_sleep_ms=0", "XDG_STATE_HOME=" + sh.dir}
+	cmd.Dir, cmd.Env = sh.dir, []string{"GORACE=atexit_sleep_ms=0"}
 	return cmd
 }
 
@@ -72,6 +72,8 @@ func TestCommands(t *testing.T) {
 	s.run("a rescued field gets its column", testLoadAfterARescuedFieldGetsItsColumn)
 	s.run("nested events", testLoadOfNestedEvents)
 	s.run("a load keeps every value", testLoadKeepsEveryValue)
+	s.run("a file that was saved anew", testLoadOfAFileThatWasSavedAnew)
+	s.run("a copy of a file", testLoadOfACopy)
 	s.run("a file whose first row has changed", testLoadOfAFileWithAnotherFirstRow)
 	s.run("types that were inferred", testAnInferredTypeChangesNoValue)
 	s.run("a pipe that is cut off", testLoadOfAPipeThatIsCutOff)

@@ -21,12 +21,11 @@ import (
 // inferredTypes has the types that load chose and that could change a value, by each name that a write may use.
 type inferredTypes map[string]string
 
-// inferredIn leaves out the columns that t no longer has as they were created.
-func inferredIn(t client.Table, created []client.Column) inferredTypes {
+func inferredIn(t client.Table) inferredTypes {
 	types := inferredTypes{}
-	for _, c := range created {
-		if typeIn(t, c.Name) == c.Type && !slices.Contains([]string{"string", "json", "binary", "boolean", "date", "uuid"}, c.Type) {
-			types[cmp.Or(t.EarlierNames[c.Name], c.Name)] = c.Type
+	for _, name := range t.Inferred {
+		if kind := typeIn(t, name); !slices.Contains([]string{"", "string", "json", "binary", "boolean", "date", "uuid"}, kind) {
+			types[cmp.Or(t.EarlierNames[name], name)] = kind
 		}
 	}
 	for earlier, present := range t.EarlierNames {

@@ -84,7 +84,7 @@ func TestADuplicateOfItsOwnAttemptCountsAsLoaded(t *testing.T) {
 	for landedIn, want := range map[string]Progress{"8": {Rows: 1}, "7": {Repeated: 1, Resent: true}} {
 		var writes atomic.Int32
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Method == http.MethodOptions {
+			if r.Method != http.MethodPost {
 				_, _ = io.WriteString(w, `{"name":"t","version":7}`)
 			} else if writes.Add(1) == 1 {
 				w.WriteHeader(http.StatusBadGateway)

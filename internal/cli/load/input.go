@@ -61,8 +61,8 @@ type batch struct {
 	linesBefore int   // added to a line of the body, gives the line of the input
 	nans        int64 // that have become nulls
 	// These are for Parquet, whose body is no text.
-	firstRows []byte // spelt as lines; only in the first batch
-	inexact   error  // about the first value that an inferred type would change
+	spelt   [][]field // its first rows
+	inexact error     // about the first value that an inferred type would change
 }
 
 // next returns a batch with at least one row, or io.EOF.

@@ -4,7 +4,7 @@
 // An input is cut into batches at places that depend only on its
 // contents, and batch N goes out as sequence N of a series named after the input. A second
 // run sends the same writes under the same names, and the cluster knows which it has.
-// That needs no state on this machine. The notes that are kept here only stop a load that would go wrong.
+// That needs no state on this machine. The notes that the cluster keeps for it only stop a load that would go wrong.
 package load
 
 import (
@@ -37,12 +37,12 @@ type Loader struct {
 	AllowRounding bool
 	// LastLineIsWhole takes a pipe's last line even if it has no line end.
 	LastLineIsWhole bool
-	// NotesDir is where notes are kept from one run to the next. Without it there are none.
-	NotesDir string
+	// SameFile takes a file for the one with its name and first row that was loaded from another place.
+	SameFile bool
 
 	Inferring func(file string)  // called before an input is read for a new table's columns
 	Created   func(client.Table) // called if the table had to be created
-	NoNotes   func(error)        // called if a note could not be kept
+	NoNotes   func()             // called if a node is too old to keep notes
 	Progress  func(Progress)     // called after each batch
 }
 
@@ -71,17 +71,12 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 			t, err = l.Client.Columns(ctx, l.Table)
 		}
 	}
-	r := run{Loader: l, table: t, notes: openNotes(l.NotesDir, t.ID), newest: t.Version}
-	defer func() {
-		if r.notes.err != nil {
-			l.NoNotes(r.notes.err)
-		}
-	}()
-	if created.Columns != nil || r.notes.get("inferred", &created.Columns) {
-		r.notes.put("inferred", created.Columns) // also so that it does not grow old
+	r := run{Loader: l, open: open, table: t, notes: &notes{client: l.Client, table: l.Table, unkept: l.NoNotes}, newest: t.Version}
+	for _, c := range created.Columns { // A node of an earlier release has not marked them.
+		t.Inferred = append(t.Inferred, c.Name)
 	}
 	if !l.AllowRounding {
-		r.inferred = inferredIn(t, created.Columns)
+		r.inferred = inferredIn(t)
 	}
 	if err == nil && t.Rescue == "" && slices.Contains(t.Columns, rescueColumn) {
 		err = l.startRescuing(ctx)
@@ -158,7 +153,7 @@ func (l *Loader) create(ctx context.Context, paths []string, open func(string) (
 	if err != nil {
 		return none, err
 	}
-	created, err := l.Client.CreateTable(ctx, l.Table, columns)
+	created, err := l.Client.CreateInferred(ctx, l.Table, columns)
 	if err == nil {
 		l.Created(created)
 	} else if client.Code(err) == "forbidden" {

@@ -2,14 +2,16 @@ package load
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/fnv"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"unicode"
+	"time"
 )
 
 // A producer's name is a guess at which input this is, and can be wrong in two ways: a corrected
@@ -17,168 +19,219 @@ import (
 
 // visit is the note of one input's load.
 type visit struct {
-	Producer, As string
-	Sample       sample
-	Landed       bool // this input, and no look-alike, is known to own the producer
-	Finished     bool
+	Producer string `json:"producer"`
+	As       string `json:"as,omitempty"`
+	Host     string `json:"host"`
+	Location string `json:"location,omitempty"`
+	Modified int64  `json:"modified,omitempty"`
+	// First and Last are of the first batch, and of the last once the load has finished.
+	First    sample `json:"first,omitempty"`
+	Last     sample `json:"last,omitempty"`
+	Finished bool   `json:"finished,omitempty"`
 }
 
-// origin is the note of where a producer's rows came from.
-type origin struct {
-	Location string
-	Modified int64
-}
-
-// watch follows one input's load in the notes.
+// watch follows one input's load in the notes. It files its visit under four keys, by which later loads find it.
 type watch struct {
-	notes *notes
-	in    *input
-	now   visit
-	// before is the last load from this path, and stopped the last unfinished one of this name.
-	before, stopped visit
+	*run
+	in  *input
+	now visit
+
+	// These have the last load from this path, the last unfinished one of this name, the one whose first
+	// row had the same values, and the one that owns the producer. A pipe has only the middle two.
+	path, name, start, origin filed
 }
 
-func (w *watch) pathKey() string   { return "path " + w.in.location }
-func (w *watch) originKey() string { return "origin " + w.now.Producer }
-func (w *watch) nameKey() string {
-	return fmt.Sprintf("name %q %q", filepath.Base(w.in.name), partitionsOf(w.in.location))
+// filed is a note as it was before this load.
+type filed struct {
+	key    string
+	stored json.RawMessage
+	visit
 }
 
-// startWatch comes before an input's first write. It refuses an input that the cluster would take
-// for a new one, if it may be a changed form of one that has landed wholly or partly.
-func startWatch(n *notes, in *input, now visit) (*watch, error) {
-	w := &watch{notes: n, in: in, now: now}
-	n.get(w.pathKey(), &w.before)
-	n.get(w.nameKey(), &w.stopped)
+const asAdvice = "Nothing was loaded now, since rows could land twice. To carry on with an earlier load, leave the part that " +
+	"has landed exactly as it was, and give the same files and flags. If this is new data, load all of it with --as NAME"
+
+// startWatch comes before an input's first write, which b is.
+func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error) {
+	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: in.location}}
+	w.now.Host, _ = os.Hostname() // Machines without one pass for the same.
+	w.name.key = fmt.Sprintf("name %q %q", filepath.Base(in.name), partitionsOf(in.location))
+	for hash := range in.rowHashes(b, r.table) {
+		if w.now.First.add(hash); w.start.key == "" {
+			w.start.key = fmt.Sprintf("start %q %x %s", r.As, hash, w.name.key)
+		}
+	}
+	if in.location != "" {
+		w.path.key, w.origin.key, w.now.Modified = "path "+in.location, "origin "+w.now.Producer, in.info.ModTime().UnixNano()
+	}
+	for _, f := range []*filed{&w.path, &w.name, &w.start, &w.origin} {
+		if f.key != "" {
+			f.stored = r.notes.get(ctx, f.key, &f.visit)
+		}
+	}
+	if err := w.checkNotChanged(ctx); err != nil {
+		return nil, err
+	}
+	for _, f := range w.replaced() {
+		r.notes.put(ctx, f.key, w.now)
+	}
+	return w, r.notes.err
+}
+
+// replaced returns the notes that are written before the first write. The producer's owner is known only after it.
+func (w *watch) replaced() []*filed {
+	return slices.DeleteFunc([]*filed{&w.path, &w.name, &w.start}, func(f *filed) bool { return f.key == "" || f.Producer == w.now.Producer })
+}
+
+// checkNotChanged refuses an input that the cluster would take for a new one, if it may be a changed form of one that has landed wholly or partly.
+func (w *watch) checkNotChanged(ctx context.Context) error {
 	// An input is new if the user says so with --as, or if the earlier one was only finished under another --as.
-	mayRepeat := func(v visit) bool {
-		return v.Producer != "" && v.Producer != now.Producer && (v.As == now.As || now.As == "" && !v.Finished)
+	mayRepeat := func(f filed) bool {
+		return f.Producer != "" && f.Producer != w.now.Producer && (f.As == w.As || w.As == "" && !f.Finished)
 	}
-	const advice = "Nothing was loaded now, since rows could land twice. To carry on with an earlier load, leave the part that " +
-		"has landed exactly as it was, and give the same files and flags. If this is new data, load all of it with --as NAME"
 	switch {
-	case w.before.Producer == now.Producer:
-		w.now = w.before
-	case mayRepeat(w.before) && !w.before.Finished:
-		return nil, errors.New("an earlier load of this file stopped part-way, and it started differently then. " + advice)
-	case mayRepeat(w.before) && now.Sample.shared(w.before.Sample) > 0:
-		return nil, errors.New("it was loaded before, when it started differently but had some of the same rows. " + advice)
-	case mayRepeat(w.stopped) && 2*now.Sample.shared(w.stopped.Sample) > len(w.stopped.Sample):
-		return nil, errors.New("an earlier load stopped part-way in an input of this name, which started differently but had mostly the same rows. " + advice)
+	case w.path.Producer == w.now.Producer:
+		return nil
+	case mayRepeat(w.path) && !w.path.Finished && w.path.Host == w.now.Host:
+		return errors.New("an earlier load of this file stopped part-way, and it started differently then. " + asAdvice)
+	case mayRepeat(w.name) && 2*w.now.First.shared(w.name.First) > len(w.name.First):
+		return errors.New("an earlier load stopped part-way in an input of this name, which started differently but had mostly the same rows. " + asAdvice)
+	case mayRepeat(w.path):
+		if shares, err := w.hasAny(ctx, slices.Concat(w.path.First, w.path.Last)); err != nil {
+			return err
+		} else if shares {
+			return errors.New("it was loaded before, when it started differently but had some of the same rows. " + asAdvice)
+		}
 	}
-	if !w.now.Finished {
-		w.save()
-		n.put(w.nameKey(), w.now)
+	// Whoever names two files in one command means both.
+	if mayRepeat(w.start) && withoutPlace(w.start.Producer) != withoutPlace(w.now.Producer) && !w.names.has(w.start.Location, w.in) {
+		return errors.New("an input of this name was loaded before, whose first row had the same values in another spelling. " + asAdvice)
 	}
-	return w, nil
+	return nil
 }
 
-func (w *watch) save() {
-	if w.in.location != "" {
-		w.notes.put(w.pathKey(), w.now)
+// hasAny reads the whole file, since its rows may have been sorted anew.
+func (w *watch) hasAny(ctx context.Context, hashes []uint64) (_ bool, err error) {
+	in, err := w.open(w.in.name)
+	if err != nil {
+		return false, err
 	}
+	defer func() { err = errors.Join(err, in.close()) }()
+	if err := in.fillPartitions(w.table); err != nil {
+		return false, err
+	}
+	if in.parquet != nil {
+		in.parquet.spellsAll = true
+		in.parquet.start(w.table, in.partitions)
+		defer in.parquet.stop()
+	}
+	for ctx.Err() == nil {
+		b, err := in.next()
+		if errors.Is(err, io.EOF) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		for hash := range in.rowHashes(b, w.table) {
+			if slices.Contains(hashes, hash) {
+				return true, nil
+			}
+		}
+	}
+	return false, ctx.Err()
 }
 
 // undo is for a load whose first write is sure to have added nothing.
-func (w *watch) undo() {
-	w.restore(w.pathKey(), w.before)
-	w.restore(w.nameKey(), w.stopped)
-}
-
-func (w *watch) restore(key string, v visit) {
-	if v.Producer == "" {
-		w.notes.remove(key)
-	} else {
-		w.notes.put(key, v)
+func (w *watch) undo(ctx context.Context) {
+	for _, f := range w.replaced() {
+		w.notes.put(ctx, f.key, f.stored)
 	}
 }
 
 // answered takes the outcome of the first write. It refuses a file that has been taken for another.
-func (w *watch) answered(landedBefore bool) error {
-	if w.in.location == "" || landedBefore && w.now.Landed {
+// meanwhile says that the write landed after this command had begun.
+//
+// The load that lands a producer's first write owns it. If that load dies before it can say so, or was of an earlier
+// release, the next one does. That loses nothing: the first has not succeeded, and is refused if it was of another file.
+func (w *watch) answered(ctx context.Context, b batch, landedBefore, meanwhile bool) error {
+	if w.in.location == "" {
 		return nil
 	}
-	var first origin
-	known := w.notes.get(w.originKey(), &first)
-	if landedBefore && known && !w.in.isFrom(first) {
-		w.undo()
-		return fmt.Errorf("it has the name and the first rows of %s, which was loaded before, so nothing was loaded now. "+
-			"If it is new data, load it with --as NAME. If it is the same file, load it from there", first.Location)
+	const patience, pause = 10 * time.Second, 50 * time.Millisecond
+	racing := landedBefore && (meanwhile || w.start.Producer == w.now.Producer && !w.isFrom(w.start.visit))
+	var owner visit
+	stored := w.notes.get(ctx, w.origin.key, &owner)
+	for began := time.Now(); racing && stored == nil && w.notes.usable() && time.Since(began) < patience; {
+		time.Sleep(pause)
+		stored = w.notes.get(ctx, w.origin.key, &owner)
 	}
-	// If it had landed, and not by a run from this path, another machine or an earlier release has loaded it from who knows where.
-	if !landedBefore || known || w.before.Producer == w.now.Producer {
-		w.notes.put(w.originKey(), origin{w.in.location, w.in.info.ModTime().UnixNano()})
-	}
-	w.now.Landed, w.now.Finished = true, false
-	w.save()
-	return nil
-}
-
-func (w *watch) finish() {
-	w.now.Finished = true
-	w.save()
-	if w.stopped.Producer != w.now.Producer && w.stopped.Sample.shared(w.now.Sample) == 0 {
-		w.restore(w.nameKey(), w.stopped) // That load may still be taken up again.
-	} else {
-		w.notes.remove(w.nameKey())
-	}
-}
-
-// isFrom reports whether in is the file that was at o, under another path or moved. A move keeps the time of the last change.
-func (in *input) isFrom(o origin) bool {
-	there, err := os.Stat(o.Location)
-	if errors.Is(err, fs.ErrNotExist) {
-		return in.info.ModTime().UnixNano() == o.Modified
-	}
-	return o.Location == in.location || err == nil && os.SameFile(there, in.info)
-}
-
-// sample is the lowest hashes of an input's first rows. Inputs that share many rows share some of these, in any order.
-type sample []uint64
-
-const sampleSize = 32
-
-func sampleOf(lines []byte) (s sample) {
-	var plain []byte
-	for line := range bytes.Lines(lines) {
-		if plain = appendPlain(plain[:0], line); len(plain) == 0 {
-			continue
+	lostInRestore := !landedBefore && bytes.Equal(stored, w.origin.stored)
+	if stored != nil && !lostInRestore && !w.SameFile && !w.isFrom(owner) && !w.takesOver(owner, b) {
+		if landedBefore {
+			w.undo(ctx)
 		}
-		h := fnv.New64a()
-		_, _ = h.Write(plain) // It never fails.
-		if at, found := slices.BinarySearch(s, h.Sum64()); !found && at < sampleSize {
-			s = slices.Insert(s, at, h.Sum64())
-			s = s[:min(len(s), sampleSize)]
-		}
+		return w.mistakenFor(owner)
 	}
-	return s
+	w.now.Finished = w.in.isAll(b) || landedBefore && owner.Finished
+	w.notes.put(ctx, w.origin.key, w.now)
+	return w.notes.err
 }
 
-// appendPlain leaves out what a spreadsheet or a library may spell otherwise: quotes, spaces, case and a number's ".0".
-func appendPlain(dst, line []byte) []byte {
-	isSeparator := func(c rune) bool { return !unicode.IsLetter(c) && !unicode.IsDigit(c) && c != '.' }
-	for word := range bytes.FieldsFuncSeq(line, isSeparator) {
-		if bytes.Contains(word, []byte(".")) {
-			word = bytes.TrimSuffix(bytes.TrimRight(word, "0"), []byte("."))
-		}
-		dst = append(append(dst, bytes.ToLower(word)...), ' ')
+func (w *watch) mistakenFor(owner visit) error {
+	where := owner.Location
+	if owner.Host != w.now.Host {
+		where = owner.Host + ":" + where
 	}
-	return dst
+	return fmt.Errorf("it has the name and the first rows of %s, which was loaded before, so it does not count as loaded. "+
+		"If it is new data, load it with --as NAME. If it is the same file, say so with --same-file", where)
 }
 
-func (s sample) shared(other sample) (n int) {
-	for _, h := range s {
-		if slices.Contains(other, h) {
-			n++
-		}
+// isFrom reports whether the input is the file of an earlier visit, under another path or moved. A move keeps the time of the last change.
+func (w *watch) isFrom(v visit) bool {
+	there, err := os.Stat(v.Location)
+	if v.Host != w.now.Host || errors.Is(err, fs.ErrNotExist) {
+		return w.now.Modified == v.Modified
 	}
-	return n
+	return v.Location == w.now.Location || err == nil && os.SameFile(there, w.in.info)
 }
 
-// sample takes the input's first batch.
-func (in *input) sample(b batch) sample {
+// takesOver reports whether the input may finish a long load that has stopped elsewhere, as in a container that is gone.
+// If it is another file after all, nothing is lost: the other load has not succeeded, and is refused from now on.
+func (w *watch) takesOver(owner visit, first batch) bool {
+	_, err := os.Stat(owner.Location)
+	return !owner.Finished && (owner.Host != w.now.Host || errors.Is(err, fs.ErrNotExist)) && !w.in.isAll(first)
+}
+
+// isAll reports whether the input is known to end with its first batch.
+func (in *input) isAll(first batch) bool {
 	if in.parquet != nil {
-		return sampleOf(b.firstRows)
+		return int64(in.lines) == in.parquet.total
 	}
-	return sampleOf(b.body[len(in.header):])
+	return len(first.body) < batchSize
+}
+
+// finish comes after the input's last write, which is that of last.
+func (w *watch) finish(ctx context.Context, last batch, batches uint64) error {
+	wasFinished := w.now.Finished
+	if w.now.Finished = true; w.in.location != "" {
+		if batches > 1 {
+			var owner visit
+			if w.notes.get(ctx, w.origin.key, &owner) != nil && !w.SameFile && !w.isFrom(owner) {
+				return w.mistakenFor(owner) // It has taken over.
+			}
+			for hash := range w.in.rowHashes(last, w.table) {
+				w.now.Last.add(hash)
+			}
+		}
+		if !wasFinished {
+			w.notes.put(ctx, w.origin.key, w.now)
+		}
+		w.notes.put(ctx, w.path.key, w.now)
+	}
+	if w.name.Producer != w.now.Producer && w.name.First.shared(w.now.First) == 0 {
+		w.notes.put(ctx, w.name.key, w.name.stored) // That load may still be taken up again.
+	} else {
+		w.notes.put(ctx, w.name.key, nil)
+	}
+	return w.notes.err
 }

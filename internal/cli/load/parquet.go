@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/arrow/memory"
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/format/interchange"
@@ -33,8 +35,8 @@ const (
 
 const parquetMagic = "PAR1"
 
-// sampledRows is how many of a file's first rows its sample is taken from.
-const sampledRows = 1024
+// sampledRows is how many of each batch's first rows a sample is taken from.
+const sampledRows = 256
 
 // spoolParquet copies a stream to a temporary file, because Parquet is read from its end.
 func spoolParquet(r io.Reader) (*input, error) {
@@ -71,6 +73,7 @@ type parquetFile struct {
 	rows           int   // in the batches made so far
 	total          int64 // as the footer says
 	inferred       inferredTypes
+	spellsAll      bool // and not only the sampledRows
 	firstRow       []byte
 	// ahead brings the next batch, which is made while the one before it is being written.
 	ahead chan madeBatch
@@ -104,7 +107,7 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 		if field.Leaf() && !field.Repeated() {
 			c.parquetType = typeFor(field.Type())
 		}
-		if c.text == nil {
+		if c.text == nil || c.kind == binaryType.kind && isAnnotatedFixed(file, c.name) {
 			return nil, fmt.Errorf("column %q has a type that no table column can have", field.Name())
 		}
 		c.hasNanos = nanosTest(field.Type())
@@ -113,7 +116,30 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 		in.declared = append(in.declared, client.Column{Name: c.name, Type: c.kind})
 	}
 	in.fraction = func() float64 { return float64(in.lines) / float64(max(file.NumRows(), 1)) }
-	return in, checkDeltas(file)
+	return in, cmp.Or(checkRangeIndex(file), checkDeltas(file))
+}
+
+// isAnnotatedFixed finds a float16 or an interval, which the library takes for plain bytes.
+func isAnnotatedFixed(file *parquet.File, name string) bool {
+	return slices.ContainsFunc(file.Metadata().Schema, func(e format.SchemaElement) bool {
+		return e.Name == name && e.Type.V == format.FixedLenByteArray && (e.ConvertedType.Valid || e.LogicalType.Value != nil)
+	})
+}
+
+// checkRangeIndex refuses a file whose ids are in no column. If a frame's index counts in even steps, pandas stores only its bounds.
+func checkRangeIndex(file *parquet.File) error {
+	var pandas struct {
+		Index []struct{ Kind, Name any } `json:"index_columns"`
+	}
+	noted, _ := file.Lookup("pandas")
+	_ = json.Unmarshal([]byte(noted), &pandas) // An index that has a column is given as a string, and is passed over.
+	for _, index := range pandas.Index {
+		if _, isColumn := file.Schema().Lookup(fmt.Sprint(index.Name)); index.Kind == "range" && index.Name != nil && !isColumn {
+			return fmt.Errorf("pandas has saved its index %#v as a range, and not as a column, so its values would be left out. "+
+				"Save it with to_parquet(index=True), or with index=False to do without them", index.Name)
+		}
+	}
+	return nil
 }
 
 // zonedColumns names the columns that pandas, Polars or Arrow wrote from times in another zone
@@ -220,8 +246,8 @@ func (f *parquetFile) makeBatch() (b madeBatch) {
 		if f.rows == 0 {
 			f.firstRow = f.spell(row)
 		}
-		if f.rows < sampledRows && len(b.firstRows) < batchSize {
-			b.firstRows = append(append(b.firstRows, f.spell(row)...), '\n')
+		if b.rows < sampledRows || f.spellsAll {
+			b.spelt = append(b.spelt, f.fieldsOf(row))
 		}
 		if b.inexact == nil {
 			b.inexact = f.checkExact(b.rows+1, row)
@@ -329,4 +355,13 @@ func (f *parquetFile) spell(row parquet.Row) (text []byte) {
 		}
 	}
 	return text
+}
+
+func (f *parquetFile) fieldsOf(row parquet.Row) (fields []field) {
+	for i, v := range row {
+		if !v.IsNull() && !isNaN(v) {
+			fields = append(fields, field{f.columns[i].name, []byte(f.columns[i].text(v))})
+		}
+	}
+	return fields
 }

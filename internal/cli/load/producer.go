@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // producers names the inputs of one command, each differently.
@@ -36,4 +37,20 @@ func (p producers) of(in *input) string {
 		return fmt.Sprintf("%s-%d", name, place)
 	}
 	return name
+}
+
+// withoutPlace returns what a producer shares with its look-alikes.
+func withoutPlace(producer string) string {
+	look, _, _ := strings.Cut(strings.TrimPrefix(producer, "load-"), "-")
+	return look
+}
+
+// has reports whether a path is that of one of the command's inputs so far, other than in.
+func (p producers) has(location string, in *input) bool {
+	for _, paths := range p.paths {
+		if location != in.location && slices.Contains(paths, location) {
+			return true
+		}
+	}
+	return false
 }

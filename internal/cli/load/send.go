@@ -14,6 +14,7 @@ import (
 // run is what the inputs of one command share.
 type run struct {
 	*Loader
+	open     func(path string) (*input, error)
 	table    client.Table
 	names    producers
 	notes    *notes
@@ -34,6 +35,7 @@ func (r *run) send(ctx context.Context, in *input) error {
 	}
 	progress := Progress{File: in.name}
 	var w *watch
+	var last batch
 	for sequence := uint64(1); ; sequence++ {
 		b, err := in.next()
 		if errors.Is(err, io.EOF) && sequence == 1 {
@@ -43,7 +45,9 @@ func (r *run) send(ctx context.Context, in *input) error {
 			return r.finish(in, progress)
 		}
 		if errors.Is(err, io.EOF) {
-			w.finish()
+			if err := w.finish(ctx, last, sequence-1); err != nil {
+				return err
+			}
 			return r.finish(in, progress)
 		}
 		if err != nil {
@@ -53,7 +57,7 @@ func (r *run) send(ctx context.Context, in *input) error {
 			return explain(err, in, b)
 		}
 		if sequence == 1 {
-			if w, err = startWatch(r.notes, in, visit{Producer: r.names.of(in), As: r.As, Sample: in.sample(b)}); err != nil {
+			if w, err = r.startWatch(ctx, in, b); err != nil {
 				return err
 			}
 		}
@@ -61,7 +65,7 @@ func (r *run) send(ctx context.Context, in *input) error {
 		if err != nil {
 			return err
 		}
-		if landedBefore {
+		if last = b; landedBefore {
 			progress.Repeated += receipt.Rows
 			progress.Resent = true
 		} else {
@@ -81,7 +85,7 @@ func (r *run) write(ctx context.Context, in *input, b batch, w *watch, sequence 
 	})
 	if err != nil {
 		if _, mayLand := errors.AsType[*client.UnknownOutcomeError](err); sequence == 1 && !mayLand {
-			w.undo()
+			w.undo(ctx)
 		}
 		return receipt, false, explain(err, in, b)
 	}
@@ -89,7 +93,7 @@ func (r *run) write(ctx context.Context, in *input, b batch, w *watch, sequence 
 	landedBefore = receipt.Duplicate && (!receipt.Retried || receipt.Version <= r.newest)
 	r.newest = max(r.newest, receipt.Version)
 	if sequence == 1 {
-		err = w.answered(landedBefore)
+		err = w.answered(ctx, b, landedBefore, receipt.Version > r.table.Version)
 	}
 	return receipt, landedBefore, err
 }
@@ -128,8 +132,10 @@ func explain(err error, in *input, b batch) error {
 		}
 		return in.locate(err, b)
 	}
-	return fmt.Errorf("%w\nRun the same command again to carry on: no row will land twice", err)
+	return fmt.Errorf("%w\n%s", err, carryOn)
 }
+
+const carryOn = "Run the same command again to carry on: no row will land twice"
 
 var linePattern = regexp.MustCompile(`^(?:line|row) (\d+)`)
 

@@ -23,6 +23,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/refusals"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
@@ -38,6 +39,7 @@ type Writes interface {
 	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	Recall(write.Write) (version uint64, err error)
+	Taken(*table.Snapshot, table.Name) (bool, error)
 	Settle(ctx context.Context, w write.Write, meant table.ID) (write.Earlier, error)
 	Renamed(context.Context, write.Write) ([]write.Earlier, error)
 	alter.Writes
@@ -55,7 +57,7 @@ type Account interface {
 
 // Catalog is the part of the catalog that requests reach directly.
 type Catalog interface {
-	Create(ctx context.Context, name string, s table.Schema) (created bool, err error)
+	Ensure(context.Context, table.Root) (created bool, err error)
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Revision() int64
@@ -101,10 +103,10 @@ type Config struct {
 	Notes   alter.Notes
 	Auth    auth.Authorizer
 	Tokens  Tokens
+	// LoadNotes has the notes of `turntable load`. It must not cache.
+	LoadNotes store.Store
 	// View asks the catalog, since this node's own view may be that of the cut-off.
 	View func(context.Context) (member.View, error)
-	// ClusterID is optional.
-	ClusterID func(context.Context) (string, error)
 	// FinishUpgrade raises the cluster's format to the newest that its members have.
 	FinishUpgrade func(context.Context) error
 

@@ -182,7 +182,8 @@ func (f *fake) land(tbl string, r table.Record) uint64 {
 	return r.Version
 }
 
-func (f *fake) Create(_ context.Context, name string, s table.Schema) (bool, error) {
+func (f *fake) Ensure(_ context.Context, root table.Root) (bool, error) {
+	name, s := root.Name, root.Schema
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if snap := f.tables[name]; snap != nil {
@@ -191,7 +192,7 @@ func (f *fake) Create(_ context.Context, name string, s table.Schema) (bool, err
 		}
 		return false, nil
 	}
-	f.tables[name] = &table.Snapshot{ID: table.ID(len(f.tables) + 1), Root: table.NewRoot(name, s)}
+	f.tables[name] = &table.Snapshot{ID: table.ID(len(f.tables) + 1), Root: root}
 	return true, nil
 }
 
@@ -296,6 +297,8 @@ const (
 )
 
 func (f *fake) Recall(write.Write) (uint64, error) { return 0, nil }
+
+func (f *fake) Taken(*table.Snapshot, table.Name) (bool, error) { return false, nil }
 
 func (f *fake) DroppedTables(context.Context) ([]table.Snapshot, error) { return nil, nil }
 

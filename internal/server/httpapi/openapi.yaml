@@ -51,6 +51,7 @@ paths:
               additionalProperties: false
               properties:
                 columns: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Column"}}
+                inferred: {type: boolean, description: "Nobody has chosen these types, so `turntable load` refuses a value that one would change."}
       responses:
         "200": &described {$ref: "#/components/responses/Table"}
         "201": *described
@@ -299,7 +300,8 @@ paths:
                 required: [name, columns]
                 properties:
                   name: {type: string}
-                  id: {type: string, description: "Tells the table from every other, in any cluster, whatever it is called."}
+                  inferred: {type: array, items: {type: string}, description: The columns whose types were inferred and not chosen.}
+                  landed: {type: boolean, description: "If the request has a write's name in its headers, whether a write of that name has landed."}
                   version: {type: integer, description: The table's newest version.}
                   columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
                   rescue: &rescue {type: string, description: The column that takes the fields that are no column.}
@@ -506,6 +508,37 @@ paths:
         "401": *refused
         "403": *refused
         "404": *refused
+        "429": *later
+        "503": *later
+
+  /v1/tables/{table}/load-notes/{name}:
+    parameters: [{$ref: "#/components/parameters/Table"}, {name: name, in: path, required: true, schema: *name}]
+    get:
+      operationId: getLoadNote
+      summary: What `turntable load` has noted about an input (append)
+      responses:
+        "200":
+          description: The note, or null.
+          content: &note
+            application/json:
+              schema: {type: object, required: [note], properties: {note: {nullable: true, description: Any JSON of up to 16 KiB.}}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "429": *later
+        "503": *later
+    put:
+      operationId: putLoadNote
+      summary: Replace such a note, or with null remove it (append)
+      requestBody: {required: true, content: *note}
+      responses:
+        "204": {description: It is durable.}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "413": *refused
         "429": *later
         "503": *later
 

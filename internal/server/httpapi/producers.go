@@ -2,9 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
 	"net/http"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -52,27 +49,30 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	id, err := h.globalID(r.Context(), snap.ID)
+	landed, err := h.landed(r, &snap)
 	if err != nil {
 		return err
 	}
 	w.Header().Set(generationHeader, scan.GenerationOf(&snap).String())
 	sendJSON(w, http.StatusOK, jsonType, struct {
 		shape
-		ID      string `json:"id,omitempty"`
-		Version uint64 `json:"version"`
-	}{shapeOf(&snap.Root), id, snap.Head.Version})
+		Version  uint64   `json:"version"`
+		Inferred []string `json:"inferred,omitempty"`
+		Landed   *bool    `json:"landed,omitempty"`
+	}{shapeOf(&snap.Root), snap.Head.Version, snap.Root.Inferred(), landed})
 	return nil
 }
 
-// globalID tells a table from those of other clusters too.
-func (h *handler) globalID(ctx context.Context, id table.ID) (string, error) {
-	if h.ClusterID == nil {
-		return "", nil
+// landed reports whether a write with the name in the request's headers has landed, with any body. It is nil if they have none.
+func (h *handler) landed(r *http.Request, snap *table.Snapshot) (*bool, error) {
+	name, err := h.scopedName(r)
+	if err != nil || name == (table.Name{}) {
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, catalogWait)
-	defer cancel()
-	cluster, err := h.ClusterID(ctx)
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d", cluster, id))
-	return hex.EncodeToString(sum[:16]), err
+	var taken bool
+	err = h.asWrite(r, maxNameSize, func() (err error) {
+		taken, err = h.Writes.Taken(snap, name)
+		return err
+	})
+	return &taken, err
 }

@@ -39,6 +39,8 @@ func (h *handler) routes() []route {
 		{http.MethodPost, rowsPath, auth.Append, h.write},
 		{http.MethodOptions, "/v1/tables/{table}/rows", auth.Append, h.describeWrites},
 		{http.MethodGet, "/v1/tables/{table}/producers/{producer}", auth.Any, h.lastSequence},
+		{http.MethodGet, "/v1/tables/{table}/load-notes/{name}", auth.Append, h.getNote},
+		{http.MethodPut, "/v1/tables/{table}/load-notes/{name}", auth.Append, h.putNote},
 		{http.MethodGet, "/v1/tables/{table}/rows", auth.Read, h.read},
 		{http.MethodDelete, "/v1/tables/{table}/rows", auth.Admin, h.deleteRows},
 		{http.MethodGet, "/v1/tables/{table}/rejects", auth.Read, h.readRejects},

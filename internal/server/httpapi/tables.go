@@ -101,7 +101,8 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var request struct {
-		Columns table.Schema `json:"columns"`
+		Columns  table.Schema `json:"columns"`
+		Inferred bool         `json:"inferred"`
 	}
 	if err := h.receiveJSON(w, r, &request, `{"columns": [{"name": "parcel", "type": "string", "required": true}]}`); err != nil {
 		return err
@@ -111,7 +112,11 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
 	defer cancel()
-	created, err := h.Catalog.Create(h.scoped(ctx, bearer(r)), name, request.Columns)
+	root := table.NewRoot(name, request.Columns)
+	if request.Inferred {
+		root.MarkInferred()
+	}
+	created, err := h.Catalog.Ensure(h.scoped(ctx, bearer(r)), root)
 	switch {
 	case errors.Is(err, table.ErrExists):
 		return fmt.Errorf("table %s %w", name, table.ErrExists)

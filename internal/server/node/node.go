@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -312,24 +311,9 @@ func (n *Node) connect() (err error) {
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, ClusterID: n.clusterID(), Log: n.log,
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, LoadNotes: n.bucket, Log: n.log,
 	})
 	return nil
-}
-
-// clusterID returns a function that asks the catalog only until it has an answer, since the id never changes.
-func (n *Node) clusterID() func(context.Context) (string, error) {
-	var known atomic.Pointer[string]
-	return func(ctx context.Context) (string, error) {
-		if id := known.Load(); id != nil {
-			return *id, nil
-		}
-		state, err := n.catalog.State(ctx)
-		if err == nil && state.Cluster != "" {
-			known.Store(&state.Cluster)
-		}
-		return state.Cluster, err
-	}
 }
 
 // readersPuts returns this node's part of the quarter of the budget that Iceberg loads may spend.

@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// paddedRows returns lines of CSV, of which about twenty fill a batch.
+func paddedRows(from, to int) (lines []string) {
+	for i := from; i < to; i++ {
+		lines = append(lines, fmt.Sprintf("%d,%s\n", i, strings.Repeat("x", 100_000)))
+	}
+	return lines
+}
+
+func testLoadOfAFileThatWasSavedAnew(t *testing.T, s site) {
+	sh := s.shell()
+	sh.write("saved.csv", "at,v,ok\n2026-03-01T08:15:00Z,1.50,true\n")
+	sh.prints("load saved.csv", "loaded 1 row")
+	const respelt = "ok,v,at\nTRUE,15e-1,2026-03-01 09:15:00.000+01:00\n"
+	sh.write("saved.csv", respelt)
+	sh.fails("load saved.csv", "some of the same rows")
+	writeBelow(t, sh, "elsewhere/saved.csv", respelt)
+	sh.fails("load elsewhere/saved.csv", "another spelling")
+	sh.expect(true, "load --table saved", `{"v":2,"ok":true}`, "loaded 1 row")
+	sh.expect(false, "load --table saved", `{"ok": true, "v": 2.0}`, "another spelling")
+
+	lines := paddedRows(0, 45)
+	sh.write("window.csv", "n,s\n"+strings.Join(lines, ""))
+	sh.prints("load window.csv", "loaded 45 rows")
+	// The first has none of the earlier file's first batch, and the second has its first row only at the end.
+	for _, next := range [][]string{paddedRows(44, 50), slices.Concat(paddedRows(50, 75), lines[:1])} {
+		sh.write("window.csv", "n,s\n"+strings.Join(next, ""))
+		sh.fails("load window.csv", "some of the same rows")
+	}
+}
+
+func testLoadOfACopy(t *testing.T, s site) {
+	sh, rows := s.shell(), "n,s\n"+strings.Join(paddedRows(0, 25), "")
+	write := func(path, content string, age time.Duration) {
+		writeBelow(t, sh, path, content)
+		if err := os.Chtimes(filepath.Join(sh.dir, path), time.Time{}, time.Now().Add(-age)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sh.prints("create copied n:long s:string", "copied")
+	write("gone/copied.csv", rows+"bad,x\n", 2*time.Hour)
+	sh.fails("load gone/copied.csv", "line 27")
+	write("second/copied.csv", rows, time.Hour)
+	sh.fails("load second/copied.csv", "--same-file")
+	if err := os.RemoveAll(filepath.Join(sh.dir, "gone")); err != nil {
+		t.Fatal(err)
+	}
+	sh.prints("load second/copied.csv", "already loaded the rest")
+	write("gone/copied.csv", rows, 0)
+	sh.fails("load gone/copied.csv", "--same-file")
+	sh.prints("load --same-file gone/copied.csv", "loaded nothing")
+	sh.prints("describe copied", "copied: 25 rows")
+
+	// Of look-alikes that are loaded at once, only one may be called loaded.
+	var loads sync.WaitGroup
+	var succeeded atomic.Int32
+	for i := range 3 {
+		path := fmt.Sprintf("depot%d/count.csv", i)
+		write(path, "n\n12\n", 0)
+		loads.Go(func() {
+			if sh.command("load --table copied "+path).Run() == nil {
+				succeeded.Add(1)
+			}
+		})
+	}
+	loads.Wait()
+	if n := succeeded.Load(); n != 1 {
+		t.Errorf("%d loads of one row each have succeeded, and one row has landed", n)
+	}
+	sh.prints("describe copied", "copied: 26 rows")
+}
