@@ -64,23 +64,17 @@ func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error
 	if in.location != "" {
 		w.path.key, w.origin.key, w.now.Modified = "path "+in.location, "origin "+w.now.Producer, in.info.ModTime().UnixNano()
 	}
-	for _, f := range []*filed{&w.path, &w.name, &w.start, &w.origin} {
-		if f.key != "" {
-			f.stored = r.notes.get(ctx, f.key, &f.visit)
-		}
-	}
+	atOnce([]*filed{&w.path, &w.name, &w.start, &w.origin}, func(f *filed) { f.stored = r.notes.get(ctx, f.key, &f.visit) })
 	if err := w.checkNotChanged(ctx); err != nil {
 		return nil, err
 	}
-	for _, f := range w.replaced() {
-		r.notes.put(ctx, f.key, w.now)
-	}
+	atOnce(w.replaced(), func(f *filed) { r.notes.put(ctx, f.key, w.now) })
 	return w, r.notes.err
 }
 
 // replaced returns the notes that are written before the first write. The producer's owner is known only after it.
 func (w *watch) replaced() []*filed {
-	return slices.DeleteFunc([]*filed{&w.path, &w.name, &w.start}, func(f *filed) bool { return f.key == "" || f.Producer == w.now.Producer })
+	return slices.DeleteFunc([]*filed{&w.path, &w.name, &w.start}, func(f *filed) bool { return f.Producer == w.now.Producer })
 }
 
 // checkNotChanged refuses an input that the cluster would take for a new one, if it may be a changed form of one that has landed wholly or partly.
@@ -143,9 +137,7 @@ func (w *watch) hasAny(ctx context.Context, hashes []uint64) (_ bool, err error)
 
 // undo is for a load whose first write is sure to have added nothing.
 func (w *watch) undo(ctx context.Context) {
-	for _, f := range w.replaced() {
-		w.notes.put(ctx, f.key, f.stored)
-	}
+	atOnce(w.replaced(), func(f *filed) { w.notes.put(ctx, f.key, f.stored) })
 }
 
 // answered takes the outcome of the first write. It refuses a file that has been taken for another.
@@ -212,26 +204,28 @@ func (in *input) isAll(first batch) bool {
 
 // finish comes after the input's last write, which is that of last.
 func (w *watch) finish(ctx context.Context, last batch, batches uint64) error {
-	wasFinished := w.now.Finished
-	if w.now.Finished = true; w.in.location != "" {
-		if batches > 1 {
-			var owner visit
-			if w.notes.get(ctx, w.origin.key, &owner) != nil && !w.SameFile && !w.isFrom(owner) {
-				return w.mistakenFor(owner) // It has taken over.
-			}
-			for hash := range w.in.rowHashes(last, w.table) {
-				w.now.Last.add(hash)
-			}
-		}
-		if !wasFinished {
-			w.notes.put(ctx, w.origin.key, w.now)
-		}
-		w.notes.put(ctx, w.path.key, w.now)
+	changed := []*filed{&w.path, &w.name}
+	if !w.now.Finished {
+		w.now.Finished, changed = true, append(changed, &w.origin)
 	}
-	if w.name.Producer != w.now.Producer && w.name.First.shared(w.now.First) == 0 {
-		w.notes.put(ctx, w.name.key, w.name.stored) // That load may still be taken up again.
-	} else {
-		w.notes.put(ctx, w.name.key, nil)
+	if w.in.location != "" && batches > 1 {
+		var owner visit
+		if w.notes.get(ctx, w.origin.key, &owner) != nil && !w.SameFile && !w.isFrom(owner) {
+			return w.mistakenFor(owner) // It has taken over.
+		}
+		for hash := range w.in.rowHashes(last, w.table) {
+			w.now.Last.add(hash)
+		}
 	}
+	atOnce(changed, func(f *filed) {
+		switch {
+		case f != &w.name:
+			w.notes.put(ctx, f.key, w.now)
+		case f.Producer != w.now.Producer && f.First.shared(w.now.First) == 0:
+			w.notes.put(ctx, f.key, f.stored) // That load may still be taken up again.
+		default:
+			w.notes.put(ctx, f.key, nil)
+		}
+	})
 	return w.notes.err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/turntable-db/turntable/client"
 )
@@ -17,8 +18,10 @@ type notes struct {
 	table  string
 	// unkept is called if a node is of a release that keeps none. The load then goes on as that release's would.
 	unkept func()
-	off    bool
-	err    error // the first failure, after which nothing more is tried
+
+	mu  sync.Mutex
+	off bool
+	err error // the first failure, after which nothing more is tried
 }
 
 func hashed(s string) string {
@@ -26,7 +29,22 @@ func hashed(s string) string {
 	return fmt.Sprintf("%x", sum[:16])
 }
 
-func (n *notes) usable() bool { return !n.off && n.err == nil }
+// atOnce calls do for each of the notes, since each takes a request to the store.
+func atOnce(all []*filed, do func(*filed)) {
+	var calls sync.WaitGroup
+	for _, f := range all {
+		if f.key != "" {
+			calls.Go(func() { do(f) })
+		}
+	}
+	calls.Wait()
+}
+
+func (n *notes) usable() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.off && n.err == nil
+}
 
 // get returns the note as it is stored, or nil.
 func (n *notes) get(ctx context.Context, key string, into any) (stored json.RawMessage) {
@@ -48,10 +66,14 @@ func (n *notes) put(ctx context.Context, key string, value any) {
 }
 
 func (n *notes) note(err error) {
-	if errors.Is(err, errors.ErrUnsupported) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case err == nil || n.off:
+	case errors.Is(err, errors.ErrUnsupported):
 		n.off = true
 		n.unkept()
-	} else if err != nil {
+	default:
 		n.err = fmt.Errorf("%w\n%s", err, carryOn)
 	}
 }
