@@ -210,15 +210,18 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
+- [A Python frame landed once whole and once in pieces](r4-32-a-frame-landed-in-two-forms.md)
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
 - [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
+- [`load` was right only on the machine that had its notes](r4-32-load-depended-on-its-machine.md)
 - [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
 - [`load` doubled a corrected file, and skipped a look-alike](r4-32-load-mistook-one-file-for-another.md)
 - [`load` stored a line that a pipe had cut off](r4-32-load-stored-a-cut-line.md)
 - [`load` stored wrong numbers from DuckDB's Parquet, and took a shortened file for whole](r4-32-parquet-was-misread.md)
 - [The documented way to reload rejects destroyed them](r4-32-rejects-were-lost-when-reloaded.md)
+- [Five small things that had no case](r4-32-seen-by-hand.md)
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
 - [One Arrow write of 35 KB exhausted a node](r4-33-arrow-shared-offsets.md)
 - [A manifest list of 600 bytes stopped every commit on a node, or killed it](r4-33-avro-schema.md)
@@ -248,5 +251,6 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
+- [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
