@@ -15,4 +15,4 @@ An overwritten file is read twice. A fresh copy of a loaded file, on any machine
 
 **What can't be known.** A file in which every row has another *value* is what the next day's export looks like, and is loaded as new, as docs/cli.md says. What an earlier release loaded or inferred has no notes, and neither has a load that meets one of its nodes, which says so.
 
-**The tests.** `testLoadOfAFileThatWasSavedAnew`, `testLoadOfACopy`, `TestARowsHashGoesByItsValues`, and the cases `load-doubles-a-file-whose-rows-were-all-respelt` and `load-without-its-notes-*`.
+**The tests.** `testLoadOfAFileThatWasSavedAnew`, `testLoadOfACopy`, `TestARowsHashGoesByItsValues`, `TestLoadsNotesFollowTheirTableUntilItIsErased`, and the cases `load-doubles-a-file-whose-rows-were-all-respelt` and `load-without-its-notes-*`.
