@@ -17,6 +17,8 @@ func Check(ctx context.Context, c *catalog.Client, s store.Store) error {
 	if err != nil {
 		return err
 	}
-	_, _, err = (&Guard{Catalog: c, Store: s}).compare(ctx, pack)
-	return err
+	if _, _, err = (&Guard{Catalog: c, Store: s}).compare(ctx, pack); err != nil {
+		return err
+	}
+	return CheckSwaps(ctx, c, s)
 }
