@@ -53,7 +53,12 @@ type request struct {
 	patience time.Duration
 	// check may refuse a successful answer, which is then asked for again.
 	check func(http.Header, []byte) error
+	// checked, if set, makes a read name the required object too, and is given the last answer's CheckedHeader.
+	checked *string
 }
+
+// A sender is do, or something built on it.
+type sender func(context.Context, request) ([]byte, error)
 
 func (r request) countedAs() string {
 	if r.method == http.MethodGet && r.key == "" {
@@ -173,6 +178,9 @@ func (s *S3) attempt(ctx context.Context, r request, payloadHash string, fallenB
 	}
 	defer resp.Body.Close()
 	s.noteClock(resp)
+	if r.checked != nil {
+		*r.checked = resp.Header.Get(CheckedHeader)
+	}
 
 	if resp.StatusCode/100 != 2 {
 		err := readRefusal(resp)

@@ -20,6 +20,8 @@ const (
 	RequiresHeader = "Turntable-Requires"
 	// CheckedHeader is how the bundled store says that it has found that object, which saves asking for it.
 	CheckedHeader = "Turntable-Checked"
+	// Lacking is the value of CheckedHeader with which it answers a read if it has not.
+	Lacking = "false"
 )
 
 // ErrWrongStore means that the store lacks the object that Require named.
@@ -38,7 +40,8 @@ func (s *S3) Require(key string) {
 // requirementOf returns what a request depends on, or nil.
 func (s *S3) requirementOf(r request) *requirement {
 	required := s.required.Load()
-	if required == nil || r.method == http.MethodGet || r.method == http.MethodHead || r.key == required.key {
+	reads := r.method == http.MethodGet || r.method == http.MethodHead
+	if required == nil || reads && r.checked == nil || r.key == required.key {
 		return nil
 	}
 	return required
@@ -67,10 +70,13 @@ func (s *S3) findRequired(ctx context.Context) error {
 	}
 	_, err := s.do(ctx, request{method: http.MethodHead, key: required.key})
 	if errors.Is(err, ErrNotFound) {
-		return fmt.Errorf("%w: it lacks %s", ErrWrongStore, required.key) // and not ErrNotFound, which is about the caller's object
+		return required.unmet()
 	}
 	return err
 }
+
+// unmet is not ErrNotFound, which is about the caller's object.
+func (r *requirement) unmet() error { return fmt.Errorf("%w: it lacks %s", ErrWrongStore, r.key) }
 
 // Inside returns the prefix of another user of the bucket, if this store's prefix lies inside one of that
 // user's folders. The other is recognized by having objects under sign. Keys may well be confined to

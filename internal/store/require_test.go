@@ -25,6 +25,46 @@ func plainS3(w http.ResponseWriter, r *http.Request, next http.Handler) {
 	next.ServeHTTP(w, r)
 }
 
+func TestAnAbsenceCountsOnlyFromAStoreWithTheRequiredObject(t *testing.T) {
+	for name, meddled := range map[string]int64{"bundled": 0, "another": math.MaxInt64} {
+		t.Run(name, func(t *testing.T) {
+			s, requests := behind(t, objectstest.Start(t), meddled, plainS3)
+			put(t, s, "marker", nil)
+			put(t, s, "theirs", nil)
+			c := store.Confirmed{S3: s}
+			expect := func(ofMissing, ofListing error) {
+				t.Helper()
+				before := requests.Load()
+				for _, length := range []int64{-1, 0, 1} {
+					if _, err := c.Get(t.Context(), "missing", 0, length); !errors.Is(err, ofMissing) {
+						t.Errorf("a Get of %d bytes gave %v, want %v", length, err, ofMissing)
+					}
+				}
+				if _, err := c.GetAtMost(t.Context(), "missing", 1); !errors.Is(err, ofMissing) {
+					t.Errorf("GetAtMost gave %v, want %v", err, ofMissing)
+				}
+				var listed error
+				for _, listed = range c.List(t.Context(), "missing", "") {
+					break
+				}
+				if !errors.Is(listed, ofListing) {
+					t.Errorf("a listing gave %v, want %v", listed, ofListing)
+				}
+				if _, err := c.Get(t.Context(), "theirs", 0, -1); err != nil {
+					t.Error(err)
+				}
+				if n := requests.Load() - before; n != 6+5*min(meddled, 1) {
+					t.Errorf("six reads took %d requests", n)
+				}
+			}
+			s.Require("marker")
+			expect(store.ErrNotFound, nil)
+			s.Require("later-marker")
+			expect(store.ErrWrongStore, store.ErrWrongStore)
+		})
+	}
+}
+
 func TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject(t *testing.T) {
 	for name, meddled := range map[string]int64{"bundled": 0, "another": math.MaxInt64} {
 		t.Run(name, func(t *testing.T) {

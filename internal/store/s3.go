@@ -55,20 +55,24 @@ func (s *S3) Put(ctx context.Context, key string, body []byte) error {
 // Get implements Store. A whole object is checked against the checksum that it was stored with.
 // S3 has none for a range: whoever reads one checks it.
 func (s *S3) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	return s.get(ctx, s.do, key, offset, length)
+}
+
+func (s *S3) get(ctx context.Context, do sender, key string, offset, length int64) ([]byte, error) {
 	r := request{method: http.MethodGet, key: s.prefix + key}
 	switch {
 	case length < 0:
 		r.header, r.check = http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}, checkWhole
-		return s.do(ctx, r)
+		return do(ctx, r)
 	case offset < 0:
 		return nil, fmt.Errorf("%s: no object has bytes at %d", key, offset)
 	case length == 0:
 		r.method = http.MethodHead // HTTP has no empty range.
-		return s.do(ctx, r)
+		return do(ctx, r)
 	}
 	span := strconv.FormatInt(offset, 10) + "-" + strconv.FormatInt(offset+length-1, 10)
 	r.header = http.Header{"Range": {"bytes=" + span}}
-	body, err := s.do(ctx, r)
+	body, err := do(ctx, r)
 	if err == nil && int64(len(body)) != length {
 		return nil, fmt.Errorf("%s: %w: %d for the range %s", key, ErrDamaged, len(body), span)
 	}
@@ -86,7 +90,11 @@ func checkWhole(header http.Header, body []byte) error {
 
 // GetAtMost returns the start of an object whose size is not known, or not to be trusted.
 func (s *S3) GetAtMost(ctx context.Context, key string, most int64) ([]byte, error) {
-	body, err := s.do(ctx, request{method: http.MethodGet, key: s.prefix + key, header: http.Header{"Range": {fmt.Sprint("bytes=0-", most-1)}}})
+	return s.getAtMost(ctx, s.do, key, most)
+}
+
+func (s *S3) getAtMost(ctx context.Context, do sender, key string, most int64) ([]byte, error) {
+	body, err := do(ctx, request{method: http.MethodGet, key: s.prefix + key, header: http.Header{"Range": {fmt.Sprint("bytes=0-", most-1)}}})
 	if refused, ok := errors.AsType[*refusal](err); ok && refused.Code == invalidRange {
 		return nil, nil // The range was refused, so the object is empty.
 	}
@@ -95,6 +103,10 @@ func (s *S3) GetAtMost(ctx context.Context, key string, most int64) ([]byte, err
 
 // List implements Store.
 func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
+	return s.list(ctx, s.do, prefix, after)
+}
+
+func (s *S3) list(ctx context.Context, do sender, prefix, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		// Engines name the files that they stage, and one character that XML cannot carry would spoil a whole page.
 		query := url.Values{"list-type": {"2"}, "prefix": {s.prefix + prefix}, "encoding-type": {"url"}}
@@ -104,7 +116,7 @@ func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, e
 		for {
 			var page listing
 			r := request{method: http.MethodGet, query: query.Encode(), patience: listPatience, check: page.decode}
-			if _, err := s.do(ctx, r); err != nil {
+			if _, err := do(ctx, r); err != nil {
 				yield(Object{}, err)
 				return
 			}

@@ -193,7 +193,7 @@ func (s *Server) route(c *call) error {
 		return errInvalidKey
 	case !c.may(c.action(), key):
 		return errDenied
-	case !s.hasRequired(c):
+	case !s.hasRequired(c) && c.r.Method != http.MethodGet && c.r.Method != http.MethodHead:
 		return errWrongDisk
 	case c.r.Method != http.MethodHead && c.conn.reserve(transferBytes+int(min(max(c.size, 0), wholeBytes))) != nil:
 		return errCrowded
@@ -214,12 +214,14 @@ func (s *Server) route(c *call) error {
 	return errNotImplemented
 }
 
+// hasRequired also says so in the answer, since a read is served either way.
 func (s *Server) hasRequired(c *call) bool {
 	key, _ := url.QueryUnescape(c.r.Header.Get(store.RequiresHeader))
 	if key == "" {
 		return true
 	}
 	if _, ok := s.disk.Stat(key); !ok || !c.may(store.ActionGet, key) {
+		c.w.Header().Set(store.CheckedHeader, store.Lacking)
 		return false
 	}
 	c.w.Header().Set(store.CheckedHeader, "true")
@@ -240,6 +242,7 @@ func (s *Server) routeBucket(c *call) error {
 	case method == http.MethodGet && c.query.Has("location"):
 		return c.answer("LocationConstraint", struct{}{})
 	case method == http.MethodGet && !c.query.Has("uploads"):
+		s.hasRequired(c)
 		return s.list(c)
 	}
 	return errNotImplemented
@@ -290,7 +293,7 @@ func (c *call) refuse(err error) {
 	if e == errInternal || e == errDamaged {
 		c.log(err)
 	}
-	maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return name != store.BundledHeader })
+	maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return name != store.BundledHeader && name != store.CheckedHeader })
 	_ = c.sendXML(e.status, xml.Name{Local: "Error"}, e) // Two strings can always be encoded.
 }
 

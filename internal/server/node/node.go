@@ -266,10 +266,11 @@ func (n *Node) connect() (err error) {
 		// A pack store that throttles is only slow, and the other two take its share.
 		Open: func(url string) (*store.S3, error) { return open(url, "packs", nil) },
 	})
-	objects, reader := n.packs.Over(n.bucket), n.packs.Over(store.Hedge(n.bucket))
+	bucket := store.Confirmed{S3: n.bucket}
+	objects, reader := n.packs.Over(bucket), n.packs.Over(store.Hedge(bucket))
 	n.archive = archive.New(reader)
 	n.guard = &rollback.Guard{
-		Catalog: n.catalog, Store: objects, Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
+		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
@@ -288,7 +289,7 @@ func (n *Node) connect() (err error) {
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
 	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
-	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
+	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
@@ -296,7 +297,7 @@ func (n *Node) connect() (err error) {
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
-	notes := backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log}
+	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
 	n.keyring.NoteRevocation = func(hash string) { notes.Revoked(n.ctx, hash) }
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
@@ -305,7 +306,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
 		Format:     func() table.Format { return n.writes.Status().View.Format },
-		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
+		Statements: iceberg.Statements{Store: bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.monitor = n.newMonitor()
 	n.handler = httpapi.New(httpapi.Config{

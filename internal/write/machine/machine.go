@@ -28,6 +28,7 @@ var (
 	errIsolated  = fmt.Errorf("%w: it cannot reach most of its peers", table.ErrUnavailable)
 	errNoCatalog = fmt.Errorf("%w: it cannot reach the catalog", table.ErrUnavailable)
 	errNotStored = fmt.Errorf("%w: neither it nor its peers could upload the rows to the store", table.ErrUnavailable)
+	errNoNames   = fmt.Errorf("%w: the store does not deliver to it the dedup indexes that writes need", table.ErrUnavailable)
 	errThrottled = fmt.Errorf("%w: the store is telling it to slow down", table.ErrBusy)
 )
 
@@ -156,6 +157,9 @@ func (m *Machine) settle() {
 	}
 	if m.draining {
 		m.refusal = errDraining
+	}
+	if m.refusal == nil && m.cannotHoldItsOwn() {
+		m.refusal = errNoNames
 	}
 	m.stepUploads(upload.HealthChanged{Fit: m.refusal == nil, Throttled: state == throttled})
 

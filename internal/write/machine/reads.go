@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -10,9 +11,9 @@ import (
 
 // A probe is tiny, and can pass where a manifest does not, as on a route that loses large packets.
 // So the reads that writes wait for are also judged by themselves. A node that does not get one
-// delivered is unfit for a while, and another node tries. It goes on taking writes, since it needs
-// those reads only as a holder. An object that is missing or damaged does not count: it would be
-// so on every node.
+// delivered is unfit for a while, and another node tries. It goes on taking writes if another
+// can commit them, since it needs those reads only as a holder. An object that is missing or damaged
+// does not count: it would be so on every node.
 
 const (
 	// stalledAfter is the time for one attempt of the store's client.
@@ -61,4 +62,13 @@ func (n *namesReads) tick(store *storeHealth) {
 		n.unfit = 0
 		clear(n.waited)
 	}
+}
+
+// cannotHoldItsOwn reports whether the node should send its clients elsewhere. Under classic turns it is the holder of
+// all its own writes. If no peer is fit, the trouble may be one table's, and refusing would stop the others too.
+func (m *Machine) cannotHoldItsOwn() bool {
+	return m.config.Commit.Mode == commit.Classic && m.reads.unfit > 0 &&
+		slices.ContainsFunc(m.status.View.Members, func(p member.Member) bool {
+			return p.Incarnation != m.status.Self && m.fitness.peers[p.Incarnation].Fitness == Fit
+		})
 }

@@ -30,6 +30,23 @@ func TestAReadOfNamesThatIsNotDeliveredCostsTheRolesForAWhile(t *testing.T) {
 	check(t, l.fitness.own == Fit, "an outage of the store is held against it afterwards")
 }
 
+func TestUnderClassicTurnsANodeWithoutItsReadsRefusesWritesWhileAPeerIsFit(t *testing.T) {
+	l := newPair()
+	l.step(Returned{Event: commit.NamesLoaded{Undelivered: true}})
+	l.wait(member.TickInterval)
+	check(t, l.Ready() == nil, "it refuses writes that another holder can commit")
+
+	l.config.Commit.Mode = commit.Classic
+	l.wait(member.TickInterval)
+	check(t, l.Ready() != nil && l.fitness.own == Refusing, "it takes writes that it cannot commit")
+	l.step(&Notice{From: 2, Fitness: uint32(Unfit)})
+	check(t, l.Ready() == nil, "it refuses writes although no node is better off")
+	l.wait(stalledFor / 2)
+	check(t, l.Ready() != nil, "it takes writes although its peer is fit again")
+	l.wait(stalledFor)
+	check(t, l.Ready() == nil, "it is never forgiven")
+}
+
 func TestAnUnfitNodeIsPreferredToOneThatRefusesWrites(t *testing.T) {
 	l, slow := newPair(), statusOf(1, 1, 2)
 	slow.Status.Slow = true

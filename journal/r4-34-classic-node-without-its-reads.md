@@ -1,0 +1,10 @@
+# Under classic turns, a node that could commit nothing said that it was ready
+
+**How it showed.** One node lost the store's packets of over 1,400 bytes. Every write through it got 503 after 10 s, but `/readyz` gave 200 and it led Kafka partitions, whose producers waited as long as the fault lasted.
+
+**The cause.** A node that cannot read a dedup index was only unfit, on the ground that another holder can commit its writes. Under classic turns there is no other holder.
+
+**The fix and its cost.** Under classic turns such a node refuses writes, which also takes it out of Kafka's metadata and of a load balancer (`machine/reads.go`). It does so only while some peer is fit,
+so that one table whose index no node gets cannot stop the cluster. The cost is that one very slow read sends a node's clients elsewhere for 10 s. After those it tries again, and while the fault lasts some writes wait for that once more.
+
+**The tests.** `TestUnderClassicTurnsANodeWithoutItsReadsRefusesWritesWhileAPeerIsFit`, and the case `kafka-node-with-bad-store-link-holds-producers`.
