@@ -200,6 +200,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
 - [An engine's append got a conflict](r4-31-appends.md)
+- [Every engine's commit got 409 after a restore](r4-31-commits-across-a-restore.md)
 - [A delete was acknowledged, and left an updated row or a matching row of an earlier version](r4-31-deletes.md)
 - [DuckDB read an old snapshot, and its DELETE removed nothing](r4-31-duckdb.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)

@@ -11,6 +11,13 @@ import (
 // them out, from 1, and never gives one twice.
 type Incarnation uint64
 
+// IncarnationsPerEpoch makes a restore's new epoch, which no earlier restore had, the source of
+// incarnations that no node had: that would take a million joins in every half minute.
+const IncarnationsPerEpoch = 1_000_000
+
+// RestoredIn returns the epoch of the last restore before i was given out, or 0 if there was none.
+func (i Incarnation) RestoredIn() Epoch { return Epoch(i / IncarnationsPerEpoch) }
+
 // Ticket is a place in the line for a group's turn.
 type Ticket struct {
 	Counter     uint64
@@ -131,6 +138,10 @@ const Restorer = "restore"
 
 // RestoredGenerations is at most the generation of a table that has lost versions in a restore, and above any other's.
 const RestoredGenerations = 1_000_000
+
+// HasLostSince reports whether a restore after epoch e has found that the table may have lost something.
+// Such a restore raises the generation to its own epoch times RestoredGenerations.
+func (r *Root) HasLostSince(e Epoch) bool { return Epoch(r.Generation/RestoredGenerations) > e }
 
 // Change is what a version other than an Append does to the table's root.
 type Change struct {

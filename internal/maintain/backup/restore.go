@@ -19,9 +19,7 @@ import (
 )
 
 const (
-	// incarnationsPerEpoch makes the new epoch, which no earlier restore had, the source of
-	// incarnations that no node had: that would take a million joins in every half minute.
-	incarnationsPerEpoch = 1_000_000
+	incarnationsPerEpoch = table.IncarnationsPerEpoch
 	// publicationSettings point at Iceberg metadata, which is made again when a table is loaded.
 	publicationSettings = "iceberg/"
 	tablesAtOnce        = 8
@@ -149,7 +147,7 @@ func (r *Report) describe(all []restored) {
 }
 
 // restoredIn returns the epoch of the last restore before an incarnation was given out, or 0 if there was none.
-func restoredIn(i table.Incarnation) table.Epoch { return table.Epoch(i / incarnationsPerEpoch) }
+func restoredIn(i table.Incarnation) table.Epoch { return i.RestoredIn() }
 
 // isRestore reports whether an incarnation is a restore's own, and no node's.
 func isRestore(i table.Incarnation) bool { return i != 0 && i%incarnationsPerEpoch == 0 }

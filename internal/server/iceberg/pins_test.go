@@ -181,20 +181,6 @@ func TestAViewLapsesBeforeItsFilesGo(t *testing.T) {
 	}
 }
 
-func TestAViewLapsesWithARestore(t *testing.T) {
-	e := newEngine(t)
-	before := e.load(writersPath)
-	e.pass(t, table.OpenEpochs)
-	e.restored = e.snap.Epoch
-	clear(e.settings)
-	if got := e.commit(before, anAppend); !strings.Contains(got, "lapsed") {
-		t.Errorf("row ids from before a restore were trusted: %s", got)
-	}
-	if got := e.commit(e.load(writersPath), anAppend); !strings.Contains(got, "let through") {
-		t.Errorf("a commit after it got %s", got)
-	}
-}
-
 func TestCommitsThatCannotBeRebased(t *testing.T) {
 	e := newEngine(t)
 	view := e.load(writersPath)

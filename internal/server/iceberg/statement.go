@@ -232,11 +232,16 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 	if y.table != t.ID || !viewName.MatchString(name) {
 		return c, nil, table.Invalidf("%.300q is not under the location that this token was given for the table", c.List)
 	}
-	if err := y.checkNotRestored(ctx, t, name); err != nil {
-		return c, nil, err
-	}
 	appends := !y.has(func(v *snapshotMetadata) bool { return v.Summary["operation"] != "append" || v.insertsUnmatched() })
-	p, err := y.view(ctx, t, name)
+	var p *publication
+	err := y.checkNotRestored(ctx, t, name)
+	if err == nil {
+		p, err = y.view(ctx, t, name)
+	} else if errors.Is(err, errLapsed) && appends {
+		if err := y.checkColumnsKept(ctx, t, name); err != nil {
+			return c, nil, err
+		}
+	}
 	if errors.Is(err, errLapsed) && appends && (y.parent() != -1 || y.ontoNothing) {
 		c.OnlyAppends = true
 		return c, nil, nil
@@ -270,13 +275,4 @@ func (st *statement) rewrites() map[int64]bool {
 		rewrites[v.ID] = v.Summary["operation"] == "overwrite" && !v.isJavas()
 	}
 	return rewrites
-}
-
-// checkNotRestored fails for a view from before a restore, which may give lost rows' ids to new rows. It is noted as the former table 0.
-func (s *Server) checkNotRestored(ctx context.Context, t *table.Snapshot, view string) error {
-	former, err := s.cfg.Statements.FormerTables(ctx, t.Root.Name)
-	if e, _ := epochOfView(view); err == nil && !horizon(former[0]).admits(e) {
-		return errLapsed
-	}
-	return err
 }

@@ -114,9 +114,10 @@ func (y *try) send(ctx context.Context, began table.Epoch) error {
 }
 
 // checkRemembered fails unless the dedup index, when it was last asked, knew of every try that began in an epoch or later.
+// A restore that gives up a part of the history may keep a commit's rows without its name.
 func (y *try) checkRemembered(ctx context.Context, since table.Epoch) error {
 	t, err := y.cfg.Catalog.ReadID(ctx, y.table, noTail)
-	if err == nil && t.Epoch >= since+nameEpochs {
+	if err == nil && (t.Epoch >= since+nameEpochs || t.Root.HasLostSince(since)) {
 		return errForgotten
 	}
 	return err
