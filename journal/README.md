@@ -187,6 +187,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)
 - [A node that slept through a restore went on with its old memory](r4-30-node-sleeps-through-restore.md)
 - [A node that slept, or a raised revision, got past the guard against an old catalog](r4-30-old-catalog-outruns-guard.md)
+- [A commit that was refused on an old store landed later](r4-30-old-store-refused-a-commit.md)
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
@@ -202,6 +203,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
 - [`verify` passed a catalog that the nodes refused as old](r4-30-verify-passed-an-old-catalog.md)
 - [An engine's append got a conflict](r4-31-appends.md)
+- [Every engine's commit got 409 after a restore](r4-31-commits-across-a-restore.md)
 - [A delete was acknowledged, and left an updated row or a matching row of an earlier version](r4-31-deletes.md)
 - [DuckDB read an old snapshot, and its DELETE removed nothing](r4-31-duckdb.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
@@ -245,6 +247,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
 - [A write under a delete's key left the delete's outcome unknown](r4-33-write-took-a-deletes-key.md)
+- [Under classic turns, a node that could commit nothing said that it was ready](r4-34-classic-node-without-its-reads.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
