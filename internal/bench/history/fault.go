@@ -56,13 +56,14 @@ type span struct {
 	until      time.Duration // when the cluster must have recovered, or next, if that is sooner
 	next       time.Duration // the start of the next fault, or never
 	victim     []bool        // by node
+	outage     bool
 }
 
 // Stalls measures each fault, and reports to findings where promise 4 was broken.
 func (r *Record) Stalls(faults []Fault, findings *Findings) []Stall {
 	stalls, spans := make([]Stall, len(faults)), make([]span, len(faults))
 	for i, f := range faults {
-		s := span{start: f.Start.Sub(r.Start), end: f.End.Sub(r.Start), next: never}
+		s := span{start: f.Start.Sub(r.Start), end: f.End.Sub(r.Start), next: never, outage: f.Outage}
 		for _, next := range faults {
 			if next.Start.After(f.End) {
 				s.next = min(s.next, next.Start.Sub(r.Start))
@@ -82,8 +83,8 @@ func (r *Record) Stalls(faults []Fault, findings *Findings) []Stall {
 	for i, s := range spans {
 		stall := &stalls[i]
 		var longest time.Duration
-		longest, stall.Writes, stall.SlowWrites = s.longest(waits, stall.Outage)
-		refusal, _, _ := s.longest(refusals, stall.Outage)
+		longest, stall.Writes, stall.SlowWrites = s.longest(waits, spans)
+		refusal, _, _ := s.longest(refusals, spans)
 		longest = max(longest, refusal)
 		refused, back := r.reactionOfVictims(s)
 		stall.LongestMS, stall.RefusedMS, stall.BackMS = milliseconds(longest), milliseconds(refused), milliseconds(back)
@@ -128,14 +129,11 @@ func (r *Record) among(names []string) []bool {
 type delay struct{ from, to time.Duration }
 
 // longest returns the longest of the delays that overlap the span, how many do, and how many are slow.
-func (s span) longest(delays []delay, fromEnd bool) (longest time.Duration, count, slow int) {
+func (s span) longest(delays []delay, all []span) (longest time.Duration, count, slow int) {
 	for _, d := range delays {
 		if d.to > s.start && d.from < s.until {
-			if fromEnd {
-				d.from = max(d.from, s.end)
-			}
 			// A delay that runs into the next fault counts in full for that one.
-			waited := min(d.to, s.next) - d.from
+			waited := s.blamedFor(delay{d.from, min(d.to, s.next)}, all)
 			longest, count = max(longest, waited), count+1
 			if waited > SlowWait {
 				slow++
@@ -143,6 +141,20 @@ func (s span) longest(delays []delay, fromEnd bool) (longest time.Duration, coun
 		}
 	}
 	return longest, count, slow
+}
+
+// blamedFor returns the longest part of a delay that meets the span and has no outage in it. No write
+// can land during an outage, whatever other fault there is, and the time to recover counts from its end.
+func (s span) blamedFor(d delay, all []span) time.Duration {
+	if d.to <= s.start || d.to <= d.from || s.outage && d.to <= s.end {
+		return 0
+	}
+	for _, o := range all {
+		if o.outage && o.start < d.to && o.end > d.from {
+			return max(s.blamedFor(delay{d.from, o.start}, all), s.blamedFor(delay{o.end, d.to}, all))
+		}
+	}
+	return d.to - d.from
 }
 
 func toVictim(t Attempt, spans []span) bool {

@@ -126,3 +126,26 @@ func TestSlowWritesAndTheVictimsReactionAreMeasured(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAnOutageIsChargedToNoOtherFault(t *testing.T) {
+	start := time.Now()
+	at := func(s int) time.Time { return start.Add(time.Duration(s) * time.Second) }
+	outage := Fault{Start: at(30), End: at(50), Outage: true}
+	for name, test := range map[string]struct {
+		from, to       int // of the other fault
+		sent, answered int
+		longest        float64
+	}{
+		"it follows the outage":                 {51, 60, 31, 53, 3000},
+		"it follows, and stalls by itself":      {51, 70, 31, 66, 16000},
+		"it lasts through the outage":           {10, 70, 28, 51, 2000},
+		"it had stalled before the outage came": {10, 70, 14, 51, 16000},
+	} {
+		s := script{Record{Start: start, Nodes: []string{"a", "b", "c"}}}
+		s.write(attempt(b, test.sent, test.answered, http.StatusOK))
+		other := Fault{Start: at(test.from), End: at(test.to), Victims: []string{"a"}}
+		if got := s.Stalls([]Fault{outage, other}, new(Findings))[1].LongestMS; got != test.longest {
+			t.Errorf("%s: the longest delay is %v ms, want %v", name, got, test.longest)
+		}
+	}
+}
