@@ -24,18 +24,27 @@ import (
 const (
 	// clearShare is what every member's file must be within for the alarm to be cleared.
 	clearShare = 0.9
+	// writeShare is how much of the quota may be in use before writes are refused. Each table's tail is bounded,
+	// but their sum is not, and the checkpoints that shorten them need room too.
+	writeShare = 0.75
+	// fastestGrowth, in bytes a second, is more than writes can add.
+	fastestGrowth = 64 << 20
 	// assumedQuota is etcd's default. Releases before 3.6 do not report theirs.
 	assumedQuota = 2 << 30
 	// maxCreations bounds what one node can add between a look at the size and its effect on it.
 	maxCreations = 8
 
 	roomInterval = time.Second
+	// shortestInterval is how often etcd brings its size up to date.
+	shortestInterval = 100 * time.Millisecond
 	// reclaimTimeout is enough to copy a database of 8 GiB.
 	reclaimTimeout = 5 * time.Minute
 )
 
 var errFull = fmt.Errorf("%w: the catalog is full, and takes no writes. The nodes free what they can; if that is not enough, "+
 	"restart the catalog with a larger quota", table.ErrUnavailable)
+
+var errCrowded = fmt.Errorf("%w: the catalog is nearly full, and takes no writes until checkpoints have made room", table.ErrBusy)
 
 // room is what a client knows about the catalog's space.
 type room struct {
@@ -97,6 +106,28 @@ func (c *Client) Full() error {
 	return nil
 }
 
+// Crowded returns an error while the catalog should take nothing that lengthens a tail. It needs WatchRoom to be running.
+func (c *Client) Crowded() error {
+	if c.roomForWrites() < 0 {
+		return errCrowded
+	}
+	return nil
+}
+
+func (c *Client) roomForWrites() int64 {
+	last := c.room.last.Load()
+	return int64(writeShare*float64(quotaOf(last))) - last.GetDbSizeInUse()
+}
+
+// nextLook is soon enough that writes cannot get far beyond their share meanwhile.
+func (c *Client) nextLook() time.Duration {
+	interval := roomInterval
+	if left := c.roomForWrites(); left >= 0 && left < fastestGrowth {
+		interval = max(shortestInterval, roomInterval*time.Duration(left)/fastestGrowth)
+	}
+	return interval/2 + rand.N(interval) // so that nodes seldom reclaim at once
+}
+
 // WatchRoom follows the catalog's size until ctx ends, and reclaims space whenever it is full.
 // Every node does so, since after a restart none can become a member and be given the job.
 // Unless compact is set, etcd's history is left alone.
@@ -107,7 +138,10 @@ func (c *Client) WatchRoom(ctx context.Context, compact bool, log *slog.Logger) 
 			full := slices.ContainsFunc(status.Errors, func(e string) bool { return strings.Contains(e, pb.AlarmType_NOSPACE.String()) })
 			c.room.full.Store(full)
 			if !full {
-				logged = ""
+				if logged = ""; c.Crowded() != nil {
+					// etcd counts freed pages as in use until it writes again. Any put will do, and this one only asks for heartbeats.
+					_, _ = c.do(ctx, put(requestKey, nil))
+				}
 			} else if err := c.reclaim(ctx, compact); err == nil {
 				c.room.full.Store(false)
 				log.Warn("the catalog was full, and has room again")
@@ -118,7 +152,7 @@ func (c *Client) WatchRoom(ctx context.Context, compact bool, log *slog.Logger) 
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(roomInterval/2 + rand.N(roomInterval)): // so that nodes seldom reclaim at once
+		case <-time.After(c.nextLook()):
 		}
 	}
 }

@@ -88,8 +88,8 @@ type Config struct {
 	Hot func() []table.ID
 	// LongTails, if set, returns the tables whose tails this node sees filling as their holder, and those whose writes are refused for it.
 	LongTails func() (held, refused []table.ID)
-	// Exposed, if set, reports whether some packs have a single copy. Checkpoints then come sooner.
-	Exposed     func() bool
+	// Pressed, if set, reports whether some packs have a single copy, or the catalog is nearly full. Checkpoints then come sooner.
+	Pressed     func() bool
 	Limits      Limits
 	EpochLength time.Duration
 	Registerer  prometheus.Registerer
@@ -235,7 +235,7 @@ func (m *Maintainer) table(id table.ID) *tableState {
 // since it has the copies of those writes.
 func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 	unit := m.EpochLength // in which a tail's age is counted
-	if m.Exposed != nil && m.Exposed() {
+	if m.Pressed != nil && m.Pressed() {
 		unit /= haste
 	}
 	m.mu.Lock()

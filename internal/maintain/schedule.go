@@ -20,7 +20,7 @@ import (
 // together would make their checkpoints together for ever.
 const jitter = 0.4
 
-// haste is how many times as fast tails age while some packs have a single copy.
+// haste is how many times as fast tails age while some packs have a single copy, or the catalog is nearly full.
 const haste = 10
 
 // backlog is the work that waits for a table's next checkpoint.

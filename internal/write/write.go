@@ -302,6 +302,9 @@ func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
 
 // submit also ends with the service. The ticks stop then, and with them every deadline.
 func (s *Service) submit(a *machine.Attempt) (table.Receipt, error) {
+	if err := s.config.Catalog.Crowded(); err != nil && a.LengthensTail() {
+		return table.Receipt{}, cmp.Or(s.Ready(), err)
+	}
 	done := make(chan struct{})
 	a.Caller = done
 	s.post(a)

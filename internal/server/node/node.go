@@ -291,7 +291,7 @@ func (n *Node) connect() (err error) {
 	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
-		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
+		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Pressed: func() bool { return n.packs.Degraded() > 0 || n.catalog.Crowded() != nil },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair

@@ -157,8 +157,8 @@ type Entry struct {
 	Hold time.Duration
 }
 
-// lengthensTail reports whether a table whose tail is too long must do without the entry.
-func (e *Entry) lengthensTail() bool {
+// LengthensTail reports whether a table whose tail is too long must do without the entry.
+func (e *Entry) LengthensTail() bool {
 	return e.Change.Kind == table.Append && !e.Inquiry || e.Change.Removal != nil
 }
 

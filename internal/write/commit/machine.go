@@ -191,7 +191,7 @@ func (m *Machine) submit(entries []Entry) {
 		switch id := e.Table.Group(m.Groups); {
 		case m.membership != active:
 			m.answers = append(m.answers, Result{Attempt: e.Write.Attempt, Outcome: NotWritten})
-		case e.lengthensTail() && m.Backlogged(e.Table):
+		case e.LengthensTail() && m.Backlogged(e.Table):
 			m.answers = append(m.answers, Result{Attempt: e.Write.Attempt, Outcome: Backlogged})
 		default:
 			taken[id] = append(taken[id], m.groups[id].outbox.add(e))

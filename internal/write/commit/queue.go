@@ -68,7 +68,7 @@ func (q *queue) add(w *waiting) bool {
 		t = &tableQueue{id: w.Table}
 		q.tables[w.Table], q.order = t, append(q.order, t)
 	}
-	if w.lengthensTail() && !hasRoom(t.size, len(q.entries), maxQueued) {
+	if w.LengthensTail() && !hasRoom(t.size, len(q.entries), maxQueued) {
 		return false
 	}
 	q.entries[w.Write.Attempt], t.ready, t.size = w, append(t.ready, w), t.size+1
