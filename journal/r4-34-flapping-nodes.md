@@ -15,3 +15,5 @@ A node that flaps is out for longer, by up to 8 s after it is well. A node with 
 
 **The tests.** `TestAMajorityWritesWhileNodesFlap`, the scripts `bug-flapping-nodes-stop-all-writes`, `bug-a-crash-loop-stops-all-writes` and `bug-unsteady-members-keep-a-node-out`,
 `bug-members-that-fail-restart-a-probation`, `TestADeathIsProvenOnACatalogThatStutters`, `TestSides/stuck-and-slow`, and the case `flapping-nodes-stop-all-writes`.
+
+**Attacked** by someone who did not write it: see [the attack on membership](r4-34-attack-on-membership.md). It found a probation that never ended, and two nodes that evicted each other by turns.

@@ -11,3 +11,5 @@ It costs no format. A turn may move without need after a very slow read, and eac
 
 **The tests.** The script `bug-a-holder-that-gets-only-small-objects-keeps-its-turn`, `TestAReadOfNamesThatIsNotDeliveredCostsTheRolesForAWhile`,
 `TestAnUnfitNodeIsPreferredToOneThatRefusesWrites`, and the case `holder-with-bad-store-link-blocks-table`.
+
+**Attacked** by someone who did not write it: see [the attack on membership](r4-34-attack-on-membership.md). It found the same stall with a long tail in place of a manifest.

@@ -13,3 +13,5 @@ It costs no format. A table's peer cache is cold for one checkpoint whenever its
 for a checkpoint of a half-full tail, the holder does the same work beside it. Until all nodes are upgraded, older ones still send their copies to the old owner.
 
 **The tests.** `TestMembersThatRefuseWritesGetNoJobs`, `TestALongTailWithoutCheckpointsIsRelievedByOneNodeAfterAnother`, and the case `storeless-owner-stops-busy-table`.
+
+**Attacked** by someone who did not write it, by reading only, since the simulator has no owners. Nothing was found. Any number of nodes may make a checkpoint, so a disagreement about the owner costs only work.

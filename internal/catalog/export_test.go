@@ -8,3 +8,6 @@ func UseTokenPages(changes int, revocations uint64) (restore func()) {
 }
 
 const MaxFormer = maxFormer
+
+// BeforeEachCall sets Config.OnCall.
+func (c *Client) BeforeEachCall(f func()) { c.config.OnCall = f }

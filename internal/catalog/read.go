@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -19,7 +20,7 @@ const NoTail = math.MaxUint64
 
 const (
 	// pageRecords bounds one request for a tail. etcd applies no swap while it copies a range,
-	// so a very long tail is read in pages, all at the revision of the first.
+	// so a very long tail is read in pages.
 	pageRecords = 2048
 	// pageRoots bounds the keys in one request for roots. The root of a wide table takes up to 280 KB.
 	pageRoots = 64
@@ -70,7 +71,7 @@ func readTable(id table.ID, after uint64) []*pb.RequestOp {
 func (c *Client) finishRead(ctx context.Context, resp *pb.TxnResponse, id table.ID, after uint64) (s table.Snapshot, err error) {
 	records := found(resp, 2)
 	if after != NoTail && len(found(resp, 3)) > 0 {
-		if records, err = c.allPages(ctx, resp, 3, id, after); err != nil {
+		if records, err = c.allPages(ctx, resp, 3, found(resp, 1), id, after); err != nil {
 			return s, err
 		}
 	}
@@ -84,17 +85,28 @@ func getRecords(id table.ID, newest, after uint64, limit int64) *pb.RequestOp {
 	return operation
 }
 
-// allPages returns the records that the i-th operation of a transaction read, and the rest of them.
-func (c *Client) allPages(ctx context.Context, resp *pb.TxnResponse, i int, id table.ID, after uint64) ([]*mvccpb.KeyValue, error) {
+var errOvertaken = fmt.Errorf("%w: the table changed while its long tail was being read", table.ErrUnavailable)
+
+// allPages returns the records that the i-th operation of a transaction read, and the rest of them. That transaction also read root.
+//
+// On a slow catalog, etcd compacts the first page's revision away before the last is read. The newest revision will
+// do then, if the root is still the same: a record never changes, and is trimmed only once the root has passed it.
+func (c *Client) allPages(ctx context.Context, resp *pb.TxnResponse, i int, root []*mvccpb.KeyValue, id table.ID, after uint64) ([]*mvccpb.KeyValue, error) {
 	page, revision := resp.Responses[i].GetResponseRange(), resp.Header.Revision
 	records := page.GetKvs()
 	for page.GetMore() {
-		next := getRecords(id, versionOf(records[len(records)-1])-1, after, pageRecords)
+		next, rootNow := getRecords(id, versionOf(records[len(records)-1])-1, after, pageRecords), getRoot(id)
 		next.GetRequestRange().Revision = revision
-		// Not retried: the usual failure is that etcd has compacted the revision away.
-		resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{next}})
-		if err != nil {
+		rootNow.GetRequestRange().Revision, rootNow.GetRequestRange().KeysOnly = revision, true
+		resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{next, rootNow}})
+		switch {
+		case revision != 0 && errors.Is(err, rpctypes.ErrGRPCCompacted):
+			revision = 0
+			continue
+		case err != nil:
 			return nil, err
+		case !slices.EqualFunc(root, found(resp, 1), func(a, b *mvccpb.KeyValue) bool { return a.ModRevision == b.ModRevision }):
+			return nil, errOvertaken
 		}
 		page = resp.Responses[0].GetResponseRange()
 		records = append(records, page.GetKvs()...)

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -105,6 +106,40 @@ func TestALongTailIsLoadedApart(t *testing.T) {
 	}
 	if id := create(t, c, "later"); id <= 8 {
 		t.Errorf("a table made after a restore has the id %d", id)
+	}
+}
+
+func TestALongTailIsReadThoughEtcdIsCompactedMeanwhile(t *testing.T) {
+	const long = 5000
+	ctx, c := t.Context(), open(t)
+	big := table.Snapshot{ID: 4, Root: table.NewRoot("big", schema)}
+	for range long {
+		r := table.Record{Kind: table.Append, Change: table.Change{Kind: table.Append}, Writes: []table.Write{{Rows: 2}}}
+		r.Follow(big.Head)
+		big.Head, big.Tail = r.Head(), append(big.Tail, r)
+	}
+	must(t, c.Overwrite(ctx, catalog.Contents{Tables: []table.Snapshot{big}}))
+	readAround := func(change func()) (table.Snapshot, error) {
+		calls := 0
+		c.BeforeEachCall(func() {
+			if calls++; calls == 2 {
+				change()
+				must(t, c.Compact(ctx, c.Revision()))
+			}
+		})
+		return c.ReadID(ctx, big.ID, 0)
+	}
+	s, err := readAround(func() { create(t, c, "other") })
+	if must(t, err); s.Head != big.Head || len(s.Tail) != long {
+		t.Errorf("head %+v and %d records", s.Head, len(s.Tail))
+	}
+	// The records that are gone must not pass for damage, or for the start of the tail.
+	s, err = readAround(func() {
+		must(t, c.Trim(ctx, big.ID, long-1))
+		must(t, c.Forget(ctx, big.ID))
+	})
+	if !errors.Is(err, table.ErrUnavailable) || errors.Is(err, catalog.ErrUnreadable) {
+		t.Errorf("once they are gone: %d records, %v", len(s.Tail), err)
 	}
 }
 

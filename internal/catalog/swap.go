@@ -78,12 +78,15 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 	return refusal, head, err
 }
 
+// trialBytes is more than a packet of 1,500 bytes holds. A route with a wrong MTU passes heartbeats, and no real swap of many writes.
+const trialBytes = 1600
+
 // TrialSwap sends a swap that is certain to be refused. It takes the way
 // that real swaps take, through etcd's log too, and so shows that they can get an answer.
 func (c *Client) TrialSwap(ctx context.Context) error {
 	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
 		Compare: []*pb.Compare{is(viewIDKey, number(0))}, // views count from 1
-		Success: []*pb.RequestOp{put(groupKey(0), nil)},
+		Success: []*pb.RequestOp{put(groupKey(0), make([]byte, trialBytes))},
 	})
 	return err
 }
@@ -110,7 +113,10 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 			continue
 		}
 		var s table.Snapshot
-		records, err := c.allPages(ctx, resp, 3+2*i, t.Table, below(t))
+		records, err := c.allPages(ctx, resp, 3+2*i, found(resp, 2+2*i), t.Table, below(t))
+		if err != nil && !errors.Is(err, errOvertaken) {
+			return loaded, err // The fault is not the table's, and another node might do better.
+		}
 		if err == nil {
 			s, err = decodeSnapshot(t.Table, valueOf(resp, 1), found(resp, 2+2*i), records, t.Version)
 		}

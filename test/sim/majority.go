@@ -162,7 +162,10 @@ func (d *demand) review() {
 func (d *demand) connected(side uint) bool {
 	for i, from := range d.hosts {
 		for j, to := range d.hosts {
-			if side>>i&1 == 1 && side>>j&1 == 1 && !d.network.passes(from, to) {
+			if (side>>i)&(side>>j)&1 == 0 {
+				continue
+			}
+			if _, poor := d.network.poor[link{from, to}]; poor || !d.network.passes(from, to) {
 				return false
 			}
 		}

@@ -26,6 +26,12 @@ func TestAMajorityWritesWhileNodesFlap(t *testing.T) { sweepSome(t, 20, DrawFlap
 
 func TestAMajorityIsNeverLockedOut(t *testing.T) { sweepSome(t, 4, DrawLockout) }
 
+func TestTheViewComesToRestAmongBrokenLinks(t *testing.T) { sweepSome(t, 50, DrawTangle) }
+
+func TestAMajorityWritesBesidePoorLinks(t *testing.T) { sweepSome(t, 50, DrawPoorLinks) }
+
+func TestAFlappingNodeLocksNoMajorityOut(t *testing.T) { sweepSome(t, 50, DrawFlappingLockout) }
+
 // The scripts in testdata/open show stalls that have not been fixed. Move one up a folder once it passes.
 func TestKnownStallsAreExpectedToFail(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/open/*.script")
@@ -35,7 +41,7 @@ func TestKnownStallsAreExpectedToFail(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, err = Run(string(script), options(3))
-		if v, ok := errors.AsType[*Violation](err); !ok || v.Rule != MajorityWrites && v.Rule != BoundedStall {
+		if v, ok := errors.AsType[*Violation](err); !ok || v.Rule != MajorityWrites && v.Rule != BoundedStall && v.Rule != Refuses {
 			t.Errorf("%s no longer stalls: %v", path, err)
 		}
 	}

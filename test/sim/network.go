@@ -17,6 +17,8 @@ type network struct {
 	latency time.Duration
 	cuts    map[link]bool
 	blocked map[link]time.Duration // until when a connection waits for a lost packet
+	// poor has the links that are slow, by so much, or that flap.
+	poor map[link]time.Duration
 	weather
 }
 
@@ -55,7 +57,7 @@ func (n *network) send(from *process, to *host, receive func(*process)) {
 			n.after(n.delay(), func() { from.do(func() { from.tellMember(member.Refused{Address: to.name}) }) })
 		}
 	}
-	n.after(n.delay()+to.lag+n.cpuWait(to)+from.host.farPeers+to.farPeers+n.resends(from.host, to), arrive)
+	n.after(n.delay()+to.lag+n.cpuWait(to)+from.host.farPeers+to.farPeers+n.poor[link{from.host, to}]+n.resends(from.host, to), arrive)
 	if n.chance(n.repeats) {
 		n.after(n.between(0, longDelay), arrive)
 	}

@@ -292,6 +292,8 @@ func (a *words) disturb(verb string) {
 		a.cut()
 	case "flap":
 		a.flap()
+	case "links":
+		a.spoilLinks()
 	case "stall":
 		a.need("catalog")
 		a.catalog.stalled = true
@@ -407,7 +409,7 @@ func (a *words) cut() {
 // heal ends every fault. Killed processes stay dead: no one must need them back.
 func (w *world) heal() {
 	w.stage.heals++
-	w.network.cuts, w.network.weather = nil, weather{}
+	w.network.cuts, w.network.poor, w.network.weather = nil, nil, weather{}
 	w.catalog.lostReplies, w.catalog.late, w.catalog.lostViews = 0, 0, 0
 	w.store.failures, w.store.slow = 0, 0
 	w.clients.linger = 0

@@ -60,8 +60,10 @@ func (m *Machine) onFenced() {
 // is the larger (see outside.go) also leaves out the members that cannot work with that side.
 func (m *Machine) tryJoin() {
 	dead := verdicts{}
-	reachable, allHeard := m.now-m.catalog.answered <= stuckAfter, true
-	takeOver := reachable && m.mayTakeOver()
+	// A stutter of the catalog puts a join off, but restarts no probation: that may be longer than the time to the next.
+	reachable, allHeard := m.now-m.catalog.answered <= noCatalogAfter, true
+	prompt := m.now-m.catalog.answered <= stuckAfter
+	takeOver := prompt && m.mayTakeOver()
 	for _, p := range m.peers {
 		if reason, ok := m.provenDead(p); ok {
 			dead[p.Incarnation] = reason
@@ -81,7 +83,7 @@ func (m *Machine) tryJoin() {
 	m.mark(&m.join.reachable, reachable)
 	// Probation protects the members, so with none left there is nothing to wait for.
 	proven := reachable && allHeard && (len(dead) == len(m.peers) || m.age(m.join.reachable) >= m.join.probation)
-	if patient := m.waitedOutUnsteadyMembers(); !proven && !patient {
+	if patient := m.waitedOutUnsteadyMembers(); !proven && !patient || !prompt {
 		return
 	}
 	// Each join has the swaps in flight refused, so on a slow catalog a run of them stops all writes.
@@ -111,7 +113,7 @@ func (m *Machine) waitedOutUnsteadyMembers() bool {
 		}
 		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor)
 	}
-	j, enough := &m.join, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= stuckAfter
+	j, enough := &m.join, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= noCatalogAfter
 	// A silence that ended with an eviction was the members' fault, and the count goes on.
 	if enough && (j.mostly == never || j.lapsed != never && m.shrunk < j.lapsed) {
 		j.mostly = m.now

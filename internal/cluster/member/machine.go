@@ -190,10 +190,15 @@ func (m *Machine) mark(since *time.Duration, holds bool) {
 
 func (m *Machine) forgetSilence() {
 	for _, p := range m.peers {
-		p.unanswered, p.trouble, p.record = never, noTrouble, noRecord
+		p.trouble, p.record = noTrouble, noRecord
+		// A gap excuses a silence only once, or a node with one gap after another would never find that it is cut off.
+		if !p.excused {
+			p.excused, p.unanswered = p.unanswered != never, never
+		}
 	}
 	m.probe, m.catalog.flowing, m.catalog.prompt, m.join.reachable = indirectProbe{}, m.now, m.now, never
 	m.join.mostly, m.census.lockedOut, m.census.larger = never, never, never
+	m.hasStore = never // Like one that keeps restarting, a node that keeps pausing counts for no side.
 }
 
 // adopt moves to a newer view, keeping what was observed of the members that stay.

@@ -27,6 +27,7 @@ type peer struct {
 
 	pinged     time.Duration // the latest ping
 	unanswered time.Duration // the oldest ping with no pong since, or never
+	excused    bool          // a gap of ours has restarted that count since its last pong
 	heard      time.Duration // when the newest answered ping was sent
 	took       time.Duration // its round trip
 	tookBefore time.Duration // that of the one before
@@ -126,7 +127,7 @@ func (m *Machine) overdue(p *peer) time.Duration {
 // onPong takes a pong from the peer's own process, to a newer ping than any answered before.
 func (m *Machine) onPong(p *peer, pong Probe) {
 	p.heard, p.refused, p.unheard = pong.Sent, never, pong.Unheard
-	p.unanswered = never
+	p.unanswered, p.excused = never, false
 	if pong.Sent < p.pinged {
 		p.unanswered = p.pinged
 	}

@@ -45,7 +45,14 @@ func (m *Machine) compareSides() (displaced []*peer) {
 	side := links.largestSide(ours)
 	side.add(self)
 	// A few nodes that are cut off from most others stay out, even if no one else has the store.
-	if size := side.size(); 2*size < len(nodes)+1 && size <= len(members) || size <= links.largestSide(theirs).size() {
+	// One outside that answers us, but has no store or keeps restarting, counts for neither.
+	running := len(nodes) + 1
+	for i, c := range nodes[len(members):] {
+		if !side.has(len(members)+i) && m.now-c.heard <= unsteadyFor {
+			running--
+		}
+	}
+	if size := side.size(); 2*size < running && size <= len(members) || size <= links.largestSide(theirs).size() {
 		return nil
 	}
 	for i, p := range members {

@@ -208,6 +208,11 @@ func (m *Machine) resolveCut() verdicts {
 	resign := verdicts{m.me.Incarnation: SmallerSide}
 	if m.isolated == never {
 		switch {
+		case m.now-m.join.fenced < forgiveAfter && len(unheard) == 1:
+			// A node that has lately been out gives way, or the ends of a link that flaps would evict each other by turns.
+			if longest >= resignAfter && m.probeAge() >= probeAfter && !m.undecided(unheard[0]) {
+				return resign
+			}
 		case len(unheard) == 1 && m.onlyOurLink(unheard[0]) && !m.wonADispute():
 			return verdicts{unheard[0].Incarnation: BrokenLink}
 		case m.probeAge() < probeAfter:

@@ -12,7 +12,8 @@ import (
 // So the reads that writes wait for are also judged by themselves. A node that does not get one
 // delivered is unfit for a while, and another node tries. It goes on taking writes, since it needs
 // those reads only as a holder. An object that is missing or damaged does not count: it would be
-// so on every node.
+// so on every node. The same goes for a long tail that the catalog does not deliver: that may rightly
+// take long, so it is the one request to the catalog for which no node is evicted.
 
 const (
 	// stalledAfter is the time for one attempt of the store's client.

@@ -106,6 +106,10 @@ func (m *Machine) onReturned(e Returned) {
 	case commit.LookedUp:
 		m.store.onRead(!answer.Failed)
 		m.reads.ended(read{e.Session, answer.Lookup.Table, answer.Lookup.Attempt}, answer.Undelivered)
+	case commit.Loaded:
+		if answer.Load.Whole && answer.Failed {
+			m.reads.unfit = stalledFor
+		}
 	}
 	if s := m.Session(e.Session); s != nil {
 		m.stepSession(s, e.Event)
