@@ -450,5 +450,5 @@ An engineer who made none of them read each one.
 | `TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused` | It runs the node itself, and demands that it ends with an error as well as the message. | The test was wrong: the node must end, and the harness failed it whenever it saw that in time. This awaits its independent check. |
 | `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` | After a lost answer it demanded an unknown outcome. It now demands that the rows land. | [That outcome's repeat lost the rows](r4-29-former-table-swallowed-a-new-write.md). A new test demands the unknown outcome where it is still right. This awaits its independent check. |
 | the `staged` files of `test/readers` | They lie in a token's folder, as every location does that a node gives an engine. Their names are the same. Garbage collection [no longer takes](r4-30-unchecked-deletes.md) other things under `staging/`. | awaits its independent check |
-| `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
+| `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
 | `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. This awaits its independent check. |

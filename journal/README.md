@@ -237,6 +237,9 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A few scattered deletes took every node past 1 GiB](r4-33-scattered-deletes.md)
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
+- [The limits that had been written into promise 4](r4-34-admitted-limits.md)
+- [An attack on the new membership rules found seven more faults](r4-34-attack-on-membership.md)
+- [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
@@ -244,8 +247,10 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
 - [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)
 - [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
+- [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
+- [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)

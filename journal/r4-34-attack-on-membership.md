@@ -1,4 +1,4 @@
-# An attack on the new membership rules found six more faults
+# An attack on the new membership rules found seven more faults
 
 **Safety.** Nothing was found. A takeover is an ordinary swap of the view, and no condition of a table's swap has changed. The older release looks records up by
 incarnation, so it never sees those of nodes outside. Its nodes write none while outside, and so do not count for a new node's side: until the upgrade is done, some lock-outs
@@ -14,6 +14,7 @@ remain as they were. Mixed clusters were only read, not run.
 | A node that kept pausing counted for the view by its record, but not for the other side, and made a tie. | After a pause it counts for no side for 3 s, as after a start. A takeover by woken nodes is up to 2 s later. | `bug-a-node-that-keeps-pausing-counts-for-one-side-only` |
 | The ends of a link that flapped evicted each other by turns, so a healthy member paid. | A node that was evicted in the last minute gives way. If both were, the link costs 2.6 s and not 0.7. | `bug-the-ends-of-a-flapping-link-evict-each-other` |
 | A node with one short pause after another forgot its peers' silence each time, and was late to refuse writes. | A pause excuses a silence only once. | `bug-a-starved-node-keeps-forgetting-that-it-is-cut-off` |
+| Nodes without the store took the turn from each other, and a healthy origin gave each longer than the last. | A fit origin gives an unfit holder 2.5 s. | `bug-unfit-nodes-pass-the-turn-around` |
 
 No format changes. The model needed no change, since it lets any node evict any member at any time, and has no clock.
 

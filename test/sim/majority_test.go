@@ -40,7 +40,9 @@ func TestKnownStallsAreExpectedToFail(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, err = Run(string(script), options(3))
+		for seed := uint64(3); seed < 23 && err == nil; seed++ { // Some fail only under most seeds.
+			_, err = Run(string(script), options(seed))
+		}
 		if v, ok := errors.AsType[*Violation](err); !ok || v.Rule != MajorityWrites && v.Rule != BoundedStall && v.Rule != Refuses {
 			t.Errorf("%s no longer stalls: %v", path, err)
 		}

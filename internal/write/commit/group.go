@@ -187,7 +187,7 @@ func (g *group) tick() {
 
 // chase repeats forwards that may have been lost, and in the end takes the turn instead.
 func (g *group) chase() {
-	if g.outbox.ignored() {
+	if g.outbox.ignored(g.roles.fit(g.Self) && !g.roles.fit(g.outbox.to)) {
 		g.turns.takeOver()
 		g.follow()
 	}

@@ -190,13 +190,17 @@ func (o *outbox) early() (n int) {
 }
 
 // ignored reports whether this node should take the turn, since no one else is serving it.
-func (o *outbox) ignored() bool {
+// One that is less fit than this node gets no more than the least patience.
+func (o *outbox) ignored(lessFit bool) bool {
 	if o.open == 0 || o.to == o.Self {
 		return false
 	}
 	// Each new holder gets as long as the oldest write had waited before it, so that a slow
 	// catalog does not have the turn taken from one node after another.
 	before := o.moved - max(o.attempts[0].began, o.changed)
+	if lessFit {
+		before = 0
+	}
 	return o.vacant != 0 && o.since(max(o.vacant, o.changed)) >= vacantPatience ||
 		o.unheard != 0 && o.since(max(o.unheard, o.changed)) >= max(patience, before)
 }
