@@ -22,7 +22,7 @@ failed. Besides: `TestSides`, the scripts `bug-a-majority-with-one-member-is-loc
 
 **Still open.** If many nodes lose their swaps while their heartbeats and trial swaps pass, each is found out only once it has the turn. On a sluggish
 catalog that takes over 4 s for each, so four in a row break the bound. `test/sim/testdata/open` has the script.
-A trial swap is now larger than a packet, so the one cause that we know of, a wrong MTU, fails it too. For a fault that tells the two apart in
+A trial swap is now larger than a packet, so the one cause that we know of, a wrong MTU, fails it too (`TestATrialSwapDoesNotFitInOnePacket`). For a fault that tells the two apart in
 another way we see no fix: only a real swap shows it, and those go one at a time.
 
 **Attacked** by someone who did not write it: see [the attack on membership](r4-34-attack-on-membership.md). It found two more lock-outs, each beside a node that flaps.

@@ -3,7 +3,9 @@ package catalog_test
 import (
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -98,5 +100,24 @@ func TestEtcdRefusesExactlyWhatCheckRefuses(t *testing.T) {
 	must(t, c.Trim(ctx, id, 3))
 	if _, err := c.Read(ctx, "scans", 0); !errors.Is(err, table.ErrUnavailable) {
 		t.Fatalf("reading across a gap: %v", err)
+	}
+}
+
+func TestATrialSwapDoesNotFitInOnePacket(t *testing.T) {
+	var sent atomic.Int64
+	etcd := etcdtest.Start(t)
+	c, err := catalog.Open(catalog.Config{
+		Endpoints: etcd.Endpoints, TLS: etcd.TLS, OnSent: func(n int) { sent.Add(int64(n)) }, OnReceived: func(int) {},
+	})
+	must(t, err)
+	t.Cleanup(c.Close)
+	create(t, c, "scans") // The handshake does not count.
+	before := sent.Load()
+	must(t, c.TrialSwap(t.Context()))
+	for began := time.Now(); sent.Load()-before <= 1500 && time.Since(began) < 10*time.Second; { // They are counted after the write.
+		time.Sleep(10 * time.Millisecond)
+	}
+	if n := sent.Load() - before; n <= 1500 {
+		t.Errorf("it took %d bytes, so a route with a wrong MTU would pass it", n)
 	}
 }
