@@ -464,3 +464,5 @@ An engineer who made none of them read each one.
 | `TestOldNotesGo` | Removed, as is the `XDG_STATE_HOME` that the cases' runner and `test/e2e` set. | `load` [keeps no files](r4-32-load-depended-on-its-machine.md) any more, and notes last as long as their table. This awaits its independent check. |
 | `test_last_sequence_counts_a_frame_in_pieces_once_it_is_whole` | It lowers the rows that one write may have, so that its frames still go in pieces. | `in_pieces` alone [no longer cuts a small frame](r4-32-a-frame-landed-in-two-forms.md). This awaits its independent check. |
 | `TestAViewLapsesWithARestore`, and two patches in `test/planted` | It required the 409 for an append across a restore that lost nothing, which is the bug. `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` takes its place, and the patches follow the code. | It requires the refusal of a delete after each kind of loss, and of an append whose column is lost. This awaits its independent check. |
+| `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
+| `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. This awaits its independent check. |

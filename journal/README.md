@@ -247,6 +247,9 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
 - [A write under a delete's key left the delete's outcome unknown](r4-33-write-took-a-deletes-key.md)
+- [The limits that had been written into promise 4](r4-34-admitted-limits.md)
+- [An attack on the new membership rules found seven more faults](r4-34-attack-on-membership.md)
+- [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
 - [Under classic turns, a node that could commit nothing said that it was ready](r4-34-classic-node-without-its-reads.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
@@ -255,9 +258,11 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
 - [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)
 - [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
+- [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
+- [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)

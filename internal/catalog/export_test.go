@@ -16,3 +16,6 @@ func (c *Client) PutView(ctx context.Context, value []byte) error {
 	_, err := c.do(ctx, put(viewKey, value))
 	return err
 }
+
+// BeforeEachCall sets Config.OnCall.
+func (c *Client) BeforeEachCall(f func()) { c.config.OnCall = f }
