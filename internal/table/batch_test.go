@@ -3,14 +3,17 @@ package table
 import "testing"
 
 func TestAStampedDigestIsPinned(t *testing.T) {
-	if got := StampedDigest(0x0123456789abcdef, 1_790_000_000_000); got != 0x0123456757a30aac {
+	if got := StampedDigest(0x0123456789abcdef, 1_790_000_000_000, false); got != 0x0123456757a30aac {
 		t.Errorf("it is %#x", got)
+	}
+	if got := StampedDigest(0x0123456789abcdef, 1_790_000_000_000, true); got != 0x0123456757a20aac {
+		t.Errorf("with a firm stamp it is %#x", got)
 	}
 }
 
 func TestAStampTellsWritesApartOnlyWhereGenerationsMayHaveGoneRound(t *testing.T) {
 	values, others := Digest([]byte("a")), Digest([]byte("b"))
-	first := StampedDigest(values, 1)
+	first := StampedDigest(values, 1, false)
 	for _, c := range []struct {
 		what         string
 		landed, sent uint64
@@ -18,9 +21,12 @@ func TestAStampTellsWritesApartOnlyWhereGenerationsMayHaveGoneRound(t *testing.T
 		want         bool
 	}{
 		{"a late copy", first, first, 32_000, true},
-		{"the same values a lap later", first, StampedDigest(values, 2), 32_000, false},
-		{"a try that is stamped anew", first, StampedDigest(values, 2), 0, true},
-		{"other values", first, StampedDigest(others, 1), 0, false},
+		{"the same values a lap later", first, StampedDigest(values, 2, false), 32_000, false},
+		{"a try that is stamped anew", first, StampedDigest(values, 2, false), 0, true},
+		{"a late copy with a firm stamp", StampedDigest(values, 1, true), StampedDigest(values, 1, true), 0, true},
+		{"the same values exactly a lap later", StampedDigest(values, 1, true), StampedDigest(values, 2, true), 0, false},
+		{"a copy on a connection that did not name its software", StampedDigest(values, 1, true), first, 32_000, true},
+		{"other values", first, StampedDigest(others, 1, false), 0, false},
 		{"a copy of what format 3 landed", values, first, 32_000, true},
 		{"other values than format 3 landed", others, first, 0, false},
 		{"a copy through a node that has yet to hear of format 4", first, values, 32_000, true},

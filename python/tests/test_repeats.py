@@ -134,6 +134,19 @@ def test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call
         link.append(t, {"id": 1}, producer="depot", sequence=2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/r4-29-former-table-swallowed-a-new-write.md")
+def test_the_repeat_of_that_unknown_outcome_lands_in_the_new_table(db, link, t):
+    link.append(t, {"id": 1}, producer="depot", sequence=1)
+    db.append(t, {"id": 1}, producer="depot", sequence=2)
+    replace(db, t)
+    link.instead = lambda deliver: deliver()
+    try:
+        link.append(t, {"id": 1}, producer="depot", sequence=2)
+    except turntable.OutcomeUnknown as unknown:
+        link.append(t, {"id": 1}, **unknown.name)
+    assert db.describe(t)["rows"] == 1
+
+
 @pytest.mark.parametrize("call", [lambda db, t: db.append(t, {"id": 1}), lambda db, t: db.add_column(t, "note", "string")], ids=["append", "add_column"])
 def test_a_call_that_is_overtaken_again_and_again_sees_no_conflict(db, link, t, call):
     link.before = [lambda: (db.add_column(t, "other", "int"), db.drop_column(t, "other"))] * 20

@@ -70,3 +70,35 @@ def test_a_delete_may_take_longer_than_retry_for():
         db = turntable.Client(f"http://127.0.0.1:{server.server_port}", "token", try_timeout=0.2, retry_for=0.1)
         assert db.delete("t", "n.eq.1", generation="1.0").rows == 7
         server.shutdown()
+
+
+@pytest.mark.parametrize("status", [408, 499])
+def test_a_proxys_refusal_is_no_promise_that_nothing_landed(status):
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(status)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        with pytest.raises(turntable.OutcomeUnknown):
+            turntable.Client(f"http://127.0.0.1:{server.server_port}", "token").append("t", {"n": 1})
+        server.shutdown()
+
+
+def test_an_upload_may_take_longer_than_try_timeout():
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            left = int(self.headers["Content-Length"])
+            while left and (part := self.rfile.read(min(left, 1 << 20))):
+                left -= len(part)
+                time.sleep(0.1 if left > 8 << 20 else 0)  # The rest may be in the sockets already.
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b'{"table": "t", "version": 1, "rows": 1, "duplicate": false}')
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        db = turntable.Client(f"http://127.0.0.1:{server.server_port}", "token", try_timeout=3, retry_for=1)
+        assert db.append("t", {"text": "x" * (64 << 20)}).rows == 1
+        server.shutdown()

@@ -12,7 +12,7 @@ class Refused(TurntableError):
         super().__init__(detail)
         self.status = status
         self.code = code
-        self.may_land = False  # True if an earlier attempt at the call went unanswered
+        self.may_land = False  # True if an attempt at the call got no answer from a node
 
 
 class Unavailable(TurntableError):

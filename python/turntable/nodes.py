@@ -17,6 +17,7 @@ MAX_RETRY_FOR = 600
 # each caller a whole timeout, so it is left alone for longer.
 _FIRST_REST, _LAST_REST, _SILENT_REST = 0.1, 2.0, 10.0
 _QUICK_RESTARTS, _RESTART_PAUSE = 16, 0.01
+_SEND_AT_ONCE = 64 << 10
 
 
 class _Passing(Exception):
@@ -82,8 +83,8 @@ class Nodes:
                 response.may_land = may_land
                 return response
             except Refused as refusal:
-                refusal.may_land = may_land
-                if name and may_land:
+                refusal.may_land = refusal.may_land or may_land
+                if name and refusal.may_land:
                     raise OutcomeUnknown(name, refusal) from refusal
                 raise
             except _Passing as failure:
@@ -115,6 +116,10 @@ class Nodes:
     def _try(self, method, url, headers, body, timeout):
         if self._epoch and method not in ("GET", "OPTIONS"):  # It bounds how late this attempt can land.
             headers = {**headers, "Turntable-Epoch": str(self._epoch)}
+        if body and len(body) > _SEND_AT_ONCE:  # The timeout is for each send, so a slow link is no silent node.
+            whole = memoryview(body.encode() if isinstance(body, str) else body)
+            headers = {**headers, "Content-Length": str(len(whole))}
+            body = (whole[at : at + _SEND_AT_ONCE] for at in range(0, len(whole), _SEND_AT_ONCE))
         try:
             response = self._pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False)
         except urllib3.exceptions.NewConnectionError as error:
@@ -135,7 +140,9 @@ class Nodes:
             retry_after = response.headers.get("Retry-After", "")
             rest = min(int(retry_after), MAX_RETRY_FOR) if retry_after.isdecimal() else 0
             raise _Passing(detail, may_land=problem.get("outcome") != "not_written", rest=rest, code=code)
-        raise Refused(response.status, code, detail)
+        refusal = Refused(response.status, code, detail)
+        refusal.may_land = not is_problem  # A proxy may have passed the request on before it gave up.
+        raise refusal
 
 
 def _elapsed(started):

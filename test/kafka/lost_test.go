@@ -73,3 +73,20 @@ func TestANameThatATableHasGivenUpHasNoLeaderForNow(t *testing.T) {
 		}
 	}
 }
+
+func TestLibrdkafkasEqualValuesExactlyALapLaterAreNoRepeat(t *testing.T) {
+	s := start(t, 1)
+	c := s.connect(0)
+	c.must(c.conn.Send(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "librdkafka", ClientSoftwareVersion: "2.16.2"}))
+	_, err := c.conn.Receive(&kmsg.ApiVersionsRequest{Version: 3})
+	c.must(err)
+	id := c.newID()
+	first := batch(id, 0, 0, 0)
+	first.Time = time.Unix(1_790_000_000, 0)
+	c.send(first, first).expect(ok, ok)
+	first.Time = first.Time.Add(time.Hour)
+	c.send(first).expect(invalid)
+	first.Epoch++
+	c.send(first).expect(ok)
+	s.expectRows(0, 0)
+}

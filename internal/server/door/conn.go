@@ -133,6 +133,9 @@ func (c *Conn) CloseWrite() {
 	}
 }
 
+// Delivered reports whether the client's kernel has all that was written.
+func (c *Conn) Delivered() bool { return socket.Unacknowledged(c.wire.Conn) == 0 }
+
 // Close gives back all that the connection holds.
 func (c *Conn) Close() error {
 	err := c.Conn.Close()

@@ -21,6 +21,9 @@ import (
 // So after a join, their connections are dismissed: the node reads no more, answers what it has read, and
 // hangs up. The producer then asks again at once, while the new node holds back batches without an id.
 // Refusing batches would not do. librdkafka sends those again behind newer ones, even with retries=0.
+//
+// It does that with the unsent requests of a lost connection too, and it may hear of the new leader from one node while another
+// is still answering. So for librdkafka the new node's partitions have no leader at first, and it sorts its records meanwhile.
 
 const (
 	// brokersPoll is how soon a join is noticed.
@@ -29,8 +32,10 @@ const (
 	enoughBrokers = 3
 	// handoverWait is how long a node that has joined holds back batches without an id.
 	handoverWait = 2 * time.Second
-	// lingerWait lets a producer read its last answers. Closing with requests unread resets the connection, which may lose them.
-	lingerWait = 200 * time.Millisecond
+	// lingerWait is how long a producer may take to read its last answers. By then it would have given them up.
+	lingerWait = time.Minute
+	// readingWait comes between the last answer and the end of the stream. kafka-python drops what it reads together with that.
+	readingWait = 500 * time.Millisecond
 	// kafkajsProduce is the newest version of a Produce request that kafkajs has.
 	kafkajsProduce = 7
 )
@@ -44,6 +49,10 @@ type roster struct {
 	joins int
 	// since has the value of joins from which on each address has been listed without a break.
 	since map[string]int
+	// sortsUntil is handoverWait after the last dismissal of librdkafka without an id. leadsFrom has its value as of each address's
+	// join, and until then librdkafka is not told that the address leads. A node often joins twice, as it refuses writes at first.
+	sortsUntil time.Time
+	leadsFrom  map[string]time.Time
 }
 
 // outgrows reports whether a producer that was told of the brokers in known should hear of r's.
@@ -76,6 +85,8 @@ type habits struct {
 	plain, unanswered atomic.Bool
 	// dated: it may be kafkajs, which goes back to its first addresses by itself, and whose retries do harm.
 	dated atomic.Bool
+	// librdkafka: it has said so, in its ApiVersions request.
+	librdkafka atomic.Bool
 }
 
 // brokers brings the roster up to date, and acts on a join.
@@ -92,15 +103,33 @@ func (s *Server) brokers() *roster {
 			r.joins, r.since[m.Kafka] = old.joins+1, old.joins+1
 		}
 	}
-	s.joins.roster.Store(r)
-	if r.joins > old.joins {
-		for c, known := range s.joins.conns {
-			if !c.unanswered.Load() && (c.plain.Load() || !c.dated.Load() && r.outgrows(known)) {
-				c.dismiss()
-			}
+	r.sortsUntil, r.leadsFrom = old.sortsUntil, map[string]time.Time{}
+	if r.joins > old.joins && s.dismissHarmed(r) {
+		r.sortsUntil = time.Now().Add(handoverWait)
+	}
+	for address, since := range r.since {
+		if r.leadsFrom[address] = old.leadsFrom[address]; since > old.joins {
+			r.leadsFrom[address] = r.sortsUntil
 		}
 	}
+	s.joins.roster.Store(r)
 	return r
+}
+
+// dismissHarmed reports whether librdkafka without an id is among the producers that it has dismissed.
+func (s *Server) dismissHarmed(r *roster) (requeues bool) {
+	for c, known := range s.joins.conns {
+		if !c.unanswered.Load() && (c.plain.Load() || !c.dated.Load() && r.outgrows(known)) {
+			c.dismiss()
+			requeues = requeues || c.plain.Load() && c.librdkafka.Load()
+		}
+	}
+	return requeues
+}
+
+// withholds reports whether the client is not yet to know that a member leads.
+func (c *conn) withholds(r *roster, leader member.Member) bool {
+	return c.librdkafka.Load() && time.Now().Before(r.leadsFrom[leader.Kafka])
 }
 
 func (s *Server) watchBrokers() {
@@ -139,8 +168,20 @@ func (c *conn) dismiss() {
 	_ = c.wire.SetReadDeadline(time.Now())
 }
 
+// linger leaves it to the producer to close. A request that met a closed socket would reset the connection, and with it
+// would go the answers that are still on their way, so that batches which have landed would be sent again.
 func (c *conn) linger() {
-	_ = c.wire.SetReadDeadline(time.Now().Add(lingerWait))
+	if len(c.streams) == 0 || c.unanswered.Load() { // It is owed no answers, and may never read.
+		return
+	}
+	c.unfollow() // or the next join would cut this short
+	end := time.Now().Add(lingerWait)
+	for c.ctx.Err() == nil && !c.wire.Delivered() && time.Now().Before(end) {
+		c.sleep(brokersPoll)
+	}
+	c.sleep(readingWait)
+	c.wire.CloseWrite()
+	_ = c.wire.SetReadDeadline(end)
 	_, _ = io.Copy(io.Discard, c.wire.Conn)
 }
 
@@ -149,9 +190,13 @@ func (c *conn) awaitHandover() {
 	c.plain.Store(true)
 	wait := time.Until(c.joins.absentAt.Load().Add(handoverWait))
 	if wait > 0 && c.follows && len(c.joins.roster.Load().since) > 1 {
-		select {
-		case <-time.After(wait):
-		case <-c.ctx.Done():
-		}
+		c.sleep(wait)
+	}
+}
+
+func (c *conn) sleep(wait time.Duration) {
+	select {
+	case <-time.After(wait):
+	case <-c.ctx.Done():
 	}
 }

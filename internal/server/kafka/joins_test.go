@@ -61,3 +61,21 @@ func TestANewLeaderWaitsForTheFormerOnesBatches(t *testing.T) {
 		t.Errorf("it waited %v", time.Since(began))
 	}
 }
+
+func TestLibrdkafkaHearsOfANewLeaderOnlyOnceItHasSortedItsRecords(t *testing.T) {
+	for _, plain := range []bool{true, false} {
+		c, resize := growing(t, 3)
+		c.plain.Store(plain)
+		c.librdkafka.Store(true)
+		resize(4)
+		resize(5)
+		c.unfollow()
+		resize(4)
+		r := resize(5)
+		for i, m := range r.Members {
+			if c.withholds(r, m) != (plain && i >= 3) || new(conn).withholds(r, m) {
+				t.Errorf("without an id: %v. Node %d is withheld: %v", plain, i+1, c.withholds(r, m))
+			}
+		}
+	}
+}

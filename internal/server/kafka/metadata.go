@@ -33,7 +33,8 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	if err := c.Writes.Ready(); err != nil {
 		return nil, err
 	}
-	view := c.brokers().View
+	brokers := c.brokers()
+	view := brokers.View
 	if len(view.Members) == 0 {
 		return nil, errNoBrokers
 	}
@@ -60,12 +61,16 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	}
 	for _, name := range names {
 		topic := kmsg.NewMetadataResponseTopic()
-		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, table.CanonicalName(name))
+		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, q.Version, table.CanonicalName(name))
 		for i := int32(0); i < Partitions && topic.ErrorCode == 0; i++ {
 			partition := kmsg.NewMetadataResponseTopicPartition()
-			leader := []int32{brokerID(placement.Pick(&view, c.dealtBy(q.Version, name, i)))}
+			picked := placement.Pick(&view, c.dealtBy(q.Version, name, i))
+			leader := []int32{brokerID(picked)}
 			partition.Partition, partition.Leader, partition.LeaderEpoch = i, leader[0], -1
 			partition.Replicas, partition.ISR = leader, leader
+			if c.withholds(brokers, picked) {
+				partition.Leader, partition.ErrorCode = -1, kerr.LeaderNotAvailable.Code
+			}
 			topic.Partitions = append(topic.Partitions, partition)
 		}
 		response.Topics = append(response.Topics, topic)
@@ -118,7 +123,7 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest) (names []str
 }
 
 // checkTopic returns an error code.
-func (c *conn) checkTopic(ctx context.Context, name string) int16 {
+func (c *conn) checkTopic(ctx context.Context, version int16, name string) int16 {
 	err := c.Auth.Authorize(c.token, right, name)
 	if err == nil {
 		_, err = c.Writes.Find(ctx, name)
@@ -130,7 +135,8 @@ func (c *conn) checkTopic(ctx context.Context, name string) int16 {
 		return kerr.InvalidTopicException.Code
 	case errors.Is(err, table.ErrNotFound), errors.Is(err, auth.ErrForbidden):
 		c.noteRefusal(name, err) // Its producer will not get as far as sending a batch.
-		if errors.Is(err, table.ErrNotFound) {
+		// kafkajs would go on asking for a topic without a leader, and fail the sends to all its other topics.
+		if errors.Is(err, table.ErrNotFound) && version != kafkajsMetadata {
 			// The name may be on its way to another table, and librdkafka fails all records of a topic that has vanished.
 			if former, err := c.Catalog.LastReleased(ctx, name); err != nil || len(former) > 0 {
 				break

@@ -57,6 +57,8 @@ func (c *conn) handle(frame []byte) error {
 	if key == kmsg.ApiVersions {
 		r.response = apiVersions(version)
 		c.asksVersions = true
+		// The rest is the name and version of its software. Bindings give their own, and Confluent's do not always add "rdkafka".
+		c.librdkafka.CompareAndSwap(false, bytes.Contains(header.Src, []byte("rdkafka")) || bytes.Contains(header.Src, []byte("confluent-kafka-")))
 	} else {
 		request := key.Request()
 		if request.SetVersion(version); request.ReadFrom(header.Src) != nil {

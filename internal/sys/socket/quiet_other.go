@@ -12,3 +12,6 @@ func LimitUnsent(net.Listener) {}
 
 // HungUp cannot tell on this system.
 func HungUp(net.Conn) bool { return false }
+
+// Unacknowledged cannot tell here.
+func Unacknowledged(net.Conn) int { return 0 }

@@ -19,3 +19,11 @@ func LimitUnsent(l net.Listener) {
 		})
 	}
 }
+
+// Unacknowledged returns how many of the bytes written to a connection the other side has yet to confirm, or 0 if it cannot tell.
+func Unacknowledged(conn net.Conn) (n int) {
+	if c, ok := conn.(*quietConn); ok {
+		_ = c.raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // fails only on a closed connection
+	}
+	return n
+}

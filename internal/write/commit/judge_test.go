@@ -205,3 +205,11 @@ func TestPartsCountTowardsASwapsSize(t *testing.T) {
 	r.submit(r.writes(8, func(e *Entry) { e.Parts = slices.Repeat([]table.Write{{Name: e.Write.Name.Part(0), Rows: 1}}, 2048) })...)
 	r.check(len(r.land().Versions) < 8, "the catalog would refuse a swap of this size")
 }
+
+func TestAHoldersSlowClockHoldsNoExpiryUp(t *testing.T) {
+	r := newRig(t, Shared)
+	r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3}, Format: table.FormatGuarded})
+	r.store(scans, scansRoot, appended(table.Write{Rows: 10}))
+	r.submit(r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 1, Due: 1})))
+	r.check(len(all[Swap](r.log)) == 1, "it waits for the holder's clock")
+}
