@@ -11,3 +11,5 @@ The error's generation carries that version, as in `5.0@17`. It costs no request
 If the earlier call was another client's, and later than this one's last receipt, the two still cannot be told apart. The call's outcome is then unknown, and its repeat says `Former`.
 
 **The tests.** `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, `TestARepeatWithAKeptGenerationIsFoundInTheFormerTable`, and their twins in python/tests/test_repeats.py.
+
+`test_the_repeat_of_that_unknown_outcome_lands_in_the_new_table` shows what is left, and is expected to fail.

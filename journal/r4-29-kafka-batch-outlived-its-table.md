@@ -12,3 +12,6 @@ The cost: an old producer that sets old timestamps itself can be refused, and mu
 A producer that goes on past missing batches, as after a restore, is now logged with the numbers that are missing.
 
 **The tests.** `TestAfterAnErasureARepeatIsRefusedAndNewRecordsLand`, `TestFormerTablesAreKeptByNameAndBounded`, `TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches`, and the cases `kafka-batch-lands-again-after-erasure` and `kafka-batch-lands-again-after-4096-renames`.
+
+**The attack.** We read the rules against repeats from before and after an erasure, with several batches in flight and with new epochs, and found only the two limits above.
+The cases `kafka-restamped-batch-lands-again-after-erasure` and `kafka-backdated-batch-is-refused-after-erasure` show them, and are expected to fail.

@@ -7,6 +7,13 @@
 **The fix.** From format 4 on, the digest has 32 bits for the values, a tag, and 16 bits for the first timestamp (`table/batch.go`). The timestamp counts only outside the stream's newest two epochs,
 because kafkajs stamps each try anew. A digest without the tag is compared by its values, so batches from before the upgrade are still recognized.
 The cost is a format step, and that other values under the same numbers are told apart by 32 bits and no longer by 64.
-A lap that ends in one of those two epochs, with equal values, is still taken for a repeat: it looks just like kafkajs's retry. The case `kafka-epoch-lap-ends-where-it-began` shows that, and is expected to fail.
+A lap can also end in one of those two epochs. Of the clients that we test, only librdkafka lets its epoch go round, and it never stamps a record twice. So a connection that names librdkafka in its
+ApiVersions request clears one bit of the tag, and between two such digests the timestamp always counts. Its new record is then refused or asked for again, and not dropped.
 
-**The tests.** `TestAStampTellsWritesApartOnlyWhereGenerationsMayHaveGoneRound`, `TestAStampedDigestIsPinned`, `TestEqualValuesUnderAnEpochThatHasComeRoundAreNew`, and the case `kafka-epoch-wrap-drops-a-record`.
+For a client that gives no such name, no fix exists. Its new record and kafkajs's retry are the same bytes, of which one must land and the other must not. Refusing both would stop kafkajs for good after any lost answer.
+The case `kafka-epoch-lap-ends-where-it-began` shows that, and is expected to fail.
+
+**The tests.** `TestAStampTellsWritesApartOnlyWhereGenerationsMayHaveGoneRound`, `TestAStampedDigestIsPinned`, `TestEqualValuesUnderAnEpochThatHasComeRoundAreNew`, `TestLibrdkafkasEqualValuesExactlyALapLaterAreNoRepeat`, and the case `kafka-epoch-wrap-drops-a-record`.
+
+**The attack.** Digests are compared only under one name, which has the producer's token, id, partition and numbers. So nobody else can aim at a collision, and a producer that reuses its numbers meets one once in 2<sup>32</sup> times.
+A lap with equal values is missed once in 65,536 times. Three idempotent clients lost and doubled nothing through joins, kills and reset connections.

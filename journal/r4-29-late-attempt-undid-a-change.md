@@ -15,3 +15,5 @@ A request without these headers, which includes an Iceberg engine's drop or rena
 
 **The attack.** Bare requests lay in a frozen node for 68 epochs. Drops, deletes and new tables were refused, but a token was made, one was revoked, and `finish-upgrade` was taken: only the door had judged them, by its own old epoch.
 Their transactions, and a namespace's, now compare the epoch. `TestBareChangesThatLayInAFrozenNodeAreRefused` and `TestAChangeOutsideTablesIsRefusedIfItBeganTooLongAgo` show it.
+
+The case `late-bare-change-undoes-a-later-one` shows what is left for requests without these headers, and is expected to fail.

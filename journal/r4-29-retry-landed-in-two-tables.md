@@ -15,3 +15,5 @@ For 41 minutes after a name has changed hands, each keyed write to it asks the f
 which also check that a new write is never called a duplicate.
 
 **The attack.** It found [a false duplicate](r4-29-former-table-swallowed-a-new-write.md) and [conflicts that reached the caller](r4-29-clients-saw-conflicts.md). Both are fixed.
+
+The case `bare-repeat-lands-in-the-next-table` shows what is left for requests without a generation, and is expected to fail.

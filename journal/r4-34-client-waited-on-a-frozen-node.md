@@ -9,3 +9,6 @@ A call whose attempts met silence also tries the other nodes before it gives up.
 Behind a load balancer, the question may reach another node, and a reader then waits until the balancer closes its connection.
 
 **The tests.** `client/silence_test.go`, and the cases `load-gives-up-beside-a-frozen-node` and `reader-hangs-on-a-frozen-node`.
+
+**The attack.** A follower's node was in turn cut from its peers, paused, cut from everything but the client, and cut from the store. It printed every row once and in order, at most 10 s late.
+The case `reader-behind-a-balancer-waits-on-a-frozen-node` shows the limit above, and is expected to fail.

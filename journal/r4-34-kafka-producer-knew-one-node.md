@@ -8,3 +8,6 @@
 Producers with `acks=0` are spared, since they would lose records. A producer whose only node stops just as the others come back is still stranded.
 
 **The tests.** `TestAJoinDismissesTheProducersThatItWouldHarm`, and the case `kafka-producer-waits-for-the-one-node-it-knows`.
+
+**The attack.** The hanging up [doubled the records](r4-29-kafka-hang-up-doubled-records.md) of producers without idempotence, which is fixed. Idempotent ones lost and doubled nothing.
+The case `kafka-producer-stranded-when-its-only-node-stops` shows what is left, and is expected to fail.

@@ -1,4 +1,4 @@
-"""A healthy cluster takes a healthy client's writes. One connection keeps 64 writes of 4 KiB under way, which is more than the 32 KiB
+"""A healthy cluster takes a healthy client's writes. One connection keeps 64 writes of nearly 1 KiB under way, which is more than the 32 KiB
 up to which a node can tell how old unread requests are. None may be refused. Short epochs only compress time: by default it takes 24 minutes."""
 import collections, http.client, json, socket, time, urllib.parse
 from harness import Cluster, expect, main
@@ -7,7 +7,7 @@ from harness import Cluster, expect, main
 def case():
     cluster = Cluster("--nodes 1", epoch_length="100ms")
     cluster.create("scans")
-    url, body = urllib.parse.urlsplit(cluster.url()), json.dumps({"id": 1, "val": "x" * 4096})
+    url, body = urllib.parse.urlsplit(cluster.url()), json.dumps({"id": 1, "val": "x" * 700})
     link, codes, began = socket.create_connection((url.hostname, url.port), timeout=60), collections.Counter(), time.monotonic()
     answers = link.makefile("rb")
     for n in range(1 << 30):
