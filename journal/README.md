@@ -162,9 +162,11 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A client took an earlier call's landing for its own, and lost a write](r4-29-former-table-swallowed-a-new-write.md)
 - [A Kafka batch landed again once its table was erased or forgotten](r4-29-kafka-batch-outlived-its-table.md)
 - [A Kafka record was dropped when its producer's epoch came round](r4-29-kafka-epoch-wrap.md)
+- [Hanging up after a join doubled a plain Kafka producer's records](r4-29-kafka-hang-up-doubled-records.md)
 - [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
 - [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
 - [A late first attempt undid a later change](r4-29-late-attempt-undid-a-change.md)
+- [Open: librdkafka doubles a record after its own timeout](r4-29-librdkafka-doubles-after-a-timeout.md)
 - [One wrong clock expired young rows for good](r4-29-one-clock-expired-young-rows.md)
 - [One node's flags shortened a promise for the whole cluster](r4-29-one-node-changed-settings.md)
 - [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
@@ -174,6 +176,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A repeat outlived its key, and landed again](r4-29-repeat-outlived-its-key.md)
 - [A retry landed in two tables](r4-29-retry-landed-in-two-tables.md)
 - [A new rule took the last rows from before it for good](r4-29-rule-took-earlier-rows.md)
+- [Suspicions that a write lands twice, not at all, or late](r4-29-suspicions.md)
 - [Undrop brought back the wrong table](r4-29-undrop-took-the-wrong-table.md)
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
@@ -240,6 +243,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
+- [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
 - [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
 - [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
 - [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)

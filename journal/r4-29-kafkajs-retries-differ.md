@@ -16,7 +16,8 @@ So the retry either looks new, or has other records under numbers that are used.
 
 The first of these is a proof for as long as a topic has two available partitions. Take a producer whose answer was lost and which retries, and one that got its answer, lost its connection and sends an equal value.
 The nodes see the same bytes from both, and must store one row for the first and two for the second. Only the client can mend that, by dealing its records out once.
-TRIED
+With one partition, both cases held, but a send to partition 3 succeeded and stored nothing. Losing records is worse, so that was undone.
+
 To avoid it, give every record a key and await each send. With keys, both cases below hold. Without idempotence a retry may land twice, but nothing was lost or refused.
 
 **The tests.** The cases `kafkajs-doubles-a-record-without-a-key`, `kafkajs-fails-for-good-after-a-lost-answer` and `kafkajs-sends-at-once-swap-their-numbers`, which are expected to fail.

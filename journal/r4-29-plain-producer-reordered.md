@@ -5,7 +5,7 @@
 **The cause.** Such a producer is kept in order within one connection. When it learned of a new leader, its batches there overtook those that the old one still had.
 
 **The fix.** After a join, the other nodes stop reading such a producer's connections, answer what they have read, and hang up. So the producer changes leaders at once, while the new node holds its batches back for 2 s (`kafka/joins.go`).
-The cost is that wait, and that a join now causes retries, or failed records with `retries=0`. In the case, whose producer is seconds ahead of the nodes, a tenth to a fifth of the records fail.
+The cost is that wait, and that a join now causes retries, or failed records with `retries=0`. In the case, whose producer is seconds ahead of the nodes, about a quarter of the records fail.
 The case demands order only if none fails, so it says little now, and cannot fail by chance. We therefore also ran it with order demanded of all that landed: see the attack.
 
 We first had the former leader refuse the batches, as a broker does. That left 15 of 16 partitions out of order: librdkafka sent refused batches again, even with `retries=0`, behind newer ones.
@@ -17,7 +17,7 @@ The cases `kafka-plain-producer-reordered-by-a-slow-former-leader` and `kafka-ac
 
 **The attack.** It found that [hanging up doubled records](r4-29-kafka-hang-up-doubled-records.md), and that librdkafka with retries still had 10 of 16 partitions out of order.
 It heard of the new leader from one node while another was still answering, and sent that one's unread requests again behind newer ones. Now it is told for 2 s that the new node's partitions have no leader,
-and sorts its records meanwhile (`TestLibrdkafkaHearsOfANewLeaderOnlyOnceItHasSortedItsRecords`). In NRUNS runs, with and without retries, no partition was then out of order.
+and sorts its records meanwhile (`TestLibrdkafkaHearsOfANewLeaderOnlyOnceItHasSortedItsRecords`). In 22 runs, with and without retries, no partition was then out of order.
 That wait also falls on idempotent librdkafka producers which ask such a node just then. Other clients are not told so, since some fail records that have no leader.
 
 Java's producer and kafka-python, without idempotence, do not keep the order of the batches that they retry. So for them a join costs order in some partitions, as a change of leaders does with Kafka.
