@@ -1,5 +1,5 @@
-"""Promise 1. kafkajs, with idempotent: true, makes two sends at once, of one record each and with the same key. The first lands, and its
-connection breaks before the answer arrives. The second then takes its numbers. Both sends must succeed, and each record must be in the table once."""
+"""Promise 1. kafkajs, with idempotent: true, makes four sends at once, of one record each and with the same key. One lands, and its
+connection breaks before the answer arrives. Another then takes its numbers. All sends must succeed, and each record must be in the table once."""
 # needs: kafka
 from harness import Cluster, expect, main
 from _ingest_kafka import Kafkajs, lose_answer
@@ -11,10 +11,10 @@ def case():
     producer = Kafkajs(cluster, "scans")
     producer.begin([0], key="depot")
     assert not producer.finish()
-    lose_answer(cluster, lambda: [producer.begin([n], key="depot") for n in (1, 2)], lambda: len(cluster.rows("scans")) >= 2)
+    lose_answer(cluster, lambda: [producer.begin([n], key="depot") for n in range(1, 5)], lambda: len(cluster.rows("scans")) >= 2)
     producer.finish()
     ids, errors = sorted(row["id"] for row in cluster.rows("scans")), list(filter(None, producer.answers.values()))
-    expect(ids == [0, 1, 2] and not errors, f"three records were sent, and the table has {ids}; the sends gave the errors {errors}")
+    expect(ids == list(range(5)) and not errors, f"five records were sent, and the table has {ids}; the sends gave the errors {errors}")
 
 
 main(case)

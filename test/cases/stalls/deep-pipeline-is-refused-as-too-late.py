@@ -15,9 +15,10 @@ def case():
                       f"Content-Type: application/x-ndjson\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode())
         if n >= 64:
             answers.readline()
-            codes[json.loads(answers.read(int(http.client.parse_headers(answers)["Content-Length"]))).get("code")] += 1
+            headers = http.client.parse_headers(answers)
+            codes[json.loads(answers.read(int(headers["Content-Length"]))).get("code")] += 1
         expect(not codes["too_late"] and not codes["key_forgotten"], f"after {time.monotonic() - began:.0f} s its writes had got {dict(codes)}")
-        if time.monotonic() - began > 20:
+        if n >= 64 and int(headers["Turntable-Epoch"]) > 100 or time.monotonic() - began > 90:
             return f"its writes got {dict(codes)}"
 
 
