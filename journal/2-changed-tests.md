@@ -451,4 +451,4 @@ An engineer who made none of them read each one.
 | `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` | After a lost answer it demanded an unknown outcome. It now demands that the rows land. | [That outcome's repeat lost the rows](r4-29-former-table-swallowed-a-new-write.md). A new test demands the unknown outcome where it is still right. This awaits its independent check. |
 | the `staged` files of `test/readers` | They lie in a token's folder, as every location does that a node gives an engine. Their names are the same. Garbage collection [no longer takes](r4-30-unchecked-deletes.md) other things under `staging/`. | awaits its independent check |
 | `internal/table/batch_test.go` | `StampedDigest` has one more argument, which its calls give as false. Rows were added for true. | The pinned digest and the earlier rows demand what they did. This awaits its independent check. |
-| `commit-rows-expire-by-senders-clock-alone.patch` | It follows its line, which [now applies only before format 4](r4-29-suspicions.md). | It takes out the same rule, and the same test must catch it. This awaits its independent check. |
+| `commit-rows-expire-by-senders-clock-alone.patch`, `commit-equal-values-a-lap-later-are-a-repeat.patch` | They follow their lines. The first [now applies only before format 4](r4-29-suspicions.md). | They take out the same rules, and the same tests must catch them. This awaits its independent check. |

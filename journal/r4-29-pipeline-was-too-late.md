@@ -10,3 +10,5 @@ That is done only below 32 KiB. A fuller socket may have held older requests bac
 for 48 epochs on end is still refused until its backlog shrinks, and so are new connections if the listener's queue is never empty for as long. Neither gets a wrong answer.
 
 **The tests.** `TestAPipelineThatNeverEmptiesKeepsUpWithTheEpoch` and `TestWhatComesBehindALongBacklogKeepsItsEpoch`.
+
+The case `deep-pipeline-is-refused-as-too-late` shows what is left, and is expected to fail.

@@ -18,7 +18,7 @@ def case():
             headers = http.client.parse_headers(answers)
             codes[json.loads(answers.read(int(headers["Content-Length"]))).get("code")] += 1
         expect(not codes["too_late"] and not codes["key_forgotten"], f"after {time.monotonic() - began:.0f} s its writes had got {dict(codes)}")
-        if n >= 64 and int(headers["Turntable-Epoch"]) > 100 or time.monotonic() - began > 90:
+        if n >= 64 and (headers["Connection"] == "close" or int(headers.get("Turntable-Epoch", 0)) > 100) or time.monotonic() - began > 90:
             return f"its writes got {dict(codes)}"
 
 
