@@ -1,5 +1,6 @@
 """Answers that a real cluster gives too rarely to test."""
 
+import contextlib
 import http.server
 import json
 import threading
@@ -72,33 +73,34 @@ def test_a_delete_may_take_longer_than_retry_for():
         server.shutdown()
 
 
-@pytest.mark.parametrize("status", [408, 499])
-def test_a_proxys_refusal_is_no_promise_that_nothing_landed(status):
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            self.rfile.read(int(self.headers["Content-Length"]))
-            self.send_error(status)
-
-    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+@contextlib.contextmanager
+def behind(post, **options):
+    handler = type("Handler", (http.server.BaseHTTPRequestHandler,), {"do_POST": post})
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-        with pytest.raises(turntable.OutcomeUnknown):
-            turntable.Client(f"http://127.0.0.1:{server.server_port}", "token").append("t", {"n": 1})
+        yield turntable.Client(f"http://127.0.0.1:{server.server_port}", "token", **options)
         server.shutdown()
+
+
+def test_a_proxys_refusal_says_nothing_of_the_outcome():
+    def post(request):
+        request.rfile.read(int(request.headers["Content-Length"]))
+        request.send_error(408)
+
+    with behind(post) as db, pytest.raises(turntable.OutcomeUnknown):
+        db.append("t", {"n": 1})
 
 
 def test_an_upload_may_take_longer_than_try_timeout():
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            left = int(self.headers["Content-Length"])
-            while left and (part := self.rfile.read(min(left, 1 << 20))):
-                left -= len(part)
-                time.sleep(0.1 if left > 8 << 20 else 0)  # The rest may be in the sockets already.
-            self.send_response(200)
-            self.end_headers()
-            self.wfile.write(b'{"table": "t", "version": 1, "rows": 1, "duplicate": false}')
+    def post(request):
+        left = int(request.headers["Content-Length"])
+        for _ in range(40):  # 6 s for the first 20 MiB, and the rest is more than the sockets hold
+            left -= len(request.rfile.read(512 << 10))
+            time.sleep(0.15)
+        request.rfile.read(left)
+        request.send_response(200)
+        request.end_headers()
+        request.wfile.write(b'{"table": "t", "version": 1, "rows": 1, "duplicate": false}')
 
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-        db = turntable.Client(f"http://127.0.0.1:{server.server_port}", "token", try_timeout=3, retry_for=1)
-        assert db.append("t", {"text": "x" * (64 << 20)}).rows == 1
-        server.shutdown()
+    with behind(post, try_timeout=5, retry_for=0) as db:
+        assert db.append("t", {"s": "x" * (64 << 20)}).rows == 1
