@@ -103,14 +103,17 @@ func (m *Machine) onReturned(e Returned) {
 	switch answer := e.Event.(type) {
 	case commit.Swapped:
 		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
-	case commit.Loaded:
-		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
 	case commit.NamesLoaded:
 		m.store.onRead(answer.Names != nil)
 		m.reads.ended(read{session: e.Session, table: answer.Table}, answer.Undelivered)
 	case commit.LookedUp:
 		m.store.onRead(!answer.Failed)
 		m.reads.ended(read{e.Session, answer.Lookup.Table, answer.Lookup.Attempt}, answer.Undelivered)
+	case commit.Loaded:
+		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
+		if answer.Load.Whole && answer.Failed {
+			m.reads.unfit = stalledFor
+		}
 	}
 	if s := m.Session(e.Session); s != nil {
 		m.stepSession(s, e.Event)
