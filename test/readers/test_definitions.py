@@ -15,6 +15,7 @@ import engines
 import local
 import writers
 from proxy import Proxy
+from test_readers import wait_until
 from writers import append, rows_in
 
 pytestmark = pytest.mark.xdist_group("definitions")
@@ -269,3 +270,36 @@ def test_spark_keeps_comments_and_properties_and_sees_its_own_changes_from_its_c
     metadata = site.node(1).load(name.removeprefix("default."))["metadata"]
     assert [field["doc"] for field in metadata["schemas"][-1]["fields"]] == ["a count", "a value"]
     assert metadata["properties"]["comment"] == "of parcels" and "team" not in metadata["properties"]
+
+
+def test_the_repeat_of_an_alteration_that_has_landed_is_not_refused(site):
+    node = site.node(1)
+    name = filled(node)
+    first, repeat = (PyIceberg(site, site.urls[0]).load(name) for _ in range(2))
+    for loaded in first, repeat:
+        loaded.update_schema().rename_column("v", "w").add_column("a", LongType()).commit()
+    assert [c.name for c in repeat.schema().fields] == ["n", "lane", "w", "a"]
+    assert len([v for v in get(node, f"/v1/tables/{name}/versions") if v["kind"] not in ("append", "checkpoint")]) == 1
+
+
+def test_pyiceberg_filters_rows_from_before_an_alteration(site):
+    """It applies a filter to each file's own columns, so it must get none of the older files, with or without deleted rows."""
+    node, name = site.node(1), next(names)
+    node.create(name, [{"name": "n", "type": "long"}, {"name": "unset", "type": "int"}, {"name": "x", "type": "float"}])
+    node.append(name, '{"n": 1, "x": 1}\n{"n": 2}\n{"n": 3, "x": 1}')
+    wait_until(lambda: get(node, f"/v1/tables/{name}/versions")[-1]["kind"] == "checkpoint", "the rows were in a data file", 300)
+    engine = PyIceberg(site, site.urls[0])
+
+    def found(where):
+        return sorted(engine.load(name).scan(where).to_arrow()["n"].to_pylist())
+
+    assert found("true") == [1, 2, 3]
+    node.call("PATCH", f"/v1/tables/{name}/columns/unset", json.dumps({"type": "long"}))
+    assert found("unset != 5000000000") == []
+    node.call("PATCH", f"/v1/tables/{name}/columns/x", json.dumps({"type": "double"}))
+    writers.DuckDB(site, site.urls[1]).delete(name, "n = 1")
+    assert found("x > 0.999999999") == [3]
+    node.call("POST", f"/v1/tables/{name}/columns", json.dumps({"name": "s", "type": "string"}))
+    assert found("s != 'a'") == []
+    engine.delete(name, "x > 0.999999999")
+    assert [row["n"] for row in get(node, f"/v1/tables/{name}/rows")] == [2]

@@ -151,7 +151,6 @@ def past(patient):
 @pytest.mark.xdist_group("past")  # which takes a minute and a half to make
 def test_time_travel_shows_a_moment_close_by_or_fails(patient, past, engine, kind):
     began, tables, landed = past
-    exact = engine is engines.DuckDB
     engine, answered = engine(patient.token_only(), patient.urls[0]), []
     for seconds in (-100, 1, 30, 55, 63, 68, 73, 80, 84, 85.5):
         at = began + datetime.timedelta(seconds=seconds)
@@ -160,9 +159,9 @@ def test_time_travel_shows_a_moment_close_by_or_fails(patient, past, engine, kin
         except Exception as error:
             print(f"at {seconds} s: {str(error)[:300]}")
             continue
-        least, most = (sum(t <= at + datetime.timedelta(seconds=s) for t in landed[kind]) for s in ((0, 0.001) if exact else (-60, 10)))
+        least, most = (sum(t <= at + datetime.timedelta(seconds=s) for t in landed[kind]) for s in (0, 0.001))
         assert least <= len(got) <= most and got == list(range(len(got))), f"at {seconds} s"
         answered.append(seconds)
     # An error is no excuse where a snapshot does stand for the time.
-    assert {"loaded at both ends": set() if exact else {1, 30}, "idle": {1, 30, 55, 63}}.get(kind, set()) <= set(answered)
+    assert kind != "idle" or {1, 30, 55, 63} <= set(answered)
     assert numbers(engine.read_at(tables[kind].name, now())) == list(range(len(landed[kind])))

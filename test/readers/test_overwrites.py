@@ -5,9 +5,11 @@ import concurrent.futures
 import contextlib
 import itertools
 import random
+import re
 import threading
 
 import pytest
+from pyspark.sql import functions
 
 import writers
 from proxy import Proxy
@@ -89,9 +91,7 @@ def test_a_session_overwrites_what_it_has_read_and_written_itself(site):
 
 def test_rows_from_another_engine_with_the_same_token_are_not_a_sessions_own(site):
     table, node = new_table(site)
-    shared = site.token_only("admin")
-    shared.token_only = lambda _: shared
-    spark = writers.Spark(shared, site.urls[0])
+    spark = writers.Spark(shared := sharing_a_token(site), site.urls[0])
     kept = spark.spark.table(spark.name(table)).localCheckpoint()
     writers.DuckDB(shared, site.urls[1]).insert(table, [(10, 0, 10)])
     with pytest.raises(Exception, match=REFUSED):
@@ -131,17 +131,83 @@ def test_a_truncate_takes_every_row_from_before_it(site, proxy, cached):
     busy = Busy(site, proxy, cached)
     busy.spark.select(busy.table)
     busy.arrive()
-    before = TEN + busy.arrived
+    with pytest.raises(Exception, match=REFUSED):
+        busy.spark.run(f"TRUNCATE TABLE {busy.name}")
+    assert busy.rows() == TEN + busy.arrived
+    proxy.on_load = None
     busy.spark.run(f"TRUNCATE TABLE {busy.name}")
-    assert not set(before) & set(busy.rows())
+    assert busy.rows() == []
 
 
-@pytest.mark.xfail(strict=True, reason="its commit and its loads are those of a TRUNCATE")
-def test_a_cached_tables_first_overwrite_that_finds_no_rows_spares_those_that_it_never_read(site, proxy):
+def test_the_delete_that_a_refused_truncate_is_advised_lands_beside_a_depot(site, proxy):
+    busy = Busy(site, proxy)
+    busy.spark.delete(busy.table, "hash(n) % 1 = 0")
+    assert busy.rows() == busy.arrived[1:]
+
+
+@pytest.mark.parametrize("statement", ["INSERT OVERWRITE {0} SELECT * FROM {0} WHERE n > 100", "INSERT INTO {0} REPLACE WHERE n > 100 SELECT * FROM {0} WHERE n > 100"])
+def test_a_cached_tables_first_overwrite_that_finds_no_rows_spares_those_that_it_never_read(site, proxy, statement):
     busy = Busy(site, proxy, cached=True)
-    with contextlib.suppress(Exception):
-        busy.spark.run(f"INSERT OVERWRITE {busy.name} SELECT * FROM {busy.name} WHERE n > 100")
-    assert set(busy.arrived[1:]) <= set(busy.rows())
+    with pytest.raises(Exception, match=REFUSED):
+        busy.spark.run(statement.format(busy.name))
+    assert busy.rows() == TEN + busy.arrived
+
+
+def sharing_a_token(site):
+    shared = site.token_only("admin")
+    shared.token_only = lambda _: shared
+    return shared
+
+
+def refuse_an_overwrite(shared, table, node):
+    """Has another session with this token told to run a statement again."""
+    with Proxy(shared.urls[1]) as other:
+        spark, other.on_load = writers.Spark(shared, other.url), lambda: append(node, table, [(200 + other.loads, 0, 0)])
+        with pytest.raises(Exception, match=REFUSED):
+            spark.run(f"INSERT OVERWRITE {spark.name(table)} SELECT * FROM {spark.name(table)}")
+
+
+@pytest.mark.parametrize("cached, where", [(False, "true"), (True, "n >= 200")])
+def test_one_sessions_refusal_excuses_no_other(site, cached, where):
+    table, node = new_table(site)
+    spark = writers.Spark(shared := sharing_a_token(site), site.urls[0], cached=cached)
+    kept = spark.spark.table(spark.name(table)).where(where).localCheckpoint()
+    refuse_an_overwrite(shared, table, node)
+    before = rows_in(node, table)
+    with pytest.raises(Exception, match=REFUSED):
+        kept.writeTo(spark.name(table)).overwrite(functions.lit(True))
+    assert rows_in(node, table) == before
+
+
+def test_a_client_without_pins_loses_no_row_to_an_overwrite_that_finds_none(site, proxy):
+    busy = Busy(site, proxy)
+    proxy.rewrite = lambda path, answer: re.sub(rb'~pin~[^"]*', b"", answer)
+    with pytest.raises(Exception, match=REFUSED):
+        busy.spark.run(f"INSERT OVERWRITE {busy.name} SELECT * FROM {busy.name} WHERE n > 1000")
+    assert busy.rows() == TEN + busy.arrived
+    proxy.on_load = None
+    busy.spark.run(f"TRUNCATE TABLE {busy.name}")
+    assert busy.rows() == []
+
+
+def insert_from_a_thread(spark, table, proxy, row):
+    """Has the session insert a row once its next statement has read the table, and is about to commit."""
+    def insert():
+        proxy.on_load = None
+        spark.insert(table, [row])
+
+    spark.select(table)
+    first = proxy.loads + 1
+    proxy.on_load = lambda: proxy.loads == first and insert()
+
+
+def test_an_overwrite_that_finds_no_rows_spares_another_threads(site, proxy):
+    table, node = new_table(site)
+    spark = writers.Spark(site, proxy.url, cached=True)
+    insert_from_a_thread(spark, table, proxy, (10, 0, 10))
+    with pytest.raises(Exception, match=REFUSED):
+        spark.run(f"INSERT OVERWRITE {spark.name(table)} SELECT * FROM {spark.name(table)} WHERE n >= 10")
+    assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
 @pytest.mark.xfail(strict=True, reason="no request says what a statement has read")

@@ -31,6 +31,16 @@ type Footer struct {
 	stripes int
 }
 
+// HasColumns reports whether the file has all these columns, under any names, and none with a narrower type.
+func (f *Footer) HasColumns(columns table.Schema) bool {
+	for _, c := range columns {
+		if i := f.schema.Field(c.ID); i < 0 || f.schema[i].Type != inParquet(c.Type) {
+			return false
+		}
+	}
+	return true
+}
+
 // Group is one row group of a data file.
 type Group struct {
 	Rows        int

@@ -71,6 +71,12 @@ func (s *Scanner) CopyAfter(ctx context.Context, id table.ID, root table.Root, k
 	return s.startCompaction(ctx, id, root, key, []table.DataFile{compacted}, nil, after, table.RowSet{})
 }
 
+// HasColumns reports whether a data file has all these columns, with these very types.
+func (s *Scanner) HasColumns(ctx context.Context, f *table.DataFile, columns table.Schema) (bool, error) {
+	o, err := s.openFile(ctx, f, []table.Extent{f.Footer}, true)
+	return err == nil && o.footer.HasColumns(columns), err
+}
+
 func (s *Scanner) startCompaction(ctx context.Context, id table.ID, root table.Root, key func() string,
 	compacted []table.DataFile, tail []table.Record, after uint64, without table.RowSet,
 ) (f table.DataFile, uploaded func() error, err error) {

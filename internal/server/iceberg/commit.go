@@ -151,22 +151,42 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 		return nil, err
 	}
 	plan := func(t *table.Snapshot) (table.Change, error) { return s.plan(r, t, c) }
-	if change, err := plan(&t); err != nil {
-		return nil, err
-	} else if change.Kind == 0 {
+	change, err := plan(&t)
+	if err == nil && change.Kind == 0 {
 		return s.describe(r, t, name)
 	}
-	if t, err = s.alter(r, plan); err != nil {
+	if err == nil {
+		t, err = s.alter(r, plan)
+	}
+	if refused := asRefusal(r, err); refused != nil && refused.Code == http.StatusConflict {
+		// The alteration that is in the way may be another try at this one.
+		var failed error
+		if t, failed = s.cfg.Catalog.Read(r.Context(), name, noTail); failed != nil {
+			return nil, failed
+		} else if s.isSoAlready(r, &t, *c) {
+			err = nil
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	return s.changed(r, t.ID)
 }
 
+// isSoAlready reports whether t is as an alteration would leave it, whichever columns that was made for.
+func (s *Server) isSoAlready(r *http.Request, t *table.Snapshot, c commitRequest) bool {
+	c.Requirements = slices.DeleteFunc(slices.Clone(c.Requirements), requirement.isOnColumns)
+	change, err := s.plan(r, t, &c)
+	return err == nil && change.Kind == 0 && slices.ContainsFunc(c.Updates, func(u update) bool { return u.Action == "add-schema" })
+}
+
+func (q requirement) isOnColumns() bool { return q.Type == assertSchema || q.Type == assertLastField }
+
 // commitRows is commit for a request that has snapshots.
 func (s *Server) commitRows(r *http.Request, c *commitRequest, rows statement, name string) (any, error) {
 	if !slices.ContainsFunc(c.Updates, func(u update) bool { return u.Action != addSnapshot && u.Action != setSnapshotRef }) {
 		// Rows are matched to today's columns by field id, so no alteration is a conflict.
-		c.Requirements = slices.DeleteFunc(c.Requirements, func(q requirement) bool { return q.Type == assertSchema || q.Type == assertLastField })
+		c.Requirements = slices.DeleteFunc(c.Requirements, requirement.isOnColumns)
 	}
 	id, err := s.commitStatement(r, rows, func() (table.Snapshot, error) {
 		t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)

@@ -59,18 +59,20 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 	if snap.Head.Rows+d.Removed == 0 && len(d.Snapshots) == 0 || after.Version == d.Version && d.serves(d.Version, snap.Epoch) {
 		return d, nil // The table has never had a row, or only the old end of the list has aged.
 	}
-	gapFrom, err := s.gapFrom(ctx, snap, after)
-	if err != nil {
-		return nil, err
-	}
 	listed := len(d.Snapshots)
 	if err := d.extend(ctx, after.Version, id); err != nil {
 		return nil, err
 	}
-	d.Snapshots[listed].GapFrom = gapFrom
-	if listed > 0 {
-		d.Snapshots[listed].Changed = s.firstChange(ctx, snap, after.Version)
+	first, changed := &d.Snapshots[listed], s.firstChange(ctx, snap, after.Version)
+	switch {
+	case listed > 0:
+		first.Changed = changed
+	case changed == 0 || d.Removed > 0: // Whoever found no snapshot there might conclude that the removed rows never existed.
+		first.GapFrom = beginningOfTime
+	default:
+		first.GapFrom = changed
 	}
+	first.GapFrom = d.gapBefore(listed)
 	d.Snapshots = listable(d.Snapshots, snap.Epoch)
 	return d, nil
 }
@@ -136,7 +138,7 @@ func (d *draft) baseIsDue(c copies) bool {
 	if d.keepFiles {
 		compacted, slack = false, 2
 	}
-	return since[0].Generation != d.Generation ||
+	return since[0].Generation != d.Generation || since[0].Columns != len(d.Schema) ||
 		len(d.Appended)+len(c.rest)+len(c.whole)+len(c.newer) > slack*maxAppendedFiles || len(since) > slack*maxAppendedSnapshots ||
 		!young(d.snap.Epoch).admits(since[0].Base.Epoch) || compacted
 }
@@ -153,6 +155,10 @@ func (d *draft) next(id int64, files []table.DataFile) (snapshot, []file) {
 }
 
 func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, files []table.DataFile) error {
+	files, err := d.inTodaysColumns(ctx, files)
+	if err != nil {
+		return err
+	}
 	files, holed, err := d.findRemoved(ctx, m, files)
 	if err != nil {
 		return err

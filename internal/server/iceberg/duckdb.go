@@ -2,14 +2,11 @@ package iceberg
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 // DuckDB reads a table as of the start of its transaction, by looking that time up in the snapshot log, just as it
@@ -29,18 +26,6 @@ const (
 
 func fromDuckDB(r *http.Request) bool {
 	return strings.Contains(strings.ToLower(r.UserAgent()), "duckdb")
-}
-
-// firstChange returns the snapshot.Changed for snap's head, if the snapshot before shows after.
-func (s *Server) firstChange(ctx context.Context, snap *table.Snapshot, after uint64) int64 {
-	for r, err := range s.cfg.Archive.History(ctx, *snap, after) {
-		if err != nil {
-			return 0
-		} else if r.Kind != table.Checkpoint {
-			return r.Time
-		}
-	}
-	return snap.Head.Time
 }
 
 // logForDuckDB replaces the snapshot log of m, which shows p. No snapshot but the newest stands for a time after pastUntil.

@@ -88,6 +88,8 @@ type Config struct {
 	Archive    Archive
 	Removals   Removals
 	Statements Statements
+	// HasColumns is the method of *scan.Scanner. If it is nil, outdated files are listed as they are.
+	HasColumns func(context.Context, *table.DataFile, table.Schema) (bool, error)
 	// Format returns the cluster's, or 0 if the node does not know it. It may be nil.
 	Format func() table.Format
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
@@ -111,7 +113,7 @@ type Server struct {
 	cfg        Config
 	mux        *http.ServeMux
 	seen       *lru.Cache[table.ID, *publication] // the newest of each table
-	noted      *lru.Cache[string, int]            // how many notes of a load this node has made under a key
+	noted      *lru.Cache[string, struct{}]       // the keys of the notes that this node has made
 	lines      sync.Map                           // table.ID → a semaphore: one publisher at a time
 	publishing *limit.Limit
 	puts       *rate.Limiter
@@ -123,7 +125,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, publishing: limit.New(maxPublishing, 0, nil), puts: rate.NewLimiter(rate.Inf, savedPuts)}
 	s.seen = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications}) // each counts as one
-	s.noted = lru.New[string, int](lru.Config{Bytes: rememberedNotes})
+	s.noted = lru.New[string, struct{}](lru.Config{Bytes: rememberedNotes})
 	s.commits, s.largeCommits = admission.Places("commits", maxCommits), limit.New(1, 0, nil)
 	s.pins = admission.Places("pinned loads", maxPinsAtOnce)
 	s.mux = s.routes()

@@ -46,6 +46,7 @@ func TestNamespaces(t *testing.T) {
 func TestEnginesGetTheRealFieldIDs(t *testing.T) {
 	w := newWorld()
 	w.write()
+	w.checkpoint(0)
 	load(t, w.node())
 	w.addColumn()
 	w.write()

@@ -2,7 +2,6 @@ package iceberg
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -21,13 +20,11 @@ const (
 	notePeriod = 10
 	// maxNotes bounds how many notes one commit reads.
 	maxNotes = 20_000
-	// notesOfAVersion is how many loads of one version a node notes in a period. No rule counts further.
-	notesOfAVersion = 2
-	// rememberedNotes bounds a node's memory of those.
+	// rememberedNotes bounds a node's memory of the notes that it has made.
 	rememberedNotes = 4096
 
 	// The others sort after the loads, so that a listing can pass over the oldest of those.
-	loadNote, refusalNote, sessionNote = "load~%020d~%020d~", "refusal~%x~%d", "session~%x~%x"
+	loadNote, refusalNote, sessionNote = "load~%020d~%020d~", "refusal~%x~%d~%x", "session~%x~%x"
 )
 
 var errTooManyLoads = errors.New("Spark has loaded the table too often to tell what this statement has read") //nolint:staticcheck // Spark is a name.
@@ -40,25 +37,34 @@ func notesPrefix(id table.ID, e table.Epoch) string {
 	return fmt.Sprintf("%s%d-note-", table.IcebergPrefix(id), e-e%notePeriod+notePeriod)
 }
 
-// noteLoad notes that Java's client is about to be shown p.
-func (s *Server) noteLoad(ctx context.Context, p *publication, now table.Epoch) error {
-	key := notesPrefix(p.Table, now) + fmt.Sprintf(loadNote, p.Version, p.nextRow())
-	noted, _ := s.noted.Get(key)
-	if noted >= notesOfAVersion {
+// note puts an empty object, unless this node has lately put the same.
+func (s *Server) note(ctx context.Context, key string) error {
+	if _, noted := s.noted.Get(key); noted {
 		return nil
 	}
 	s.puts.Reserve()
-	if err := s.cfg.Store.Put(ctx, key+strings.ToLower(rand.Text()[:12]), nil); err != nil {
+	if err := s.cfg.Store.Put(ctx, key, nil); err != nil {
 		return err
 	}
-	s.noted.Add(key, noted+1, 1)
+	s.noted.Add(key, struct{}{}, 1)
 	return nil
 }
 
+// noteLoad notes that Java's client is about to be shown p.
+func (s *Server) noteLoad(r *http.Request, p *publication, now table.Epoch) error {
+	if err := s.note(r.Context(), notesPrefix(p.Table, now)+fmt.Sprintf(loadNote, p.Version, p.nextRow())); err != nil {
+		return err
+	}
+	return s.noteForClient(r, p.Table, now, clientLoad, p.Version, 0)
+}
+
 // noteRefusal notes that the caller has been told to run a statement again, which will then read this version or a later one.
-func (s *Server) noteRefusal(ctx context.Context, t *table.Snapshot, version uint64) error {
-	s.puts.Reserve()
-	return s.cfg.Store.Put(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(refusalNote, table.Digest([]byte(callerOf(ctx).Name)), version), nil)
+func (y *try) noteRefusal(ctx context.Context, t *table.Snapshot, version uint64) error {
+	pin, _ := pinOf(y.request, t)
+	if err := y.note(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(refusalNote, table.Digest([]byte(callerOf(ctx).Name)), version, pin.id)); err != nil {
+		return err
+	}
+	return y.noteForClient(y.request, t.ID, t.Epoch, clientRefusal, version, 0)
 }
 
 // session tells one Spark application from another that has the same token.
@@ -68,8 +74,10 @@ func (y *try) session(ctx context.Context) uint64 {
 
 // noteSession notes which session's commit has a name.
 func (y *try) noteSession(ctx context.Context, t *table.Snapshot, name table.Name) error {
-	y.puts.Reserve()
-	return y.cfg.Store.Put(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(sessionNote, y.session(ctx), commitDigest(name)), nil)
+	if err := y.note(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(sessionNote, y.session(ctx), commitDigest(name))); err != nil {
+		return err
+	}
+	return y.noteForClient(y.request, t.ID, t.Epoch, clientCommit, t.Head.Version, commitDigest(name))
 }
 
 // commitDigest is the same for a commit's name and for those of its parts.
@@ -88,15 +96,20 @@ type notedLoad struct {
 
 // notes are those of some epochs.
 type notes struct {
-	loads    []notedLoad
-	refusals []uint64        // of the caller's token
-	own      map[uint64]bool // the commitDigest of each of this session's commits
+	loads []notedLoad
+	// A refusal of the caller's token says nothing of a table that another of its sessions has loaded. One of the request's pin does.
+	ofToken, ofPin refusals
+	own            map[uint64]bool // the commitDigest of each of this session's commits
 }
+
+// refusals has the head of each commit that was refused.
+type refusals []uint64
 
 // readNotes returns at least those that were made from an epoch on, without the loads of versions before from.
 func (y *try) readNotes(ctx context.Context, t *table.Snapshot, since table.Epoch, from uint64) (all notes, _ error) {
 	caller, session, seen := table.Digest([]byte(callerOf(ctx).Name)), y.session(ctx), 0
 	all.own = map[uint64]bool{}
+	pin, _ := pinOf(y.request, t)
 	since = max(since, table.Epoch(horizonAt(t.Epoch, viewEpochs+notePeriod)))
 	for e := since - since%notePeriod; e <= t.Epoch; e += notePeriod {
 		prefix := notesPrefix(t.ID, e)
@@ -107,11 +120,13 @@ func (y *try) readNotes(ctx context.Context, t *table.Snapshot, since table.Epoc
 				return all, errTooManyLoads
 			}
 			var l notedLoad
-			var whose, commit uint64
+			var whose, pinID, commit uint64
 			if _, err := fmt.Sscanf(o.Key[len(prefix):], loadNote, &l.version, &l.nextRow); err == nil {
 				all.loads = append(all.loads, l)
-			} else if _, err := fmt.Sscanf(o.Key[len(prefix):], refusalNote, &whose, &l.version); err == nil && whose == caller {
-				all.refusals = append(all.refusals, l.version)
+			} else if _, err := fmt.Sscanf(o.Key[len(prefix):], refusalNote, &whose, &l.version, &pinID); err == nil && whose == caller {
+				if all.ofToken = append(all.ofToken, l.version); pinID == pin.id {
+					all.ofPin = append(all.ofPin, l.version)
+				}
 			} else if _, err := fmt.Sscanf(o.Key[len(prefix):], sessionNote, &whose, &commit); err == nil && whose == session {
 				all.own[commit] = true
 			}
@@ -124,11 +139,22 @@ func (y *try) readNotes(ctx context.Context, t *table.Snapshot, since table.Epoc
 func (n *notes) isOthers(name table.Name) bool { return !isCommit(name) || !n.own[commitDigest(name)] }
 
 // rerunFrom returns the first version that a statement can have read, if it has read version and follows a refusal. Otherwise it is 0.
-func (n *notes) rerunFrom(version uint64) (from uint64) {
-	for _, refused := range n.refusals {
+func (all refusals) rerunFrom(version uint64) (from uint64) {
+	for _, refused := range all {
 		if refused <= version {
 			from = max(from, refused)
 		}
 	}
 	return from
+}
+
+// earliestLoad returns the first version, up to one that a statement has read, that it may have been shown too.
+func (n *notes) earliestLoad(version uint64) uint64 {
+	rerunFrom := n.ofToken.rerunFrom(version)
+	for _, l := range n.loads {
+		if l.version >= rerunFrom {
+			version = min(version, l.version)
+		}
+	}
+	return version
 }

@@ -19,16 +19,18 @@ import (
 // If the source has rows that the target lacks, an overwrite or a MERGE doubles them. If it lacks rows that the target has, an
 // overwrite loses them. So those statements land only if no load that Java's client has been given (loads.go) can have been such
 // a source. Nothing says when a statement began, so loads count from notePeriod before its target's, or from the last
-// time that its token was told to run a statement again. An UPDATE or a DELETE names each row that it changes, and needs none of this.
-
-// keptEpochs is far longer than a statement takes that only drops files. A pin of that age is of a table that Spark has kept.
-const keptEpochs = 3
+// time that its token was told to run a statement again. The client's own count for longer (clients.go).
+// An UPDATE or a DELETE names each row that it changes, and needs none of this.
 
 // errUnknownSource is the reason for those refusals.
 var errUnknownSource = errors.New("the table has changed between Spark's loads of it, and the commit does not say which of them its statement read")
 
-const adviceOnOverwrites = "If the statement reads this table, do not let it reuse a DataFrame that was cached before now. " +
-	"Where rows keep arriving, use UPDATE, or DELETE and INSERT, or a MERGE that only updates and one that only inserts"
+const (
+	adviceOnOverwrites = "If the statement reads this table, do not let it reuse a DataFrame that was cached before now. " +
+		"Where rows keep arriving, use UPDATE, or DELETE and INSERT, or a MERGE that only updates and one that only inserts"
+	adviceOnDrops = "A TRUNCATE or a DELETE of whole files looks like an overwrite that has found no rows. " +
+		"Where such rows keep arriving, delete them over HTTP, with another engine, or by a condition that Spark must test on each row, such as hash(c) % 1 = 0"
+)
 
 var errOverwrittenMeanwhile = errors.New("another statement has written to the table since this one began, and an overwrite would leave a mixture of the two")
 
@@ -69,7 +71,7 @@ func (y *try) checkSources(ctx context.Context, t *table.Snapshot, head *publica
 	case err != nil:
 		return 0, err
 	case doubtful:
-		return 0, y.refuseForSource(ctx, t, head)
+		return 0, y.refuseForSource(ctx, t, head, adviceOnOverwrites)
 	case overwrites:
 		y.target = target
 		return target.nextRow(), nil
@@ -103,20 +105,17 @@ func (y *try) targetOf(ctx context.Context, t *table.Snapshot, head *publication
 
 // mayHaveReadEarlier reports whether the statement can have seen the table with other rows, before its target.
 func (y *try) mayHaveReadEarlier(ctx context.Context, t *table.Snapshot, target *publication, notes *notes) (bool, error) {
-	rerunFrom, earliest := notes.rerunFrom(target.Version), target.Version
-	for _, l := range notes.loads {
-		if l.version >= rerunFrom {
-			earliest = min(earliest, l.version)
-		}
-	}
 	// A session's own earlier statements come between its loads all the time, and are no reason for doubt.
-	if changed, err := y.changedBetween(ctx, t, earliest, target.Version, notes.isOthers); changed || err != nil {
+	if changed, err := y.changedBetween(ctx, t, notes.earliestLoad(target.Version), target.Version, notes.isOthers); changed || err != nil {
+		return changed, err
+	}
+	if changed, err := y.clientMayHaveReadEarlier(ctx, t, target.Version); changed || err != nil {
 		return changed, err
 	}
 	// With its cache on, Spark's threads share one loaded table. Another's commit then moves a statement's target after it has read.
 	if pin, pinned := pinOf(y.request, t); pinned {
 		first, _ := versionOf(pin.view)
-		return y.changedBetween(ctx, t, max(first, rerunFrom), target.Version, func(table.Name) bool { return true })
+		return y.changedBetween(ctx, t, max(first, notes.ofPin.rerunFrom(target.Version)), target.Version, func(table.Name) bool { return true })
 	}
 	return false, nil
 }
@@ -131,39 +130,52 @@ func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publica
 		}
 		return err
 	}
-	pin, pinned := pinOf(y.request, t)
-	if !pinned || !change.DropsFiles() || change.Adds() {
+	if !change.DropsFiles() || change.Adds() {
 		return nil
 	}
-	// A TRUNCATE, or a DELETE of whole files, is worked out on the head, and rightly takes the newest rows. But the commit of an
-	// overwrite whose query found no rows looks just the same. If that read this table, it has loaded it a second
-	// time, or else has used a table that Spark has kept.
-	first, _ := versionOf(pin.view)
-	notes, err := y.readNotes(ctx, t, pin.issued, first)
+	// A TRUNCATE, or a DELETE of whole files, is worked out on the head. It must take the rows from before it began, which with Spark's cache
+	// on may be long after its load. But an overwrite whose query found no rows makes the very same requests, and must spare
+	// the rows that it never read. So neither lands if it would take a row that has arrived since its load.
+	from, counts, err := y.loadOfDrop(ctx, t, head)
 	if err != nil {
 		return err
 	}
-	from := max(first, notes.rerunFrom(head.Version))
-	loads := slices.DeleteFunc(notes.loads, func(l notedLoad) bool { return l.version < from })
-	state, err := y.stateOf(ctx, pin, t)
-	if kept := state.hasSeveralCommits() || t.Epoch >= pin.issued+keptEpochs; err != nil || !kept && len(loads) < 2 {
-		return err
-	}
 	unseen := func(w *table.Write, first table.RowID) bool {
-		return notes.isOthers(w.Name) && !removed.Within(first, first+table.RowID(w.Rows)).IsEmpty()
+		return counts(w.Name) && !removed.Within(first, first+table.RowID(w.Rows)).IsEmpty()
 	}
 	_, end := removed.Bounds()
 	if found, err := y.findWrite(ctx, t, from, head.Version, end, unseen); !found {
 		return err
 	}
-	return y.refuseForSource(ctx, t, head)
+	return y.refuseForSource(ctx, t, head, adviceOnDrops)
 }
 
-func (y *try) refuseForSource(ctx context.Context, t *table.Snapshot, head *publication) error {
+// loadOfDrop returns the first version that a statement which only drops files can have read, and which of the later writes it may have missed.
+func (y *try) loadOfDrop(ctx context.Context, t *table.Snapshot, head *publication) (from uint64, missed func(table.Name) bool, _ error) {
+	pin, pinned := pinOf(y.request, t)
+	if !pinned {
+		notes, err := y.readNotes(ctx, t, 0, 0)
+		return notes.earliestLoad(head.Version), notes.isOthers, err
+	}
+	notes, err := y.readNotes(ctx, t, pin.issued, math.MaxUint64)
+	if err != nil {
+		return 0, nil, err
+	}
+	first, _ := versionOf(pin.view)
+	from = max(first, notes.ofPin.rerunFrom(head.Version))
+	state, err := y.stateOf(ctx, pin, t)
+	if state.hasSeveralCommits() && y.last().count("total-records") > 0 {
+		// A cached table has seen the session's own commits, unless they were another thread's. That is doubted only if no row is to be left.
+		return from, notes.isOthers, err
+	}
+	return from, func(table.Name) bool { return true }, err
+}
+
+func (y *try) refuseForSource(ctx context.Context, t *table.Snapshot, head *publication, advice string) error {
 	if err := y.noteRefusal(ctx, t, head.Version); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w. %s", errUnknownSource, adviceOnOverwrites)
+	return fmt.Errorf("%w. %s", errUnknownSource, advice)
 }
 
 // changedBetween reports whether, after one version and up to another, rows were added or removed by a write whose name counts.

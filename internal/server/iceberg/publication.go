@@ -112,8 +112,7 @@ type snapshot struct {
 	// Incremental marks the append before a base that removes rows. It has those rows beside the new
 	// ones, as the table may never have had, so only an incremental read may use it. See unreadable.
 	Incremental bool `json:"incremental,omitempty"`
-	// GapFrom, if it is not zero, is the time from which, until Time, the table was too
-	// unlike the snapshot before for time travel to show that one.
+	// GapFrom, if it is not zero, is the time from which, until Time, the table was not as the snapshot before shows it.
 	GapFrom int64 `json:"gap_from,omitempty"`
 	// ForWriters says that it has a second manifest list, for engines that write.
 	ForWriters bool `json:"for_writers,omitempty"`

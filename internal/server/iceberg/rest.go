@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -70,7 +71,7 @@ func (s *Server) routes() *http.ServeMux {
 	for _, base := range Bases {
 		// Some clients ask for these without looking at the list.
 		unlisted := []endpoint{
-			{http.MethodGet, "/config", func(*http.Request) (any, error) { return s.config(base), nil }},
+			{http.MethodGet, "/config", func(r *http.Request) (any, error) { return s.config(r, base), nil }},
 			{http.MethodPost, TablePath + "/metrics", func(*http.Request) (any, error) { return nil, nil }},
 			{http.MethodGet, namespacePath + "/views", s.listViews},
 			{http.MethodGet, namespacePath + "/views/{view}", loadView},
@@ -126,12 +127,16 @@ func refuse(r *http.Request) (any, error) {
 }
 
 // config tells engines how to reach the store, as defaults that their own settings override.
-func (s *Server) config(base string) any {
+func (s *Server) config(r *http.Request, base string) any {
 	var endpoints []string
 	for _, e := range s.endpoints(base) {
 		endpoints = append(endpoints, e.method+" /v1/{prefix}"+e.path)
 	}
-	return map[string]any{"defaults": s.cfg.Bucket.settings(), "overrides": struct{}{}, "endpoints": endpoints}
+	overrides := map[string]string{}
+	if fromJava(r) && forWriter(r) {
+		overrides["header."+clientHeader] = rand.Text()
+	}
+	return map[string]any{"defaults": s.cfg.Bucket.settings(), "overrides": overrides, "endpoints": endpoints}
 }
 
 func loadView(r *http.Request) (any, error) {
@@ -194,7 +199,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	if loads && pinned {
 		err = s.addPinned(r.Context(), &result.Metadata, p, &t, pin)
 	} else if loads && fromJava(r) {
-		err = s.noteLoad(r.Context(), p, now)
+		err = s.noteLoad(r, p, now)
 	}
 	if err != nil {
 		return loadResult{}, err

@@ -56,9 +56,8 @@ func TestTimeTravelShowsAMomentCloseByOrFails(t *testing.T) {
 		w.write()
 		now, m := time.UnixMicro(w.snap.Head.Time), load(t, node).Metadata
 		for at := began; at.Before(now); at = at.Add(4 * time.Second) {
-			least, most := w.rowsAt(at.Add(-time.Minute)), w.rowsAt(at.Add(10*time.Second))
-			if rows, ok := w.travel(t, m, at); ok && (rows < least || rows > most) {
-				t.Fatalf("seed %d: %v into the table's life an engine finds %d rows, want %d to %d", seed, at.Sub(began), rows, least, most)
+			if rows, ok := w.travel(t, m, at); ok && rows != w.rowsAt(at) {
+				t.Fatalf("seed %d: %v into the table's life an engine finds %d rows, want %d", seed, at.Sub(began), rows, w.rowsAt(at))
 			}
 		}
 		w.checkDuckDB(t, began, now)
