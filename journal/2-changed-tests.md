@@ -450,3 +450,6 @@ An engineer who made none of them read each one.
 | `TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused` | It runs the node itself, and demands that it ends with an error as well as the message. | The test was wrong: the node must end, and the harness failed it whenever it saw that in time. This awaits its independent check. |
 | `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` | After a lost answer it demanded an unknown outcome. It now demands that the rows land. | [That outcome's repeat lost the rows](r4-29-former-table-swallowed-a-new-write.md). A new test demands the unknown outcome where it is still right. This awaits its independent check. |
 | the `staged` files of `test/readers` | They lie in a token's folder, as every location does that a node gives an engine. Their names are the same. Garbage collection [no longer takes](r4-30-unchecked-deletes.md) other things under `staging/`. | awaits its independent check |
+| `test_a_truncate_takes_every_row_from_before_it` | It demanded that a TRUNCATE lands while rows arrive at each load. It now demands a refusal that changes nothing, and then an empty table once they stop. | [Its requests are those of an overwrite that must spare those rows](r4-31-overwrites.md). That overwrite's test is no longer expected to fail. This awaits its independent check. |
+| `TestTimeTravelShowsAMomentCloseByOrFails`, `test_time_travel_shows_a_moment_close_by_or_fails` | They allow no other moment. The second no longer demands an answer for a time at which a busy table had no snapshot. | [Those answers were wrong](r4-31-time-travel.md). This awaits its independent check. |
+| `TestEnginesGetTheRealFieldIDs` | Its first row is checkpointed before the column is added. | A new column now [makes a base](r4-31-pyiceberg-filters.md), which copies the tail, and the test needs a file with the older columns. It demands what it did. This awaits its independent check. |

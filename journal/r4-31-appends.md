@@ -8,3 +8,5 @@
 The view's age used to keep a late repeat from landing twice, and [the marks of tries](r4-31-refusals.md) now do. A commit that only changes rows is no longer held to the id of a schema. It costs nothing.
 
 **The tests.** `TestAViewLapsesBeforeItsFilesGo`, `test_a_commit_for_older_columns_lands`, and the cases `append-beside-an-alter-gets-a-conflict` and `append-onto-an-old-view-gets-a-conflict`.
+
+**The attack.** By reading, an append can still be refused only if its table has been renamed, dropped, replaced or restored since its load.

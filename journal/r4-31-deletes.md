@@ -26,3 +26,6 @@ The costs:
 
 **The tests.** `commit/holds_test.go`, `TestADeleteTakesTheRowsThatLandAfterItsSearch`, `TestAnEnginesDeleteConflictsOnlyWithAnUpdateOfItsRows`, `TestDeletesLandOnABusyTableAndLeaveNoEarlierRow`,
 `test_a_delete_of_a_row_that_was_updated_meanwhile_is_refused`, `test_a_delete_leaves_no_row_that_is_updated_between_its_loads`, and five planted bugs. The checker behind `TestDeletesUnderFaults` now demands every matching row of every earlier version.
+
+**The attack.** HTTP and DuckDB deleted 100 rows one by one, while two engines updated those very rows, a depot appended matching ones and nodes were paused, in both modes of turns. No acknowledged delete left its row.
+The engines' race in test_overwrites.py held with three more seeds in each mode.

@@ -18,3 +18,6 @@ Nothing in a request tells that from time travel, and closing it would end DuckD
 
 **The tests.** `TestTimeTravelShowsAMomentCloseByOrFails`, `test_a_transaction_that_touches_a_table_late_gets_its_newest_rows`, and the cases
 `duckdb-select-is-stale-after-a-pause`, `duckdb-transaction-is-stale`, `duckdb-insert-conflicts-with-a-depot` and `time-travel-shows-another-moment`.
+
+**The attack.** With a row arriving at each load, a TRUNCATE, a MERGE from the table itself, a subquery and two transactions of several statements were all right.
+A transaction that creates, drops or renames a table [can land in part](r4-31-what-is-left.md).

@@ -8,7 +8,8 @@ After a table was dropped and made again, a reader found its old place in the ne
 **The fix.** That snapshot now has an append that cannot be read as its parent, so a read from the start fails. A table whose name another has had draws all its ids, and lists no snapshot from before it did.
 It costs such a table the use of versions as snapshot ids, and each publication one more read of the catalog. No format changes.
 
-What is left: the catalog remembers the last 4,096 names that tables gave up, so a reader that slept through more than that could still resume in another table.
+**The attack.** The catalog remembers only the last 4,096 names that tables gave up, so a reader that slept through more could still resume in another table. A table now draws its ids whenever the catalog
+may have forgotten one that had its name (`TestATableWhoseNameMayHaveBeenAnothersDrawsItsIDs`). That costs a publication one more read of the catalog.
 
 **The tests.** `test_no_read_from_the_start_passes_over_older_rows`, `TestATableThatTakesOverANameListsNoIDThatAnotherMayHaveHad`, and the cases
 `incremental-read-from-the-start-skips-rows`, `spark-stream-skips-older-rows` and `stream-resumes-in-another-table`.

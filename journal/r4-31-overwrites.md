@@ -20,11 +20,16 @@ Overwrites of one empty snapshot share a name, so the holder lets one land. Rows
 It costs availability, and adds conflicts to promise 5: an overwrite or an inserting MERGE from Spark is refused on a busy table that Spark also reads, even if it did not read that table.
 A load by Java's client costs up to one PUT, and fails if the store takes none. Its commit costs one PUT, and an overwrite or a MERGE up to five listings. Earlier releases ignore the notes.
 
-What is left, since no request says when a statement began or what it read:
+**The attack.** It found four more ways to lose rows, and all four are closed.
 
-- An overwrite whose source was read over 5 minutes before its target was loaded, or before the token's last refusal, or by another client than Java's, removes the rows that arrived in between.
-- With Spark's cache on, an overwrite from the table itself that finds no rows makes no second load. If it is the first commit of a table that was cached within the last 90 s,
-  it cannot be told from a TRUNCATE without the cache, and removes the rows that arrive before it commits. [Pins](r4-31-pins.md) used to spare those, at the price of every cached TRUNCATE.
-- A MERGE from a cached DataFrame of the table may insert again a row that was deleted since. Refusing that would refuse every MERGE that follows a read and a delete.
+- With Spark's cache on, an overwrite from the table itself that found no rows took those that arrived meanwhile. That was new, since [pins](r4-31-pins.md) used to spare them. So did one from a client that ignores pins.
+  A proxy shows that its requests are those of a TRUNCATE, which must take such rows if it began after them. So now neither lands if it would take a row that is newer than its load.
+  **It costs Spark its TRUNCATE of a table to which rows keep arriving,** and likewise a DELETE of whole files that the new rows match. The refusal says what to do instead.
+- The same overwrite took a row of another thread's. With the cache on, a TRUNCATE after the session's own INSERT is now refused once.
+- One session's refusal made every session with that token pass for one that runs its statement again. A client's own loads, and a pin's, are now excused only by its own refusal.
+- An overwrite from a DataFrame of over 5 minutes ago was not doubted. Each catalog of Java's client is now given an id to send, and its loads, commits and refusals are noted for a week or two (`iceberg/clients.go`).
+  That costs an `admin` token's loads and commits one more PUT each, and an overwrite up to six more listings. A session that lives long is refused once whenever others have changed rows since it last loaded the table.
+
+DuckDB and PyIceberg load once for a statement or a transaction, and held with a row arriving at each load. [What is left](r4-31-what-is-left.md) has a page of its own.
 
 **The tests.** [test_overwrites.py](../test/readers/test_overwrites.py), which includes three engines and a depot in a race, and the cases `spark-overwrite-…` and `two-overwrites-…`.

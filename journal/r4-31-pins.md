@@ -16,3 +16,5 @@ What is left: with its cache on, Spark makes no load before a statement, so its 
 
 **The tests.** `TestAPinnedLoadShowsTheNewestVersionWithItsViewAsAnAncestor`, `test_statements_land_though_their_files_and_snapshots_go_between_loads`, `test_a_truncate_takes_every_row_from_before_it`, and the cases
 `spark-truncate-leaves-earlier-rows`, `spark-updates-of-different-rows-conflict`, `pyiceberg-new-load-is-stale` and `pyiceberg-delete-gets-a-conflict`.
+
+**The attack.** It found that an overwrite with no rows [lost those that the pin used to hide](r4-31-overwrites.md). That is fixed, and a TRUNCATE is now refused where it would take them.

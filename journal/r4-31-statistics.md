@@ -15,3 +15,6 @@ Before that, everyone gets the statistics for writers.
 
 **The tests.** `TestStatisticsNeverShowThatANullIsUnequal`, `TestWritersNeverGetTheStatisticsOfReaders`, `test_a_delete_spares_nulls_whatever_file_they_are_in` with three engines,
 and the case `pyiceberg-delete-removes-rows-with-nulls`.
+
+**The attack.** Three engines read and deleted by eight conditions, in tables with an added and then widened column, files on both sides of each change, and position deletes. No delete took a null or missed a row.
+PyIceberg's `NOT IN` also reads nulls, in any file.

@@ -39,12 +39,14 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 	if snap.Root.Generation >= table.RestoredGenerations {
 		id = drawID() // Engines may know its version as that of a lost snapshot.
 	}
-	if inherited, err := s.hasInheritedName(ctx, snap); err != nil {
+	if known, possible, err := s.hasInheritedName(ctx, snap); err != nil {
 		return nil, err
-	} else if inherited {
+	} else if possible {
 		// A reader's place in the table that had this name must not be found in this one.
+		// If that is a mere possibility, the listed ids stand unless the table may have been renamed since they were given.
 		id = drawID()
-		if parent != nil && slices.ContainsFunc(parent.Snapshots, func(v snapshot) bool { return v.ID < firstDrawnID }) {
+		if parent != nil && (known || parent.Generation != d.Generation) &&
+			slices.ContainsFunc(parent.Snapshots, func(v snapshot) bool { return v.ID < firstDrawnID }) {
 			parent = nil
 		}
 	}
@@ -77,18 +79,21 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 	return d, nil
 }
 
-// hasInheritedName reports whether another table is known to have had snap's name.
-func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (bool, error) {
+// hasInheritedName reports whether another table is known to have had snap's name, and whether one may have.
+func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (known, possible bool, err error) {
 	if s.cfg.Statements.FormerTables == nil {
-		return false, nil
+		return false, false, nil
 	}
 	former, err := s.cfg.Statements.FormerTables(ctx, snap.Root.Name)
 	for id := range former {
 		if id != 0 && id != snap.ID { // 0 stands for a restore.
-			return true, nil
+			return true, true, nil
 		}
 	}
-	return false, err
+	if err == nil && s.cfg.MayHaveForgotten != nil {
+		possible, err = s.cfg.MayHaveForgotten(ctx, snap.Root.Name)
+	}
+	return false, possible, err
 }
 
 // extend adds the snapshots that lead from version after to the head.

@@ -90,6 +90,8 @@ type Config struct {
 	Statements Statements
 	// HasColumns is the method of *scan.Scanner. If it is nil, outdated files are listed as they are.
 	HasColumns func(context.Context, *table.DataFile, table.Schema) (bool, error)
+	// MayHaveForgotten reports whether Statements.FormerTables may lack a table that has had a name. It may be nil.
+	MayHaveForgotten func(ctx context.Context, name string) (bool, error)
 	// Format returns the cluster's, or 0 if the node does not know it. It may be nil.
 	Format func() table.Format
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.

@@ -107,11 +107,11 @@ func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 		}
 	}
 	var total, deletes count
-	var stamp, gap int64
+	var stamp int64
 	for i, v := range p.Snapshots {
 		addSchema(v.schemaID(), p.columnsAt(&v))
 		if from := p.gapBefore(i); from != 0 {
-			gap = m.addGap(gap, from, &v)
+			m.addGap(from, &v)
 		}
 		var dropped count
 		if v.Base != nil {

@@ -345,3 +345,22 @@ func TestATableThatTakesOverANameListsNoIDThatAnotherMayHaveHad(t *testing.T) {
 		}
 	}
 }
+
+func TestATableWhoseNameMayHaveBeenAnothersDrawsItsIDs(t *testing.T) {
+	w := newWorld()
+	node, forgotten := w.node(), false
+	node.cfg.Statements.FormerTables = func(context.Context, string) (map[table.ID]table.Epoch, error) { return nil, nil } //nolint:nilnil // There are none.
+	node.cfg.MayHaveForgotten = func(context.Context, string) (bool, error) { return forgotten, nil }
+	w.write()
+	load(t, node)
+	forgotten = true
+	w.write()
+	if chain := load(t, node).chain(); len(chain) != 2 || chain[1].ID < firstDrawnID {
+		t.Errorf("under the same name the snapshots are %+v", chain)
+	}
+	w.snap.Root.Generation++ // as by a rename
+	w.write()
+	if chain := load(t, node).chain(); len(chain) != 1 || chain[0].ID < firstDrawnID {
+		t.Errorf("after a rename the snapshots are %+v", chain)
+	}
+}

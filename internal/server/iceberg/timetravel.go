@@ -11,8 +11,8 @@ import (
 // An engine that travels to a time takes the last entry of the snapshot log before it. But
 // only versions that were loaded have an entry, and only for a while. The promise is that the
 // engine gets the table exactly as it was in that millisecond, or an error.
-// So wherever the table has changed since the entry before, or there is none, the log has a *gap*: a
-// snapshot outside the chain of parents, whose manifest list does not exist. DuckDB gets another log: see duckdb.go.
+// So wherever the table has changed since the entry before, or there is none, the log has a *gap*: the id of a
+// snapshot that is not listed, or whose manifest list does not exist. DuckDB gets another log: see duckdb.go.
 
 const (
 	// beginningOfTime, in Unix microseconds, starts the gap that stands for dropped snapshots.
@@ -48,11 +48,12 @@ func (p *publication) gapBefore(i int) int64 {
 	return from
 }
 
-// addGap logs a gap from a time until s. One snapshot stands for all gaps, and gap is its id, or 0 if s is the first to need it.
-func (m *tableMetadata) addGap(gap, from int64, s *snapshot) int64 {
-	entry := snapshotLogEntry{ID: cmp.Or(gap, s.ID+drawnIDs), Time: from / 1000}
+// addGap logs a gap from a time until s. Only the gap for dropped snapshots is listed. A busy table has one before
+// each snapshot, and whatever opens all that are listed would fail on those.
+func (m *tableMetadata) addGap(from int64, s *snapshot) {
+	entry := snapshotLogEntry{ID: s.ID + drawnIDs, Time: from / 1000}
 	m.log(entry)
-	if gap == 0 {
+	if from == beginningOfTime {
 		m.Snapshots = append(m.Snapshots, snapshotMetadata{
 			snapshotLogEntry: entry, SequenceNumber: s.Version - 1, SchemaID: s.schemaID(),
 			ManifestList: m.Location + "/" + gapList,
@@ -60,7 +61,6 @@ func (m *tableMetadata) addGap(gap, from int64, s *snapshot) int64 {
 			Summary: map[string]string{"operation": "overwrite", gapKey: "true"},
 		})
 	}
-	return entry.ID
 }
 
 // log ends the snapshot log with entry. It replaces entries that are no older, since

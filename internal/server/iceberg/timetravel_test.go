@@ -24,7 +24,11 @@ func (w *world) travel(t *testing.T, m tableMetadata, to time.Time) (rows int, o
 	if i == 0 {
 		return 0, true
 	}
-	s := m.Snapshots[slices.IndexFunc(m.Snapshots, func(s snapshotMetadata) bool { return s.ID == m.SnapshotLog[i-1].ID })]
+	at := slices.IndexFunc(m.Snapshots, func(s snapshotMetadata) bool { return s.ID == m.SnapshotLog[i-1].ID })
+	if at < 0 {
+		return 0, false
+	}
+	s := m.Snapshots[at]
 	if _, err := w.store.Get(t.Context(), strings.TrimPrefix(s.ManifestList, bucket+"/"), 0, -1); errors.Is(err, store.ErrNotFound) {
 		return 0, false
 	}

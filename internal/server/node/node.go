@@ -306,6 +306,10 @@ func (n *Node) connect() (err error) {
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
 		Format:     func() table.Format { return n.writes.Status().View.Format },
 		HasColumns: scanner.HasColumns,
+		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
+			t, err := n.catalog.Tenures(ctx, name)
+			return !t.Forgotten.At.IsZero(), err
+		},
 		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.monitor = n.newMonitor()
