@@ -24,7 +24,11 @@ func (w *world) travel(t *testing.T, m tableMetadata, to time.Time) (rows int, o
 	if i == 0 {
 		return 0, true
 	}
-	s := m.Snapshots[slices.IndexFunc(m.Snapshots, func(s snapshotMetadata) bool { return s.ID == m.SnapshotLog[i-1].ID })]
+	at := slices.IndexFunc(m.Snapshots, func(s snapshotMetadata) bool { return s.ID == m.SnapshotLog[i-1].ID })
+	if at < 0 {
+		return 0, false
+	}
+	s := m.Snapshots[at]
 	if _, err := w.store.Get(t.Context(), strings.TrimPrefix(s.ManifestList, bucket+"/"), 0, -1); errors.Is(err, store.ErrNotFound) {
 		return 0, false
 	}
@@ -56,9 +60,8 @@ func TestTimeTravelShowsAMomentCloseByOrFails(t *testing.T) {
 		w.write()
 		now, m := time.UnixMicro(w.snap.Head.Time), load(t, node).Metadata
 		for at := began; at.Before(now); at = at.Add(4 * time.Second) {
-			least, most := w.rowsAt(at.Add(-time.Minute)), w.rowsAt(at.Add(10*time.Second))
-			if rows, ok := w.travel(t, m, at); ok && (rows < least || rows > most) {
-				t.Fatalf("seed %d: %v into the table's life an engine finds %d rows, want %d to %d", seed, at.Sub(began), rows, least, most)
+			if rows, ok := w.travel(t, m, at); ok && rows != w.rowsAt(at) {
+				t.Fatalf("seed %d: %v into the table's life an engine finds %d rows, want %d", seed, at.Sub(began), rows, w.rowsAt(at))
 			}
 		}
 		w.checkDuckDB(t, began, now)
