@@ -453,6 +453,9 @@ An engineer who made none of them read each one.
 | `TestARevokedTokenStaysRevoked`, and the simulator | The first checks the error that `Notes.Revoked` now returns. The simulator has an option for stamps, which its existing runs leave off. | [Stamps](r4-30-catalog-rolled-back-by-a-moment.md). It awaits its independent check |
 | `internal/table/batch_test.go` | `StampedDigest` has one more argument, which its calls give as false. Rows were added for true. | The pinned digest and the earlier rows demand what they did. This awaits its independent check. |
 | `commit-rows-expire-by-senders-clock-alone.patch`, `commit-equal-values-a-lap-later-are-a-repeat.patch` | They follow their lines. The first [now applies only before format 4](r4-29-suspicions.md). | They take out the same rules, and the same tests must catch them. This awaits its independent check. |
+| `test_a_truncate_takes_every_row_from_before_it` | It demanded that a TRUNCATE lands while rows arrive at each load. It now demands a refusal that changes nothing, and then an empty table once they stop. | [Its requests are those of an overwrite that must spare those rows](r4-31-overwrites.md). That overwrite's test is no longer expected to fail. This awaits its independent check. |
+| `TestTimeTravelShowsAMomentCloseByOrFails`, `test_time_travel_shows_a_moment_close_by_or_fails` | They allow no other moment. The second no longer demands an answer for a time at which a busy table had no snapshot. | [Those answers were wrong](r4-31-time-travel.md). This awaits its independent check. |
+| `TestEnginesGetTheRealFieldIDs` | Its first row is checkpointed before the column is added. | A new column now [makes a base](r4-31-pyiceberg-filters.md), which copies the tail, and the test needs a file with the older columns. It demands what it did. This awaits its independent check. |
 | the length of the record in `mixed-history-checker-catches-forgeries` | It is 30 s, where it was 15. On a busy machine PyIceberg had made no scan by then, so there was none to forge. Every forgery must still be caught. | awaits its independent check |
 | the planted bug `admission-early-writes-queue` | A test of the gate now catches it. The simulator's script did so only on some seeds, and no longer does on its two since membership changed. The script itself is the same. | awaits its independent check |
 | `TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused` | It runs the node itself, and demands that it ends with an error as well as the message. | The test was wrong: the node must end, and the harness failed it whenever it saw that in time. Checked. Stricter: it demands the same words, and a failing exit too. |
