@@ -9,4 +9,4 @@ The view's age used to keep a late repeat from landing twice, and [the marks of 
 
 **The tests.** `TestAViewLapsesBeforeItsFilesGo`, `test_a_commit_for_older_columns_lands`, and the cases `append-beside-an-alter-gets-a-conflict` and `append-onto-an-old-view-gets-a-conflict`.
 
-**The attack.** By reading, an append can still be refused only if its table has been renamed, dropped, replaced or restored since its load.
+**The attack.** By reading, an append can still be refused only if its table has been renamed, dropped, or replaced since its load, or after a restore.

@@ -12,7 +12,7 @@ These break promise 5. Each changes nothing. A commit has values and positions, 
 | Spark's overwrite, inserting MERGE, TRUNCATE or DELETE of whole files [beside other writers](../docs/iceberg.md#sparks-overwrites). Also after 20,000 noted loads. | [It may have read another version.](r4-31-overwrites.md) | `test_spark_replaces_rows_beside_a_depot`, `test_spark_overwrites_a_table_that_has_changed_since_it_read_it` |
 | Spark's overwrite of an empty table, after another engine's commit. | Two overwrites would leave a mixture. | `test_spark_overwrites_an_empty_table_beside_another_engine` |
 | Spark's DELETE of whole files, if a new one matches in part. | Java's client gives up before it sends anything. | `test_spark_deletes_whole_files_while_one_arrives_that_matches_in_part` |
-| A delete or update on a view of over 21 to 31 epochs, and any commit on one from before a restore. | The files that give its positions their meaning have gone, or their ids are other rows'. | `test_a_slow_delete_lands` |
+| A delete or update on a view of over 21 to 31 epochs, or a commit on one of which a restore may have lost something. | The files that give its positions their meaning have gone, or their ids are other rows'. | `test_a_slow_delete_lands` |
 | A commit to a table that was renamed, dropped or replaced since its load. | The name that it gives, and for which its token has rights, is no longer that table's. | `test_an_insert_lands_in_the_table_that_it_loaded` |
 | A change of columns after another alteration. | It sends a whole schema, in which the other's new column would look dropped. | `test_two_alterations_at_once_both_land` |
 
