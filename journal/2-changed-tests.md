@@ -450,6 +450,8 @@ An engineer who made none of them read each one.
 | `TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused` | It runs the node itself, and demands that it ends with an error as well as the message. | The test was wrong: the node must end, and the harness failed it whenever it saw that in time. This awaits its independent check. |
 | `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` | After a lost answer it demanded an unknown outcome. It now demands that the rows land. | [That outcome's repeat lost the rows](r4-29-former-table-swallowed-a-new-write.md). A new test demands the unknown outcome where it is still right. This awaits its independent check. |
 | the `staged` files of `test/readers` | They lie in a token's folder, as every location does that a node gives an engine. Their names are the same. Garbage collection [no longer takes](r4-30-unchecked-deletes.md) other things under `staging/`. | awaits its independent check |
+| `internal/table/batch_test.go` | `StampedDigest` has one more argument, which its calls give as false. Rows were added for true. | The pinned digest and the earlier rows demand what they did. This awaits its independent check. |
+| `commit-rows-expire-by-senders-clock-alone.patch`, `commit-equal-values-a-lap-later-are-a-repeat.patch` | They follow their lines. The first [now applies only before format 4](r4-29-suspicions.md). | They take out the same rules, and the same tests must catch them. This awaits its independent check. |
 | `test_a_truncate_takes_every_row_from_before_it` | It demanded that a TRUNCATE lands while rows arrive at each load. It now demands a refusal that changes nothing, and then an empty table once they stop. | [Its requests are those of an overwrite that must spare those rows](r4-31-overwrites.md). That overwrite's test is no longer expected to fail. This awaits its independent check. |
 | `TestTimeTravelShowsAMomentCloseByOrFails`, `test_time_travel_shows_a_moment_close_by_or_fails` | They allow no other moment. The second no longer demands an answer for a time at which a busy table had no snapshot. | [Those answers were wrong](r4-31-time-travel.md). This awaits its independent check. |
 | `TestEnginesGetTheRealFieldIDs` | Its first row is checkpointed before the column is added. | A new column now [makes a base](r4-31-pyiceberg-filters.md), which copies the tail, and the test needs a file with the older columns. It demands what it did. This awaits its independent check. |
@@ -463,3 +465,9 @@ An engineer who made none of them read each one.
 | 29 patches in `test/planted`, the simulator, and `test_engines_race_every_kind_of_statement_beside_a_depot` | The patches were ported to the changed code, and none was removed. The simulator knows the new outcome `Forgotten`, which a client is told as unknown. The race no longer lets a delete miss an updated row. These changes had no row. | As strict or stricter, by an independent reading of the differences. No script, seed or limit of the simulator changed. |
 | the judge of the mixed history | An engine's delete that gets 409 because a row was updated is reported under a name of its own. It also reports the verdicts that new faults note. | All that it reported is still reported, under the same promise. This awaits its independent check. |
 | `TestDamageIsNotTakenForATornTail` | It flips two bits of a header, where it flipped one. It demands the same refusal. | One bit is now [corrected](r4-30-damaged-log-record.md), which a new test demands for every byte of a header. This awaits its independent check. |
+| `TestADuplicateOfItsOwnAttemptCountsAsLoaded` | Its node counts only POSTs as writes, and no longer all but OPTIONS. | `load` now [asks the cluster for its notes](r4-32-load-depended-on-its-machine.md). This awaits its independent check. |
+| `TestOldNotesGo` | Removed, as is the `XDG_STATE_HOME` that the cases' runner and `test/e2e` set. | `load` [keeps no files](r4-32-load-depended-on-its-machine.md) any more, and notes last as long as their table. This awaits its independent check. |
+| `test_last_sequence_counts_a_frame_in_pieces_once_it_is_whole` | It lowers the rows that one write may have, so that its frames still go in pieces. | `in_pieces` alone [no longer cuts a small frame](r4-32-a-frame-landed-in-two-forms.md). This awaits its independent check. |
+| `TestAViewLapsesWithARestore`, and two patches in `test/planted` | It required the 409 for an append across a restore that lost nothing, which is the bug. `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` takes its place, and the patches follow the code. | It requires the refusal of a delete after each kind of loss, and of an append whose column is lost. This awaits its independent check. |
+| `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
+| `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. This awaits its independent check. |

@@ -5,6 +5,7 @@ package aged_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -314,4 +315,9 @@ func (n *node) load(t testing.TB) string {
 		t.Fatal(answer.Code, answer.Body)
 	}
 	return strings.TrimPrefix(loaded.Metadata.Snapshots[len(loaded.Metadata.Snapshots)-1].List, bucket+"/")
+}
+
+// Untrimmed is asked only of a table whose root is unreadable, and this world has none.
+func (w *world) Untrimmed(context.Context, table.ID) ([]table.Record, error) {
+	return nil, errors.ErrUnsupported
 }

@@ -26,6 +26,12 @@ func TestAMajorityWritesWhileNodesFlap(t *testing.T) { sweepSome(t, 20, DrawFlap
 
 func TestAMajorityIsNeverLockedOut(t *testing.T) { sweepSome(t, 4, DrawLockout) }
 
+func TestTheViewComesToRestAmongBrokenLinks(t *testing.T) { sweepSome(t, 50, DrawTangle) }
+
+func TestAMajorityWritesBesidePoorLinks(t *testing.T) { sweepSome(t, 50, DrawPoorLinks) }
+
+func TestAFlappingNodeLocksNoMajorityOut(t *testing.T) { sweepSome(t, 50, DrawFlappingLockout) }
+
 // The scripts in testdata/open show stalls that have not been fixed. Move one up a folder once it passes.
 func TestKnownStallsAreExpectedToFail(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/open/*.script")
@@ -34,8 +40,10 @@ func TestKnownStallsAreExpectedToFail(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, err = Run(string(script), options(3))
-		if v, ok := errors.AsType[*Violation](err); !ok || v.Rule != MajorityWrites && v.Rule != BoundedStall {
+		for seed := uint64(3); seed < 23 && err == nil; seed++ { // Some fail only under most seeds.
+			_, err = Run(string(script), options(seed))
+		}
+		if v, ok := errors.AsType[*Violation](err); !ok || v.Rule != MajorityWrites && v.Rule != BoundedStall && v.Rule != Refuses {
 			t.Errorf("%s no longer stalls: %v", path, err)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -266,10 +265,11 @@ func (n *Node) connect() (err error) {
 		// A pack store that throttles is only slow, and the other two take its share.
 		Open: func(url string) (*store.S3, error) { return open(url, "packs", nil) },
 	})
-	objects, reader := n.packs.Over(n.bucket), n.packs.Over(store.Hedge(n.bucket))
+	bucket := store.Confirmed{S3: n.bucket}
+	objects, reader := n.packs.Over(bucket), n.packs.Over(store.Hedge(bucket))
 	n.archive = archive.New(reader)
 	n.guard = &rollback.Guard{
-		Catalog: n.catalog, Store: objects, Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
+		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
@@ -288,15 +288,15 @@ func (n *Node) connect() (err error) {
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
 	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
-	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: n.bucket, Share: n.peerCache.Share})
+	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share})
 	n.maintainer = maintain.New(maintain.Config{
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
-		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Exposed: func() bool { return n.packs.Degraded() > 0 },
+		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Pressed: func() bool { return n.packs.Degraded() > 0 || n.catalog.Crowded() != nil },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
-	notes := backup.Notes{Catalog: n.catalog, Store: n.bucket, Log: n.log}
+	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
 	n.keyring.NoteRevocation = func(hash string) { notes.Revoked(n.ctx, hash) }
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
@@ -310,31 +310,16 @@ func (n *Node) connect() (err error) {
 			t, err := n.catalog.Tenures(ctx, name)
 			return !t.Forgotten.At.IsZero(), err
 		},
-		Statements: iceberg.Statements{Store: n.bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
+		Statements: iceberg.Statements{Store: bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.monitor = n.newMonitor()
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, ClusterID: n.clusterID(), Log: n.log,
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, LoadNotes: n.bucket, Log: n.log,
 	})
 	return nil
-}
-
-// clusterID returns a function that asks the catalog only until it has an answer, since the id never changes.
-func (n *Node) clusterID() func(context.Context) (string, error) {
-	var known atomic.Pointer[string]
-	return func(ctx context.Context) (string, error) {
-		if id := known.Load(); id != nil {
-			return *id, nil
-		}
-		state, err := n.catalog.State(ctx)
-		if err == nil && state.Cluster != "" {
-			known.Store(&state.Cluster)
-		}
-		return state.Cluster, err
-	}
 }
 
 // readersPuts returns this node's part of the quarter of the budget that Iceberg loads may spend.
