@@ -219,10 +219,10 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
-- [A Python frame landed once whole and once in pieces](r4-32-a-frame-landed-in-two-forms.md)
 - [A slow holder's clock stopped retention, and the other suspicions](r4-31-suspicions.md)
 - [Time travel showed another moment](r4-31-time-travel.md)
 - [What engines can still run into](r4-31-what-is-left.md)
+- [A Python frame landed once whole and once in pieces](r4-32-a-frame-landed-in-two-forms.md)
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
