@@ -238,7 +238,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
 - [The limits that had been written into promise 4](r4-34-admitted-limits.md)
-- [An attack on the new membership rules found seven more faults](r4-34-attack-on-membership.md)
+- [An attack on the new membership rules found eight more faults](r4-34-attack-on-membership.md)
 - [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)

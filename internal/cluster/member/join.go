@@ -86,6 +86,11 @@ func (m *Machine) tryJoin() {
 	if patient := m.waitedOutUnsteadyMembers(); !proven && !patient || !prompt {
 		return
 	}
+	// The side that has taken over fills the view first. A node without the store would keep part of it out,
+	// and count for nothing itself, so that another side would take over in turn.
+	if m.tick.NoStore && m.view.tookOver() && m.now-m.join.viewSeen < largerFor+2*m.catalog.usual {
+		return
+	}
 	// Each join has the swaps in flight refused, so on a slow catalog a run of them stops all writes.
 	// Nodes that may well fail again leave time for a swap between one and the next. The view tells
 	// of a node that keeps crashing, which remembers nothing itself.
