@@ -162,9 +162,11 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A client took an earlier call's landing for its own, and lost a write](r4-29-former-table-swallowed-a-new-write.md)
 - [A Kafka batch landed again once its table was erased or forgotten](r4-29-kafka-batch-outlived-its-table.md)
 - [A Kafka record was dropped when its producer's epoch came round](r4-29-kafka-epoch-wrap.md)
+- [Hanging up after a join doubled a plain Kafka producer's records](r4-29-kafka-hang-up-doubled-records.md)
 - [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
 - [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
 - [A late first attempt undid a later change](r4-29-late-attempt-undid-a-change.md)
+- [Open: librdkafka doubles a record after its own timeout](r4-29-librdkafka-doubles-after-a-timeout.md)
 - [One wrong clock expired young rows for good](r4-29-one-clock-expired-young-rows.md)
 - [One node's flags shortened a promise for the whole cluster](r4-29-one-node-changed-settings.md)
 - [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
@@ -174,10 +176,13 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A repeat outlived its key, and landed again](r4-29-repeat-outlived-its-key.md)
 - [A retry landed in two tables](r4-29-retry-landed-in-two-tables.md)
 - [A new rule took the last rows from before it for good](r4-29-rule-took-earlier-rows.md)
+- [Suspicions that a write lands twice, not at all, or late](r4-29-suspicions.md)
 - [Undrop brought back the wrong table](r4-29-undrop-took-the-wrong-table.md)
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
+- [One damaged record kept the bundled store from starting](r4-30-damaged-log-record.md)
+- [A damaged metadata file failed every load of its table](r4-30-damaged-metadata.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
@@ -185,6 +190,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)
 - [A node that slept through a restore went on with its old memory](r4-30-node-sleeps-through-restore.md)
 - [A node that slept, or a raised revision, got past the guard against an old catalog](r4-30-old-catalog-outruns-guard.md)
+- [A commit that was refused on an old store landed later](r4-30-old-store-refused-a-commit.md)
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
@@ -198,27 +204,36 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
+- [`verify` passed a catalog that the nodes refused as old](r4-30-verify-passed-an-old-catalog.md)
 - [An engine's append got a conflict](r4-31-appends.md)
+- [Every engine's commit got 409 after a restore](r4-31-commits-across-a-restore.md)
 - [A delete was acknowledged, and left an updated row or a matching row of an earlier version](r4-31-deletes.md)
 - [DuckDB read an old snapshot, and its DELETE removed nothing](r4-31-duckdb.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
 - [Incremental reads skipped rows after a delete, or went on in another table](r4-31-incremental-reads.md)
 - [Overwrites lost and doubled rows](r4-31-overwrites.md)
 - [A pin hid acknowledged writes from later statements](r4-31-pins.md)
+- [PyIceberg's filters were wrong after an alteration](r4-31-pyiceberg-filters.md)
 - [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
 - [A refused commit landed later, and one that had landed was refused](r4-31-refusals.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
+- [A Python frame landed once whole and once in pieces](r4-32-a-frame-landed-in-two-forms.md)
+- [A slow holder's clock stopped retention, and the other suspicions](r4-31-suspicions.md)
+- [Time travel showed another moment](r4-31-time-travel.md)
+- [What engines can still run into](r4-31-what-is-left.md)
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
 - [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
+- [`load` was right only on the machine that had its notes](r4-32-load-depended-on-its-machine.md)
 - [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
 - [`load` doubled a corrected file, and skipped a look-alike](r4-32-load-mistook-one-file-for-another.md)
 - [`load` stored a line that a pipe had cut off](r4-32-load-stored-a-cut-line.md)
 - [`load` stored wrong numbers from DuckDB's Parquet, and took a shortened file for whole](r4-32-parquet-was-misread.md)
 - [The documented way to reload rejects destroyed them](r4-32-rejects-were-lost-when-reloaded.md)
+- [Five small things that had no case](r4-32-seen-by-hand.md)
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
 - [One Arrow write of 35 KB exhausted a node](r4-33-arrow-shared-offsets.md)
 - [A manifest list of 600 bytes stopped every commit on a node, or killed it](r4-33-avro-schema.md)
@@ -233,16 +248,20 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An admin of one table exhausted a node with lists of empty columns](r4-33-json-values.md)
 - [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
 - [An engine's Parquet file killed or occupied a node](r4-33-parquet-pages.md)
+- [A stranger could keep peers from connecting to a node](r4-33-peer-handshakes.md)
 - [A revoked token's keys replaced the rows of its successor's commit](r4-33-revoked-keys.md)
 - [A few scattered deletes took every node past 1 GiB](r4-33-scattered-deletes.md)
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
+- [A write under a delete's key left the delete's outcome unknown](r4-33-write-took-a-deletes-key.md)
 - [The limits that had been written into promise 4](r4-34-admitted-limits.md)
 - [An attack on the new membership rules found eight more faults](r4-34-attack-on-membership.md)
 - [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
+- [Under classic turns, a node that could commit nothing said that it was ready](r4-34-classic-node-without-its-reads.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
+- [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
 - [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
 - [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
 - [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)
@@ -250,8 +269,12 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
+- [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
 - [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
+- [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
+- [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [What became of each thing that was admitted](r4-35-verdicts.md)

@@ -14,6 +14,9 @@ import (
 // notesKey is the footer's entry with a groupNotes for each row group, as JSON.
 const notesKey = "turntable.groups.v1"
 
+// ErrNoLineage means that a data file is sound but for the columns with its rows' versions and ids.
+var ErrNoLineage = malformed("the file lacks the lineage columns; another version of Turntable may have written it")
+
 // groupNotes is what we keep about a row group beyond what Parquet does. The manifest
 // has the footer's checksum and the footer has these, so every ranged read can be checked.
 type groupNotes struct {
@@ -29,6 +32,16 @@ type Footer struct {
 	meta    *format.FileMetaData
 	schema  table.Schema // the file's own columns
 	stripes int
+}
+
+// HasColumns reports whether the file has all these columns, under any names, and none with a narrower type.
+func (f *Footer) HasColumns(columns table.Schema) bool {
+	for _, c := range columns {
+		if i := f.schema.Field(c.ID); i < 0 || f.schema[i].Type != inParquet(c.Type) {
+			return false
+		}
+	}
+	return true
 }
 
 // Group is one row group of a data file.
@@ -140,7 +153,7 @@ func parseFooter(data []byte, fileSize int64) (*Footer, error) {
 		return nil, err
 	}
 	if !slices.Equal(schema[max(len(schema)-len(lineage), 0):], lineage) {
-		return nil, malformed("the file lacks the lineage columns; another version of Turntable may have written it")
+		return nil, ErrNoLineage
 	}
 	footer := &Footer{Groups: make([]Group, len(notes)), meta: meta, schema: schema}
 	for i := range footer.Groups {
