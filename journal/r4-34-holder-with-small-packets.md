@@ -13,3 +13,4 @@ It costs no format. A turn may move without need after a very slow read, and eac
 `TestAnUnfitNodeIsPreferredToOneThatRefusesWrites`, and the case `holder-with-bad-store-link-blocks-table`.
 
 **Attacked** by someone who did not write it: see [the attack on membership](r4-34-attack-on-membership.md). It found the same stall with a long tail in place of a manifest.
+And under classic turns one read that hung through a short outage made its node refuse writes for 20 s (seed 445 of `TestAMajorityWritesWhileFaultsLast`). Those 10 s now count from when the read was first late.

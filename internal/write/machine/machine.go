@@ -74,7 +74,8 @@ func New(c Config) *Machine {
 	return &Machine{
 		config: c, refusal: errNoMember,
 		uploads: upload.New(c.Upload), uploading: map[uint64]*Attempt{}, lastID: c.Random,
-		store: newStoreHealth(), reads: namesReads{waited: map[read]time.Duration{}}, fitness: fitness{peers: map[table.Incarnation]heard{}},
+		store: newStoreHealth(), reads: namesReads{waited: map[read]time.Duration{}, overdue: map[read]bool{}},
+		fitness: fitness{peers: map[table.Incarnation]heard{}},
 	}
 }
 

@@ -41,11 +41,19 @@ func readOf(session table.Incarnation, request commit.Effect) read {
 type namesReads struct {
 	waited map[read]time.Duration // by those in flight
 	unfit  time.Duration          // for how much longer
+	// refusing is the same, but counts from when a read was first found wanting. One that hangs through a
+	// short outage ends only at its timeout, and a node must take writes within 15 s of a fault's end.
+	refusing time.Duration
+	overdue  map[read]bool
 }
 
 func (n *namesReads) began(r read) { n.waited[r] = 0 }
 
 func (n *namesReads) ended(r read, undelivered bool) {
+	if undelivered && !n.overdue[r] {
+		n.refusing = stalledFor
+	}
+	delete(n.overdue, r)
 	if delete(n.waited, r); undelivered {
 		n.unfit = stalledFor
 	}
@@ -53,9 +61,13 @@ func (n *namesReads) ended(r read, undelivered bool) {
 
 func (n *namesReads) tick(store *storeHealth) {
 	n.unfit = max(n.unfit-member.TickInterval, 0)
+	n.refusing = max(n.refusing-member.TickInterval, 0)
 	for r := range n.waited {
 		if n.waited[r] += member.TickInterval; n.waited[r] > stalledAfter+3*store.usual {
 			n.unfit = stalledFor
+			if !n.overdue[r] {
+				n.overdue[r], n.refusing = true, stalledFor
+			}
 		}
 	}
 	// What an outage explains must not be held against the node once that is over.
@@ -68,7 +80,7 @@ func (n *namesReads) tick(store *storeHealth) {
 // cannotHoldItsOwn reports whether the node should send its clients elsewhere. Under classic turns it is the holder of
 // all its own writes. If no peer is fit, the trouble may be one table's, and refusing would stop the others too.
 func (m *Machine) cannotHoldItsOwn() bool {
-	return m.config.Commit.Mode == commit.Classic && m.reads.unfit > 0 &&
+	return m.config.Commit.Mode == commit.Classic && min(m.reads.unfit, m.reads.refusing) > 0 &&
 		slices.ContainsFunc(m.status.View.Members, func(p member.Member) bool {
 			return p.Incarnation != m.status.Self && m.fitness.peers[p.Incarnation].Fitness == Fit
 		})
