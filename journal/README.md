@@ -258,7 +258,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
 - [A write under a delete's key left the delete's outcome unknown](r4-33-write-took-a-deletes-key.md)
 - [The limits that had been written into promise 4](r4-34-admitted-limits.md)
-- [An attack on the new membership rules found seven more faults](r4-34-attack-on-membership.md)
+- [An attack on the new membership rules found eight more faults](r4-34-attack-on-membership.md)
 - [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
 - [Under classic turns, a node that could commit nothing said that it was ready](r4-34-classic-node-without-its-reads.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
