@@ -54,6 +54,15 @@ const CreatedPrefix = "created-tables/"
 // CreatedPrefixOf starts that key for one table.
 func CreatedPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", CreatedPrefix, id) }
 
+// LoadNotesPrefixOf holds what `turntable load` has noted about one table's inputs, until the table is erased.
+func LoadNotesPrefixOf(id ID) string { return fmt.Sprintf("load-notes/%d/", id) }
+
+// LoadNoteKey names one such note. Unlike other objects, it is overwritten.
+func LoadNoteKey(id ID, name string) string {
+	digest := sha256.Sum256([]byte(name))
+	return fmt.Sprintf("%s%x", LoadNotesPrefixOf(id), digest[:16])
+}
+
 // DroppedPrefix holds empty objects that tell a restore, and garbage collection, which tables a
 // user has dropped. They are written only after the version that they tell of has landed.
 const DroppedPrefix = "dropped-tables/"
@@ -173,6 +182,15 @@ var stagedKey = regexp.MustCompile(`^` + StagingPrefix + `\d+/[0-9a-f]{24}/`)
 
 // IsStagedKey reports whether a key lies under some StagingPrefixOf. Others may keep things under so common a name as StagingPrefix.
 func IsStagedKey(key string) bool { return stagedKey.MatchString(key) }
+
+// IsMaintenanceKey reports whether a key, which may begin with a cluster's prefix, is of an object
+// that deletes or checkpoints write. Those bring no new rows into the store, and no engine can write them.
+func IsMaintenanceKey(key string) bool {
+	return tablesKey.MatchString(key) && !strings.Contains(key, StagingPrefix) && !strings.Contains(key, "/"+icebergFolder+"/") &&
+		!strings.HasSuffix(key, StrayDeletesSuffix)
+}
+
+var tablesKey = regexp.MustCompile(`(^|/)` + TablesPrefix + `\d+/`)
 
 // StrayDeletesSuffix ends the name of a file of position deletes from DuckDB, and of none of our objects. DuckDB
 // puts those beside the data file that they concern, whatever it is told. So they are the one kind of file

@@ -39,12 +39,14 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 	if snap.Root.Generation >= table.RestoredGenerations {
 		id = drawID() // Engines may know its version as that of a lost snapshot.
 	}
-	if inherited, err := s.hasInheritedName(ctx, snap); err != nil {
+	if known, possible, err := s.hasInheritedName(ctx, snap); err != nil {
 		return nil, err
-	} else if inherited {
+	} else if possible {
 		// A reader's place in the table that had this name must not be found in this one.
+		// If that is a mere possibility, the listed ids stand unless the table may have been renamed since they were given.
 		id = drawID()
-		if parent != nil && slices.ContainsFunc(parent.Snapshots, func(v snapshot) bool { return v.ID < firstDrawnID }) {
+		if parent != nil && (known || parent.Generation != d.Generation) &&
+			slices.ContainsFunc(parent.Snapshots, func(v snapshot) bool { return v.ID < firstDrawnID }) {
 			parent = nil
 		}
 	}
@@ -59,34 +61,39 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 	if snap.Head.Rows+d.Removed == 0 && len(d.Snapshots) == 0 || after.Version == d.Version && d.serves(d.Version, snap.Epoch) {
 		return d, nil // The table has never had a row, or only the old end of the list has aged.
 	}
-	gapFrom, err := s.gapFrom(ctx, snap, after)
-	if err != nil {
-		return nil, err
-	}
 	listed := len(d.Snapshots)
 	if err := d.extend(ctx, after.Version, id); err != nil {
 		return nil, err
 	}
-	d.Snapshots[listed].GapFrom = gapFrom
-	if listed > 0 {
-		d.Snapshots[listed].Changed = s.firstChange(ctx, snap, after.Version)
+	first, changed := &d.Snapshots[listed], s.firstChange(ctx, snap, after.Version)
+	switch {
+	case listed > 0:
+		first.Changed = changed
+	case changed == 0 || d.Removed > 0: // Whoever found no snapshot there might conclude that the removed rows never existed.
+		first.GapFrom = beginningOfTime
+	default:
+		first.GapFrom = changed
 	}
+	first.GapFrom = d.gapBefore(listed)
 	d.Snapshots = listable(d.Snapshots, snap.Epoch)
 	return d, nil
 }
 
-// hasInheritedName reports whether another table is known to have had snap's name.
-func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (bool, error) {
+// hasInheritedName reports whether another table is known to have had snap's name, and whether one may have.
+func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (known, possible bool, err error) {
 	if s.cfg.Statements.FormerTables == nil {
-		return false, nil
+		return false, false, nil
 	}
 	former, err := s.cfg.Statements.FormerTables(ctx, snap.Root.Name)
 	for id := range former {
 		if id != 0 && id != snap.ID { // 0 stands for a restore.
-			return true, nil
+			return true, true, nil
 		}
 	}
-	return false, err
+	if err == nil && s.cfg.MayHaveForgotten != nil {
+		possible, err = s.cfg.MayHaveForgotten(ctx, snap.Root.Name)
+	}
+	return false, possible, err
 }
 
 // extend adds the snapshots that lead from version after to the head.
@@ -136,7 +143,7 @@ func (d *draft) baseIsDue(c copies) bool {
 	if d.keepFiles {
 		compacted, slack = false, 2
 	}
-	return since[0].Generation != d.Generation ||
+	return since[0].Generation != d.Generation || since[0].Columns != len(d.Schema) ||
 		len(d.Appended)+len(c.rest)+len(c.whole)+len(c.newer) > slack*maxAppendedFiles || len(since) > slack*maxAppendedSnapshots ||
 		!young(d.snap.Epoch).admits(since[0].Base.Epoch) || compacted
 }
@@ -153,6 +160,10 @@ func (d *draft) next(id int64, files []table.DataFile) (snapshot, []file) {
 }
 
 func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, files []table.DataFile) error {
+	files, err := d.inTodaysColumns(ctx, files)
+	if err != nil {
+		return err
+	}
 	files, holed, err := d.findRemoved(ctx, m, files)
 	if err != nil {
 		return err
