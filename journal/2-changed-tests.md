@@ -472,3 +472,4 @@ An engineer who made none of them read each one.
 | `TestAViewLapsesWithARestore`, and two patches in `test/planted` | It required the 409 for an append across a restore that lost nothing, which is the bug. `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` takes its place, and the patches follow the code. | It requires the refusal of a delete after each kind of loss, and of an append whose column is lost. This awaits its independent check. |
 | `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
 | `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. This awaits its independent check. |
+| `TestATornTailIsDropped` | In a header or a key it flips two bits, where it flipped one. In an object's bytes it still flips one. | It demanded that one flipped bit in a header of the last batch drops that batch, which [is the bug](r4-30-flipped-bit-in-the-last-batch.md). `TestAFlippedBitInTheLastBatchIsNotTakenForATornTail` now has those flips. This awaits its independent check. |

@@ -48,3 +48,18 @@ func TestDamagedRecordsAreGivenUpOnlyOnRequestAndCostNoOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlippedBitInTheLastBatchIsNotTakenForATornTail(t *testing.T) {
+	log := crashed(t)
+	for at := 200; at < 200+headerSize+len("c1"); at += 3 {
+		flipped := bytes.Clone(log)
+		flipped[at] ^= 1 << (at % 8)
+		d := must(openLog(t, flipped))
+		check(errors.Join(put(d, "next", ""), d.Close()))
+		d = must(open(d.dir, testEnvironment()))
+		if all := contents(d); len(all) != 5 || all["c1"] != strings.Repeat("b", 38) {
+			t.Errorf("with a bit of byte %d flipped, the store has %q", at, all)
+		}
+		check(d.Close())
+	}
+}

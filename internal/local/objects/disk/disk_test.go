@@ -215,6 +215,9 @@ func TestATornTailIsDropped(t *testing.T) {
 	for at := 200; at < len(log); at += 7 {
 		flipped := bytes.Clone(log)
 		flipped[at] ^= 1
+		if at%100 < headerSize+len("c1") {
+			flipped[at] ^= 2 // One bit of a header is corrected.
+		}
 		for _, torn := range [][]byte{log[:at], flipped, append(log[:at:at], make([]byte, 500)...)} {
 			d := must(openLog(t, torn))
 			check(errors.Join(put(d, "next", ""), d.Close()))

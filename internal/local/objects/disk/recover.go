@@ -62,6 +62,9 @@ func (d *Disk) replay(id uint64, last bool, logged map[uint64]bool) error {
 	var durable int64 // all below it is known to have been
 	for s.size < int64(len(contents)) {
 		r, ok := parseRecord(contents, id, s.size)
+		if !ok { // Even in the last batch, which may have been acknowledged.
+			r, ok = mendRecord(contents, id, s.size)
+		}
 		if ok && r.kind > lastKind {
 			return fmt.Errorf("%s was written by a newer version of Turntable", path)
 		}
@@ -75,12 +78,10 @@ func (d *Disk) replay(id uint64, last bool, logged map[uint64]bool) error {
 		// Damaged blocks spoil one object, and reading it says so. Behind a damaged header could
 		// be any change to any key, so no answer could be trusted until it is mended or given up.
 		if !ok {
-			if r, ok = mendRecord(contents, id, s.size); !ok {
-				if contents, err = d.giveUpRecords(f, contents, id, s.size); err != nil {
-					return err
-				}
-				continue
+			if contents, err = d.giveUpRecords(f, contents, id, s.size); err != nil {
+				return err
 			}
+			continue
 		}
 		if r.large != 0 {
 			logged[r.large] = true
