@@ -202,7 +202,9 @@ func StagingPrefixOf(id ID, tokenID string) string {
 	return fmt.Sprintf("%s%d/%x/", StagingPrefix, id, digest[:12])
 }
 
-var stagedKey = regexp.MustCompile(`^` + StagingPrefix + `\d+/[0-9a-f]{24}/`)
+const stagedFolder = StagingPrefix + `\d+/[0-9a-f]{24}/`
+
+var stagedKey = regexp.MustCompile(`^` + stagedFolder)
 
 // IsStagedKey reports whether a key lies under some StagingPrefixOf. Others may keep things under so common a name as StagingPrefix.
 func IsStagedKey(key string) bool { return stagedKey.MatchString(key) }
@@ -210,11 +212,16 @@ func IsStagedKey(key string) bool { return stagedKey.MatchString(key) }
 // IsMaintenanceKey reports whether a key, which may begin with a cluster's prefix, is of an object
 // that deletes or checkpoints write. Those bring no new rows into the store, and no engine can write them.
 func IsMaintenanceKey(key string) bool {
-	return tablesKey.MatchString(key) && !strings.Contains(key, StagingPrefix) && !strings.Contains(key, "/"+icebergFolder+"/") &&
-		!strings.HasSuffix(key, StrayDeletesSuffix)
+	folder := tablesKey.FindStringSubmatch(key)
+	return folder != nil && folder[1] != icebergFolder && folder[1] != partFolder &&
+		!anyStagedKey.MatchString(key) && !strings.HasSuffix(key, StrayDeletesSuffix)
 }
 
-var tablesKey = regexp.MustCompile(`(^|/)` + TablesPrefix + `\d+/`)
+// A cluster's prefix may have any of our folders' names in it.
+var (
+	tablesKey    = regexp.MustCompile(`(?:^|/)` + TablesPrefix + `\d+/([a-z]+)/[^/]+$`)
+	anyStagedKey = regexp.MustCompile(stagedFolder)
+)
 
 // StrayDeletesSuffix ends the name of a file of position deletes from DuckDB, and of none of our objects. DuckDB
 // puts those beside the data file that they concern, whatever it is told. So they are the one kind of file
