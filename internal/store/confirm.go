@@ -10,6 +10,7 @@ import (
 // in any store that has it. But a listing, or the word that an object is missing or damaged, may come from an old or empty disk,
 // and callers conclude from those that a commit will never land, or that something is lost. So these
 // count only from a store that has the object that Require named, and are otherwise ErrWrongStore.
+// They also wait for the check of CheckAfterRestarts.
 //
 // Whoever is to find out whether the store is the right one needs the bucket itself.
 type Confirmed struct{ *S3 }
@@ -41,6 +42,11 @@ func (c Confirmed) read(ctx context.Context, r request) ([]byte, error) {
 		return nil, required.unmet()
 	case *r.checked == "":
 		if doubt := c.findRequired(ctx); doubt != nil {
+			return nil, doubt
+		}
+	}
+	if absence {
+		if doubt := c.restarts.allow(ctx); doubt != nil {
 			return nil, doubt
 		}
 	}

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -93,4 +94,25 @@ func TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject(t *testing
 			}
 		})
 	}
+}
+
+func TestAnAbsenceWaitsForTheCheckOfAStoreThatMayHaveRestarted(t *testing.T) {
+	s, verdict, checks := objectstest.Client(t, objectstest.Start(t)+"/turntable", objectstest.Keys), store.ErrWrongStore, 0
+	put(t, s, "marker", nil)
+	s.Require("marker")
+	s.CheckAfterRestarts(func(context.Context) error { checks++; return verdict })
+	for began := time.Now(); checks == 0 && time.Since(began) < 10*time.Second; {
+		s.Close() // which ends the connection once it is idle
+		_ = s.Delete(t.Context(), []string{"missing"})
+	}
+	expect := func(key string, want error) {
+		t.Helper()
+		if _, err := (store.Confirmed{S3: s}).Get(t.Context(), key, 0, -1); !errors.Is(err, want) {
+			t.Errorf("%s gave %v, want %v", key, err, want)
+		}
+	}
+	expect("marker", nil)
+	expect("missing", store.ErrWrongStore)
+	verdict = nil
+	expect("missing", store.ErrNotFound)
 }

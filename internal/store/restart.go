@@ -31,8 +31,8 @@ func (r *restarts) watch(t *http.Transport) {
 	}
 }
 
-// CheckAfterRestarts makes uploads and deletes fail with check's error, from when the store may have restarted
-// until check succeeds. check may only read.
+// CheckAfterRestarts makes uploads, deletes and the absences that Confirmed finds fail with check's error, from when
+// the store may have restarted until check succeeds. check may only read, and not through Confirmed.
 func (s *S3) CheckAfterRestarts(check func(context.Context) error) {
 	if !s.amazon {
 		s.restarts.check.Store(&check)
