@@ -28,6 +28,7 @@ type budget struct {
 	counts   map[string]count // the newest that has been charged, by address
 	told     count            // this node's, as last sent
 	ticked   time.Duration
+	warned   time.Duration // when OverBudget was last emitted
 	// What has been charged since the last tick, and between that and the one before.
 	spent, spentBefore float64
 }
@@ -69,6 +70,9 @@ func (b *budget) onTick(requests uint64) {
 		}
 	}
 	limit := max(m.Budget*overdraft.Seconds(), float64(m.RequestsPerPack))
+	if m.now-b.warned > time.Minute { // What was reported ahead must not excuse the overspend of a later minute.
+		b.reported = max(b.reported, -limit)
+	}
 	// Only the first of them that is still heard from reports, or each request would be reported several times.
 	heard := func(address string) bool { return m.now-b.counts[address].at < overdraft }
 	if b.balance < -limit && m.rank < len(uploaders) && !slices.ContainsFunc(m.members[:max(m.rank, 0)], heard) {
@@ -76,6 +80,7 @@ func (b *budget) onTick(requests uint64) {
 		ahead := max(lateTicks*min(b.spent, b.spentBefore)-limit, 0)
 		if untold := b.reported - b.balance + ahead; untold > 0 {
 			m.emit(OverBudget{Requests: untold})
+			b.warned = m.now
 		} else {
 			ahead -= untold
 		}

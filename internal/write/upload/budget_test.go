@@ -82,3 +82,25 @@ func TestUploadersSplitLaterWhenRequestsAreShort(t *testing.T) {
 	c := warm(t, 4, 60, cloud, load{times: 10})
 	c.expect(&c.figures, c.nodes[3].origin.splits == 0)
 }
+
+func TestWhatAStormReportedAheadExcusesNoLaterOverspend(t *testing.T) {
+	s := newSolo(t, 60)
+	s.step(Tick{})
+	var requests uint64
+	spend := func(seconds int, each uint64) (reported float64) {
+		for range seconds {
+			s.clock, requests = s.clock+sec, requests+each
+			for _, effect := range s.Step(s.clock, Tick{requests}) {
+				if over, ok := effect.(OverBudget); ok {
+					reported += over.Requests
+				}
+			}
+		}
+		return reported
+	}
+	spend(2, 1000)
+	spend(120, 56) // which leaves a part of the debt
+	if reported := spend(60, 100); reported < 60*(100-60) {
+		t.Errorf("of 2,400 requests above the budget, %v were reported", reported)
+	}
+}
