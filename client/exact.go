@@ -2,6 +2,8 @@ package client
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding"
 	"encoding/json"
 	"fmt"
@@ -9,26 +11,35 @@ import (
 	"reflect"
 	"regexp"
 	"strconv"
+	"strings"
+	"time"
 	"unicode/utf8"
 )
 
-// encoding/json changes two kinds of value in ways that no node can notice. It replaces invalid
-// UTF-8, and it fills a large float up with zeros: 2^60 becomes 1152921504606847000.
+// encoding/json changes four kinds of value in ways that no node can notice. It replaces invalid UTF-8. It fills a large
+// float up with zeros: 2^60 becomes 1152921504606847000. It drops the seconds of a zone's offset, which old times have.
+// And it spells bytes in base64, which a string column would take for the text.
 
 // token matches a string or a number of valid JSON.
 var token = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[0-9][-+.0-9eE]*`)
+
+// oldTime matches the start of a time from before 2000. No zone's offset has had seconds since 1972.
+var oldTime = regexp.MustCompile(`"[01]\d{3}-\d\d-\d\dT`)
 
 // keepExact refuses or corrects the line that body has from start on, which is row's.
 func keepExact(body *bytes.Buffer, start int, row any) error {
 	line := body.Bytes()[start:]
 	replaced := bytes.Contains(line, []byte(`\ufffd`))
-	if !replaced && !mayBeFilledUp(line) {
+	if !replaced && !mayBeFilledUp(line) && !oldTime.Match(line) {
 		return nil
 	}
 	found := findings{floats: map[string]*filledUp{}}
 	found.walk(reflect.ValueOf(row), 0)
 	if replaced && found.invalid != "" {
 		return fmt.Errorf("the string %.40q is not valid UTF-8", found.invalid)
+	}
+	if found.shifted != nil {
+		return fmt.Errorf("JSON would drop the seconds of the offset in %s: give the time in UTC", found.shifted.Format("2006-01-02T15:04:05Z07:00:00"))
 	}
 	if len(found.floats) == 0 {
 		return nil
@@ -68,6 +79,7 @@ func mayBeFilledUp(line []byte) bool {
 // findings are what a row holds. Numbers are without their signs.
 type findings struct {
 	invalid string               // a string that is not UTF-8
+	shifted *time.Time           // a time whose offset has seconds
 	floats  map[string]*filledUp // by how JSON spells them
 }
 
@@ -87,6 +99,11 @@ func (f *findings) walk(v reflect.Value, depth int) {
 	switch kind := v.Kind(); {
 	case kind == reflect.Interface:
 		f.walk(v.Elem(), depth+1)
+	case v.CanInterface() && (v.Type() == reflect.TypeFor[time.Time]() || v.Type() == reflect.TypeFor[*time.Time]() && !v.IsNil()):
+		t, _ := reflect.TypeAssert[time.Time](reflect.Indirect(v))
+		if _, offset := t.Zone(); offset%60 != 0 {
+			f.shifted = &t
+		}
 	case spellsItself(v):
 		if text := ownText(v); !utf8.Valid(text) {
 			f.invalid = string(text)
@@ -146,4 +163,67 @@ func spellsItself(v reflect.Value) bool {
 		t = reflect.PointerTo(t)
 	}
 	return t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+}
+
+// noteBytes adds to names those of a row's own fields that JSON spells in base64.
+func noteBytes(names map[string]bool, row reflect.Value, depth int) {
+	switch row = held(row); {
+	case depth > maxWalk:
+	case row.Kind() == reflect.Map && row.Type().Key().Kind() == reflect.String:
+		for key, value := range row.Seq2() {
+			if isBase64(value) {
+				names[key.String()] = true
+			}
+		}
+	case row.Kind() == reflect.Struct:
+		for field, value := range row.Fields() {
+			if !field.Anonymous && !isBase64(value) || field.Tag.Get("json") == "-" {
+				continue
+			}
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); field.IsExported() && isBase64(value) {
+				names[cmp.Or(name, field.Name)] = true
+			} else if field.Anonymous && name == "" {
+				noteBytes(names, value, depth+1)
+			}
+		}
+	}
+}
+
+func isBase64(v reflect.Value) bool {
+	v = held(v)
+	return v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8 && v.Len() > 0
+}
+
+// held returns what is behind pointers and interfaces, or no value if that is nil or spells itself.
+func held(v reflect.Value) reflect.Value {
+	for range maxWalk {
+		switch kind := v.Kind(); {
+		case kind == reflect.Interface, kind == reflect.Pointer && !spellsItself(v):
+			v = v.Elem()
+		case (kind == reflect.Slice || kind == reflect.Map || kind == reflect.Struct) && !spellsItself(v):
+			return v
+		default:
+			return reflect.Value{}
+		}
+	}
+	return reflect.Value{}
+}
+
+// checkBytes refuses bytes for a string column. Drivers of database/sql give text as bytes.
+func (c *Client) checkBytes(ctx context.Context, table string, names map[string]bool) error {
+	if len(names) == 0 {
+		return nil
+	}
+	t, err := c.Columns(ctx, table)
+	if err != nil && !unsupported(err) {
+		return err
+	}
+	for name := range names {
+		for _, column := range t.Columns {
+			if column.Type == "string" && column.Name == cmp.Or(t.EarlierNames[name], name) {
+				return fmt.Errorf("column %q is a string, and was given bytes: convert them to a string first", name)
+			}
+		}
+	}
+	return nil
 }

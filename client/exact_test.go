@@ -2,11 +2,13 @@ package client
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 )
 
 type town struct{ name string }
@@ -44,6 +46,33 @@ func TestAppendSendsEachValueAsItIsOrRefuses(t *testing.T) {
 		}
 		if !strings.HasPrefix(got, want) {
 			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestAppendRefusesBytesForAStringAndAnOffsetWithSeconds(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"columns":[{"name":"s","type":"string"},{"name":"b","type":"binary"}],"earlier_names":{"Old":"s"}}`)
+	}))
+	defer node.Close()
+	c, _ := New(Config{URLs: []string{node.URL}, Token: "token"})
+	type row = map[string]any
+	type tagged struct {
+		Text *[]byte `json:"s,omitempty"`
+	}
+	text, monrovia := []byte("York"), time.Date(1970, 1, 1, 0, 0, 0, 0, time.FixedZone("MMT", -2670))
+	for want, rows := range map[string][]any{
+		"was given bytes": {row{"s": text}, tagged{&text}, &struct{ *tagged }{&tagged{&text}}, struct{ Old any }{text}},
+		"-00:44:30":       {row{"at": monrovia}, struct{ At *time.Time }{&monrovia}},
+		"<nil>": {
+			row{"b": text, "at": monrovia.UTC(), "none": (*time.Time)(nil)}, row{"s": json.RawMessage(`"York"`)}, row{"s": []byte(nil)},
+			row{"nested": row{"s": text}}, struct{ *tagged }{}, struct{ s []byte }{text},
+		},
+	} {
+		for _, r := range rows {
+			if _, err := Append(t.Context(), c, "t", []any{r}); !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("%v gave %v, want %s", r, err, want)
+			}
 		}
 	}
 }

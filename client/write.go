@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strconv"
 	"strings"
 )
@@ -81,10 +82,10 @@ func (e *UnknownOutcomeError) Error() string {
 func (e *UnknownOutcomeError) Unwrap() error { return e.Err }
 
 // Append writes rows as one write. A row is anything that encoding/json turns into an
-// object, such as a struct or a map. A string that is not valid UTF-8 is refused.
+// object, such as a struct or a map. A string that is not valid UTF-8 is refused, as are bytes for a string column.
 func Append[Row any](ctx context.Context, c *Client, table string, rows []Row) (Receipt, error) {
 	var body bytes.Buffer
-	encoder := json.NewEncoder(&body)
+	encoder, withBytes := json.NewEncoder(&body), map[string]bool{}
 	for i := range rows {
 		start := body.Len()
 		err := encoder.Encode(&rows[i])
@@ -94,6 +95,10 @@ func Append[Row any](ctx context.Context, c *Client, table string, rows []Row) (
 		if err != nil {
 			return Receipt{}, fmt.Errorf("row %d: %w", i+1, err)
 		}
+		noteBytes(withBytes, reflect.ValueOf(&rows[i]), 0)
+	}
+	if err := c.checkBytes(ctx, table, withBytes); err != nil {
+		return Receipt{}, err
 	}
 	return c.Write(ctx, table, Write{Body: body.Bytes()})
 }

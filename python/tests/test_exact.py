@@ -102,3 +102,58 @@ def test_a_name_lands_in_one_form_only(db, monkeypatch):
         db.append("forms", large, producer="cut", sequence=1)
     assert db.last_sequence("forms", "cut") == 1
     assert db.read("forms")["n"].to_pylist() == [1, 2] * 4
+
+
+def test_a_frame_whose_first_pieces_have_landed_is_never_called_unwritten(db, monkeypatch):
+    monkeypatch.setattr(frames, "MAX_ROWS", 1)
+    monkeypatch.setattr(frames, "PIECE_ROWS", 1)
+    db.create_table("cut_off", {"n": "int"})
+    rows, request, methods = pa.table({"n": [1, 2]}), db._nodes.request, []
+
+    def until_a_piece_has_landed(method, *rest):
+        if "POST" in methods:
+            raise turntable.Unavailable("no node answers")
+        methods.append(method)
+        return request(method, *rest)
+
+    with monkeypatch.context() as patch, pytest.raises(turntable.OutcomeUnknown) as failure:
+        patch.setattr(db._nodes, "request", until_a_piece_has_landed)
+        db.append("cut_off", rows, producer="p", sequence=1)
+    db.append("cut_off", rows, **failure.value.name)
+    assert (db.read("cut_off")["n"].to_pylist(), db.last_sequence("cut_off", "p")) == ([1, 2], 1)
+
+
+@pytest.mark.parametrize("dtype", [None, "category"])
+def test_periods_do_not_become_counts(dtype):
+    with pytest.raises(ValueError, match="column 'v' holds periods"):
+        frames.as_table(pd.DataFrame({"v": pd.Series([pd.Period("2026-01")], dtype=dtype)}))
+
+
+@pytest.mark.parametrize("fraction", [np.float16(1.5), np.longdouble(1.5)])
+def test_a_fraction_beside_an_integer_is_not_cut_off(fraction):
+    with pytest.raises(ValueError, match="column 'v' would lose its fractions"):
+        frames.as_table(pd.DataFrame({"v": pd.Series([1, fraction], dtype=object)}))
+
+
+def test_categories_do_not_hide_a_zone(db):
+    db.create_table("unzoned", {"v": "timestamp"})
+    east = TIME.replace(tzinfo=datetime.timezone(datetime.timedelta(hours=9)))
+    for first, refusal in (TIME, ValueError), (TIME.replace(day=1, tzinfo=datetime.timezone.utc), turntable.Refused):
+        with pytest.raises(refusal, match="a zone|tz="):
+            db.append("unzoned", pd.DataFrame({"v": pd.Categorical.from_codes([0, 1], pd.Index([first, east], dtype=object))}))
+
+
+def test_an_index_is_not_left_out_of_its_column(db):
+    db.create_table("totals", {"depot": "string", "n": "long"})
+    rows = pd.DataFrame({"depot": ["York"], "n": [1]})
+    with pytest.raises(ValueError, match="index 'depot' would be left out"):
+        db.append("totals", rows.groupby("depot").sum())
+    db.append("totals", rows.set_index("depot", drop=False))
+    db.append("totals", rows.rename_axis("row"))
+    assert db.read("totals")["depot"].to_pylist() == ["York"] * 2
+
+
+def test_a_string_keeps_numpys_nanoseconds(db):
+    db.create_table("nanos", {"s": "string"})
+    db.append("nanos", [{"s": np.datetime64("2026-01-31T08:00:00.123456789")}])
+    assert db.read("nanos")["s"].to_pylist() == ["2026-01-31T08:00:00.123456789"]

@@ -142,6 +142,7 @@ class Client:
         name = {part: value for part, value in given.items() if value is not None}
         made_up, name = not name, name or {"key": uuid.uuid4().hex}
         frame = frames.as_table(rows)
+        self._check_index(table, rows)
         # Whether a frame goes whole or in pieces depends only on its rows and on what has landed. The two
         # forms have different names, so two attempts that chose differently could both land.
         begun = frame is not None and not made_up and self._has_landed(table, _piece_name(name, 1), generation)
@@ -189,22 +190,30 @@ class Client:
     def _check_bytes(self, table, rows):
         # JSON spells bytes in base64, which a string column would take for the text.
         names = {name for row in rows for name, value in row.items() if isinstance(value, (bytes, bytearray, memoryview))}
-        try:
-            types = self._types(table) if names else {}
-        except Refused:
-            return  # The write is refused too, unless it repeats one that has landed.
-        for name in names:
-            if types.get(name) == "string":
+        for name, kind in self._types_among(table, names).items():
+            if kind == "string":
                 raise ValueError(f"column {name!r} is a string, and was given bytes: decode them first")
+
+    def _check_index(self, table, rows):
+        for name in self._types_among(table, frames.index_names(rows)):
+            raise ValueError(f"the frame's index {name!r} would be left out, and that column null: use reset_index(), or reset_index(drop=True)")
+
+    def _types_among(self, table, names):
+        try:
+            return {name: kind for name, kind in self._types(table).items() if name in names} if names else {}
+        except Refused:
+            return {}  # The write is refused too, unless it repeats one that has landed.
 
     def _write_pieces(self, table, frame, own, generation, made_up):
         name, receipts = {**own, "in_pieces": True}, []
         # Once its own name has landed, a write is complete, and no piece of it can be new.
         complete = not made_up and self._has_landed(table, own, generation)
 
-        def send(start, end, piece):
-            piece = _with_generation(piece, generation)
+        def send(start, end, piece, or_own=False):
             try:
+                if or_own and self._has_landed(table, piece, generation) is False:
+                    piece = dict(own)
+                piece = _with_generation(piece, generation)
                 if complete and "series" in piece and self._has_landed(table, _piece_name(own, piece["sequence"]), generation) is False:
                     raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
                 receipts.append(self._write(table, ARROW, frames.piece(frame, start, end), piece))
@@ -225,12 +234,11 @@ class Client:
         shortened = max((i for i, (start, end) in enumerate(spans) if end - start > 1 and end >= frame.num_rows - 1), default=None)
         for i, (start, end) in enumerate(spans):
             piece = _piece_name(own, i + 1)
-            if shortened is None and end == frame.num_rows and "producer" in own and self._has_landed(table, piece, generation) is False:
-                piece = dict(own)  # Its rows are so large that no piece can spare one.
             if i == shortened and "producer" in own and self._lands(send, start, end - 1, piece):
                 send(end - 1, frame.num_rows, dict(own))
                 break
-            send(start, end, piece)
+            # If its rows are so large that no piece can spare one, the whole last piece goes under that number.
+            send(start, end, piece, or_own=shortened is None and end == frame.num_rows and "producer" in own)
         duplicate, former = all(r.duplicate for r in receipts), any(r.former for r in receipts)
         return Receipt(receipts[-1].table, receipts[-1].version, frame.num_rows, duplicate, former=former)
 

@@ -56,6 +56,8 @@ def _from_numpy(v):
         rounded = v.astype(f"{v.dtype.kind}8[us]").item()
         if isinstance(rounded, int):
             raise ValueError(f"{v!r} is out of range")
+        if v.dtype.kind == "M" and v != v.astype("M8[us]"):
+            return str(v)  # A timestamp drops the nanoseconds, but a string or json keeps them.
         return rounded
     return v.item()
 

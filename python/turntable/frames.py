@@ -35,14 +35,30 @@ def as_table(rows):
             _check_kinds(name, values.cat.categories if values.dtype == "category" else values)
         frame, rows = rows, pa.Table.from_pandas(rows, preserve_index=False)
         for i, (field, (_, values)) in enumerate(zip(rows.schema, frame.items())):
-            if pa.types.is_timestamp(field.type) and values.dtype == object:
-                rows = rows.set_column(i, field.name, rows[i].cast(_time_type(field, values.dropna())))
+            kind = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+            if getattr(kind, "extension_name", None) == "pandas.period":  # A node would get a count of periods since 1970.
+                raise ValueError(f"column {field.name!r} holds periods: turn them into times or strings first")
+            objects = values.cat.categories if values.dtype == "category" else values
+            if objects.dtype != object:
+                continue
+            if pa.types.is_timestamp(kind) and (zoned := _time_type(field.with_type(kind), objects.dropna())) != kind:
+                rows = rows.set_column(i, field.name, rows[i].cast(kind).cast(zoned))
+            if pa.types.is_integer(kind) and any(v % 1 for v in objects.dropna()):  # as beside NumPy's float16 or longdouble
+                raise ValueError(f"column {field.name!r} would lose its fractions: convert it to one type first")
     polars = sys.modules.get("polars")
     if polars and isinstance(rows, polars.DataFrame):
         for name, kind in rows.schema.items():
             if kind == polars.Object:  # Arrow would get their addresses in memory
                 raise ValueError(f"column {name!r} holds Python objects: turn them into strings or numbers first")
     return pa.table(rows).replace_schema_metadata() if hasattr(rows, "__arrow_c_stream__") else None
+
+
+def index_names(rows):
+    """Returns the names of a DataFrame's index that are no column of it."""
+    pandas = sys.modules.get("pandas")
+    if pandas and isinstance(rows, pandas.DataFrame):
+        return [name for name in rows.index.names if name is not None and name not in rows.columns]
+    return []
 
 
 def _check_kinds(name, values):

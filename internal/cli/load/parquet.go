@@ -101,7 +101,7 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 		return nil, err
 	}
 	f := &parquetFile{reader: parquet.NewReader(file), total: file.NumRows(), buffer: make([]parquet.Row, 64)}
-	in := &input{format: client.Arrow, unit: "row", parquet: f, zoned: zonedColumns(file)}
+	in := &input{format: client.Arrow, unit: "row", parquet: f}
 	for _, field := range file.Schema().Fields() {
 		c := parquetColumn{name: field.Name(), size: valueSize}
 		if field.Leaf() && !field.Repeated() {
@@ -116,7 +116,7 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 		in.declared = append(in.declared, client.Column{Name: c.name, Type: c.kind})
 	}
 	in.fraction = func() float64 { return float64(in.lines) / float64(max(file.NumRows(), 1)) }
-	return in, cmp.Or(checkRangeIndex(file), checkDeltas(file))
+	return in, cmp.Or(in.readArrowNote(file), checkRangeIndex(file), checkDeltas(file))
 }
 
 // isAnnotatedFixed finds a float16 or an interval, which the library takes for plain bytes.
@@ -142,21 +142,29 @@ func checkRangeIndex(file *parquet.File) error {
 	return nil
 }
 
-// zonedColumns names the columns that pandas, Polars or Arrow wrote from times in another zone
-// than UTC. Parquet keeps only the instants, so they note the zone in a schema of their own.
-func zonedColumns(file *parquet.File) (names []string) {
+// readArrowNote reads the schema of their own that pandas, Polars and Arrow leave in a file, for what Parquet cannot say.
+// Of times in another zone than UTC it keeps only the instants, and of a duration or a period only a count without its unit.
+func (in *input) readArrowNote(file *parquet.File) error {
 	noted, _ := file.Lookup("ARROW:schema")
 	reader, err := ipc.NewReader(base64.NewDecoder(base64.StdEncoding, strings.NewReader(noted)))
-	if err != nil {
+	if err != nil && strings.Contains(err.Error(), "integers with more than 64 bits") {
+		return errors.New("it has integers of 128 bits, which would be taken for bytes. Cast them to 64 bits, or to a decimal")
+	} else if err != nil {
 		return nil // Other writers leave no such note.
 	}
 	defer reader.Release()
 	for _, field := range reader.Schema().Fields() {
+		if values, ok := field.Type.(*arrow.DictionaryType); ok {
+			field.Type = values.ValueType
+		}
+		if extension, _ := field.Metadata.GetValue(ipc.ExtensionTypeKeyName); extension == "pandas.period" || field.Type.ID() == arrow.DURATION {
+			return fmt.Errorf("column %q has durations or periods, whose unit would be lost. Turn them into numbers, times or strings", field.Name)
+		}
 		if interchange.HasOtherZone(field.Type) {
-			names = append(names, field.Name)
+			in.zoned = append(in.zoned, field.Name)
 		}
 	}
-	return names
+	return nil
 }
 
 // checkTypes refuses the pairs of types for which a node would store other values than the file has.
