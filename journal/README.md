@@ -179,12 +179,14 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Suspicions that a write lands twice, not at all, or late](r4-29-suspicions.md)
 - [Undrop brought back the wrong table](r4-29-undrop-took-the-wrong-table.md)
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
+- [Two absences were still believed from an old store](r4-30-absences-that-were-still-believed.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
 - [A catalog that was rolled back by a moment lost acknowledged writes](r4-30-catalog-rolled-back-by-a-moment.md)
 - [One damaged record kept the bundled store from starting](r4-30-damaged-log-record.md)
 - [A damaged metadata file failed every load of its table](r4-30-damaged-metadata.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
+- [A flipped bit in the log's last batch dropped acknowledged objects](r4-30-flipped-bit-in-the-last-batch.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
@@ -194,6 +196,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A commit that was refused on an old store landed later](r4-30-old-store-refused-a-commit.md)
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
+- [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
 - [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
@@ -226,6 +229,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Time travel showed another moment](r4-31-time-travel.md)
 - [What engines can still run into](r4-31-what-is-left.md)
 - [A Python frame landed once whole and once in pieces](r4-32-a-frame-landed-in-two-forms.md)
+- [`load`'s notes missed three changed or mistaken files, and a damaged one stopped loads for good](r4-32-attack-on-the-notes.md)
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
@@ -234,6 +238,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
 - [`load` doubled a corrected file, and skipped a look-alike](r4-32-load-mistook-one-file-for-another.md)
 - [`load` stored a line that a pipe had cut off](r4-32-load-stored-a-cut-line.md)
+- [More values were changed on their way in](r4-32-more-values-changed-on-the-way.md)
 - [`load` stored wrong numbers from DuckDB's Parquet, and took a shortened file for whole](r4-32-parquet-was-misread.md)
 - [The documented way to reload rejects destroyed them](r4-32-rejects-were-lost-when-reloaded.md)
 - [Five small things that had no case](r4-32-seen-by-hand.md)
@@ -272,6 +277,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
+- [What a storm of PUTs reported ahead excused a later overspend](r4-34-storm-excused-a-later-overspend.md)
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
 - [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)

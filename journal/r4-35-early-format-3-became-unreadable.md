@@ -11,3 +11,6 @@ Reading the old files would not have been enough, since the old nodes can't read
 No release was such a build.
 
 **The tests.** The case `an-upgrade-within-format-3-leaves-tables-unreadable`, and `TestACatalogWithoutAnIDOrTagsIsOfAnEarlierRelease`.
+
+**What stays open.** `an-early-cluster-without-data-files-is-admitted` shows that last gap, and is expected to fail. What the two builds store of their members and send to each other was compared, and nothing is always there in only one.
+Refusing every cluster of format 3 without a data file would close it, but would also refuse the rolling upgrade of a sound cluster of 08d015a.

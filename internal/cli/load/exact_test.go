@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -99,6 +100,29 @@ func TestADuplicateOfItsOwnAttemptCountsAsLoaded(t *testing.T) {
 		if err := l.Load(t.Context(), []string{Stdin}); err != nil || got.Rows != want.Rows || got.Repeated != want.Repeated || got.Resent != want.Resent {
 			t.Errorf("a duplicate in version %s: %+v, %v", landedIn, got, err)
 		}
+	}
+}
+
+func TestARetryDoesNotTakeALookAlikesWriteForItsOwn(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "counts.csv")
+	if err := os.WriteFile(file, []byte("n\n1\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var writes atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			_, _ = io.WriteString(w, `{"name":"t","version":7,"note":{"host":"elsewhere","finished":true}}`)
+		} else if writes.Add(1) == 1 {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			_, _ = io.WriteString(w, `{"rows":1,"duplicate":true,"version":8}`)
+		}
+	}))
+	defer node.Close()
+	c, _ := client.New(client.Config{URLs: []string{node.URL}})
+	l := Loader{Client: c, Table: "t", Progress: func(Progress) {}}
+	if err := l.Load(t.Context(), []string{file}); err == nil || !strings.Contains(err.Error(), "--same-file") {
+		t.Errorf("the load ended with %v", err)
 	}
 }
 

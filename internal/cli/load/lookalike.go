@@ -28,17 +28,21 @@ type visit struct {
 	First    sample `json:"first,omitempty"`
 	Last     sample `json:"last,omitempty"`
 	Finished bool   `json:"finished,omitempty"`
+	// Columns is how many the table had. Those that were added since are not in the samples.
+	Columns int `json:"columns,omitempty"`
+	// Damaged is all that a node gives of a note that it cannot read.
+	Damaged bool `json:"damaged,omitempty"`
 }
 
-// watch follows one input's load in the notes. It files its visit under four keys, by which later loads find it.
+// watch follows one input's load in the notes. It files its visit under five keys, by which later loads find it.
 type watch struct {
 	*run
 	in  *input
 	now visit
 
-	// These have the last load from this path, the last unfinished one of this name, the one whose first
-	// row had the same values, and the one that owns the producer. A pipe has only the middle two.
-	path, name, start, origin filed
+	// These have the last load from this path on any host, and on this one; the last unfinished one of this name; the one
+	// whose first row had the same values; and the one that owns the producer. A pipe has only name and start.
+	path, here, name, start, origin filed
 }
 
 // filed is a note as it was before this load.
@@ -53,7 +57,7 @@ const asAdvice = "Nothing was loaded now, since rows could land twice. To carry 
 
 // startWatch comes before an input's first write, which b is.
 func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error) {
-	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: in.location}}
+	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: in.location, Columns: len(r.table.Columns)}}
 	w.now.Host, _ = os.Hostname() // Machines without one pass for the same.
 	w.name.key = fmt.Sprintf("name %q %q", filepath.Base(in.name), partitionsOf(in.location))
 	for hash := range in.rowHashes(b, r.table) {
@@ -63,8 +67,9 @@ func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error
 	}
 	if in.location != "" {
 		w.path.key, w.origin.key, w.now.Modified = "path "+in.location, "origin "+w.now.Producer, in.info.ModTime().UnixNano()
+		w.here.key = fmt.Sprintf("here %q %s", w.now.Host, in.location)
 	}
-	atOnce([]*filed{&w.path, &w.name, &w.start, &w.origin}, func(f *filed) { f.stored = r.notes.get(ctx, f.key, &f.visit) })
+	atOnce([]*filed{&w.path, &w.here, &w.name, &w.start, &w.origin}, func(f *filed) { f.stored = r.notes.get(ctx, f.key, &f.visit) })
 	if err := w.checkNotChanged(ctx); err != nil {
 		return nil, err
 	}
@@ -74,7 +79,7 @@ func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error
 
 // replaced returns the notes that are written before the first write. The producer's owner is known only after it.
 func (w *watch) replaced() []*filed {
-	return slices.DeleteFunc([]*filed{&w.path, &w.name, &w.start}, func(f *filed) bool { return f.Producer == w.now.Producer })
+	return slices.DeleteFunc([]*filed{&w.path, &w.here, &w.name, &w.start}, func(f *filed) bool { return f.Producer == w.now.Producer })
 }
 
 // checkNotChanged refuses an input that the cluster would take for a new one, if it may be a changed form of one that has landed wholly or partly.
@@ -83,15 +88,26 @@ func (w *watch) checkNotChanged(ctx context.Context) error {
 	mayRepeat := func(f filed) bool {
 		return f.Producer != "" && f.Producer != w.now.Producer && (f.As == w.As || w.As == "" && !f.Finished)
 	}
+	here := w.here
+	if here.Producer == w.path.Producer {
+		here = w.path // Another host may have finished that load.
+	}
 	switch {
-	case w.path.Producer == w.now.Producer:
+	case (w.path.Damaged || w.here.Damaged || w.name.Damaged || w.start.Damaged) && w.As == "" && !w.SameFile:
+		return errors.New("a note of an earlier load like it is damaged, so it is not known whether its rows have landed. Nothing was loaded now. " +
+			"If it is new data, load it with --as NAME. If it is the same file, with the same first row, say so with --same-file")
+	case w.path.Producer == w.now.Producer || here.Producer == w.now.Producer:
 		return nil
-	case mayRepeat(w.path) && !w.path.Finished && w.path.Host == w.now.Host:
+	case mayRepeat(here) && !here.Finished && here.Host == w.now.Host:
 		return errors.New("an earlier load of this file stopped part-way, and it started differently then. " + asAdvice)
 	case mayRepeat(w.name) && 2*w.now.First.shared(w.name.First) > len(w.name.First):
 		return errors.New("an earlier load stopped part-way in an input of this name, which started differently but had mostly the same rows. " + asAdvice)
-	case mayRepeat(w.path):
-		if shares, err := w.hasAny(ctx, slices.Concat(w.path.First, w.path.Last)); err != nil {
+	}
+	for _, f := range slices.CompactFunc([]filed{w.path, here}, func(a, b filed) bool { return a.key == b.key }) {
+		if !mayRepeat(f) {
+			continue
+		}
+		if shares, err := w.hasAny(ctx, f.visit); err != nil {
 			return err
 		} else if shares {
 			return errors.New("it was loaded before, when it started differently but had some of the same rows. " + asAdvice)
@@ -104,8 +120,12 @@ func (w *watch) checkNotChanged(ctx context.Context) error {
 	return nil
 }
 
-// hasAny reads the whole file, since its rows may have been sorted anew.
-func (w *watch) hasAny(ctx context.Context, hashes []uint64) (_ bool, err error) {
+// hasAny looks for the sampled rows of an earlier visit. It reads the whole file, since its rows may have been sorted anew.
+func (w *watch) hasAny(ctx context.Context, v visit) (_ bool, err error) {
+	hashes, then := slices.Concat(v.First, v.Last), w.table
+	if v.Columns > 0 && v.Columns < len(then.Columns) {
+		then.Columns = then.Columns[:v.Columns]
+	}
 	in, err := w.open(w.in.name)
 	if err != nil {
 		return false, err
@@ -126,7 +146,7 @@ func (w *watch) hasAny(ctx context.Context, hashes []uint64) (_ bool, err error)
 		} else if err != nil {
 			return false, err
 		}
-		for hash := range in.rowHashes(b, w.table) {
+		for hash := range in.rowHashes(b, then) {
 			if slices.Contains(hashes, hash) {
 				return true, nil
 			}
@@ -141,11 +161,11 @@ func (w *watch) undo(ctx context.Context) {
 }
 
 // answered takes the outcome of the first write. It refuses a file that has been taken for another.
-// meanwhile says that the write landed after this command had begun.
+// meanwhile says that the write landed after this command had begun. A duplicate that has not landedBefore may be of its own retry.
 //
 // The load that lands a producer's first write owns it. If that load dies before it can say so, or was of an earlier
 // release, the next one does. That loses nothing: the first has not succeeded, and is refused if it was of another file.
-func (w *watch) answered(ctx context.Context, b batch, landedBefore, meanwhile bool) error {
+func (w *watch) answered(ctx context.Context, b batch, duplicate, landedBefore, meanwhile bool) error {
 	if w.in.location == "" {
 		return nil
 	}
@@ -157,7 +177,7 @@ func (w *watch) answered(ctx context.Context, b batch, landedBefore, meanwhile b
 		time.Sleep(pause)
 		stored = w.notes.get(ctx, w.origin.key, &owner)
 	}
-	lostInRestore := !landedBefore && bytes.Equal(stored, w.origin.stored)
+	lostInRestore := !duplicate && bytes.Equal(stored, w.origin.stored)
 	if stored != nil && !lostInRestore && !w.SameFile && !w.isFrom(owner) && !w.takesOver(owner, b) {
 		if landedBefore {
 			w.undo(ctx)
@@ -204,7 +224,7 @@ func (in *input) isAll(first batch) bool {
 
 // finish comes after the input's last write, which is that of last.
 func (w *watch) finish(ctx context.Context, last batch, batches uint64) error {
-	changed := []*filed{&w.path, &w.name}
+	changed := []*filed{&w.path, &w.here, &w.name}
 	if !w.now.Finished {
 		w.now.Finished, changed = true, append(changed, &w.origin)
 	}
@@ -221,7 +241,7 @@ func (w *watch) finish(ctx context.Context, last batch, batches uint64) error {
 		switch {
 		case f != &w.name:
 			w.notes.put(ctx, f.key, w.now)
-		case f.Producer != w.now.Producer && f.First.shared(w.now.First) == 0:
+		case f.Producer != w.now.Producer && !f.Damaged && f.First.shared(w.now.First) == 0:
 			w.notes.put(ctx, f.key, f.stored) // That load may still be taken up again.
 		default:
 			w.notes.put(ctx, f.key, nil)

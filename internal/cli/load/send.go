@@ -93,7 +93,7 @@ func (r *run) write(ctx context.Context, in *input, b batch, w *watch, sequence 
 	landedBefore = receipt.Duplicate && (!receipt.Retried || receipt.Version <= r.newest)
 	r.newest = max(r.newest, receipt.Version)
 	if sequence == 1 {
-		err = w.answered(ctx, b, landedBefore, receipt.Version > r.table.Version)
+		err = w.answered(ctx, b, receipt.Duplicate, landedBefore, receipt.Version > r.table.Version)
 	}
 	return receipt, landedBefore, err
 }

@@ -30,10 +30,12 @@ type note struct {
 func (h *handler) getNote(w http.ResponseWriter, r *http.Request) error {
 	var found note
 	err := h.withNote(r, func(ctx context.Context, key string) (err error) {
-		if found.Note, err = h.LoadNotes.Get(ctx, key, 0, -1); errors.Is(err, store.ErrNotFound) {
+		switch found.Note, err = h.LoadNotes.Get(ctx, key, 0, -1); {
+		case errors.Is(err, store.ErrNotFound):
 			return nil
-		} else if err == nil && !json.Valid(found.Note) {
-			return store.ErrDamaged
+		case errors.Is(err, store.ErrDamaged), err == nil && !json.Valid(found.Note):
+			found.Note = json.RawMessage(`{"damaged":true}`) // Asking again would not help, and the caller can replace it.
+			return nil
 		}
 		return err
 	})

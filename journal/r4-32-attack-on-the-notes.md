@@ -1,0 +1,15 @@
+# `load`'s notes missed three changed or mistaken files, and a damaged one stopped loads for good
+
+| how it showed | the cause | the fix, and its test |
+| --- | --- | --- |
+| A corrected file landed twice after another machine had loaded its own from the same path. | A path had one note. | It also has one for each host. The case `load-doubles-a-file-after-another-machine-used-its-path`. |
+| A file that was exported again with a new column landed twice. | Every row's hash had changed. | A note counts the table's columns, and rows are compared in those. The case `load-doubles-a-file-that-gained-a-column`. |
+| After a lost answer, a load took a look-alike's write for its own, and exited 0. | A duplicate that might be its own retry passed for a write that a restore had lost. | Only a write that is no duplicate does. `TestARetryDoesNotTakeALookAlikesWriteForItsOwn`. |
+| After the store had damaged a note, that file's name could never be loaded again, whatever the flags. | A node answered 503. | It says that the note is damaged. `load` stops, and `--as` or `--same-file` replaces the note. The case `a-damaged-note-stops-loads-for-good`. |
+
+**The cost.** One more note for each file, which is a GET and two PUTs beside the others. A file whose path two machines have used may be read once more.
+
+**What stays open.** Both cases are expected to fail.
+- `load-doubles-a-file-whose-every-row-was-corrected`. A file in which a value of every row has changed is also what the next day's stock count looks like. Only refusing every file that is overwritten would catch it,
+  and that would stop each job that exports to one path. Finding a file that has lost a column needs hashes of single values, from which deleted values could be guessed.
+- `load-has-no-notes-of-the-last-releases-loads`. Of a load, 08d015a kept only a hash of the file's name and its first row's bytes, and it made tables as any user does. Neither the file nor the inference can be found from that.
