@@ -16,7 +16,7 @@ A node compares the stamps with the revision at which a group's head last change
 whenever it has lost every connection to the catalog. A restore that finds a stamp from after its backup suspects the packs from before the backup too.
 A new table and a revocation, which are no swaps, leave the catalog's position under `stamps/`.
 
-**The cost.** These figures are the simulator's, for 8 nodes, a store of 25 ms without a slow tail and a catalog of 5 ms. The benchmarks have not been run again, and hold for `--trust-catalog`, which turns stamps off.
+**The cost.** These figures are the simulator's, for 8 nodes, a store of 25 ms without a slow tail and a catalog of 5 ms. [Real processes](r4-35-costs.md) agree. `--trust-catalog` turns stamps off.
 
 | writes a second | median wait | p99 | packs in 10 s |
 | --- | --- | --- | --- |

@@ -7,11 +7,11 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | id | verdict | |
 | --- | --- | --- |
 | K1 | fixed | [The entry](r4-30-old-store.md). Every upload now depends on the newest marker, on any server. |
-| K2 | fixed | [The entry](r4-30-old-store.md), but for a snapshot of the last 2 s, which is open: `store-snapshot-of-the-last-moment-takes-writes`. |
-| K3 | open | `catalog-rolled-back-by-a-moment-is-not-noticed`. |
-| K4 | fixed | [The entry](r4-30-old-catalog-outruns-guard.md), but for the last seconds, as K3. |
+| K2 | fixed | [The entry](r4-30-old-store.md), and [that for a snapshot of the last 2 s](r4-30-store-snapshot-of-the-last-moment.md). Behind a proxy that is open: `store-snapshot-behind-a-proxy-takes-writes`. |
+| K3 | fixed | [The entry](r4-30-catalog-rolled-back-by-a-moment.md), but for a version that only a reader has seen, which is open: `reader-saw-a-version-that-a-rollback-reuses`. |
+| K4 | fixed | [The entry](r4-30-old-catalog-outruns-guard.md), and K3 for the last seconds. |
 | K5 | fixed | [The entry](r4-30-catalog-member-rolled-back-in-place.md). A copy from the last 5 ms before a crash still passes. That has no test. |
-| K6 | open | Turntable cannot change how another etcd votes, and `--trust-disk` is the operator's own word. Nodes refuse a catalog that has gone back (`bumped-catalog-snapshot-is-not-noticed`), within K3's gap. |
+| K6 | open | Turntable cannot change how another etcd votes, and `--trust-disk` is the operator's own word. Nodes refuse a catalog that has gone back (`bumped-catalog-snapshot-is-not-noticed`), but for what is left of K3. |
 | K7 | open | `a-lost-catalog-costs-the-last-writes`. A restore now [names the loss](r4-30-restore-loses-silently.md) and keeps the packs. A pack does not say which of its writes landed, in which table or in what order, so putting its rows back could double them or land refused ones. A fix needs each version's record in the store before its acknowledgment, and was not built. |
 | K8 | fixed | [The entry](r4-30-restore-loses-silently.md). |
 | K9 | no bug | Packs have two copies, and two lost disks are beyond that. Losses one after another are [fixed](r4-30-pack-stores-lose-copies.md), and a restore names what is gone. |
@@ -24,16 +24,16 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K16 | fixed | The gap is [logged](r4-29-kafka-batch-outlived-its-table.md). The loss itself is K7. |
 | K17 | no bug | Discarding such a field is what keeps a dropped column's values out (P25), and only a Kafka record's value is promised to be stored. |
 | K18 | fixed | [The entry](r4-30-damaged-log-record.md). That the bundled store is one disk is among the README's limits. |
-| K19 | fixed | [The entry](r4-32-load-mistook-one-file-for-another.md), but for a machine without the notes, which is open: `load-without-its-notes-mistakes-files`. `load` counts the NaNs that it makes null, so that is no bug. |
+| K19 | fixed | [The entry](r4-32-load-mistook-one-file-for-another.md), and [that for another machine](r4-32-load-depended-on-its-machine.md). `load` counts the NaNs that it makes null, so that is no bug. |
 | K20 | no bug | Neither was a release. e278847 is refused untouched, with the way to move its rows. 6c1e029 is tested by `TestACatalogWithoutAnIDOrTagsIsOfAnEarlierRelease`. |
 | K21 | fixed | [The entry](r4-29-repeat-outlived-its-key.md). |
 | K22 | fixed | [The entry](r4-29-one-node-changed-settings.md). The 15 minutes are P1's stated terms for a key, and sequence numbers have no limit. |
 | K23 | fixed | [The entry](r4-29-one-node-changed-settings.md). `--put-budget` may still differ, which changes only the bill. |
 | K24 | fixed | [The entry](r4-30-restore-changes-answers.md). Revoked tokens stay revoked, and lost versions' numbers come with a new generation. Deletes and drops that went with the catalog are named, and undone only with `--accept-loss`; that loss is K7. |
-| K25 | fixed | [The entry](r4-30-restore-changes-answers.md), but for a token that is revoked while the store is down, which is open: `restore-revives-a-token-revoked-while-the-store-was-down`. |
+| K25 | fixed | [The entry](r4-30-restore-changes-answers.md), and [that for a store that is down](r4-30-revocation-was-not-noted.md). |
 | K26 | fixed | [The entry](r4-29-retry-landed-in-two-tables.md), but for a bare request after a drop, which is open as K27. |
 | K27 | fixed | [The entry](r4-29-retry-landed-in-two-tables.md), but for a bare request after a drop, which is open: `bare-retry-after-a-drop-lands-in-two-tables`. |
-| K28 | fixed | [The entry](r4-29-kafka-batch-outlived-its-table.md). A repeat that is stamped anew still lands again. That has no test. |
+| K28 | fixed | [The entry](r4-29-kafka-batch-outlived-its-table.md), but for a repeat that is stamped anew after erasure, which is open: `kafka-restamped-batch-lands-again-after-erasure`. |
 | K29 | open | `librdkafka-doubles-a-record-after-a-timeout`. A retry without idempotence is a new write. |
 | K30 | no bug | A follower is promised appended rows (P31). One that sends no generation asks for whichever table has the name, and both clients send it. |
 | K31 | fixed | [The entry](r4-31-deletes.md). |
@@ -41,7 +41,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K33 | fixed | [The entry](r4-31-pins.md). |
 | K34 | fixed | [The entry](r4-31-duckdb.md), but for a clock that is over 20 s slow, which is among the [known issues](../README.md#known-issues). |
 | K35 | no bug | Engines are promised a snapshot within those bounds or an error, and DuckDB's is [now exact](r4-31-duckdb.md). A writer must see today's columns, and `/iceberg` shows the old ones. |
-| K36 | open | `pyiceberg-filter-is-wrong-after-an-alteration`. The deletes that it caused are [fixed](r4-31-statistics.md). |
+| K36 | open | [Fixed](r4-31-pyiceberg-filters.md) for small tables. For large ones it is `test_pyiceberg_filters_a_large_table_after_an_alteration`. The deletes that it caused are [fixed](r4-31-statistics.md). |
 | K37 | fixed | [The entry](r4-31-incremental-reads.md). An incremental read gives appended rows, as on any Iceberg table. |
 | K38 | no bug | `holds-commits-across-retention-erasure-and-renames` tried those, and holds. A 504 is a true answer, and the repeat settles it. |
 | K39 | no bug | Those are the types' precisions, as in Iceberg. Types that `load` chose by itself are [fixed](r4-32-inferred-types-changed-values.md). |
@@ -62,9 +62,9 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K54 | fixed | [The entry](r4-34-client-waited-on-a-frozen-node.md). |
 | K55 | fixed | [The entry](r4-34-large-deletes.md). |
 | K56 | no bug | A member that may be old must catch up before it votes, and a node must compare the catalog with the store before it answers. Both waits are that promise. |
-| K57 | open | `tails-fill-the-catalog-for-good`. Admins' share of the room is [fixed](r4-33-catalog-room.md). |
+| K57 | fixed | [The entry](r4-34-tails-filled-the-catalog.md), and [that for admins' share of the room](r4-33-catalog-room.md). |
 | K58 | open | `make neighbours`. The flooded table's 7 s were not looked into. |
-| K59 | undecided | 19 runs with cuts did not show it again. `bench-blames-outage-on-next-fault` is one way to exit 1 wrongly, but the three runs' records are gone. |
+| K59 | undecided | 19 runs with cuts did not show it again. One way to exit 1 wrongly is [fixed](r4-34-bench-blamed-the-next-fault.md), but the three runs' records are gone. |
 | K60 | open | `TestTheBudgetIsExpectedToBeOverspentUnreported`: one request in 3,037, under one seed of 150. |
 | K61 | fixed | [The entry](r4-33-scattered-deletes.md). Ids still take a bit for each row of a table, so one with billions of rows needs more than 1 GiB. That has no test. |
 | K62 | no bug | The bounds on a commit hold it. The worst that we could make, 1,020 rows of 8 MiB in 1,000 columns, took a node to 859 MiB, and three such commits together to 902. Gigabytes of rejects were not tried. |
@@ -74,7 +74,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K66 | fixed | [The entry](r4-33-follows.md). That one client's work slows others is K58. |
 | K67 | fixed | [The entry](r4-33-revoked-keys.md) on the bundled store. Another store offers no way to revoke one session's keys, and P97 allows their 30 minutes. |
 | K68 | no bug | Only an admin of the table gets such keys, and it may delete every row anyway. They reach no object of ours. The lasting keys are the operator's, and no token gets them. |
-| K69 | fixed | [The entry](r4-30-restore-changes-answers.md), but for K25. A token that a revoked one made is a token of its own, which `token list` shows. |
+| K69 | fixed | [The entry](r4-30-restore-changes-answers.md), and K25. A token that a revoked one made is a token of its own, which `token list` shows. |
 | K70 | no bug | Rights move only when an admin of both names moves a table (P92), which was tried. |
 | K71 | no bug | The first token and the certificates come from the secret, and change with it. A random secret of 256 bits can't be guessed. The way in which a client's token became the first is [fixed](r4-33-a-clients-token-became-admin.md). |
 | K72 | no bug | The store listens on loopback unless told otherwise, has TLS, and takes only signed requests (P98). `--debug-listen` is off by default. No promise covers a network that is overheard. |

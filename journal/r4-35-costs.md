@@ -1,0 +1,50 @@
+# What the fixes cost
+
+Each bug's entry has its own cost. This one has the sum on the write path, and the costs that a user is most likely to notice.
+
+## The write path
+
+48 nodes took the Harrowgate load on an otherwise idle 32-core machine. The two builds ran in turn, three times each, with
+`turntable bench --nodes 48 --cloud --duration 30s --warmup 10s`, and again with `--store-profile s3`. The waits are in milliseconds, and each run's is given.
+
+| | `08d015a` | `46575bf` |
+| --- | --- | --- |
+| cloud latency, median | 40, 41, 40 | 67, 65, 79 † |
+| its p99 on the hottest table | 64, 65, 61 | 96, 93, 282 † |
+| its p99 over all tables | 64, 65, 61 | 98, 95, 280 † |
+| S3 latency, median | 75, 73, 73 | 133, 132, 134 † |
+| its p99 on the hottest table | 111, 158, 104 | 227, 209, 264 † |
+| its p99 over all tables | 113, 148, 106 | 230, 215, 263 † |
+| CPU seconds of the whole machine, for both runs | 658, 659, 630 | 762, 715, 762 † |
+
+† The host kept this pair of runs waiting for a CPU for 179 s in all, and the others for 1 to 8 s.
+
+S3 latency has one slow moment a minute, so runs of 30 s give it twice its weight, and their p99 is high and unsteady. Outside that moment, the p99 of five seconds went from about 97 ms to about 165.
+
+Nearly all of this is the [stamp](r4-30-catalog-rolled-back-by-a-moment.md), a second wait for the store, which `--trust-catalog` does without.
+Just before the stamps, at `cced6ee`, three runs of 55 s with S3 latency gave these:
+
+| | `08d015a` | `cced6ee` |
+| --- | --- | --- |
+| p99 on the hottest table | 109, 102, 107 | 112, 105, 109 |
+| p99 over all tables | 110, 103, 106 | 113, 107, 110 |
+| p99 on the cold half | 112, 102, 105 | 119, 112, 113 |
+| calls to the catalog for a write, and its CPU | 0.18; 0.72 ms | 0.24; 0.83 ms |
+| PUTs for a write | 0.084 | 0.084 |
+
+The highest load, the stall at a failure, pack stores and budgets were not measured again.
+
+## Availability
+
+- A write that has landed gets 504 if no stamp can be stored for 10 s. A revocation does if its note can't be.
+- A node that has lost the catalog for 3 s serves nothing until it has compared the catalog with the store.
+- Writes are refused once the catalog is three quarters full.
+- A large delete can hold its table's appends for up to 8 s.
+- Spark gets [conflicts](r4-31-what-is-left.md#conflicts) where it could have lost or doubled rows, and time travel by timestamp mostly [fails on a busy table](r4-31-time-travel.md) where it could have given other rows.
+- kafkajs gets one leader for a topic, and a node that joins holds producers without idempotence for about 2 s.
+- A restore that would lose something needs `--accept-loss`, and a node with other settings `--change-settings`. Unknown parameters get 400.
+- `load` takes 0.38 s for a file of one row, and a copy of a loaded file needs `--same-file` or `--as`.
+
+## Formats
+
+Keys are kept 2.4 times as long. [Upgrading](../docs/upgrading.md) lists what has changed in the stored forms and the protocols.
