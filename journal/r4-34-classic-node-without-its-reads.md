@@ -7,4 +7,7 @@
 **The fix and its cost.** Under classic turns such a node refuses writes, which also takes it out of Kafka's metadata and of a load balancer (`machine/reads.go`). It does so only while some peer is fit,
 so that one table whose index no node gets cannot stop the cluster. The cost is that one very slow read sends a node's clients elsewhere for 10 s. After those it tries again, and while the fault lasts some writes wait for that once more.
 
+**A bug in that fix.** A read that had been sent into an outage of the store timed out 8 s after its end, and the node then refused writes for 10 s more, which broke the 15 s. The simulator's seed 406 showed it,
+and seeds 25 and 739 with edits. Such a read now counts for nothing, however it ends (`TestAReadThatWasSentIntoAnOutageMayTimeOutAfterIt`).
+
 **The tests.** `TestUnderClassicTurnsANodeWithoutItsReadsRefusesWritesWhileAPeerIsFit`, and the case `kafka-node-with-bad-store-link-holds-producers`.

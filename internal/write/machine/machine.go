@@ -78,7 +78,7 @@ func New(c Config) *Machine {
 	return &Machine{
 		config: c, refusal: errNoMember,
 		uploads: upload.New(c.Upload), uploading: map[uint64]*Attempt{}, lastID: c.Random,
-		store: newStoreHealth(), reads: namesReads{waited: map[read]time.Duration{}, overdue: map[read]bool{}},
+		store: newStoreHealth(), reads: namesReads{flying: map[read]flight{}},
 		fitness: fitness{peers: map[table.Incarnation]heard{}},
 	}
 }

@@ -39,41 +39,53 @@ func readOf(session table.Incarnation, request commit.Effect) read {
 
 // namesReads counts time in ticks, like direction.
 type namesReads struct {
-	waited map[read]time.Duration // by those in flight
-	unfit  time.Duration          // for how much longer
+	flying map[read]flight
+	unfit  time.Duration // for how much longer
 	// refusing is the same, but counts from when a read was first found wanting. One that hangs through a
 	// short outage ends only at its timeout, and a node must take writes within 15 s of a fault's end.
 	refusing time.Duration
-	overdue  map[read]bool
 }
 
-func (n *namesReads) began(r read) { n.waited[r] = 0 }
+// flight is how a read that has not ended is doing.
+type flight struct {
+	waited  time.Duration
+	overdue bool // it has been found wanting
+	excused bool // it was under way while the store was lost, so how it ends says nothing about this node
+}
+
+func (n *namesReads) began(r read) { n.flying[r] = flight{} }
 
 func (n *namesReads) ended(r read, undelivered bool) {
-	if undelivered && !n.overdue[r] {
-		n.refusing = stalledFor
+	if undelivered {
+		n.findWanting(n.flying[r])
 	}
-	delete(n.overdue, r)
-	if delete(n.waited, r); undelivered {
-		n.unfit = stalledFor
+	delete(n.flying, r)
+}
+
+func (n *namesReads) findWanting(f flight) {
+	if f.excused {
+		return
+	}
+	if n.unfit = stalledFor; !f.overdue {
+		n.refusing = stalledFor
 	}
 }
 
 func (n *namesReads) tick(store *storeHealth) {
 	n.unfit = max(n.unfit-member.TickInterval, 0)
 	n.refusing = max(n.refusing-member.TickInterval, 0)
-	for r := range n.waited {
-		if n.waited[r] += member.TickInterval; n.waited[r] > stalledAfter+3*store.usual {
-			n.unfit = stalledFor
-			if !n.overdue[r] {
-				n.overdue[r], n.refusing = true, stalledFor
-			}
-		}
-	}
 	// What an outage explains must not be held against the node once that is over.
-	if store.reads.state(store.patience()) == lost {
+	outage := store.reads.state(store.patience()) == lost
+	if outage {
 		n.unfit = 0
-		clear(n.waited)
+	}
+	for r, f := range n.flying {
+		f.excused = f.excused || outage
+		if f.waited += member.TickInterval; f.waited > stalledAfter+3*store.usual {
+			n.findWanting(f)
+			f.overdue = true
+		}
+		n.flying[r] = f
 	}
 }
 

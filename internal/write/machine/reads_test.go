@@ -47,6 +47,19 @@ func TestUnderClassicTurnsANodeWithoutItsReadsRefusesWritesWhileAPeerIsFit(t *te
 	check(t, l.Ready() == nil, "it is never forgiven")
 }
 
+func TestAReadThatWasSentIntoAnOutageMayTimeOutAfterIt(t *testing.T) {
+	l := newPair()
+	l.config.Commit.Mode = commit.Classic
+	l.Machine.reads.began(read{})
+	l.reads = failing
+	l.wait(3 * time.Second)
+	l.reads = prompt
+	l.wait(8 * time.Second)
+	l.step(Returned{Event: commit.NamesLoaded{Undelivered: true}})
+	l.wait(member.TickInterval)
+	check(t, l.Ready() == nil && l.fitness.own == Fit, "the outage is held against it")
+}
+
 func TestAnUnfitNodeIsPreferredToOneThatRefusesWrites(t *testing.T) {
 	l, slow := newPair(), statusOf(1, 1, 2)
 	slow.Status.Slow = true
