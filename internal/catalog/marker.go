@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // The catalog names the newest rollback marker that the store is known to have, so that a store which is older
@@ -16,7 +18,22 @@ const (
 	markerRequestKey = Prefix + "store-marker-request"
 	// lastPackKey names a pack of the last swap that brought one in, which may be newer than the marker.
 	lastPackKey = Prefix + "store-pack"
+	// changeKey is written with each change that a client is told of and that is no swap. Only its revision matters.
+	changeKey = Prefix + "change"
 )
+
+// putChange makes a transaction count as a swap does for stamps.
+func putChange() *pb.RequestOp { return put(changeKey, nil) }
+
+// LastChange returns what a stamp must have to cover all that clients may have been told of so far: the revision of
+// the last swap or putChange, with the present epoch. It is zero before table.FormatGuarded, which has no stamps.
+func (c *Client) LastChange(ctx context.Context) (table.Position, error) {
+	resp, err := c.do(ctx, getAll(groupPrefix), get(changeKey), get(epochKey), get(formatReachedKey(table.FormatGuarded)))
+	if err != nil || len(found(resp, 3)) == 0 {
+		return table.Position{}, err
+	}
+	return table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 2))), Revision: max(lastChange(resp, 0), lastChange(resp, 1))}, nil
+}
 
 // RecordMarker replaces State.Marker if that is still old.
 func (c *Client) RecordMarker(ctx context.Context, old, next string) (bool, error) {

@@ -97,6 +97,7 @@ func (c *Client) ChangeNamespace(ctx context.Context, name string, change func(m
 		if err != nil {
 			return err
 		}
+		req.Success = append(req.Success, putChange())
 		// Sent once: a repeat would be refused because of the first, and the refusal would be a lie.
 		resp, err := c.txn(ctx, callTimeout, req)
 		if err != nil {

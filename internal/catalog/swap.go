@@ -115,7 +115,7 @@ func lastChange(resp *pb.TxnResponse, i int) (revision int64) {
 	return revision
 }
 
-// LastSwap is the revision of the last swap of any group, with the present epoch.
+// LastSwap is the revision of the last swap of any group, or of the last change that counts as one (see putChange), with the present epoch.
 type LastSwap struct {
 	table.Position
 	RestoredIn table.Epoch // that of the last restore, or 0
@@ -128,12 +128,12 @@ type LastSwap struct {
 // LastSwap reads it, even while other calls are barred.
 func (c *Client) LastSwap(ctx context.Context) (LastSwap, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
-		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), get(lastPackKey), get(markerKey),
+		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), get(lastPackKey), get(markerKey), get(changeKey),
 	}})
 	if err != nil {
 		return LastSwap{}, err
 	}
-	last := LastSwap{Position: table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1))), Revision: lastChange(resp, 0)}}
+	last := LastSwap{Position: table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1))), Revision: max(lastChange(resp, 0), lastChange(resp, 6))}}
 	last.PackStores = len(valueOf(resp, 3)) > 0
 	last.Pack, last.PackSwap, last.Marker = string(valueOf(resp, 4)), lastChange(resp, 4), string(valueOf(resp, 5))
 	if restore := valueOf(resp, 2); len(restore) >= 8 {

@@ -75,7 +75,7 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	}
 	resp, err = c.retry(ctx, &pb.TxnRequest{
 		Compare: unborn,
-		Success: putTable(id, &root),
+		Success: append(putTable(id, &root), putChange()),
 		Failure: []*pb.RequestOp{get(rootKey(id)), get(namePrefix + root.Name), get(releasedKey(root.Name))},
 	})
 	switch {

@@ -148,25 +148,9 @@ func (s *Service) putPack(p upload.Put) {
 	s.post(upload.Stored{Pack: p.Pack, Object: key})
 }
 
-// MarkPosition stores a pack without rows that is named after the catalog's present position.
-// It does for a change that is no swap what a stamp does for one that is, unless the old catalog's revision is raised.
-func (s *Service) MarkPosition(ctx context.Context) error {
-	if !s.config.AwaitStamps {
-		return nil
-	}
-	state, err := s.config.Catalog.State(ctx)
-	if err != nil || !state.Format.Allows(table.FormatGuarded) {
-		return err
-	}
-	return s.config.Store.Put(ctx, table.StampPrefix+s.packName(state.Position), nil)
-}
-
-func (s *Service) packName(p table.Position) string {
-	return p.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36)
-}
-
 func (s *Service) packKey(epoch table.Epoch, stamp int64, empty bool) string {
-	name := s.packName(table.Position{Epoch: epoch, Revision: max(s.config.Catalog.Revision(), stamp)})
+	position := table.Position{Epoch: epoch, Revision: max(s.config.Catalog.Revision(), stamp)}
+	name := position.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36)
 	switch {
 	case stamp == 0:
 		return table.PackPrefix + name

@@ -277,9 +277,31 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: oldest}})
 	if err == nil && c.OldName != "" {
 		s.announce(id, &c, receipt.Version)
+	} else if errors.Is(err, table.ErrOutcomeUnknown) && receipt.Version != 0 && c.OldName != "" { // It only lacks its stamp.
+		go s.announce(id, &c, receipt.Version)
 	}
 	return receipt.Version, err
 }
+
+// AwaitStamp returns once the store has a stamp of all that the catalog has done so far. It comes before the acknowledgment
+// of a change that is no swap, and of one that is found to be made already, perhaps by an attempt that got no stamp.
+func (s *Service) AwaitStamp(ctx context.Context) error {
+	if !s.config.AwaitStamps {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	last, err := s.config.Catalog.LastChange(ctx)
+	if err == nil && last.Revision != 0 {
+		_, err = s.await(&machine.Attempt{Entry: commit.Entry{Epoch: last.Epoch}, Stamp: last.Revision})
+	}
+	if err != nil {
+		return errUnstamped
+	}
+	return nil
+}
+
+var errUnstamped = fmt.Errorf("%w: the change is made, but the node could not note that in the store", table.ErrOutcomeUnknown)
 
 // ErrOutdated means that a removal must be brought up to date and sent again under the same name.
 // It may yet land as it was.
@@ -302,11 +324,15 @@ func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
 	return s.submit(a)
 }
 
-// submit also ends with the service. The ticks stop then, and with them every deadline.
 func (s *Service) submit(a *machine.Attempt) (table.Receipt, error) {
 	if err := s.config.Catalog.Crowded(); err != nil && a.LengthensTail() {
 		return table.Receipt{}, cmp.Or(s.Ready(), err)
 	}
+	return s.await(a)
+}
+
+// await also ends with the service. The ticks stop then, and with them every deadline.
+func (s *Service) await(a *machine.Attempt) (table.Receipt, error) {
 	done := make(chan struct{})
 	a.Caller = done
 	s.post(a)

@@ -35,7 +35,7 @@ func (p *process) putPack(e upload.Put, body []byte) *object {
 
 func (p *process) checkStamp(a *machine.Attempt) {
 	landed, kind := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate, a.Change.Kind
-	if !p.Stamps || !landed || kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable || kind == table.DropTable {
+	if !p.Stamps || !landed || kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable {
 		return
 	}
 	if swap := p.stamps.ofTable[a.Table][a.Result.Version-1]; swap > p.stamps.durable {

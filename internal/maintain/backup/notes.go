@@ -25,16 +25,6 @@ type Notes struct {
 	Catalog *catalog.Client
 	Store   store.Store
 	Log     *slog.Logger
-	// Mark, if set, leaves the catalog's position in the store, so that a rollback of what has just been noted is noticed.
-	Mark func(context.Context) error
-}
-
-// put stores an empty note of something that the catalog has done without a swap, and so without a stamp.
-func (n Notes) put(ctx context.Context, key string) error {
-	if err := n.Store.Put(ctx, key, nil); err != nil || n.Mark == nil {
-		return err
-	}
-	return n.Mark(ctx)
 }
 
 // Created notes the name of a table that has just been created. If that fails, rollback markers still have its id.
@@ -44,7 +34,7 @@ func (n Notes) Created(ctx context.Context, name string) {
 		if err != nil {
 			return err
 		}
-		return n.put(ctx, table.CreatedPrefixOf(t.ID)+t.Root.Name)
+		return n.Store.Put(ctx, table.CreatedPrefixOf(t.ID)+t.Root.Name, nil)
 	})
 }
 
@@ -76,7 +66,7 @@ func (n Notes) Revoked(ctx context.Context, hash string) error {
 	put := func() error {
 		ctx, cancel := context.WithTimeout(ctx, noteWait)
 		defer cancel()
-		return n.put(ctx, table.RevokedPrefix+hash)
+		return n.Store.Put(ctx, table.RevokedPrefix+hash, nil)
 	}
 	err := put()
 	if err == nil {

@@ -125,7 +125,7 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 	if _, size := k.state(); size+grantOf(t).size() > maxCopySize {
 		return "", table.Invalidf("the cluster has too many tokens: revoke some, or let several clients share one")
 	}
-	return secret, k.change(ctx, by, fmt.Errorf("%w: %s", ErrTokenExists, t.Name), func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
+	err = k.change(ctx, by, fmt.Errorf("%w: %s", ErrTokenExists, t.Name), func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
 		outcome, err := k.catalog.PutToken(ctx, asker, id, value)
 		if outcome != catalog.TokenNameRefused || k.load(ctx, time.Now()) != nil {
 			return outcome, err
@@ -136,6 +136,12 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 		}
 		return k.catalog.PutToken(ctx, asker, id, value)
 	})
+	if err == nil {
+		if err := k.AwaitStamp(ctx); err != nil {
+			return "", fmt.Errorf("%w, so revoke the token and make it again", err)
+		}
+	}
+	return secret, err
 }
 
 // ErrNotNoted means that only the catalog knows of a revocation, which is therefore in force but not yet safe.
@@ -161,6 +167,9 @@ func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 		ctx, cancel := context.WithTimeout(ctx, refreshWait)
 		defer cancel()
 		_ = k.load(ctx, time.Now()) // so that this node follows at once; failing that, within MaxAge
+	}
+	if err == nil && unnoted == nil {
+		unnoted = k.AwaitStamp(ctx)
 	}
 	if err == nil && unnoted != nil {
 		return fmt.Errorf("%w: %v", ErrNotNoted, unnoted) //nolint:errorlint // the cause must not decide the status

@@ -308,6 +308,8 @@ func (f *fake) CheckRoom(context.Context) error { return nil }
 
 func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
 
+func (*fake) AwaitStamp(context.Context) error { return nil }
+
 type noNotes struct{}
 
 func (noNotes) Created(context.Context, string) {}

@@ -123,9 +123,14 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return err
 	case !created:
+		if err := h.Writes.AwaitStamp(r.Context()); err != nil {
+			return err
+		}
 		return h.describeTable(w, r)
 	}
-	h.Notes.Created(r.Context(), name)
+	if err := h.alterer.Created(r.Context(), name); err != nil {
+		return err
+	}
 	w.Header().Set("Location", r.URL.Path)
 	sendJSON(w, http.StatusCreated, jsonType, description{shape: shape{Name: name, Columns: request.Columns}})
 	return nil

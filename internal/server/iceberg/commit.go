@@ -153,6 +153,9 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	plan := func(t *table.Snapshot) (table.Change, error) { return s.plan(r, t, c) }
 	change, err := plan(&t)
 	if err == nil && change.Kind == 0 {
+		if err := s.cfg.Alterer.Writes.AwaitStamp(r.Context()); err != nil {
+			return nil, err
+		}
 		return s.describe(r, t, name)
 	}
 	if err == nil {
@@ -164,7 +167,7 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 		if t, failed = s.cfg.Catalog.Read(r.Context(), name, noTail); failed != nil {
 			return nil, failed
 		} else if s.isSoAlready(r, &t, *c) {
-			err = nil
+			err = s.cfg.Alterer.Writes.AwaitStamp(r.Context())
 		}
 	}
 	if err != nil {

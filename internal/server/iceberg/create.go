@@ -87,7 +87,9 @@ func (s *Server) createTable(r *http.Request) (any, error) {
 	case request.Staged:
 		return s.describeStaged(r, t, name)
 	}
-	s.cfg.Alterer.Notes.Created(r.Context(), name)
+	if err := s.cfg.Alterer.Created(r.Context(), name); err != nil {
+		return nil, err
+	}
 	return s.changed(r, t.ID)
 }
 
@@ -139,7 +141,9 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	} else if err != nil {
 		return nil, err
 	}
-	s.cfg.Alterer.Notes.Created(r.Context(), name)
+	if err := s.cfg.Alterer.Created(r.Context(), name); err != nil {
+		return nil, err
+	}
 	return s.changed(r, t.ID)
 }
 

@@ -108,13 +108,17 @@ func (s *Server) changeNamespace(r *http.Request, name string, change func(map[s
 	if err := mayAdminister(r)(auth.AllTables); err != nil {
 		return err
 	}
-	return s.cfg.Catalog.ChangeNamespace(r.Context(), name, func(old map[string]string) (map[string]string, error) {
+	err := s.cfg.Catalog.ChangeNamespace(r.Context(), name, func(old map[string]string) (map[string]string, error) {
 		next, err := change(old)
 		if _, chosen := next["location"]; chosen && err == nil {
 			err = unsupported("choosing a namespace's location")
 		}
 		return next, err
 	})
+	if err != nil {
+		return err
+	}
+	return s.cfg.Alterer.Writes.AwaitStamp(r.Context())
 }
 
 func (s *Server) createNamespace(r *http.Request) (any, error) {

@@ -1,22 +1,41 @@
 package node
 
 import (
+	"context"
 	"net"
 	"slices"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/server/kafka"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
 )
 
 func (n *Node) serveKafka(l net.Listener) *kafka.Server {
 	c := n.config
 	server := kafka.New(kafka.Config{
-		Writes: n.writes, Account: n.account, Catalog: n.catalog, Auth: n.keyring, Secret: c.Trust.ProducerKey(), Brokers: n.brokers, Clock: n.receivedAt,
+		Writes: n.writes, Account: n.account, Catalog: stampedSerials{n.catalog, n.writes}, Auth: n.keyring, Secret: c.Trust.ProducerKey(), Brokers: n.brokers, Clock: n.receivedAt,
 		Door: n.door, Watchlist: n.watchlist, Refusals: n.refusals, Proxied: c.KafkaAdvertise != "", MaxBody: c.MaxBody,
 		EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 	})
 	go server.Serve(l)
 	return server
+}
+
+// stampedSerials gives out no number that a catalog which is rolled back could give out again.
+// Two producers with one id would take each other's batches for their own.
+type stampedSerials struct {
+	*catalog.Client
+	writes *write.Service
+}
+
+func (s stampedSerials) NextSerial(ctx context.Context) (uint64, table.Epoch, error) {
+	serial, epoch, err := s.Client.NextSerial(ctx)
+	if err == nil {
+		err = s.writes.AwaitStamp(ctx)
+	}
+	return serial, epoch, err
 }
 
 // brokers leaves out the peers that refuse writes, since a Kafka producer writes only where it is sent.

@@ -307,8 +307,9 @@ func (n *Node) connect() (err error) {
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
-	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log, Mark: n.writes.MarkPosition}
+	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
 	n.keyring.NoteRevocation = func(hash string) error { return notes.Revoked(n.ctx, hash) }
+	n.keyring.AwaitStamp = n.writes.AwaitStamp
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
 	exports := iceberg.New(iceberg.Config{

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -24,6 +25,7 @@ var ErrColumnExists = errors.New("the table has this column already, in another 
 
 // Writes is what this package needs of *write.Service.
 type Writes interface {
+	AwaitStamp(ctx context.Context) error
 	Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error)
 }
 
@@ -64,8 +66,10 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 			return snap, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, snap.Root.Name)
 		}
 		change, err := plan(&snap)
-		if err != nil || change.Kind == 0 {
+		if err != nil {
 			return snap, err
+		} else if change.Kind == 0 {
+			return snap, a.Writes.AwaitStamp(ctx)
 		}
 		change.By, change.Generation = by, snap.Root.Generation
 		// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
@@ -98,6 +102,14 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 		return snap, nil
 	}
 	return table.Snapshot{}, table.ErrStale
+}
+
+// Created must succeed before a new table is acknowledged.
+func (a Alterer) Created(ctx context.Context, name string) error {
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	noting.Go(func() { a.Notes.Created(ctx, name) })
+	return a.Writes.AwaitStamp(ctx)
 }
 
 // try returns the root after a change. The holder checks again; this spares it the requests that are plainly wrong, and says why.

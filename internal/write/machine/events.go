@@ -14,7 +14,10 @@ type Attempt struct {
 	// Entry is what to commit. The machine numbers it, names it if it has no name, and says where its rows are.
 	commit.Entry
 	// Rows, unless they are nil, are uploaded first. Nothing may change them, even afterwards.
-	Rows   []byte
+	Rows []byte
+	// Stamp, unless it is zero, is the revision of a change that the catalog has made by Entry.Epoch. The attempt then
+	// commits nothing, and counts as landed once the store has a stamp of that.
+	Stamp  int64
 	Caller any // for whoever submits it
 
 	Uploaded time.Duration // when it began to be committed

@@ -18,6 +18,7 @@ import (
 // the budget like any write. Only the acknowledgment waits for that: the turn and the next swap know nothing of it.
 //
 // A stamp is always the revision of a swap that has landed, so no crash can make a sound catalog look old.
+// The catalog counts some other changes as swaps, such as a new table or token. Their stamps are asked for with Attempt.Stamp.
 
 const (
 	// stampWait is how long an attempt waits for its stamp, before its outcome is called unknown.
@@ -60,6 +61,20 @@ func (m *Machine) answer(a *Attempt) {
 		m.emit(a)
 		return
 	}
+	m.holdBack(a)
+}
+
+func (m *Machine) stampOnly(a *Attempt) {
+	e := &m.evidence
+	if e.swap, a.Result.Outcome = max(e.swap, a.Stamp), commit.Landed; a.Stamp <= e.stored {
+		m.emit(a)
+	} else {
+		m.holdBack(a)
+	}
+}
+
+func (m *Machine) holdBack(a *Attempt) {
+	e := &m.evidence
 	// The attempt's epoch was open when it landed, and only the open ones are searched for stamps.
 	e.raiseStamp(max(m.epoch, a.Epoch), e.swap)
 	e.waiting = append(e.waiting, unstamped{Attempt: a, swap: e.swap})
@@ -68,7 +83,7 @@ func (m *Machine) answer(a *Attempt) {
 // askForStamp makes one request for all the attempts that have landed in a step.
 func (m *Machine) askForStamp() {
 	if e := &m.evidence; len(e.waiting) > 0 && e.waiting[len(e.waiting)-1].swap > e.asked {
-		m.uploadNothing(m.current == nil)
+		m.uploadNothing(m.noQuorum() != nil)
 	}
 }
 
@@ -115,14 +130,12 @@ func (m *Machine) chaseStamps() {
 		e.waiting[i].waited += member.TickInterval
 	}
 	e.waiting = slices.DeleteFunc(e.waiting, func(u unstamped) bool {
-		// A drop is how a full store is emptied, so it must work without a PUT.
-		drop := u.Change.Kind == table.DropTable
-		if u.waited < shortStampWait || u.waited < stampWait && !drop && m.noQuorum() == nil {
+		// These were not turned away at the door, as a write is, if the store had been lost already.
+		hopeless := (u.Stamp != 0 || u.Change.Kind == table.DropTable) && m.store.state(m.now.Monotonic) == lost
+		if u.waited < shortStampWait || u.waited < stampWait && !hopeless && m.noQuorum() == nil {
 			return false
 		}
-		if !drop {
-			u.Result = commit.Result{Attempt: u.Result.Attempt, Outcome: commit.Unknown}
-		}
+		u.Result.Outcome = commit.Unknown // The version stays, since it has landed.
 		m.emit(u.Attempt)
 		return true
 	})

@@ -107,14 +107,13 @@ func TestOnlyWhatAClientTakesForSavedWaitsForAStamp(t *testing.T) {
 	}
 }
 
-func TestWithoutAStampOnlyADropIsAcknowledged(t *testing.T) {
+func TestWithoutAStampNothingIsAcknowledged(t *testing.T) {
 	isolated := statusAt(table.FormatGuarded, 1, 1, 2)
 	isolated.Status.Isolated = true
 	for _, c := range []struct {
 		kind   table.Kind
 		cutOff bool
-		want   commit.Outcome
-	}{{table.Append, false, commit.Unknown}, {table.Append, true, commit.Unknown}, {table.DropTable, false, commit.Landed}} {
+	}{{table.Append, false}, {table.Append, true}, {table.DropTable, false}} {
 		l, wait := forwarded(c.kind, table.FormatGuarded), stampWait
 		l.writes = failing
 		l.hear(commit.Landed)
@@ -127,8 +126,21 @@ func TestWithoutAStampOnlyADropIsAcknowledged(t *testing.T) {
 		l.wait(wait - member.TickInterval)
 		check(t, len(l.answered) == 0, "it gives up early")
 		l.wait(member.TickInterval)
-		check(t, len(l.answered) == 1 && l.answered[0].Err == nil && l.answered[0].Result.Outcome == c.want, "the answer is late, or wrong")
+		check(t, len(l.answered) == 1 && l.answered[0].Err == nil && l.answered[0].Result.Outcome == commit.Unknown, "the answer is late, or wrong")
+		check(t, l.answered[0].Result.Version == 3, "a drop cannot be announced without its version")
 	}
+}
+
+func TestAChangeThatIsNoSwapGetsAStampAndCommitsNothing(t *testing.T) {
+	l := forwarded(table.Append, table.FormatGuarded)
+	l.useThePeer()
+	l.step(&Attempt{Stamp: 60})
+	request := l.lastRequest()
+	check(t, len(l.answered) == 0 && request != nil && request.Stamp == 60 && len(logged[Committing](l)) == 0, "it does not just ask for one")
+	l.peerStores(request, 60)
+	l.hear(commit.Stale)
+	l.step(&Attempt{Stamp: 55})
+	check(t, len(l.answered) == 3 && l.answered[0].Result.Outcome == commit.Landed && l.answered[2].Result.Outcome == commit.Landed, "it is not acknowledged")
 }
 
 func TestAnUploaderStampsForMembersOnly(t *testing.T) {

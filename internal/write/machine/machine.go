@@ -226,6 +226,8 @@ func (m *Machine) noQuorum() error {
 // which drains or has lost the store still finishes a checkpoint that it has made.
 func (m *Machine) submit(a *Attempt) {
 	switch {
+	case a.Stamp != 0:
+		m.stampOnly(a)
 	case a.Rows == nil:
 		m.commit([]*Attempt{a})
 	case m.refusal != nil:
