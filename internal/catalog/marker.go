@@ -18,6 +18,8 @@ const (
 	markerRequestKey = Prefix + "store-marker-request"
 	// lastPackKey names a pack of the last swap that brought one in, which may be newer than the marker.
 	lastPackKey = Prefix + "store-pack"
+	// lastObjectKey does the same for the objects under tables' prefixes.
+	lastObjectKey = Prefix + "store-object"
 	// changeKey is written with each change that a client is told of and that is no swap. Only its revision matters.
 	changeKey = Prefix + "change"
 )

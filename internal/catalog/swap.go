@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -61,8 +62,12 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 			addNaming(req, v)
 		}
 	}
-	if pack := newestPack(s); pack != "" {
+	pack, ofTable := newestObjects(s)
+	if pack != "" {
 		req.Success = append(req.Success, put(lastPackKey, []byte(pack)))
+	}
+	if ofTable != "" {
+		req.Success = append(req.Success, put(lastObjectKey, []byte(ofTable)))
 	}
 	resp, err := c.txn(ctx, callTimeout, req)
 	if err != nil {
@@ -86,16 +91,17 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 	return refusal, head, err
 }
 
-// newestPack returns the key of the last pack that a swap brings in, if any.
-func newestPack(s *table.Swap) (key string) {
+// newestObjects returns the keys of the last pack that a swap brings in, and of its last manifest or part, if it has any.
+func newestObjects(s *table.Swap) (pack, ofTable string) {
 	for _, v := range s.Versions {
+		ofTable = cmp.Or(table.SparedObject(&v.Record.Change, v.Record.Writes), ofTable)
 		for i := range v.Record.Writes {
-			if object := v.Record.Writes[i].File.Object; object > key && table.IsPack(object) {
-				key = object
+			if object := v.Record.Writes[i].File.Object; object > pack && table.IsPack(object) {
+				pack = object
 			}
 		}
 	}
-	return key
+	return pack, ofTable
 }
 
 // SwapSeen returns the revision of the last swap that Swap has made, or whose effects it or Load has seen.
@@ -120,22 +126,29 @@ type LastSwap struct {
 	table.Position
 	RestoredIn table.Epoch // that of the last restore, or 0
 	PackStores bool        // the cluster has them
-	// Pack is the newest that any swap has brought in, at the revision PackSwap. Marker is State.Marker.
-	Pack, Marker string
-	PackSwap     int64
+	// Pack is the newest that any swap has brought in, and OfTable the newest table.SparedObject.
+	Pack, OfTable Landed
+	Marker        string // as in State
+}
+
+// Landed is an object, and the revision of the swap that brought it in.
+type Landed struct {
+	Key  string
+	Swap int64
 }
 
 // LastSwap reads it, even while other calls are barred.
 func (c *Client) LastSwap(ctx context.Context) (LastSwap, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
-		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), get(lastPackKey), get(markerKey), get(changeKey),
+		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), get(lastPackKey), get(markerKey), get(changeKey), get(lastObjectKey),
 	}})
 	if err != nil {
 		return LastSwap{}, err
 	}
 	last := LastSwap{Position: table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1))), Revision: max(lastChange(resp, 0), lastChange(resp, 6))}}
 	last.PackStores = len(valueOf(resp, 3)) > 0
-	last.Pack, last.PackSwap, last.Marker = string(valueOf(resp, 4)), lastChange(resp, 4), string(valueOf(resp, 5))
+	last.Pack, last.OfTable = Landed{string(valueOf(resp, 4)), lastChange(resp, 4)}, Landed{string(valueOf(resp, 7)), lastChange(resp, 7)}
+	last.Marker = string(valueOf(resp, 5))
 	if restore := valueOf(resp, 2); len(restore) >= 8 {
 		last.RestoredIn = table.Epoch(binary.BigEndian.Uint64(restore))
 	}

@@ -260,6 +260,15 @@ func (c *collector) garbageStamps(ctx context.Context, now table.Epoch) iter.Seq
 type listed struct {
 	id   table.ID
 	keys []string
+	// A table with many objects takes several of these. Each stands for the keys above after, and if it has a successor, only up to its own last.
+	after string
+	cut   bool
+}
+
+// lacks reports whether a key of a closed epoch would be in l if it were in the store, and is not.
+func (l *listed) lacks(key string) bool {
+	i, found := slices.BinarySearch(l.keys, key)
+	return !found && key > l.after && (!l.cut || i < len(l.keys))
 }
 
 // garbageOfTables lists all tables' objects at once: a request for each table would cost more.
@@ -297,10 +306,14 @@ func (c *collector) garbageOfTables(ctx context.Context, m mark[map[table.ID]str
 				continue
 			}
 			if n := len(tables); n == 0 || tables[n-1].id != table.ID(id) || len(tables[n-1].keys) == deleteBatch {
+				next := listed{id: table.ID(id)}
+				if n > 0 && tables[n-1].id == next.id {
+					tables[n-1].cut, next.after = true, tables[n-1].keys[deleteBatch-1]
+				}
 				if n == maxTablesAtOnce && !flush() {
 					return
 				}
-				tables = append(tables, listed{id: table.ID(id)})
+				tables = append(tables, next)
 			}
 			t := &tables[len(tables)-1]
 			t.keys = append(t.keys, o.Key)
@@ -320,6 +333,7 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]string], 
 	if errors.Is(err, store.ErrNotFound) || c.note("delete", t.id, err) {
 		return nil
 	}
+	c.probeRuns(ctx, t.id, manifest, func(object string) bool { return Garbage(object, m.epoch, nil) && t.lacks(object) })
 	reached := objectSet(manifest)
 	reached[key] = true
 	if slices.ContainsFunc(t.keys, table.IsPartKey) {

@@ -35,9 +35,9 @@ func (m *Maintainer) startRepair(ctx context.Context, t *tableState, now time.Ti
 
 func (m *Maintainer) repair(ctx context.Context, t *tableState, lostIndexes []string) {
 	var batch, lost []*compaction
+	var manifest *archive.Manifest
 	snap, err := m.Catalog.ReadID(ctx, t.id, catalog.NoTail)
 	if err == nil {
-		var manifest *archive.Manifest
 		if manifest, err = m.Archive.Manifest(ctx, snap.Root); err == nil {
 			batch, lost = m.repairs(manifest), m.indexRepairs(manifest, lostIndexes)
 		}
@@ -47,6 +47,18 @@ func (m *Maintainer) repair(ctx context.Context, t *tableState, lostIndexes []st
 		m.Log.Warn("rebuilding runs of a table's dedup index from its history", "table", snap.Root.Name, "runs", len(batch))
 	}
 	m.runLane(ctx, t, &t.repairs, &snap, append(batch, lost...), m.repairSlots)
+	if batch != nil { // What has taken those runs may have taken others, which no write has needed yet.
+		m.probeRuns(ctx, t.id, manifest, func(string) bool { return true })
+	}
+}
+
+// probeRuns reads a little of each run in a suspect object, so that it is rebuilt if it is lost.
+func (m *Maintainer) probeRuns(ctx context.Context, id table.ID, manifest *archive.Manifest, suspect func(object string) bool) {
+	for _, p := range slices.Concat(manifest.Segments[archive.Keys], manifest.Segments[archive.Producers]) {
+		if suspect(p.Object) && !m.Archive.Damaged(&p) {
+			m.Archive.Probe(ctx, id, &p)
+		}
+	}
 }
 
 // repairs returns those that a manifest needs, newest first. A run that a reader missed only

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"strings"
 )
 
 // Confirmed is a view of a bucket in which an absence is a fact about the cluster's data. The bytes of an object are the same
@@ -40,7 +41,11 @@ func (c Confirmed) read(ctx context.Context, r request) ([]byte, error) {
 	case *r.checked == Lacking:
 		return nil, required.unmet()
 	case *r.checked == "":
-		if doubt := c.findRequired(ctx); doubt != nil {
+		if doubt := c.askInstead(ctx); doubt != nil {
+			return nil, doubt
+		}
+	case strings.HasPrefix(*r.checked, Restarted):
+		if doubt := c.restarts.follow(ctx, *r.checked); doubt != nil {
 			return nil, doubt
 		}
 	}

@@ -104,7 +104,6 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		waitingOut:  make(chan struct{}, 1),
 		reads:       semaphore.NewWeighted(maxReads),
 	}
-	s.restarts.watch(s.transport)
 	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {
 		s.transport.TLSClientConfig = &tls.Config{RootCAs: sdk.GetTransport().TLSClientConfig.RootCAs}

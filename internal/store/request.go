@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -111,7 +112,10 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 	}
 	sum := sha256.Sum256(r.body)
 	payloadHash := hex.EncodeToString(sum[:])
-	timedOut := false
+	timedOut, changes := false, r.method != http.MethodGet && r.method != http.MethodHead
+	if changes {
+		r.checked = new(string)
+	}
 	for attempt := 1; ; attempt++ {
 		fallenBack := s.fallenBack.Load()
 		body, err := s.attempt(ctx, r, payloadHash, fallenBack)
@@ -125,9 +129,11 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 			return body, nil
 		}
 		again := true
-		if errors.Is(err, ErrWrongStore) {
-			again = false
-		} else if refused, ok := errors.AsType[*refusal](err); ok {
+		if refused, ok := errors.AsType[*refusal](err); ok && changes && strings.HasPrefix(*r.checked, Restarted) {
+			if old := s.restarts.follow(ctx, *r.checked); old != nil {
+				again, err = false, old
+			}
+		} else if ok {
 			again = refused.passing()
 			// Someone's own AWS keys in the environment must not lock them out of the bundled store.
 			if refused.Code == "InvalidAccessKeyId" && s.fallback != nil && !fallenBack {
@@ -166,11 +172,6 @@ func (s *S3) attempt(ctx context.Context, r request, payloadHash string, fallenB
 		cancel(nil)
 	}()
 
-	if r.method != http.MethodGet && r.method != http.MethodHead {
-		if err := s.restarts.allow(ctx); err != nil {
-			return nil, err
-		}
-	}
 	req, err := s.sign(ctx, r, payloadHash, fallenBack)
 	if err != nil {
 		return nil, err
@@ -231,6 +232,9 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack
 	}
 	if required := s.requirementOf(r); required != nil {
 		header[RequiresHeader] = required.header
+		if start := s.restarts.header(); start != nil {
+			header[StartHeader] = start
+		}
 	}
 	if s.service != "s3" {
 		header[sessionHeader], keys.SessionToken = []string{keys.SessionToken}, ""

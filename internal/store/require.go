@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // An address may come to lead to the wrong data at any moment: an empty volume, a snapshot, another cluster's
@@ -60,7 +63,14 @@ func (s *S3) create(ctx context.Context, r request) error {
 	if _, err := s.do(ctx, r); err != nil || checked || s.amazon || s.requirementOf(r) == nil {
 		return err
 	}
-	return s.findRequired(ctx)
+	return s.askInstead(ctx)
+}
+
+// askInstead finds out what the bundled store would have said with its answer.
+func (s *S3) askInstead(ctx context.Context) error {
+	var both errgroup.Group
+	both.Go(func() error { return s.restarts.suspect(ctx) })
+	return cmp.Or(s.findRequired(ctx), both.Wait())
 }
 
 func (s *S3) findRequired(ctx context.Context) error {

@@ -2,62 +2,63 @@ package store
 
 import (
 	"context"
-	"net"
-	"net/http"
+	"strings"
 	"sync/atomic"
-
-	"github.com/turntable-db/turntable/internal/sys/socket"
 )
 
-// A store that restarts on a snapshot of a moment ago has the required object. So a client can also be given a
-// check that is too dear for every request. It makes it before the first change after all its connections have ended.
+// A store that restarts on a snapshot of a moment ago has the required object. So a client can also be given a dearer check.
+//
+// The bundled store draws an id at each start. A request names the id under which the client last made the check, and under
+// any other the store takes no change. Connections tell nothing, since a proxy keeps them and a machine that dies closes none.
+// Another store may have restarted at any time, so it is checked whenever it is asked for the required object.
+
+const (
+	// StartHeader goes with RequiresHeader, and has that id. Only the bundled store knows it.
+	StartHeader = "Turntable-Start"
+	// Restarted, followed by its present id, is the value of CheckedHeader with which the bundled store answers if it has another.
+	Restarted = "restarted "
+)
+
+// AgeCheck fails if the store is old, and may only read. unchanged says that no node has changed the store since it started without checking it first.
+type AgeCheck func(ctx context.Context, unchanged bool) error
 
 type restarts struct {
-	check atomic.Pointer[func(context.Context) error]
-	// seen counts the times that the last connection has ended, and checked is what it was when the last good check began.
-	seen, checked atomic.Uint64
-	checking      chan struct{}
+	check atomic.Pointer[AgeCheck]
+	start atomic.Pointer[string] // nil unless the store has ids
 }
 
-func (r *restarts) watch(t *http.Transport) {
-	r.checking = make(chan struct{}, 1)
-	dial, open := t.DialContext, &socket.Open{Parted: func() { r.seen.Add(1) }}
-	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return open.Add(conn), nil
-	}
-}
-
-// CheckAfterRestarts makes uploads and deletes fail with check's error, from when the store may have restarted
-// until check succeeds. check may only read.
-func (s *S3) CheckAfterRestarts(check func(context.Context) error) {
+// CheckAfterRestarts makes uploads, deletes and Confirmed's absences fail with check's error, if the store may have restarted since check last succeeded.
+func (s *S3) CheckAfterRestarts(check AgeCheck) {
 	if !s.amazon {
 		s.restarts.check.Store(&check)
 	}
 }
 
-// allow must come before a change is sent, since the change might itself make the store look new enough.
-func (r *restarts) allow(ctx context.Context) error {
-	check, due := r.check.Load(), r.seen.Load()
-	if check == nil || r.checked.Load() >= due {
+// header returns the value of StartHeader, or nil if there is no check.
+func (r *restarts) header() []string {
+	if r.check.Load() == nil {
 		return nil
+	} else if start := r.start.Load(); start != nil {
+		return []string{*start}
 	}
-	select {
-	case r.checking <- struct{}{}:
-		defer func() { <-r.checking }()
-	case <-ctx.Done():
-		return ctx.Err()
+	return []string{"none"}
+}
+
+// follow makes the check after an answer whose CheckedHeader told of a restart.
+func (r *restarts) follow(ctx context.Context, checked string) (err error) {
+	if check := r.check.Load(); check != nil {
+		err = (*check)(ctx, true)
 	}
-	if r.checked.Load() >= due {
-		return nil
-	}
-	due = r.seen.Load()
-	err := (*check)(ctx)
 	if err == nil {
-		r.checked.Store(due)
+		r.start.Store(new(strings.TrimPrefix(checked, Restarted)))
 	}
 	return err
+}
+
+// suspect makes the check of a store that does not tell of its restarts.
+func (r *restarts) suspect(ctx context.Context) error {
+	if check := r.check.Load(); check != nil {
+		return (*check)(ctx, false)
+	}
+	return nil
 }

@@ -175,6 +175,11 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 		if err := s.findRequired(ctx); err != nil {
 			return err
 		}
+		if s.restarts.start.Load() == nil {
+			if err := s.restarts.suspect(ctx); err != nil {
+				return err
+			}
+		}
 		type object struct{ Key string }
 		ask := struct {
 			XMLName xml.Name `xml:"Delete"`

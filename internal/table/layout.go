@@ -131,6 +131,22 @@ func NewPartKey(id ID, e Epoch) string { return NewObjectKey(id, partFolder, e, 
 // IsPartKey reports whether a key is from NewPartKey.
 func IsPartKey(key string) bool { return path.Base(path.Dir(key)) == partFolder }
 
+// SparedObject returns the object that is stored last for a checkpoint, or for the last of some writes that has parts. It is "" for anything else.
+func SparedObject(c *Change, writes []Write) string {
+	for i := len(writes) - 1; i >= 0; i-- {
+		if writes[i].Name.Kind == ByPart {
+			return writes[i].File.Object
+		}
+	}
+	return c.Manifest
+}
+
+// SpareKey names an empty object that is stored after a SparedObject, and before its swap. A store that has neither is a
+// snapshot from before them, and one that has only the spare has merely lost an object. No table refers to it, so it is collected as a marker is.
+func SpareKey(object string) string {
+	return path.Dir(path.Dir(object)) + "/spares/" + strings.TrimSuffix(path.Base(object), path.Ext(object))
+}
+
 // markerFolder holds one small object for each recent delete. See Removal.
 const markerFolder = "deletes"
 

@@ -274,6 +274,9 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 			return 0, err
 		}
 	}
+	if err := s.leaveSpare(ctx, &c, nil); err != nil {
+		return 0, err
+	}
 	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: oldest}})
 	if err == nil && c.OldName != "" {
 		s.announce(id, &c, receipt.Version)
@@ -281,6 +284,18 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 		go s.announce(id, &c, receipt.Version)
 	}
 	return receipt.Version, err
+}
+
+// leaveSpare stores the table.SpareKey that an entry needs, if any.
+func (s *Service) leaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
+	object := table.SparedObject(c, parts)
+	if object == "" || !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
+		return nil
+	}
+	if err := s.config.Store.Put(ctx, table.SpareKey(object), nil); err != nil {
+		return fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
+	}
+	return nil
 }
 
 // AwaitStamp returns once the store has a stamp of all that the catalog has done so far. It comes before the acknowledgment
@@ -309,6 +324,9 @@ var ErrOutdated = errors.New("the holder cannot tell which of the rows are still
 
 // Commit lands an entry whose parts, if it has any, are durable. A removal must have its Rows and Seen.
 func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
+	if err := s.leaveSpare(s.ctx, &e.Change, e.Parts); err != nil {
+		return table.Receipt{}, err
+	}
 	a := &machine.Attempt{Entry: e}
 	a.Epoch = s.Epoch()
 	if e.Change.Removal != nil {

@@ -29,6 +29,11 @@ func (r *run) failed(err error) error {
 	return fmt.Errorf("the dedup index of versions %d to %d: %w", r.First, r.Last, err)
 }
 
+// Probe reads the first bucket of a run, which is then Damaged if its object is lost.
+func (a *Archive) Probe(ctx context.Context, id table.ID, p *Segment) {
+	_, _ = a.run(id, p).entries(ctx, nil, 0, 1)
+}
+
 // Damaged reports whether a read has found this run to be lost or damaged.
 func (a *Archive) Damaged(p *Segment) bool {
 	_, ok := a.damaged.Get(place{p.Object, p.Offset})

@@ -64,6 +64,7 @@ type Server struct {
 	profile    string
 	throttle   throttle
 	started    time.Time
+	start      string        // see store.StartHeader
 	phase      time.Duration // sets its slow moments apart from other stores'
 	// unordered makes it list as a directory bucket does.
 	unordered    bool
@@ -77,7 +78,7 @@ func Open(c Config) (*Server, error) {
 	}
 	s := &Server{
 		latency: c.Latency, profile: c.Profile, throttle: newThrottle(c.Throttle), started: time.Now(), clientsBytes: clientsBytes,
-		phase: rand.N(s3SlowEvery), unordered: c.Profile == ProfileExpress && !c.OrderedListings,
+		start: strconv.FormatUint(rand.Uint64(), 36), phase: rand.N(s3SlowEvery), unordered: c.Profile == ProfileExpress && !c.OrderedListings,
 		accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, nil)}, sessionKey: []byte("sessions " + c.Keys.Secret),
 	}
 	for keys, access := range map[*Keys]store.Access{&c.ReadOnlyKeys: {Read: []string{""}}, &c.EngineKeys: EngineAccess} {
@@ -228,6 +229,10 @@ func (s *Server) hasRequired(c *call) bool {
 	}
 	if _, ok := s.disk.Stat(key); !ok || !c.may(store.ActionGet, key) {
 		c.w.Header().Set(store.CheckedHeader, store.Lacking)
+		return false
+	}
+	if start := c.r.Header.Get(store.StartHeader); start != "" && start != s.start {
+		c.w.Header().Set(store.CheckedHeader, store.Restarted+s.start)
 		return false
 	}
 	c.w.Header().Set(store.CheckedHeader, "true")

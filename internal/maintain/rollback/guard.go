@@ -60,7 +60,7 @@ type Guard struct {
 	Vet func(context.Context) error
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
-	// Stamps says that acknowledgments wait for stamps, without which CheckLastPack would take a lost pack for an old store.
+	// Stamps says that acknowledgments wait for stamps, without which CheckLastObjects would take a lost pack for an old store.
 	Stamps bool
 	Log    *slog.Logger
 
@@ -148,7 +148,7 @@ func (g *Guard) admit(ctx context.Context) error {
 		}
 	}
 	if g.Stamps {
-		if err := CheckLastPack(ctx, g.Catalog, g.Store); err != nil {
+		if err := CheckLastObjects(ctx, g.Catalog, g.Store, true); err != nil {
 			return err
 		}
 	}

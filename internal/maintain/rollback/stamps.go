@@ -1,9 +1,12 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/store"
@@ -14,7 +17,7 @@ import (
 // one (see write/machine/evidence.go). So a catalog that lacks an acknowledged version has a last swap below some stamp.
 // Unlike the catalog's own revision, that of its last swap stays as it was when a restored etcd's is raised.
 
-// SwapReader is what CheckSwaps and CheckLastPack need of *catalog.Client.
+// SwapReader is what CheckSwaps and CheckLastObjects need of *catalog.Client.
 type SwapReader interface {
 	LastSwap(context.Context) (catalog.LastSwap, error)
 }
@@ -70,33 +73,60 @@ func stampUnder(ctx context.Context, s store.Store, prefix string, from table.Po
 	return 0, nil
 }
 
-// CheckLastPack fails with ErrMismatch if s is a snapshot from between the recorded marker and the last write.
+// CheckLastObjects fails with ErrMismatch if s is a snapshot from between the recorded marker and the last write, checkpoint or engine's commit.
 //
-// It then lacks the pack of that write. So does the right store if it has lost that one object,
-// which must not stop the cluster. But the right store has a stamp of the write's swap, if that was acknowledged.
-func CheckLastPack(ctx context.Context, c SwapReader, s store.Store) error {
+// It then lacks an object that the catalog names for one of those. So does the right store if it has lost that one object, which must not
+// stop the cluster. But the right store has a spare of a table's object, and a stamp of a pack's swap, if that was acknowledged.
+// A stamp counts only if s is unchanged (see store.AgeCheck), since otherwise it may have gone astray into the snapshot.
+func CheckLastObjects(ctx context.Context, c SwapReader, s store.Store, unchanged bool) error {
 	last, err := c.LastSwap(ctx)
-	if err != nil {
+	marker, recorded := parseMarker(last.Marker)
+	if err != nil || !recorded {
 		return err
 	}
-	marker, recorded := parseMarker(last.Marker)
-	epoch, named := table.EpochOf(last.Pack)
-	// The pack of an epoch that has closed may have been deleted. Pack stores have checks of their own.
-	if !recorded || !named || marker.Revision >= last.PackSwap || epoch.ClosedAt(last.Epoch) || last.PackStores {
-		return nil
-	}
-	if err := confirm(ctx, s, last.Pack); !errors.Is(err, store.ErrNotFound) {
-		if errors.Is(err, store.ErrDamaged) {
+	check := func(object catalog.Landed, merelyLost func() (bool, error)) error {
+		// An object of an epoch that has closed may have been deleted.
+		epoch, named := table.EpochOf(object.Key)
+		if !named || marker.Revision >= object.Swap || epoch.ClosedAt(last.Epoch) {
 			return nil
 		}
-		return err
+		if has, err := exists(ctx, s, object.Key); has || err != nil {
+			return err
+		}
+		if lost, err := merelyLost(); lost || err != nil {
+			return err
+		}
+		if now, err := c.LastSwap(ctx); err != nil || epoch.ClosedAt(now.Epoch) { // while this node was paused
+			return err
+		}
+		return fmt.Errorf("%w: %w: it lacks %s and all that came after it; %s", ErrMismatch, store.ErrWrongStore, object.Key, storeRemedy)
 	}
-	before := catalog.LastSwap{Position: table.Position{Epoch: epoch, Revision: last.PackSwap - 1}, RestoredIn: last.RestoredIn}
-	if stamp, err := StampAbove(ctx, s, before); err != nil || stamp != 0 {
-		return err
+	var both errgroup.Group
+	both.Go(func() error {
+		return check(last.OfTable, func() (bool, error) { return exists(ctx, s, table.SpareKey(last.OfTable.Key)) })
+	})
+	if !last.PackStores { // which have checks of their own
+		err = check(last.Pack, func() (bool, error) {
+			if !unchanged {
+				return false, nil
+			}
+			epoch, _ := table.EpochOf(last.Pack.Key)
+			before := catalog.LastSwap{Position: table.Position{Epoch: epoch, Revision: last.Pack.Swap - 1}, RestoredIn: last.RestoredIn}
+			stamp, err := StampAbove(ctx, s, before)
+			return stamp != 0, err
+		})
 	}
-	if now, err := c.LastSwap(ctx); err != nil || epoch.ClosedAt(now.Epoch) { // while this node was paused
-		return err
+	return cmp.Or(err, both.Wait())
+}
+
+// exists counts a damaged object too.
+func exists(ctx context.Context, s store.Store, key string) (bool, error) {
+	switch err := confirm(ctx, s, key); {
+	case errors.Is(err, store.ErrNotFound):
+		return false, nil
+	case errors.Is(err, store.ErrDamaged):
+		return true, nil
+	default:
+		return err == nil, err
 	}
-	return fmt.Errorf("%w: %w: it lacks %s and all that came after it; %s", ErrMismatch, store.ErrWrongStore, last.Pack, storeRemedy)
 }

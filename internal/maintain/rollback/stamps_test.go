@@ -1,11 +1,9 @@
 package rollback_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/etcd"
 	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
-	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -102,8 +99,11 @@ func TestAStoreThatLacksTheLastPackAndItsStampIsOld(t *testing.T) {
 	for what, key := range map[string]string{"a crash before the stamp": pack, "a lost pack": stamped(table.StampPrefix, 1, c.SwapSeen())} {
 		right := snapshot(t, old)
 		must(t, right.Put(t.Context(), key, nil))
-		if err := rollback.CheckLastPack(t.Context(), c, right); err != nil {
+		if err := rollback.CheckLastObjects(t.Context(), c, right, true); err != nil {
 			t.Errorf("after %s: %v", what, err)
+		}
+		if err := rollback.CheckLastObjects(t.Context(), c, right, false); (err == nil) != (key == pack) {
+			t.Errorf("after %s, if the stamp may have gone astray: %v", what, err)
 		}
 	}
 	g := guard(t, at, old)
@@ -113,18 +113,24 @@ func TestAStoreThatLacksTheLastPackAndItsStampIsOld(t *testing.T) {
 	}
 }
 
-func TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange(t *testing.T) {
+func TestAStoreThatLacksTheLastManifestOrPartAndItsSpareIsOld(t *testing.T) {
 	t.Parallel()
-	s, verdict, checks := objectstest.Client(t, objectstest.Start(t)+"/turntable", objectstest.Keys), store.ErrWrongStore, 0
-	must(t, s.Put(t.Context(), "first", nil))
-	s.CheckAfterRestarts(func(context.Context) error { checks++; return verdict })
-	for began := time.Now(); checks == 0 && time.Since(began) < 10*time.Second; {
-		s.Close() // which ends the connection once it is idle
-		_ = s.Delete(t.Context(), []string{"first"})
+	manifest, part := table.NewObjectKey(1, "manifests", 1, "manifest"), table.NewPartKey(1, 1)
+	for object, record := range map[string]*table.Record{
+		manifest: {Version: 1, Kind: table.Checkpoint, Change: table.Change{Kind: table.Checkpoint, Manifest: manifest}},
+		part:     {Version: 1, Kind: table.Append, Writes: []table.Write{{}, {Name: table.Name{Kind: table.ByPart}, File: table.File{Object: part}}, {}}},
+	} {
+		at, c, bucket := founded(t, table.FormatGuarded)
+		must(t, guard(t, at, bucket).Admit(t.Context()))
+		swap := &table.Swap{View: 1, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1, Versions: []table.Version{{Table: 1, Record: record}}}
+		_, _, err := c.Swap(t.Context(), swap)
+		must(t, err)
+		for key, want := range map[string]error{object: nil, table.SpareKey(object): nil, "neither": store.ErrWrongStore} {
+			s := snapshot(t, bucket)
+			must(t, s.Put(t.Context(), key, nil))
+			if err := rollback.CheckLastObjects(t.Context(), c, s, false); !errors.Is(err, want) {
+				t.Errorf("with %s: got %v, want %v", key, err, want)
+			}
+		}
 	}
-	if err := s.Put(t.Context(), "second", nil); !errors.Is(err, store.ErrWrongStore) || slices.Contains(keysOf(t, s), "second") {
-		t.Errorf("the upload gave %v, and the store has %q", err, keysOf(t, s))
-	}
-	verdict = nil
-	must(t, s.Put(t.Context(), "second", nil))
 }

@@ -39,7 +39,6 @@ type Writes interface {
 	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
 	Append(write.Write) (table.Receipt, error)
 	Recall(write.Write) (version uint64, err error)
-	AwaitStamp(ctx context.Context) error
 	Taken(*table.Snapshot, table.Name) (bool, error)
 	Settle(ctx context.Context, w write.Write, meant table.ID) (write.Earlier, error)
 	Renamed(context.Context, write.Write) ([]write.Earlier, error)
