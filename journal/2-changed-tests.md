@@ -472,3 +472,5 @@ An engineer who made none of them read each one.
 | `TestAViewLapsesWithARestore`, and two patches in `test/planted` | It required the 409 for an append across a restore that lost nothing, which is the bug. `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` takes its place, and the patches follow the code. | It requires the refusal of a delete after each kind of loss, and of an append whose column is lost. This awaits its independent check. |
 | `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
 | `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. This awaits its independent check. |
+| `TestWithoutAStampOnlyADropIsAcknowledged`, its planted bug, and the simulator's check of stamps | They let a drop be acknowledged without a stamp, [which is the bug](r4-30-acknowledged-without-a-stamp.md). `TestWithoutAStampNothingIsAcknowledged` takes its place. | The waits are the same, and a drop is now held to the rule too. This awaits its independent check. |
+| `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange`, and two planted bugs | It took a closed connection for a restart, [as the code no longer does](r4-30-store-restart-went-unseen.md). `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts` takes its place, and the patches follow the code. | It replaces the store behind a proxy, and covers deletes and absences too. This awaits its independent check. |

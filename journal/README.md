@@ -179,6 +179,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Suspicions that a write lands twice, not at all, or late](r4-29-suspicions.md)
 - [Undrop brought back the wrong table](r4-29-undrop-took-the-wrong-table.md)
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
+- [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
 - [A catalog that was rolled back by a moment lost acknowledged writes](r4-30-catalog-rolled-back-by-a-moment.md)
@@ -187,8 +188,10 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
+- [A lost catalog still costs the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)
+- [A lost run of the dedup index stayed lost if no write needed it](r4-30-lost-run-stayed-lost.md)
 - [A node that slept through a restore went on with its old memory](r4-30-node-sleeps-through-restore.md)
 - [A node that slept, or a raised revision, got past the guard against an old catalog](r4-30-old-catalog-outruns-guard.md)
 - [A commit that was refused on an old store landed later](r4-30-old-store-refused-a-commit.md)
@@ -203,6 +206,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)
 - [A flipped bit in a catalog member's database was served](r4-30-rot-in-the-catalog-was-served.md)
 - [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
+- [A snapshot of the store passed behind a proxy, or if it lacked only a checkpoint](r4-30-store-restart-went-unseen.md)
 - [A snapshot of the store from the last moment took writes](r4-30-store-snapshot-of-the-last-moment.md)
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)

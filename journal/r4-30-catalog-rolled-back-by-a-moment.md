@@ -14,7 +14,7 @@ within the budget. A pack that has no rows at all goes under `stamps/`. Neither 
 
 A node compares the stamps with the revision at which a group's head last changed (`rollback/stamps.go`), which raising an etcd's revision leaves as it was. It does so at its start, after 3 s out of touch, and
 whenever it has lost every connection to the catalog. A restore that finds a stamp from after its backup suspects the packs from before the backup too.
-A new table and a revocation, which are no swaps, leave the catalog's position under `stamps/`.
+Changes that are no swaps [get stamps too](r4-30-acknowledged-without-a-stamp.md).
 
 **The cost.** These figures are the simulator's, for 8 nodes, a store of 25 ms without a slow tail and a catalog of 5 ms. [Real processes](r4-35-costs.md) agree. `--trust-catalog` turns stamps off.
 

@@ -5,12 +5,11 @@
 **The cause.** Markers are 2 s apart. What the snapshot lacked could not be told from a lost pack, which must not stop the other tables.
 
 **The fix.** Each swap names its newest pack in the catalog. With [stamps](r4-30-catalog-rolled-back-by-a-moment.md), an acknowledged write leaves two objects, so a store that lacks that pack and
-every stamp of its swap is old (`rollback.CheckLastPack`). A node checks that at its start, and before its first change to a store to which it has lost every connection (`store/restart.go`).
+every stamp of its swap is old (`rollback.CheckLastObjects`). A node checks that at its start, and before its first change to a store to which it has lost every connection (`store/restart.go`).
 
 **The cost.** One more put in each swap that has rows. After a restart of the store, a node uploads nothing until the catalog has answered once, and perhaps the store.
 If the last pack is lost and its write got no stamp, within 2 s of a crash of the store or of all nodes, the right store looks old and needs a `restore --overwrite`.
 
-**What is left.** Such a snapshot still passes if it lacks only a checkpoint's or an engine's objects, or if a proxy keeps its connections to running nodes. Reads of what it lacks fail, and the right disk has it all.
-`store-snapshot-behind-a-proxy-takes-writes` shows the second, and is expected to fail.
+**What was left.** Such a snapshot still passed if it lacked only a checkpoint's or an engine's objects, or if a proxy kept its connections to running nodes. [A later fix](r4-30-store-restart-went-unseen.md) has those, and no longer goes by connections.
 
-**The tests.** `TestAStoreThatLacksTheLastPackAndItsStampIsOld`, `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange`, and the case `store-snapshot-of-the-last-moment-takes-writes`.
+**The tests.** `TestAStoreThatLacksTheLastPackAndItsStampIsOld`, `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts`, and the case `store-snapshot-of-the-last-moment-takes-writes`.
