@@ -208,6 +208,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
 - [A snapshot of the store passed behind a proxy, or if it lacked only a checkpoint](r4-30-store-restart-went-unseen.md)
 - [A snapshot of the store from the last moment took writes](r4-30-store-snapshot-of-the-last-moment.md)
+- [A snapshot of the store was accepted once its last epoch had closed](r4-30-store-snapshot-outwaited-its-refusal.md)
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)

@@ -361,6 +361,11 @@ func (c *collector) delete(ctx context.Context, keys iter.Seq2[string, error]) e
 			return
 		}
 		group.Go(func() error {
+			if c.AwaitDeletable != nil {
+				if err := c.AwaitDeletable(ctx, batch); err != nil {
+					return err
+				}
+			}
 			err := c.Store.Delete(ctx, batch)
 			if err == nil {
 				c.metrics.deleted.Add(float64(len(batch)))

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -80,14 +82,11 @@ func stampUnder(ctx context.Context, s store.Store, prefix string, from table.Po
 // A stamp counts only if s is unchanged (see store.AgeCheck), since otherwise it may have gone astray into the snapshot.
 func CheckLastObjects(ctx context.Context, c SwapReader, s store.Store, unchanged bool) error {
 	last, err := c.LastSwap(ctx)
-	marker, recorded := parseMarker(last.Marker)
-	if err != nil || !recorded {
+	if err != nil {
 		return err
 	}
 	check := func(object catalog.Landed, merelyLost func() (bool, error)) error {
-		// An object of an epoch that has closed may have been deleted.
-		epoch, named := table.EpochOf(object.Key)
-		if !named || marker.Revision >= object.Swap || epoch.ClosedAt(last.Epoch) {
+		if !unmarked(last, object) {
 			return nil
 		}
 		if has, err := exists(ctx, s, object.Key); has || err != nil {
@@ -96,8 +95,11 @@ func CheckLastObjects(ctx context.Context, c SwapReader, s store.Store, unchange
 		if lost, err := merelyLost(); lost || err != nil {
 			return err
 		}
-		if now, err := c.LastSwap(ctx); err != nil || epoch.ClosedAt(now.Epoch) { // while this node was paused
+		// If this node has been paused, the object may have been deleted meanwhile.
+		if now, err := c.LastSwap(ctx); err != nil {
 			return err
+		} else if !unmarked(now, object) || now.Pack != object && now.OfTable != object {
+			return CheckLastObjects(ctx, c, s, unchanged)
 		}
 		return fmt.Errorf("%w: %w: it lacks %s and all that came after it; %s", ErrMismatch, store.ErrWrongStore, object.Key, storeRemedy)
 	}
@@ -117,6 +119,31 @@ func CheckLastObjects(ctx context.Context, c SwapReader, s store.Store, unchange
 		})
 	}
 	return cmp.Or(err, both.Wait())
+}
+
+// unmarked reports whether no recorded marker has followed an object's swap, so that only the object can tell the right store from a snapshot.
+func unmarked(last catalog.LastSwap, object catalog.Landed) bool {
+	marker, recorded := parseMarker(last.Marker)
+	_, named := table.EpochOf(object.Key)
+	return recorded && named && marker.Revision < object.Swap
+}
+
+// AwaitDeletable returns once deleting keys, which are garbage, can take nothing that CheckLastObjects looks for.
+//
+// That is at once, unless no marker has been recorded for epochs. Until an object's epoch has closed, its stamps and its spare are no garbage.
+func AwaitDeletable(ctx context.Context, c SwapReader, keys []string) error {
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		last, err := c.LastSwap(ctx)
+		if err != nil || !slices.ContainsFunc([]catalog.Landed{last.Pack, last.OfTable}, func(object catalog.Landed) bool {
+			epoch, _ := table.EpochOf(object.Key)
+			return unmarked(last, object) && (epoch.ClosedAt(last.Epoch) || slices.Contains(keys, object.Key))
+		}) {
+			return err
+		}
+		if time.Since(began) > standIn {
+			return errors.New("no rollback marker has followed the last swap")
+		}
+	}
 }
 
 // exists counts a damaged object too.

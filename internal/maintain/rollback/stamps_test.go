@@ -1,6 +1,7 @@
 package rollback_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -111,6 +112,37 @@ func TestAStoreThatLacksTheLastPackAndItsStampIsOld(t *testing.T) {
 	if err := g.Admit(t.Context()); !errors.Is(err, rollback.ErrMismatch) {
 		t.Errorf("the snapshot: %v", err)
 	}
+}
+
+func TestASnapshotStaysOldAndItsEvidenceStaysUntilAMarkerHasFollowed(t *testing.T) {
+	t.Parallel()
+	at, c, bucket := founded(t, table.FormatGuarded)
+	g := guard(t, at, bucket)
+	must(t, g.Admit(t.Context()))
+	old, pack := snapshot(t, bucket), table.PackPrefix+table.Position{Epoch: 1}.String()+"-node-1"
+	must(t, bucket.Put(t.Context(), pack, nil))
+	record := &table.Record{Version: 1, Kind: table.Append, Writes: []table.Write{{File: table.File{Object: pack}}}}
+	_, _, err := c.Swap(t.Context(), &table.Swap{View: 1, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1, Versions: []table.Version{{Table: 1, Record: record}}})
+	must(t, err)
+	must(t, rollback.AwaitDeletable(t.Context(), c, []string{"garbage"}))
+
+	later := afterEpochs{c}
+	if err := rollback.CheckLastObjects(t.Context(), later, old, true); !errors.Is(err, store.ErrWrongStore) {
+		t.Errorf("the snapshot, once the pack's epoch has closed: %v", err)
+	}
+	if rollback.AwaitDeletable(t.Context(), later, []string{"garbage"}) == nil {
+		t.Error("what tells the stores apart may be deleted")
+	}
+	g.Tend(t.Context())
+	must(t, rollback.AwaitDeletable(t.Context(), later, []string{pack}))
+}
+
+type afterEpochs struct{ rollback.SwapReader }
+
+func (c afterEpochs) LastSwap(ctx context.Context) (catalog.LastSwap, error) {
+	last, err := c.SwapReader.LastSwap(ctx)
+	last.Epoch += 100
+	return last, err
 }
 
 func TestAStoreThatLacksTheLastManifestOrPartAndItsSpareIsOld(t *testing.T) {

@@ -306,6 +306,7 @@ func (n *Node) connect() (err error) {
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Pressed: func() bool { return n.packs.Degraded() > 0 || n.catalog.Crowded() != nil },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
+		AwaitDeletable: func(ctx context.Context, keys []string) error { return rollback.AwaitDeletable(ctx, n.catalog, keys) },
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
