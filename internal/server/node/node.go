@@ -282,7 +282,9 @@ func (n *Node) connect() (err error) {
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
 	if n.guard.Stamps {
-		n.bucket.CheckAfterRestarts(func(ctx context.Context) error { return rollback.CheckLastPack(ctx, n.catalog, n.bucket) })
+		n.bucket.CheckAfterRestarts(func(ctx context.Context, unchanged bool) error {
+			return rollback.CheckLastObjects(ctx, n.catalog, n.bucket, unchanged)
+		})
 	}
 	n.writes = write.New(n.ctx, write.Config{
 		Commit: commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},
@@ -304,11 +306,13 @@ func (n *Node) connect() (err error) {
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Pressed: func() bool { return n.packs.Degraded() > 0 || n.catalog.Crowded() != nil },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
+		AwaitDeletable: func(ctx context.Context, keys []string) error { return rollback.AwaitDeletable(ctx, n.catalog, keys) },
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
-	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log, Mark: n.writes.MarkPosition}
+	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
 	n.keyring.NoteRevocation = func(hash string) error { return notes.Revoked(n.ctx, hash) }
+	n.keyring.AwaitStamp = n.writes.AwaitStamp
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
 	exports := iceberg.New(iceberg.Config{
