@@ -1,7 +1,6 @@
 package maintain
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -26,9 +25,6 @@ type expiry struct {
 	rule    table.Retention
 	last    table.Epoch // of the last look under that rule
 	running bool
-	// failedAt is the time of the first look that has failed since the last that succeeded. The holder lets no row expire before
-	// its own clock has reached the time of the look. If that clock is behind, a later time for each try would be too early for ever.
-	failedAt time.Time
 }
 
 func (m *Maintainer) expiryEpochs(rule table.Retention) table.Epoch {
@@ -60,17 +56,12 @@ func (m *Maintainer) tendRemovals(ctx context.Context, snap *table.Snapshot, own
 		return
 	}
 	t.expiry.running = true
-	retry := t.expiry.failedAt
 	m.jobs.Go(func() {
-		at := cmp.Or(retry, time.Now())
-		expired, err := m.expire(ctx, root.Name, at)
+		expired, err := m.expire(ctx, root.Name)
 		m.note("expiry", t.id, err)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		t.expiry.running, t.expiry.failedAt = false, time.Time{}
-		if err != nil {
-			t.expiry.failedAt = at
-		} else if retry.IsZero() { // After a retry, the next look is due at once.
+		if t.expiry.running = false; err == nil {
 			t.expiry.rule, t.expiry.last = root.Retention, snap.Epoch
 		}
 		if expired && owner {
@@ -79,12 +70,12 @@ func (m *Maintainer) tendRemovals(ctx context.Context, snap *table.Snapshot, own
 	})
 }
 
-func (m *Maintainer) expire(ctx context.Context, name string, now time.Time) (expired bool, err error) {
+func (m *Maintainer) expire(ctx context.Context, name string) (expired bool, err error) {
 	if err := m.expiries.Acquire(ctx, 1); err != nil {
 		return false, err
 	}
 	defer m.expiries.Release(1)
-	return m.Expire(ctx, name, now)
+	return m.Expire(ctx, name, time.Now())
 }
 
 // wasted reports whether a compaction is better left undone, because its first file will have

@@ -69,13 +69,16 @@ class DuckDB:
 
 class Spark:
     catalogs = (f"turntable{i}" for i in itertools.count())  # All instances share one session.
+    WRITE_MARK = "spark.sql.iceberg.snapshot-property.turntable.write"
 
-    def __init__(self, cluster, url, base="iceberg", cached=False):
+    def __init__(self, cluster, url, base="iceberg", cached=False, tells=False):
         os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
         jars = pathlib.Path(os.environ["ICEBERG_JARS"]).glob("*.jar")
         self.catalog = next(self.catalogs)
         settings = {"type": "rest", "uri": f"{url}/{base}", "rest.auth.type": "oauth2", "token": cluster.token,
                     "cache-enabled": str(cached).lower(), **local.s3_keys(cluster.store)}
+        if tells:  # The docs give this and WRITE_MARK too, but most tests show what holds even without them.
+            settings["header.X-Turntable-Cache-Enabled"] = settings["cache-enabled"]
         self.spark = pyspark.sql.SparkSession.builder.master("local[2]").config(map={
             "spark.driver.extraClassPath": os.pathsep.join(str(jar.resolve()) for jar in jars),
             "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
@@ -86,6 +89,7 @@ class Spark:
             f"spark.sql.catalog.{self.catalog}": "org.apache.iceberg.spark.SparkCatalog",
             **{f"spark.sql.catalog.{self.catalog}.{key}": value for key, value in settings.items()},
         }).getOrCreate()
+        self.spark.conf.set(self.WRITE_MARK, "true") if tells else self.spark.conf.unset(self.WRITE_MARK)
 
     def read(self, table, where="true", version=None):
         at = f"VERSION AS OF {version}" if version else ""

@@ -29,9 +29,9 @@ def site(tmp_path_factory):
 class Busy:
     """A table with TEN, to which a depot appends a row before each of Spark's loads."""
 
-    def __init__(self, site, proxy, cached=False):
+    def __init__(self, site, proxy, cached=False, tells=False):
         self.table, self.node = new_table(site)
-        self.spark, self.proxy, self.arrived = writers.Spark(site, proxy.url, cached=cached), proxy, []
+        self.spark, self.proxy, self.arrived = writers.Spark(site, proxy.url, cached=cached, tells=tells), proxy, []
         self.name, proxy.on_load = self.spark.name(self.table), self.arrive
 
     def arrive(self):

@@ -60,8 +60,8 @@ class DuckDB(SQL):
 
 
 class Spark(SQL):
-    def __init__(self, cluster, url, right="admin", cached=False):
-        engine = engines.Spark(cluster.token_only(right), url, "iceberg/rw", cached)
+    def __init__(self, cluster, url, right="admin", cached=False, tells=False):
+        engine = engines.Spark(cluster.token_only(right), url, "iceberg/rw", cached, tells)
         self.spark, self.catalog = engine.spark, engine.catalog
 
     def name(self, table):

@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -92,6 +93,8 @@ type Config struct {
 	HasColumns func(context.Context, *table.DataFile, table.Schema) (bool, error)
 	// MayHaveForgotten reports whether Statements.FormerTables may lack a table that has had a name. It may be nil.
 	MayHaveForgotten func(ctx context.Context, name string) (bool, error)
+	// StoreClock returns the time of the store's last answer by its own clock, or zero. It may be nil.
+	StoreClock func() time.Time
 	// Format returns the cluster's, or 0 if the node does not know it. It may be nil.
 	Format func() table.Format
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.

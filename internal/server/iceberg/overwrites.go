@@ -25,19 +25,32 @@ import (
 // errUnknownSource is the reason for those refusals.
 var errUnknownSource = errors.New("the table has changed between Spark's loads of it, and the commit does not say which of them its statement read")
 
+// Two of Spark's settings, which docs/iceberg.md gives, tell what its requests would not show.
+const (
+	// cacheHeader repeats the setting cache-enabled.
+	cacheHeader = "X-Turntable-Cache-Enabled"
+	// writeKey is a snapshot property. Spark gives those to an overwrite, even one with no rows, but not to a TRUNCATE or a DELETE of whole files.
+	writeKey = "turntable.write"
+)
+
 const (
 	adviceOnOverwrites = "If the statement reads this table, do not let it reuse a DataFrame that was cached before now. " +
 		"Where rows keep arriving, use UPDATE, or DELETE and INSERT, or a MERGE that only updates and one that only inserts"
 	adviceOnDrops = "A TRUNCATE or a DELETE of whole files looks like an overwrite that has found no rows. " +
-		"Where such rows keep arriving, delete them over HTTP, with another engine, or by a condition that Spark must test on each row, such as hash(c) % 1 = 0"
+		"To have it land at once, set Spark's spark.sql.iceberg.snapshot-property." + writeKey + " to true, and its catalog's cache-enabled and header." + cacheHeader + " to false, " +
+		"or delete by a condition that Spark must test on each row, such as hash(c) % 1 = 0"
 )
 
-var errOverwrittenMeanwhile = errors.New("another statement has written to the table since this one began, and an overwrite would leave a mixture of the two")
+var (
+	errOverwrittenMeanwhile = errors.New("another statement has written to the table since this one began, and an overwrite would leave a mixture of the two")
+	// errUpdatedMeanwhile is no table.ErrConflict, which says that the holder refuses every try.
+	errUpdatedMeanwhile = errors.New("a row that this statement removes has been updated since it began")
+)
 
 // checkSources refuses a commit from Java's client onto head that may have read other rows than its target has.
 // It returns the id from which on rows are to be spared, because they arrived while the statement ran.
 func (y *try) checkSources(ctx context.Context, t *table.Snapshot, head *publication, change *rebase.Change) (spareFrom table.RowID, err error) {
-	overwrites := y.has((*snapshotMetadata).overwrites) || change.DropsFiles() && change.Adds()
+	overwrites := y.has((*snapshotMetadata).overwrites) || change.DropsFiles() && (change.Adds() || y.last().Summary[writeKey] != "")
 	inserts, changesUnmatched := y.has((*snapshotMetadata).insertsUnmatched), y.has((*snapshotMetadata).changesUnmatched)
 	if !overwrites && !inserts && !change.Removes() {
 		return math.MaxInt64, nil
@@ -120,34 +133,72 @@ func (y *try) mayHaveReadEarlier(ctx context.Context, t *table.Snapshot, target 
 	return false, nil
 }
 
-// checkRemoval has the rules that go by the rows that a commit from Java's client would remove.
-func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publication, change *rebase.Change, removed table.RowSet) error {
+// checkRemoval has the rules that go by the rows that a commit from Java's client would remove. It returns those that are to go.
+func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publication, change *rebase.Change, removed table.RowSet) (table.RowSet, error) {
 	if y.target != nil && removed.IsEmpty() {
 		// Two overwrites conflict over the rows that both remove, and this one has none. See also statement.write.
 		changed, err := y.changedBetween(ctx, t, y.target.Version, t.Head.Version, isCommit)
 		if changed {
-			return errOverwrittenMeanwhile
+			err = errOverwrittenMeanwhile
 		}
-		return err
+		return removed, err
 	}
 	if !change.DropsFiles() || change.Adds() {
-		return nil
+		return removed, nil
 	}
 	// A TRUNCATE, or a DELETE of whole files, is worked out on the head. It must take the rows from before it began, which with Spark's cache
 	// on may be long after its load. But an overwrite whose query found no rows makes the very same requests, and must spare
-	// the rows that it never read. So neither lands if it would take a row that has arrived since its load.
+	// the rows that it never read. So unless the cache is known to be off, neither lands if it would take a row that has arrived since its load.
+	if loaded, err := y.loadedByStatement(ctx, t); err != nil {
+		return removed, err
+	} else if loaded != nil {
+		return y.spareArrivals(ctx, t, loaded, head, removed)
+	}
 	from, counts, err := y.loadOfDrop(ctx, t, head)
 	if err != nil {
-		return err
+		return removed, err
 	}
-	unseen := func(w *table.Write, first table.RowID) bool {
-		return counts(w.Name) && !removed.Within(first, first+table.RowID(w.Rows)).IsEmpty()
+	found, err := y.hasRowOf(ctx, t, removed, from, head.Version, func(_ table.Kind, name table.Name) bool { return counts(name) })
+	if !found && err == nil && y.last().count("total-records") == 0 {
+		// It may also be an overwrite from a kept DataFrame that has no rows.
+		found, err = y.clientMayHaveReadEarlier(ctx, t, head.Version)
 	}
-	_, end := removed.Bounds()
-	if found, err := y.findWrite(ctx, t, from, head.Version, end, unseen); !found {
-		return err
+	if found {
+		err = y.refuseForSource(ctx, t, head, adviceOnDrops)
 	}
-	return y.refuseForSource(ctx, t, head, adviceOnDrops)
+	return removed, err
+}
+
+// loadedByStatement returns the view that the request's pin names, if that was loaded after the statement began. Otherwise it is nil.
+func (y *try) loadedByStatement(ctx context.Context, t *table.Snapshot) (*publication, error) {
+	pin, pinned := pinOf(y.request, t)
+	if !pinned || !strings.EqualFold(y.request.Header.Get(cacheHeader), "false") || !y.last().isSparks() {
+		return nil, nil
+	}
+	if state, err := y.stateOf(ctx, pin, t); err != nil || state.hasSeveralCommits() {
+		return nil, err // The table has been kept after all.
+	}
+	if err := y.checkNotRestored(ctx, t, pin.view); err != nil {
+		return nil, err
+	}
+	return y.view(ctx, t, pin.view)
+}
+
+// spareArrivals returns removed without the rows that have arrived since a load. An updated row has a new id too, but is no arrival.
+func (y *try) spareArrivals(ctx context.Context, t *table.Snapshot, loaded, head *publication, removed table.RowSet) (table.RowSet, error) {
+	updated, err := y.hasRowOf(ctx, t, removed, loaded.Version, head.Version, func(kind table.Kind, _ table.Name) bool { return kind == table.Update })
+	if updated {
+		err = errUpdatedMeanwhile
+	}
+	return removed.Within(0, loaded.nextRow()), err
+}
+
+// hasRowOf is findWrite for a write that counts and has added any of rows.
+func (s *Server) hasRowOf(ctx context.Context, t *table.Snapshot, rows table.RowSet, after, through uint64, counts func(table.Kind, table.Name) bool) (bool, error) {
+	_, end := rows.Bounds()
+	return s.findWrite(ctx, t, after, through, end, func(kind table.Kind, w *table.Write, first table.RowID) bool {
+		return counts(kind, w.Name) && !rows.Within(first, first+table.RowID(w.Rows)).IsEmpty()
+	})
 }
 
 // loadOfDrop returns the first version that a statement which only drops files can have read, and which of the later writes it may have missed.
@@ -180,13 +231,13 @@ func (y *try) refuseForSource(ctx context.Context, t *table.Snapshot, head *publ
 
 // changedBetween reports whether, after one version and up to another, rows were added or removed by a write whose name counts.
 func (s *Server) changedBetween(ctx context.Context, t *table.Snapshot, after, through uint64, counts func(table.Name) bool) (bool, error) {
-	return s.findWrite(ctx, t, after, through, math.MaxInt64, func(w *table.Write, _ table.RowID) bool { return counts(w.Name) })
+	return s.findWrite(ctx, t, after, through, math.MaxInt64, func(_ table.Kind, w *table.Write, _ table.RowID) bool { return counts(w.Name) })
 }
 
 // findWrite reports whether any write that changed rows is wanted, among the versions after one and up to another that begin below
-// the row end. If it cannot look at all of those, it says so too. wanted also gets the id of the write's first row.
+// the row end. If it cannot look at all of those, it says so too. wanted also gets the kind of the write's version, and the id of its first row.
 func (s *Server) findWrite(ctx context.Context, t *table.Snapshot, after, through uint64, end table.RowID,
-	wanted func(*table.Write, table.RowID) bool,
+	wanted func(table.Kind, *table.Write, table.RowID) bool,
 ) (bool, error) {
 	const maxVersions = 200_000
 	if after >= through {
@@ -205,7 +256,7 @@ func (s *Server) findWrite(ctx context.Context, t *table.Snapshot, after, throug
 		first := r.FirstRow
 		for i := range r.Writes {
 			w := &r.Writes[i]
-			if (w.Rows > 0 || r.Removed() > 0) && wanted(w, first) {
+			if (w.Rows > 0 || r.Removed() > 0) && wanted(r.Kind, w, first) {
 				return true, nil
 			}
 			first += table.RowID(w.Rows)

@@ -211,6 +211,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		result.Metadata.keepOnlyCurrentSchema()
 		maps.Copy(result.Metadata.Properties, writersProperties)
 	}
+	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {
 		pastUntil := time.Now().Add(-duckDBLead)
 		if forWriter(r) {

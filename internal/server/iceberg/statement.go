@@ -113,7 +113,8 @@ func (y *try) explain(err error) error {
 		why = errOverwrittenMeanwhile
 	}
 	for _, reason := range []error{
-		table.ErrConflict, table.ErrStale, rebase.ErrElsewhere, errLapsed, errRefusedBefore, errUnknownSource, errTooManyLoads, errOverwrittenMeanwhile,
+		table.ErrConflict, table.ErrStale, rebase.ErrElsewhere, errLapsed, errRefusedBefore, errUnknownSource, errTooManyLoads,
+		errOverwrittenMeanwhile, errUpdatedMeanwhile,
 	} {
 		if errors.Is(why, reason) {
 			return errors.Join(conflict("%v. Nothing has been changed: run the statement again", why), err)
@@ -188,7 +189,7 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 		removed = removed.Within(0, spareFrom)
 	}
 	if commit.Refreshes && view != nil {
-		if err := y.checkRemoval(ctx, t, view, change, removed); err != nil {
+		if removed, err = y.checkRemoval(ctx, t, view, change, removed); err != nil {
 			return err
 		}
 		if err := y.noteSession(ctx, t, w.Name); err != nil {

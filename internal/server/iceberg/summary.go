@@ -10,13 +10,17 @@ import (
 var harmlessKey = regexp.MustCompile(`^(operation|replace-partitions|changed-partition-count|entries-processed|partition-summaries-included` +
 	`|(added|removed|deleted|total)-(records|files-size|dvs|(data|delete|position-delete|equality-delete)-files|(position|equality)-deletes)` +
 	`|manifests-(created|kept|replaced)|partitions\..*|deleted-duplicate-files` +
-	`|iceberg-version|engine-(name|version)|app-(id|name)|spark\.app\.id|spark\.(merge-into|update|delete)\..*|trino_(query_id|user))$`)
+	`|iceberg-version|engine-(name|version)|app-(id|name)|spark\.app\.id|spark\.(merge-into|update|delete)\..*|trino_(query_id|user)` +
+	`|` + regexp.QuoteMeta(writeKey) + `)$`)
 
 // mergeKey starts the keys under which Spark counts what a MERGE did.
 const mergeKey = "spark.merge-into.num-target-rows-"
 
 // isJavas reports whether Java's library made the snapshot. It names itself.
 func (v *snapshotMetadata) isJavas() bool { return v.Summary["iceberg-version"] != "" }
+
+// isSparks reports whether a statement of Spark's made the snapshot, and not a program that uses Java's library, even inside Spark.
+func (v *snapshotMetadata) isSparks() bool { return v.Summary["spark.app.id"] != "" }
 
 // count returns a number from the summary, or 0 if it is not there.
 func (v *snapshotMetadata) count(key string) int64 {

@@ -3,7 +3,9 @@ package iceberg
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -21,6 +23,8 @@ const (
 	gapList = "iceberg/no-snapshot-is-kept-for-this-time.avro"
 	// gapKey marks a gap's summary.
 	gapKey = "turntable.gap"
+	// maxAhead is by how much a holder's clock may be ahead before the times of its versions are kept from engines.
+	maxAhead = 30 * time.Second
 )
 
 // firstChange returns the snapshot.Changed for snap's head, if the snapshot before shows after.
@@ -61,6 +65,33 @@ func (m *tableMetadata) addGap(from int64, s *snapshot) {
 			Summary: map[string]string{"operation": "overwrite", gapKey: "true"},
 		})
 	}
+}
+
+// latestTime returns the latest time, in Unix milliseconds, that r's client may be shown. Java's library does not commit after one that is
+// over a minute ahead of its own clock, so for a writer the store's clock must agree. This node may be the very one that is fast.
+func (s *Server) latestTime(r *http.Request) int64 {
+	now := time.Now()
+	if s.cfg.StoreClock != nil && forWriter(r) {
+		if stores := s.cfg.StoreClock(); !stores.IsZero() && stores.Before(now) {
+			now = stores
+		}
+	}
+	return now.Add(maxAhead).UnixMilli()
+}
+
+// dropTimesAfter takes the times that a fast clock has given out of the log. Those versions
+// may have landed at any moment since the entry before them, so a gap follows that at once.
+func (m *tableMetadata) dropTimesAfter(latest int64) {
+	m.LastUpdated = min(m.LastUpdated, latest)
+	i := slices.IndexFunc(m.SnapshotLog, func(e snapshotLogEntry) bool { return e.Time > latest })
+	if i < 0 {
+		return
+	}
+	gap := snapshotLogEntry{ID: *m.CurrentSnapshotID + drawnIDs, Time: beginningOfTime / 1000}
+	if i > 0 {
+		gap.Time = m.SnapshotLog[i-1].Time + 1
+	}
+	m.log(gap)
 }
 
 // log ends the snapshot log with entry. It replaces entries that are no older, since

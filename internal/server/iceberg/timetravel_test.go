@@ -107,3 +107,34 @@ func (w *world) checkDuckDB(t *testing.T, began, now time.Time) {
 		}
 	}
 }
+
+func TestNoTravelToATimeAtWhichAFastHoldersVersionMayHaveLanded(t *testing.T) {
+	w := newWorld()
+	node := w.node()
+	w.write()
+	load(t, node)
+	w.snap.Head.Time = time.Now().Add(time.Hour).UnixMicro()
+	w.write()
+	if rows, ok := w.travel(t, load(t, node).Metadata, time.Now()); ok {
+		t.Errorf("an engine finds %d of 2 rows", rows)
+	}
+}
+
+func TestANodeWithAFastClockShowsWritersNoTimeAheadOfTheStores(t *testing.T) {
+	w, stores := newWorld(), time.Now().Add(-time.Hour)
+	w.snap.Head.Time = time.Now().UnixMicro()
+	w.write()
+	node := w.node()
+	node.cfg.StoreClock = func() time.Time { return stores }
+	var loaded loadResult
+	if err := json.Unmarshal(request(t.Context(), node, http.MethodGet, writersPath).Body.Bytes(), &loaded); err != nil {
+		t.Fatal(err)
+	}
+	m := loaded.Metadata
+	if ahead := time.UnixMilli(max(m.LastUpdated, m.SnapshotLog[len(m.SnapshotLog)-1].Time)).Sub(stores); ahead > time.Minute {
+		t.Errorf("a writer is shown a time that is %v ahead", ahead)
+	}
+	if _, ok := w.travel(t, load(t, node).Metadata, time.Now().Add(time.Second)); !ok {
+		t.Error("a store's slow clock has cost readers their time travel")
+	}
+}
