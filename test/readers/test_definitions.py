@@ -282,6 +282,23 @@ def test_the_repeat_of_an_alteration_that_has_landed_is_not_refused(site):
     assert len([v for v in get(node, f"/v1/tables/{name}/versions") if v["kind"] not in ("append", "checkpoint")]) == 1
 
 
+@pytest.mark.parametrize("alter", [
+    lambda u: u.rename_column("v", "w"), lambda u: u.add_column("a", LongType()), lambda u: u.delete_column("v"), lambda u: u.update_column("lane", LongType()),
+    lambda u: u.rename_column("v", "w").add_column("a", LongType(), "a comment"),
+], ids=["rename", "add", "drop", "widen", "several"])
+def test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one(site, alter):
+    node = site.node(1)
+    name = filled(node)
+    first, repeat, other = (PyIceberg(site, url).load(name) for url in site.urls[:3])
+    alter(first.update_schema()).commit()
+    node.call("POST", f"/v1/tables/{name}/columns", json.dumps({"name": "later", "type": "long"}))
+    columns = get(node, f"/v1/tables/{name}")[0]["columns"]
+    alter(repeat.update_schema()).commit()
+    with pytest.raises(Exception, match="Requirement failed"):
+        alter(other.update_schema()).add_column("b", LongType()).commit()
+    assert get(node, f"/v1/tables/{name}")[0]["columns"] == columns
+
+
 def test_pyiceberg_filters_rows_from_before_an_alteration(site):
     """It applies a filter to each file's own columns, so it must get none of the older files, with or without deleted rows."""
     node, name = site.node(1), next(names)

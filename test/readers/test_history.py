@@ -33,6 +33,16 @@ def patient(tmp_path_factory):
     yield from running(tmp_path_factory.mktemp("patient"), 30)
 
 
+@pytest.fixture(scope="module")
+def warm(patient, tmp_path_factory):
+    """Has Spark run a stream. Its very first batch takes 4 to 9 s on a busy machine, and on the hasty cluster a stream must move on within 5."""
+    table = Table(patient)
+    table.append(1)
+    stream = spark_on(patient).stream(table.name, tmp_path_factory.mktemp("warm"))
+    stream.processAllAvailable()
+    stream.stop()
+
+
 def snapshot_id(table):
     return table.node.load(table.name)["metadata"]["current-snapshot-id"]
 
@@ -89,7 +99,7 @@ def test_a_new_stream_starts_with_every_row_after_snapshots_were_dropped(patient
 
 
 @pytest.mark.parametrize("options", [{}, {"streaming-max-files-per-micro-batch": 1}], ids=["whole", "file by file"])
-def test_a_stream_goes_on_through_compaction_and_idleness(hasty, tmp_path, options):
+def test_a_stream_goes_on_through_compaction_and_idleness(hasty, warm, tmp_path, options):
     table, spark = Table(hasty), spark_on(hasty)
     stream = spark.stream(table.name, tmp_path, **options)
     try:
@@ -104,7 +114,7 @@ def test_a_stream_goes_on_through_compaction_and_idleness(hasty, tmp_path, optio
         stream.stop()
 
 
-def test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing(hasty, tmp_path):
+def test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing(hasty, warm, tmp_path):
     table, spark = Table(hasty), spark_on(hasty)
     for _ in range(3):
         table.append(3)

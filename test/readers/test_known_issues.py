@@ -109,15 +109,6 @@ def test_two_alterations_at_once_both_land(site):
 
 
 @known
-def test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one(site):
-    table, node = new_table(site)
-    loaded, repeat = (writers.PyIceberg(site, site.urls[0]).load(table) for _ in range(2))
-    loaded.update_schema().rename_column("v", "w").commit()
-    node.call("POST", f"/v1/tables/{table}/columns", json.dumps({"name": "later", "type": "long"}))
-    lands(lambda: repeat.update_schema().rename_column("v", "w").commit(), "Requirement failed")
-
-
-@known
 def test_a_duckdb_transaction_that_creates_a_table_lands_whole_or_not_at_all(site, proxy):
     table, _ = new_table(site)
     engine, other = writers.DuckDB(site, proxy.url), writers.DuckDB(site, site.urls[1])

@@ -150,34 +150,33 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan := func(t *table.Snapshot) (table.Change, error) { return s.plan(r, t, c) }
-	change, err := plan(&t)
+	change, err := s.plan(r, &t, c)
 	if err == nil && change.Kind == 0 {
 		return s.describe(r, t, name)
 	}
 	if err == nil {
-		t, err = s.alter(r, plan)
+		t, err = s.alter(r, func(t *table.Snapshot) (table.Change, error) {
+			change, err := s.plan(r, t, c)
+			if err == nil && change.Kind != 0 {
+				s.noteAlteration(r.Context(), t, c, &change)
+			}
+			return change, err
+		})
 	}
 	if refused := asRefusal(r, err); refused != nil && refused.Code == http.StatusConflict {
 		// The alteration that is in the way may be another try at this one.
 		var failed error
 		if t, failed = s.cfg.Catalog.Read(r.Context(), name, noTail); failed != nil {
 			return nil, failed
-		} else if s.isSoAlready(r, &t, *c) {
-			err = nil
+		}
+		if landed, failed := s.hasAltered(r, &t, c); landed || failed != nil {
+			err = failed
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	return s.changed(r, t.ID)
-}
-
-// isSoAlready reports whether t is as an alteration would leave it, whichever columns that was made for.
-func (s *Server) isSoAlready(r *http.Request, t *table.Snapshot, c commitRequest) bool {
-	c.Requirements = slices.DeleteFunc(slices.Clone(c.Requirements), requirement.isOnColumns)
-	change, err := s.plan(r, t, &c)
-	return err == nil && change.Kind == 0 && slices.ContainsFunc(c.Updates, func(u update) bool { return u.Action == "add-schema" })
 }
 
 func (q requirement) isOnColumns() bool { return q.Type == assertSchema || q.Type == assertLastField }

@@ -1,0 +1,94 @@
+package iceberg
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A change of columns has no name, so once it has landed its repeat looks like one that has come too late. If no other alteration has
+// followed, the table shows that it has landed. Otherwise only the history does, so each try first notes what to look for there.
+
+// alterationNote has the version that a try found, and the alterationDigest of what it was about to commit.
+const alterationNote = "%d~%x"
+
+func (c *commitRequest) changesColumns() bool {
+	return slices.ContainsFunc(c.Updates, func(u update) bool { return u.Action == "add-schema" })
+}
+
+// notesPrefix returns where the notes of c's tries are, for the period of an epoch.
+func (c *commitRequest) notesPrefix(id table.ID, e table.Epoch) string {
+	body, _ := json.Marshal(c) // It has been decoded from JSON.
+	return fmt.Sprintf("%salteration~%x~", notesPrefix(id, e), table.Digest(body))
+}
+
+// alterationDigest is the same for a change that is planned for a generation, and for its record.
+func alterationDigest(c *table.Change, generation uint64) uint64 {
+	text := fmt.Append(nil, generation)
+	for _, step := range c.Steps() {
+		text = fmt.Appendf(text, " %d %d %q %v", step.Kind, step.Was.ID, step.Column.Name, step.Column.Type)
+	}
+	if c.Edit != nil {
+		text = fmt.Appendf(text, " %v", c.Edit.Annotations)
+	}
+	return table.Digest(text)
+}
+
+// noteAlteration is called before a try at c commits change to t. If it fails, the worst that follows is the refusal of a repeat.
+func (s *Server) noteAlteration(ctx context.Context, t *table.Snapshot, c *commitRequest, change *table.Change) {
+	if c.changesColumns() {
+		_ = s.note(ctx, c.notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(alterationNote, t.Head.Version, alterationDigest(change, t.Root.Generation)))
+	}
+}
+
+// hasAltered reports whether what c asks for has been done to t, by another try or by anyone else.
+func (s *Server) hasAltered(r *http.Request, t *table.Snapshot, c *commitRequest) (bool, error) {
+	if !c.changesColumns() {
+		return false, nil
+	}
+	anyColumns := *c
+	anyColumns.Requirements = slices.DeleteFunc(slices.Clone(c.Requirements), requirement.isOnColumns)
+	if change, err := s.plan(r, t, &anyColumns); err == nil && change.Kind == 0 {
+		return true, nil
+	}
+	since := table.Epoch(horizonAt(t.Epoch, table.NameEpochs))
+	for e := since - since%notePeriod; e <= t.Epoch; e += notePeriod {
+		prefix := c.notesPrefix(t.ID, e)
+		for o, err := range s.cfg.Store.List(r.Context(), prefix, "") {
+			var found, digest uint64
+			if err == nil {
+				_, err = fmt.Sscanf(o.Key[len(prefix):], alterationNote, &found, &digest)
+			}
+			if err != nil {
+				return false, err
+			}
+			// Every try was made for the same columns, so they all had the same plan.
+			return s.findAlteration(r.Context(), t, found, digest)
+		}
+	}
+	return false, nil
+}
+
+// findAlteration reports whether a version after one has that alterationDigest.
+func (s *Server) findAlteration(ctx context.Context, t *table.Snapshot, after, digest uint64) (bool, error) {
+	if after >= t.Head.Version {
+		return false, nil
+	}
+	snap, err := s.cfg.Catalog.ReadID(ctx, t.ID, after)
+	if err != nil {
+		return false, err
+	}
+	for r, err := range s.cfg.Archive.History(ctx, snap, after) {
+		if errors.Is(err, table.ErrExpired) {
+			break
+		} else if err != nil || r.Kind != table.Append && alterationDigest(&r.Change, r.Change.Generation) == digest {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
