@@ -472,3 +472,6 @@ An engineer who made none of them read each one.
 | `TestAViewLapsesWithARestore`, and two patches in `test/planted` | It required the 409 for an append across a restore that lost nothing, which is the bug. `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` takes its place, and the patches follow the code. | It requires the refusal of a delete after each kind of loss, and of an append whose column is lost. This awaits its independent check. |
 | `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
 | `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. This awaits its independent check. |
+| `TestRowsExpireThoughTheHoldersClockIsBehind` | Removed with the retry that it tested. | That was [the second of two fixes](r4-31-suspicions.md) for one bug. `TestAHoldersSlowClockHoldsNoExpiryUp` tests the other. This awaits its independent check. |
+| `test_a_stream_goes_on_through_compaction_and_idleness`, `test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing` | Spark first runs a stream on another cluster. Their epochs, workload and demands are the same. | A stream must move on within 10 epochs, which there is 5 s. On a busy machine a new JVM's first batch took 4.2 s, and 8.9 s on one core. A warm one's took 0.8 s at most. This awaits its independent check. |
+| `test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one` | It is no longer expected to fail, has moved to test_definitions.py, and has five kinds of alteration. | [The bug is fixed.](r4-31-repeated-alteration.md) This awaits its independent check. |

@@ -212,6 +212,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Every engine's commit got 409 after a restore](r4-31-commits-across-a-restore.md)
 - [A delete was acknowledged, and left an updated row or a matching row of an earlier version](r4-31-deletes.md)
 - [DuckDB read an old snapshot, and its DELETE removed nothing](r4-31-duckdb.md)
+- [One fast clock stopped Spark's commits](r4-31-fast-clock-stopped-spark.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
 - [Incremental reads skipped rows after a delete, or went on in another table](r4-31-incremental-reads.md)
 - [Overwrites lost and doubled rows](r4-31-overwrites.md)
@@ -220,10 +221,12 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
 - [A refused commit landed later, and one that had landed was refused](r4-31-refusals.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
+- [An alteration that had landed was told that it had failed](r4-31-repeated-alteration.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
 - [A slow holder's clock stopped retention, and the other suspicions](r4-31-suspicions.md)
 - [Time travel showed another moment](r4-31-time-travel.md)
+- [Spark's TRUNCATE was refused beside appenders, and an empty overwrite lost rows](r4-31-truncate-beside-appenders.md)
 - [What engines can still run into](r4-31-what-is-left.md)
 - [A Python frame landed once whole and once in pieces](r4-32-a-frame-landed-in-two-forms.md)
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)

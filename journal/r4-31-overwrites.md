@@ -24,7 +24,7 @@ A load by Java's client costs up to one PUT, and fails if the store takes none. 
 
 - With Spark's cache on, an overwrite from the table itself that found no rows took those that arrived meanwhile. That was new, since [pins](r4-31-pins.md) used to spare them. So did one from a client that ignores pins.
   A proxy shows that its requests are those of a TRUNCATE, which must take such rows if it began after them. So now neither lands if it would take a row that is newer than its load.
-  **It costs Spark its TRUNCATE of a table to which rows keep arriving,** and likewise a DELETE of whole files that the new rows match. The refusal says what to do instead.
+  **It costs Spark its TRUNCATE of a table to which rows keep arriving,** and likewise a DELETE of whole files that the new rows match. [Two settings](r4-31-truncate-beside-appenders.md) have since given that back.
 - The same overwrite took a row of another thread's. With the cache on, a TRUNCATE after the session's own INSERT is now refused once.
 - One session's refusal made every session with that token pass for one that runs its statement again. A client's own loads, and a pin's, are now excused only by its own refusal.
 - An overwrite from a DataFrame of over 5 minutes ago was not doubted. Each catalog of Java's client is now given an id to send, and its loads, commits and refusals are noted for a week or two (`iceberg/clients.go`).

@@ -15,4 +15,7 @@ What is left: a table with more than that is listed as it is, and so are the fil
 | Have the owner rewrite them. | Each new column would rewrite the whole table, and the answers would be wrong until it had. |
 | Refuse PyIceberg's loads. | A load does not say what its filter is, so it would end all of PyIceberg's and Polars's reads of a large table with one added column. |
 
+**The attack.** Some 370 random steps of alterations, statements, large deletes and checkpoints, with filters in three engines after each, gave no wrong answer.
+Older files of a widened decimal are not copied, and PyIceberg raises an error there for a constant beyond the old precision.
+
 **The tests.** `test_pyiceberg_filters_rows_from_before_an_alteration`, and the case `pyiceberg-filter-is-wrong-after-an-alteration`.

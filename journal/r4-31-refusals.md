@@ -13,7 +13,7 @@ Landing an empty write under the commit's name would have done the same at the h
 It costs a PUT and a listing for each commit, and a PUT and two listings for each refusal. After a node has died in the middle of a commit, a repeat that cannot land gets 504 and not 409. Earlier releases ignore the marks.
 
 **The attack.** The repeat of an alteration that had landed was refused. It now succeeds if the table is as the alteration would leave it (`test_the_repeat_of_an_alteration_that_has_landed_is_not_refused`).
-A reading of the marks' rule found nothing. What is left: such a repeat after a further alteration, or that of a `CREATE TABLE … AS SELECT` whose table has been renamed since, is still refused. So is any request whose token has been revoked.
+A reading of the marks' rule found nothing. One after a further alteration [succeeds too](r4-31-repeated-alteration.md). What is left: the repeat of a `CREATE TABLE … AS SELECT` whose table has been renamed since is still refused. So is any request whose token has been revoked.
 
 **The tests.** `TestARefusalHoldsForEveryTry`, `TestNoRefusalWhileAnotherTryMayLand` and `TestACommitIsRememberedForLongerThanItsName`, each with a planted bug, and the cases
 `refused-engine-commit-lands-later`, `landed-commit-is-told-it-failed` and `late-repeat-is-told-to-run-again`.

@@ -4,9 +4,9 @@
 
 **The cause.** The holder keeps an expiry back until its own clock has reached the expiry's time. That one timed out, and the next had a later time.
 
-**The fix.** A look that has failed is tried again with the same time, and is then followed by a fresh one. Rows expire later by as much as the clock is behind. It costs one more search after a failure.
+**The fix.** From format 4 on, [the holder's clock is not asked](r4-29-suspicions.md). We also tried a failed look again with its old time, and took that out, since it helped only until an upgrade was finished.
 
-**The tests.** `TestRowsExpireThoughTheHoldersClockIsBehind`.
+**The test.** `TestAHoldersSlowClockHoldsNoExpiryUp`.
 
 These were suspected too:
 
