@@ -475,3 +475,6 @@ An engineer who made none of them read each one.
 | `TestATornTailIsDropped` | In a header or a key it flips two bits, where it flipped one. In an object's bytes it still flips one. | It demanded that one flipped bit in a header of the last batch drops that batch, which [is the bug](r4-30-flipped-bit-in-the-last-batch.md). `TestAFlippedBitInTheLastBatchIsNotTakenForATornTail` now has those flips. This awaits its independent check. |
 | `TestWithoutAStampOnlyADropIsAcknowledged`, its planted bug, and the simulator's check of stamps | They let a drop be acknowledged without a stamp, [which is the bug](r4-30-acknowledged-without-a-stamp.md). `TestWithoutAStampNothingIsAcknowledged` takes its place. | The waits are the same, and a drop is now held to the rule too. This awaits its independent check. |
 | `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange`, and two planted bugs | It took a closed connection for a restart, [as the code no longer does](r4-30-store-restart-went-unseen.md). `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts` takes its place, and the patches follow the code. | It replaces the store behind a proxy, and covers deletes and absences too. This awaits its independent check. |
+| `TestRowsExpireThoughTheHoldersClockIsBehind` | Removed with the retry that it tested. | That was [the second of two fixes](r4-31-suspicions.md) for one bug. `TestAHoldersSlowClockHoldsNoExpiryUp` tests the other. This awaits its independent check. |
+| `test_a_stream_goes_on_through_compaction_and_idleness`, `test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing` | Spark first runs a stream on another cluster. Their epochs, workload and demands are the same. | A stream must move on within 10 epochs, which there is 5 s. On a busy machine a new JVM's first batch took 4.2 s, and 8.9 s on one core. A warm one's took 0.8 s at most. This awaits its independent check. |
+| `test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one` | It is no longer expected to fail, has moved to test_definitions.py, and has five kinds of alteration. | [The bug is fixed.](r4-31-repeated-alteration.md) This awaits its independent check. |

@@ -97,14 +97,10 @@ func TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject(t *testing
 }
 
 func TestAnAbsenceWaitsForTheCheckOfAStoreThatMayHaveRestarted(t *testing.T) {
-	s, verdict, checks := objectstest.Client(t, objectstest.Start(t)+"/turntable", objectstest.Keys), store.ErrWrongStore, 0
+	s, verdict := objectstest.Client(t, objectstest.Start(t)+"/turntable", objectstest.Keys), store.ErrWrongStore
 	put(t, s, "marker", nil)
 	s.Require("marker")
-	s.CheckAfterRestarts(func(context.Context) error { checks++; return verdict })
-	for began := time.Now(); checks == 0 && time.Since(began) < 10*time.Second; {
-		s.Close() // which ends the connection once it is idle
-		_ = s.Delete(t.Context(), []string{"missing"})
-	}
+	s.CheckAfterRestarts(func(context.Context, bool) error { return verdict })
 	expect := func(key string, want error) {
 		t.Helper()
 		if _, err := (store.Confirmed{S3: s}).Get(t.Context(), key, 0, -1); !errors.Is(err, want) {
