@@ -2,7 +2,7 @@
 import base64, collections, contextlib, copy, glob, http.client, itertools, os, pathlib, re, socket, ssl, stat, subprocess, sys, tempfile, time, urllib.parse
 
 from harness import wait_until
-from _durability_parts import get, keys, s3
+from _durability_parts import keys, s3
 from _errands_run import EPOCH, ERASE_WITHIN, SKEW, events_of
 from _ingest_kafka import Connection, Librdkafka, batch, with_kafkajs
 from _mixed_clients import in_background, now, stamp
@@ -188,7 +188,7 @@ def vended_keys(client):
 
 
 def lost_indexes(client):
-    """Runs of the dedup index are lost, while old writes come again. The empty runs of keys are spared: `lost-run-that-no-write-needs-is-never-rebuilt` shows those."""
+    """Runs of the dedup index are lost, while old writes come again."""
     client.create("indexed", id="long")
     folder, sent, lost = client.folder("indexed"), [], 0
     send = lambda n: client.sure("POST", "/v1/tables/indexed/rows", [{"id": n}], headers=sent[n]).ok().json()
@@ -199,7 +199,7 @@ def lost_indexes(client):
             client.verdict("P82", "repeat-taken-for-new", (answer := send(client.random.randrange(n + 1)))["duplicate"], answer)
         if client.chance(0.02):
             with contextlib.suppress(OSError, http.client.HTTPException, AssertionError):
-                lost += sum(s3(client.cluster, "DELETE", f"/turntable/{key}")[0] == 204 for key in keys(client.cluster, folder + "index/") if len(get(client.cluster, key)) > 1000)
+                lost += sum(s3(client.cluster, "DELETE", f"/turntable/{key}")[0] == 204 for key in keys(client.cluster, folder + "index/"))
     client.await_calm()
     client.note("lost", runs=lost, writes=len(sent))
 

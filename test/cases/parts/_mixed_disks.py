@@ -7,6 +7,7 @@ from _mixed_clients import now
 from _mixed_faults import Faults
 
 ROOM = 8 << 30
+OBJECTIONS = "the catalog is older than it has been", "do not belong together", "put the right one back"
 
 
 def small_disk():
@@ -117,6 +118,63 @@ class DiskFaults(Faults):
             for end in reversed(ends):
                 end(mending)
             time.sleep(1)
+            self.check_parts()
+
+
+class RollbackFaults(DiskFaults):
+    """The whole catalog, or the store, comes back from a snapshot of a moment ago, while the nodes die with it, sleep through it or run on."""
+
+    def rolled_back(self, parts, fate):
+        """If a node objects, the right disks are put back. Otherwise no operator would know, and the cluster goes on. Nothing may be lost either way."""
+        cluster, disk = self.cluster, lambda part, kind="": self.cluster.directory / f"{part}{kind}"
+        objections = lambda: sum(cluster.log(node).count(words) for node in self.nodes for words in OBJECTIONS)
+
+        def swap(away, back):
+            for part in parts:
+                os.rename(disk(part), disk(part, away))
+                os.rename(disk(part, back), disk(part))
+            cluster.start(*parts)
+        cluster.pause(*parts)
+        time.sleep(0.05)
+        for part in parts:
+            shutil.copytree(disk(part), disk(part, ".old"))
+        cluster.resume(*parts)
+        time.sleep(age := self.random.choice([0.03, 0.1, 0.3, 1, 2.5]))
+        before = objections()
+        if fate == "sleep":
+            cluster.pause(*self.nodes)
+        cluster.kill(*self.nodes * (fate == "die"), *parts)
+        swap(".right", ".old")
+        cluster.start(*self.nodes) if fate == "die" else cluster.resume(*self.nodes)
+
+        def mend():
+            noticed = wait_until(lambda: objections() > before, 8)
+            print(f"{parts[0]} went back by {age} s, with nodes that {fate}: {'noticed' if noticed else 'not noticed'}")
+            if noticed:
+                time.sleep(1.5)  # for any other node to do harm
+                cluster.kill(*parts, *[node for node in self.nodes if parts == self.members or fate == "die"])
+                swap(".wrong", ".right")
+                cluster.start(*[node for node in self.nodes if not cluster.is_running(node)])
+            for part in parts:
+                shutil.rmtree(disk(part, ".wrong" if noticed else ".right"))
+        return mend
+
+    def of_services(self, kind):
+        _, what, _, fate = kind.split()
+        return self.rolled_back(self.members if what == "catalog," else ["store"], fate), self.nodes, []
+
+    def play(self, until, only_long=False):
+        kinds = []
+        while now() < until - 10:
+            kinds = kinds or self.random.sample([f"old {what}, nodes {fate}" for what in ("catalog", "store") for fate in ("die", "sleep", "run")], 6)
+            end = self.begin(self.random.choice(self.NODES), self.victims(alone=False))
+            time.sleep(self.random.choice([0.1, 0.7, 1.5]))
+            end(now())
+            self.cluster.await_ready(seconds=15)
+            time.sleep(1)
+            self.begin(kinds.pop())(now())
+            self.cluster.await_ready(seconds=15)
+            time.sleep(2)
             self.check_parts()
 
 

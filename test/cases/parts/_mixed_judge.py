@@ -6,6 +6,7 @@ from _mixed_model import ALTERATIONS, NEVER, SLACK, Table, described, seconds, t
 
 BOUND = 15
 RESTORES = "overwrite the catalog", "move the catalog"
+WRONG_STORES = "old store", "empty store"
 
 
 def lines(text):
@@ -338,7 +339,10 @@ class Judge:
                 restored = any(fault["kind"] in RESTORES and event["loading"] < fault["end"] and fault["begin"] < event["end"] for fault in self.events["fault"])
                 why = "-with-an-update" if updated else "-across-a-restore" if restored else "-after-an-alteration" if altered else "-on-a-lapsed-view" if lapsed else ""
                 self.check("P7", f"engine-{event['kind']}-conflict{why}", status != 409 or changed or moved, shown)
-                self.check("P63", "engine-commit-refused", status not in (400, 403, 404, 422) or moved, shown)
+                # An engine puts its files straight into the store, so those that it put into a wrong one are really gone.
+                strayed = status == 400 and "does not exist" in event["answer"]["text"] and any(
+                    fault["kind"].startswith(WRONG_STORES) and event["loading"] < fault["end"] and fault["begin"] < self.deletes[event["keys"][0]][0]["begin"] for fault in self.events["fault"])
+                self.check("P63", "engine-commit-refused", status not in (400, 403, 404, 422) or moved or strayed, shown)
                 landed = event["w"] in table.landed or any(key in self.removed_in for key in event["keys"])
                 self.check("P62", "landed-and-told-that-it-failed", not (landed and 400 <= status < 429), lambda: self.told(self.deletes[event["keys"][0]]))
             elif event["op"] in ("append", "delete"):
