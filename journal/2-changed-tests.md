@@ -447,28 +447,27 @@ An engineer who made none of them read each one.
 | `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. Checked. As strict together: the first has its old fault and its 30 s, and the second has the dropped assertion. |
 | `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. Checked. As strict: only the numbers changed, and `--accept-loss`, which has its own row. |
 | `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. Checked independently: only the flag was added. |
-| `TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused` | It runs the node itself, and demands that it ends with an error as well as the message. | The test was wrong: the node must end, and the harness failed it whenever it saw that in time. This awaits its independent check. |
-| `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` | After a lost answer it demanded an unknown outcome. It now demands that the rows land. | [That outcome's repeat lost the rows](r4-29-former-table-swallowed-a-new-write.md). A new test demands the unknown outcome where it is still right. This awaits its independent check. |
-| the `staged` files of `test/readers` | They lie in a token's folder, as every location does that a node gives an engine. Their names are the same. Garbage collection [no longer takes](r4-30-unchecked-deletes.md) other things under `staging/`. | awaits its independent check |
-| `TestARevokedTokenStaysRevoked`, and the simulator | The first checks the error that `Notes.Revoked` now returns. The simulator has an option for stamps, which its existing runs leave off. | [Stamps](r4-30-catalog-rolled-back-by-a-moment.md). It awaits its independent check |
-| `internal/table/batch_test.go` | `StampedDigest` has one more argument, which its calls give as false. Rows were added for true. | The pinned digest and the earlier rows demand what they did. This awaits its independent check. |
-| `commit-rows-expire-by-senders-clock-alone.patch`, `commit-equal-values-a-lap-later-are-a-repeat.patch` | They follow their lines. The first [now applies only before format 4](r4-29-suspicions.md). | They take out the same rules, and the same tests must catch them. This awaits its independent check. |
-| `test_a_truncate_takes_every_row_from_before_it` | It demanded that a TRUNCATE lands while rows arrive at each load. It now demands a refusal that changes nothing, and then an empty table once they stop. | [Its requests are those of an overwrite that must spare those rows](r4-31-overwrites.md). That overwrite's test is no longer expected to fail. This awaits its independent check. |
-| `TestTimeTravelShowsAMomentCloseByOrFails`, `test_time_travel_shows_a_moment_close_by_or_fails` | They allow no other moment. The second no longer demands an answer for a time at which a busy table had no snapshot. | [Those answers were wrong](r4-31-time-travel.md). This awaits its independent check. |
-| `TestEnginesGetTheRealFieldIDs` | Its first row is checkpointed before the column is added. | A new column now [makes a base](r4-31-pyiceberg-filters.md), which copies the tail, and the test needs a file with the older columns. It demands what it did. This awaits its independent check. |
-| the length of the record in `mixed-history-checker-catches-forgeries` | It is 30 s, where it was 15. On a busy machine PyIceberg had made no scan by then, so there was none to forge. Every forgery must still be caught. | awaits its independent check |
-| the planted bug `admission-early-writes-queue` | A test of the gate now catches it. The simulator's script did so only on some seeds, and no longer does on its two since membership changed. The script itself is the same. | awaits its independent check |
+| `TestARevokedTokenStaysRevoked`, and the simulator | The first checks the error that `Notes.Revoked` now returns. The simulator has an option for stamps, which its existing runs leave off. | [Stamps](r4-30-catalog-rolled-back-by-a-moment.md). Checked. Stricter: one more error is checked. Without the option, the simulator's gate, packs and random draws are as before. Its new poor links excuse a side only in the new scripts that have them. |
+| `internal/table/batch_test.go` | `StampedDigest` has one more argument, which its calls give as false. Rows were added for true. | The pinned digest and the earlier rows demand what they did. Checked, and as strict: the pinned digest and every earlier row are unchanged. |
+| `commit-rows-expire-by-senders-clock-alone.patch`, `commit-equal-values-a-lap-later-are-a-repeat.patch` | They follow their lines. The first [now applies only before format 4](r4-29-suspicions.md). | They take out the same rules, and the same tests must catch them. Checked, and as strict: each takes out its whole rule, and its test still catches it. From format 4 on the first rule no longer exists, and `TestAHoldersSlowClockHoldsNoExpiryUp` demands that. |
+| `test_a_truncate_takes_every_row_from_before_it` | It demanded that a TRUNCATE lands while rows arrive at each load. It now demands a refusal that changes nothing, and then an empty table once they stop. | [Its requests are those of an overwrite that must spare those rows](r4-31-overwrites.md). That overwrite's test is no longer expected to fail. Checked. Stricter on rows, and **weaker on conflicts**: it now demands a 409 where it demanded a landing, which breaks P7. That demand lives on only as the expected failure `test_spark_replaces_rows_beside_a_depot[truncate]`, and only with Spark's cache off. |
+| `TestTimeTravelShowsAMomentCloseByOrFails`, `test_time_travel_shows_a_moment_close_by_or_fails` | They allow no other moment. The second no longer demands an answer for a time at which a busy table had no snapshot. | [Those answers were wrong](r4-31-time-travel.md). Checked. Stricter on answers, and it asks three engines for two answers fewer, which had been out of date. P67 allows those failures. The idle table must still answer four times, and `TestAnIdleStretchIsNoGap` is unchanged. |
+| `TestEnginesGetTheRealFieldIDs` | Its first row is checkpointed before the column is added. | A new column now [makes a base](r4-31-pyiceberg-filters.md), which copies the tail, and the test needs a file with the older columns. It demands what it did. Checked, and as strict: one line of set-up was added, and a file with the older columns is still demanded. |
+| the length of the record in `mixed-history-checker-catches-forgeries` | It is 30 s, where it was 15. On a busy machine PyIceberg had made no scan by then, so there was none to forge. Every forgery must still be caught. | Checked, and as strict: the record only feeds the forgeries, which are unchanged, as are the reports demanded. |
+| the planted bug `admission-early-writes-queue` | A test of the gate now catches it. The simulator's script did so only on some seeds, and no longer does on its two since membership changed. The script itself is the same. | Checked. The same patch is caught, now on every run. But the simulator's script no longer guards this rule, so only the gate alone is tested for it. |
 | `TestAfterARestoreACopyOfTheStoreFromBeforeItIsRefused` | It runs the node itself, and demands that it ends with an error as well as the message. | The test was wrong: the node must end, and the harness failed it whenever it saw that in time. Checked. Stricter: it demands the same words, and a failing exit too. |
 | `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` | After a lost answer it demanded an unknown outcome. It now demands that the rows land. | [That outcome's repeat lost the rows](r4-29-former-table-swallowed-a-new-write.md). A new test demands the unknown outcome where it is still right. Checked. Stricter: it demands no duplicate and one row, where it accepted an error. |
 | the `staged` files of `test/readers` | They lie in a token's folder, as every location does that a node gives an engine. Their names are the same. Garbage collection [no longer takes](r4-30-unchecked-deletes.md) other things under `staging/`. | As strict for engines: 08d015a's folders have the same shape, and the names and the deadline are unchanged. What lasting keys put elsewhere under `staging/` is no longer collected, and no commit can use it. |
 | `check` in `test/cases/parts/_damage.py` | When its tables got retention rules, it stopped comparing a description's count of rows with a read. This change had no row. | It was weaker. The independent check put the comparison back, for a description and a read of the same version. |
 | `store-snapshot-of-the-last-moment-takes-writes` | It waits 3 s before it asks whether the right disk is accepted, since an answer from before the nodes had looked passed it wrongly. This change had no row. | The wait is right, but made the limit 18 s. The independent check made it 15 s again. |
 | 29 patches in `test/planted`, the simulator, and `test_engines_race_every_kind_of_statement_beside_a_depot` | The patches were ported to the changed code, and none was removed. The simulator knows the new outcome `Forgotten`, which a client is told as unknown. The race no longer lets a delete miss an updated row. These changes had no row. | As strict or stricter, by an independent reading of the differences. No script, seed or limit of the simulator changed. |
-| the judge of the mixed history | An engine's delete that gets 409 because a row was updated is reported under a name of its own. It also reports the verdicts that new faults note. | All that it reported is still reported, under the same promise. This awaits its independent check. |
-| `TestDamageIsNotTakenForATornTail` | It flips two bits of a header, where it flipped one. It demands the same refusal. | One bit is now [corrected](r4-30-damaged-log-record.md), which a new test demands for every byte of a header. This awaits its independent check. |
-| `TestADuplicateOfItsOwnAttemptCountsAsLoaded` | Its node counts only POSTs as writes, and no longer all but OPTIONS. | `load` now [asks the cluster for its notes](r4-32-load-depended-on-its-machine.md). This awaits its independent check. |
-| `TestOldNotesGo` | Removed, as is the `XDG_STATE_HOME` that the cases' runner and `test/e2e` set. | `load` [keeps no files](r4-32-load-depended-on-its-machine.md) any more, and notes last as long as their table. This awaits its independent check. |
-| `test_last_sequence_counts_a_frame_in_pieces_once_it_is_whole` | It lowers the rows that one write may have, so that its frames still go in pieces. | `in_pieces` alone [no longer cuts a small frame](r4-32-a-frame-landed-in-two-forms.md). This awaits its independent check. |
-| `TestAViewLapsesWithARestore`, and two patches in `test/planted` | It required the 409 for an append across a restore that lost nothing, which is the bug. `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` takes its place, and the patches follow the code. | It requires the refusal of a delete after each kind of loss, and of an append whose column is lost. This awaits its independent check. |
-| `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
-| `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. This awaits its independent check. |
+| the judge of the mixed history | An engine's delete that gets 409 because a row was updated is reported under a name of its own. It also reports the verdicts that new faults note. | All that it reported is still reported, under the same promise. Checked, and as strict: the condition of the P7 check is the same, and only the finding's name differs. |
+| `TestDamageIsNotTakenForATornTail` | It flips two bits of a header, where it flipped one. It demands the same refusal. | One bit is now [corrected](r4-30-damaged-log-record.md), which a new test demands for every byte of a header. Checked, and as strict: both refusals are still demanded, and one flipped bit must now cost no object. |
+| `TestADuplicateOfItsOwnAttemptCountsAsLoaded` | Its node counts only POSTs as writes, and no longer all but OPTIONS. | `load` now [asks the cluster for its notes](r4-32-load-depended-on-its-machine.md). Checked, and as strict: the answers to writes and the expectations are the same. |
+| `TestOldNotesGo` | Removed, as is the `XDG_STATE_HOME` that the cases' runner and `test/e2e` set. | `load` [keeps no files](r4-32-load-depended-on-its-machine.md) any more, and notes last as long as their table. Checked: it tested only the pruning of files that no longer exist. Without the variable, the other tests lose no assertion. |
+| `test_last_sequence_counts_a_frame_in_pieces_once_it_is_whole` | It lowers the rows that one write may have, so that its frames still go in pieces. | `in_pieces` alone [no longer cuts a small frame](r4-32-a-frame-landed-in-two-forms.md). Checked, and as strict: it still demands `PartlyWritten`, so the frames do go in pieces, and no assertion changed. |
+| `TestAViewLapsesWithARestore`, and two patches in `test/planted` | It required the 409 for an append across a restore that lost nothing, which is the bug. `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` takes its place, and the patches follow the code. | It requires the refusal of a delete after each kind of loss, and of an append whose column is lost. Checked. The old test asserted a breach of P7. The new one demands the refusal wherever an id may have changed its meaning, and both patches are still caught. |
+| `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. Checked. It is **looser**: a script that stops failing under seed 3, or fails by another of the three rules, goes unnoticed. It guards no promise, so this can only keep a fixed bug on the list. |
+| `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. Checked. The same where there is no outage. Where there is one it is looser, and rightly: P5 and P72 each give 15 s, before the outage and after it. Its new test shows that both still count. |
+| `lost_indexes` in `test/cases/parts/_errands.py` | After it had found that a lost empty run is never rebuilt, it spared runs of up to 1,000 bytes. This change had no row. | It was **weaker**: the errand was right, and its workload was changed to pass. It also spared the runs of a few writes. The independent check undid the change. |
+| the judge of the mixed history, on an engine's files | It accepts a 400 for files that do not exist, if the engine may have put them into an old or empty store before its first try. | The judge was wrong: engines write straight to the store, so those files are really gone (seed 43101). The commit must still never land. This awaits its independent check. |
