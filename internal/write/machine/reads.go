@@ -48,18 +48,28 @@ type namesReads struct {
 
 // flight is how a read that has not ended is doing.
 type flight struct {
-	waited  time.Duration
-	overdue bool // it has been found wanting
-	excused bool // it was under way while the store was lost, so how it ends says nothing about this node
+	copies  int           // the same read may be sent again while it is under way
+	waited  time.Duration // by the last of them
+	overdue bool          // it has been found wanting
+	excused bool          // it was under way while the store was lost, so how it ends says nothing about this node
 }
 
-func (n *namesReads) began(r read) { n.flying[r] = flight{} }
+func (n *namesReads) began(r read) {
+	f := n.flying[r]
+	f.copies, f.waited = f.copies+1, 0
+	n.flying[r] = f
+}
 
 func (n *namesReads) ended(r read, undelivered bool) {
+	f := n.flying[r]
 	if undelivered {
-		n.findWanting(n.flying[r])
+		n.findWanting(f)
 	}
-	delete(n.flying, r)
+	if f.copies--; f.copies > 0 {
+		n.flying[r] = f
+	} else {
+		delete(n.flying, r)
+	}
 }
 
 func (n *namesReads) findWanting(f flight) {

@@ -60,6 +60,18 @@ func TestAReadThatWasSentIntoAnOutageMayTimeOutAfterIt(t *testing.T) {
 	check(t, l.Ready() == nil && l.fitness.own == Fit, "the outage is held against it")
 }
 
+func TestTwoCopiesOfAReadThatHangsCostOneRefusal(t *testing.T) {
+	l := newPair()
+	l.config.Commit.Mode = commit.Classic
+	l.Machine.reads.began(read{})
+	l.Machine.reads.began(read{})
+	l.wait(stalledFor)
+	l.step(Returned{Event: commit.NamesLoaded{Undelivered: true}})
+	l.step(Returned{Event: commit.NamesLoaded{Undelivered: true}})
+	l.wait(2 * stalledAfter)
+	check(t, l.Ready() == nil, "it still refuses writes")
+}
+
 func TestAnUnfitNodeIsPreferredToOneThatRefusesWrites(t *testing.T) {
 	l, slow := newPair(), statusOf(1, 1, 2)
 	slow.Status.Slow = true
