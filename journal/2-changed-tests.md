@@ -461,14 +461,6 @@ An engineer who made none of them read each one.
 | `check` in `test/cases/parts/_damage.py` | When its tables got retention rules, it stopped comparing a description's count of rows with a read. This change had no row. | It was weaker. The independent check put the comparison back, for a description and a read of the same version. |
 | `store-snapshot-of-the-last-moment-takes-writes` | It waits 3 s before it asks whether the right disk is accepted, since an answer from before the nodes had looked passed it wrongly. This change had no row. | The wait is right, but made the limit 18 s. The independent check made it 15 s again. |
 | 29 patches in `test/planted`, the simulator, and `test_engines_race_every_kind_of_statement_beside_a_depot` | The patches were ported to the changed code, and none was removed. The simulator knows the new outcome `Forgotten`, which a client is told as unknown. The race no longer lets a delete miss an updated row. These changes had no row. | As strict or stricter, by an independent reading of the differences. No script, seed or limit of the simulator changed. |
-| the judge of the mixed history | An engine's delete that gets 409 because a row was updated is reported under a name of its own. It also reports the verdicts that new faults note. | All that it reported is still reported, under the same promise. This awaits its independent check. |
-| `TestDamageIsNotTakenForATornTail` | It flips two bits of a header, where it flipped one. It demands the same refusal. | One bit is now [corrected](r4-30-damaged-log-record.md), which a new test demands for every byte of a header. This awaits its independent check. |
-| `TestADuplicateOfItsOwnAttemptCountsAsLoaded` | Its node counts only POSTs as writes, and no longer all but OPTIONS. | `load` now [asks the cluster for its notes](r4-32-load-depended-on-its-machine.md). This awaits its independent check. |
-| `TestOldNotesGo` | Removed, as is the `XDG_STATE_HOME` that the cases' runner and `test/e2e` set. | `load` [keeps no files](r4-32-load-depended-on-its-machine.md) any more, and notes last as long as their table. This awaits its independent check. |
-| `test_last_sequence_counts_a_frame_in_pieces_once_it_is_whole` | It lowers the rows that one write may have, so that its frames still go in pieces. | `in_pieces` alone [no longer cuts a small frame](r4-32-a-frame-landed-in-two-forms.md). This awaits its independent check. |
-| `TestAViewLapsesWithARestore`, and two patches in `test/planted` | It required the 409 for an append across a restore that lost nothing, which is the bug. `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` takes its place, and the patches follow the code. | It requires the refusal of a delete after each kind of loss, and of an append whose column is lost. This awaits its independent check. |
-| `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
-| `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. This awaits its independent check. |
 | `TestATornTailIsDropped` | In a header or a key it flips two bits, where it flipped one. In an object's bytes it still flips one. | It demanded that one flipped bit in a header of the last batch drops that batch, which [is the bug](r4-30-flipped-bit-in-the-last-batch.md). `TestAFlippedBitInTheLastBatchIsNotTakenForATornTail` now has those flips. This awaits its independent check. |
 | `TestWithoutAStampOnlyADropIsAcknowledged`, its planted bug, and the simulator's check of stamps | They let a drop be acknowledged without a stamp, [which is the bug](r4-30-acknowledged-without-a-stamp.md). `TestWithoutAStampNothingIsAcknowledged` takes its place. | The waits are the same, and a drop is now held to the rule too. This awaits its independent check. |
 | `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange`, and two planted bugs | It took a closed connection for a restart, [as the code no longer does](r4-30-store-restart-went-unseen.md). `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts` takes its place, and the patches follow the code. | It replaces the store behind a proxy, and covers deletes and absences too. This awaits its independent check. |
