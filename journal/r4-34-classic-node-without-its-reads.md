@@ -10,5 +10,6 @@ so that one table whose index no node gets cannot stop the cluster. The cost is 
 **A bug in that fix.** A read that had been sent into an outage of the store timed out 8 s after its end, and the node then refused writes for 10 s more, which broke the 15 s. The simulator's seed 406 showed it,
 and seeds 25 and 739 with edits. Such a read now counts for nothing, however it ends (`TestAReadThatWasSentIntoAnOutageMayTimeOutAfterIt`).
 In seed 9271 the second copy of a hanging read counted as a new failure (`TestTwoCopiesOfAReadThatHangsCostOneRefusal`).
+In seed 649 with deletes and alterations the outage was too short for the store to count as lost. A read now starts no refusal if probes were late too (`TestAReadThatHangsThroughAShortOutageCostsNoRefusal`).
 
 **The tests.** `TestUnderClassicTurnsANodeWithoutItsReadsRefusesWritesWhileAPeerIsFit`, and the case `kafka-node-with-bad-store-link-holds-producers`.

@@ -50,7 +50,7 @@ type namesReads struct {
 type flight struct {
 	copies  int           // the same read may be sent again while it is under way
 	waited  time.Duration // by the last of them
-	overdue bool          // it has been found wanting
+	spent   bool          // it can start no refusal: it has started one, or probes were late too while it was under way
 	excused bool          // it was under way while the store was lost, so how it ends says nothing about this node
 }
 
@@ -76,7 +76,7 @@ func (n *namesReads) findWanting(f flight) {
 	if f.excused {
 		return
 	}
-	if n.unfit = stalledFor; !f.overdue {
+	if n.unfit = stalledFor; !f.spent {
 		n.refusing = stalledFor
 	}
 }
@@ -90,10 +90,10 @@ func (n *namesReads) tick(store *storeHealth) {
 		n.unfit = 0
 	}
 	for r, f := range n.flying {
-		f.excused = f.excused || outage
+		f.excused, f.spent = f.excused || outage, f.spent || store.reads.state(store.patience()) == late
 		if f.waited += member.TickInterval; f.waited > stalledAfter+3*store.usual {
 			n.findWanting(f)
-			f.overdue = true
+			f.spent = true
 		}
 		n.flying[r] = f
 	}

@@ -72,6 +72,18 @@ func TestTwoCopiesOfAReadThatHangsCostOneRefusal(t *testing.T) {
 	check(t, l.Ready() == nil, "it still refuses writes")
 }
 
+func TestAReadThatHangsThroughAShortOutageCostsNoRefusal(t *testing.T) {
+	l := newPair()
+	l.config.Commit.Mode = commit.Classic
+	l.reads = hanging
+	l.wait(probeEvery)
+	l.Machine.reads.began(read{})
+	l.wait(time.Second)
+	l.reads = prompt
+	l.wait(2 * stalledAfter)
+	check(t, l.Ready() == nil && l.fitness.own == Unfit, "it refuses writes, or keeps its roles")
+}
+
 func TestAnUnfitNodeIsPreferredToOneThatRefusesWrites(t *testing.T) {
 	l, slow := newPair(), statusOf(1, 1, 2)
 	slow.Status.Slow = true
