@@ -32,10 +32,9 @@ type node struct {
 	restUntil time.Time
 	rest      time.Duration // the last one; doubles with each failure in a row
 
-	// See silence.go. asking guards when the node was last asked whether it runs, and what came of that.
+	// See silence.go. asking guards what the node has lately said, by the process that it was asked about.
 	asking sync.Mutex
-	asked  time.Time
-	silent bool
+	said   map[string]word
 }
 
 // request is one call, over all its attempts.
@@ -164,7 +163,7 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 	}()
 
 	if len(r.body) >= slowestUpload {
-		defer c.watch(ctx, n, func() { cancel(errSilent) })()
+		defer c.watch(ctx, n, "", func() { cancel(errSilent) })()
 	}
 
 	out, err := http.NewRequestWithContext(ctx, r.method, n.url+r.path, bytes.NewReader(r.body))
@@ -184,7 +183,7 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 	c.hear(response.Header)
 	if response.StatusCode < http.StatusMultipleChoices && r.into == nil {
 		r.stream = &streamBody{ReadCloser: response.Body, header: response.Header, cancel: cancel, watch: func() func() {
-			return c.watch(ctx, n, func() {
+			return c.watch(ctx, n, response.Header.Get(processHeader), func() {
 				c.setRest(n, 0, errSilent)
 				cancel(errSilent)
 			})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"time"
 )
@@ -10,13 +11,24 @@ import (
 // Silence alone does not show that a node has failed: a selective read may find nothing for minutes, a followed
 // table may get no rows, and a large body may be on a slow link. So the client asks a silent node for /healthz,
 // and gives it up only if that gets no answer either. The silence and the question together take TryTimeout.
+//
+// Behind a load balancer another node may get the question. So it names the process that is waited for, if that is
+// known, and the answer says whether the cluster has evicted that one.
 
-// watch calls fail if n stops answering before stop is called.
-func (c *Client) watch(ctx context.Context, n *node, fail func()) (stop func()) {
+const processHeader, evictedHeader = "Turntable-Process", "Turntable-Evicted"
+
+// word is what came of one question.
+type word struct {
+	at   time.Time
+	runs bool
+}
+
+// watch calls fail if the process at n stops answering before stop is called.
+func (c *Client) watch(ctx context.Context, n *node, process string, fail func()) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	quiet := c.config.TryTimeout / 3
 	timer := time.AfterFunc(quiet, func() {
-		for c.answers(ctx, n, quiet) {
+		for c.answers(ctx, n, process, quiet) {
 			select {
 			case <-time.After(quiet):
 			case <-ctx.Done():
@@ -33,23 +45,33 @@ func (c *Client) watch(ctx context.Context, n *node, fail func()) (stop func()) 
 	}
 }
 
-// answers reports whether n is running. All who wait for one node share its answers.
-func (c *Client) answers(ctx context.Context, n *node, quiet time.Duration) bool {
+// answers reports whether the process at n is running. All who wait for one process share the answers.
+func (c *Client) answers(ctx context.Context, n *node, process string, quiet time.Duration) bool {
 	n.asking.Lock()
 	defer n.asking.Unlock()
-	if time.Since(n.asked) < quiet/2 {
-		return !n.silent
+	maps.DeleteFunc(n.said, func(_ string, w word) bool { return time.Since(w.at) >= quiet/2 })
+	if w, ok := n.said[process]; ok {
+		return w.runs
 	}
 	// A question that is left half-way would tell the others nothing.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*quiet)
 	defer cancel()
+	evicted := false
 	if question, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/healthz", nil); err == nil {
+		if process != "" {
+			question.Header.Set(processHeader, process)
+		}
 		if response, err := c.config.HTTPClient.Do(question); err == nil {
+			evicted = response.Header.Get(evictedHeader) == "true"
 			_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // so that the connection can be used again
 			_ = response.Body.Close()
 		}
 	}
 	// A refused connection is an answer too: a node that drains takes no new ones, but finishes its reads.
-	n.asked, n.silent = time.Now(), ctx.Err() != nil
-	return !n.silent
+	w := word{at: time.Now(), runs: ctx.Err() == nil && !evicted}
+	if n.said == nil {
+		n.said = map[string]word{}
+	}
+	n.said[process] = w
+	return w.runs
 }

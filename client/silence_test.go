@@ -92,3 +92,18 @@ func TestALargeBodyGoesToAnotherNodeWhenItsOwnIsFrozen(t *testing.T) {
 		t.Errorf("after %v: %v", time.Since(began), err)
 	}
 }
+
+func TestAReadBehindABalancerEndsOnceItsNodeIsEvicted(t *testing.T) {
+	expectTwoRows(t, pair(t, Config{TryTimeout: 3 * time.Second}, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/healthz" { // Another node gets the question.
+			w.Header().Set(evictedHeader, fmt.Sprint(r.Header.Get(processHeader) == "7"))
+			return
+		}
+		w.Header().Set(processHeader, "7")
+		sendRow(w, 0)
+		select {
+		case <-r.Context().Done():
+		case <-time.After(20 * time.Second): // ends the answer as if it were whole
+		}
+	}, func(w http.ResponseWriter, _ *http.Request) { sendRow(w, 1) }))
+}

@@ -90,7 +90,9 @@ type Config struct {
 	// LongTails, if set, returns the tables whose tails this node sees filling as their holder, and those whose writes are refused for it.
 	LongTails func() (held, refused []table.ID)
 	// Pressed, if set, reports whether some packs have a single copy, or the catalog is nearly full. Checkpoints then come sooner.
-	Pressed     func() bool
+	Pressed func() bool
+	// Crowded, if set, reports whether all writes are refused until tails have become shorter.
+	Crowded     func() bool
 	Limits      Limits
 	EpochLength time.Duration
 	Registerer  prometheus.Registerer
@@ -183,6 +185,9 @@ func (m *Maintainer) Run(ctx context.Context) {
 	m.jobs.Go(func() { m.everyEpoch(ctx, "mark", newCollector(m).step) })
 	if m.LongTails != nil {
 		m.jobs.Go(func() { m.watchLongTails(ctx) })
+	}
+	if m.Crowded != nil {
+		m.jobs.Go(func() { m.watchRoom(ctx) })
 	}
 	for sleep(ctx, max(m.EpochLength/ticksPerEpoch, minTick)) {
 		if _, _, active := m.Node.Standing(); active {

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -87,6 +88,53 @@ func (m *Maintainer) relieve(ctx context.Context, tails map[table.ID]*longTail, 
 			l.tried, t.backoff.until = now, time.Time{}
 			t.backlog.hurry(id, now)
 		}
+	}
+	return err
+}
+
+// A crowded catalog stops every table's writes, though no single tail may be long. So owners do not wait then for their
+// next poll, or for the end of a back-off. They try only their longest tails, since each try reads a whole one.
+
+const roomEvery, roomTables = 2 * time.Second, 2
+
+func (m *Maintainer) watchRoom(ctx context.Context) {
+	for sleep(ctx, roomEvery) {
+		if m.Crowded() {
+			m.note("poll", 0, m.makeRoom(ctx))
+		}
+	}
+}
+
+func (m *Maintainer) makeRoom(ctx context.Context) error {
+	view, self, active := m.Node.Standing()
+	if !active {
+		return nil
+	}
+	last, _, err := m.Catalog.LastID(ctx)
+	if err != nil {
+		return err
+	}
+	var ids []table.ID
+	hot := m.Hot()
+	for id := table.ID(1); id <= last; id++ {
+		if owns(view, self, id, hot...) {
+			ids = append(ids, id)
+		}
+	}
+	snaps, err := m.Catalog.Heads(ctx, ids) // Those that it could read go on.
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var waiting []*tableState
+	for i := range snaps {
+		m.observe(&snaps[i])
+		if t := m.table(snaps[i].ID); !t.checkpointing && t.backlog.writes > 0 {
+			waiting = append(waiting, t)
+		}
+	}
+	slices.SortFunc(waiting, func(a, b *tableState) int { return cmp.Compare(b.backlog.writes, a.backlog.writes) })
+	for _, t := range waiting[:min(len(waiting), roomTables)] {
+		t.backoff.until = time.Time{}
+		t.backlog.hurry(t.id, time.Now())
 	}
 	return err
 }

@@ -2,8 +2,12 @@ package maintain
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,5 +69,37 @@ func TestALongTailWithoutCheckpointsIsRelievedByOneNodeAfterAnother(t *testing.T
 	}
 	if slices.Sort(first); !slices.Equal(first, []int{3, 6, 9}) {
 		t.Errorf("the members step in at %v", first)
+	}
+}
+
+// refusing is a cluster in which no checkpoint lands before a time.
+type refusing struct {
+	*instant
+	until time.Time
+}
+
+func (c refusing) Change(ctx context.Context, id table.ID, change table.Change, oldest table.Epoch) (uint64, error) {
+	if time.Now().Before(c.until) {
+		return 0, errors.New("refused")
+	}
+	return c.instant.Change(ctx, id, change, oldest)
+}
+
+// An outage of 0 is a restart, after which the owner knows of no tail.
+func TestACrowdedCatalogWaitsForNoPollAndNoBackOff(t *testing.T) {
+	for _, outage := range []time.Duration{0, 5 * time.Minute, 5*time.Minute + 20*time.Second, 5*time.Minute + 40*time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newInstant(5)
+			for i := range 500 {
+				c.write(table.ID(min(i+1, 5)), fmt.Sprint(i), table.PackPrefixOf(c.Epoch()))
+			}
+			m, always := c.maintainer(), func() bool { return true }
+			m.Node, m.Pressed, m.Crowded, m.Log = refusing{c, time.Now().Add(outage)}, always, always, slog.New(slog.DiscardHandler)
+			go m.Run(t.Context())
+			time.Sleep(outage + 4*time.Second)
+			if s, _ := c.ReadID(t.Context(), 5, 0); s.Root.Through == 0 {
+				t.Errorf("4 s after an outage of %v, the longest tail has had no checkpoint", outage)
+			}
+		})
 	}
 }

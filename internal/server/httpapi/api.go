@@ -107,6 +107,9 @@ type Config struct {
 	LoadNotes store.Store
 	// View asks the catalog, since this node's own view may be that of the cut-off.
 	View func(context.Context) (member.View, error)
+	// Process is this node's member.Member.Process. Standing, if set, returns what it knows of the cluster.
+	Process  uint64
+	Standing func() *member.Status
 	// FinishUpgrade raises the cluster's format to the newest that its members have.
 	FinishUpgrade func(context.Context) error
 

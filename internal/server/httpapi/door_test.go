@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,4 +81,29 @@ func TestNewcomersWaitWhileEveryConnectionIsInUse(t *testing.T) {
 	isSilent(say(write), 100*time.Millisecond)
 	server.Close()
 	server.running.Wait() // This hangs unless the wait for a place ends.
+}
+
+func TestAConnectionThatIsFarBehindEndsBeforeItsRequestsSeemTooOld(t *testing.T) {
+	t.Parallel()
+	d := door.New(door.Config{})
+	d.SetEpoch(1)
+	var served atomic.Int32
+	url := listen(t, NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := started(r.Context(), w, r); err != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		served.Add(1)
+		d.SetEpoch(d.Epoch() + 10)
+	}), d))
+	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	io.WriteString(conn, strings.Repeat("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx", 20))
+	conn.SetReadDeadline(time.Now().Add(requestWait))
+	answers, err := io.ReadAll(conn)
+	if n := strings.Count(string(answers), "200 OK"); err != nil || n != int(served.Load()) || !strings.Contains(string(answers), "Connection: close") {
+		t.Errorf("%d requests were served, and the client read %q: %v", served.Load(), answers, err)
+	}
 }

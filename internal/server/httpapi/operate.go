@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -29,7 +30,20 @@ func describeAPI(w http.ResponseWriter, _ *http.Request) error {
 
 var openAPIAsJSON = sync.OnceValues(func() ([]byte, error) { return yaml.YAMLToJSON(openAPI) })
 
-func healthy(w http.ResponseWriter, _ *http.Request) error {
+// processHeader names the process that answers a read. Behind a load balancer, a client that hears no more from it cannot
+// ask that one whether it still runs. So it sends the header to /healthz, and evictedHeader has another node's word.
+const processHeader, evictedHeader = "Turntable-Process", "Turntable-Evicted"
+
+// hasEvicted reports whether this node is in a working cluster, and the process is not.
+func (h *handler) hasEvicted(process uint64) bool {
+	s := h.Standing()
+	return s.HasQuorum() && !slices.ContainsFunc(s.View.Members, func(m member.Member) bool { return m.Process == process })
+}
+
+func (h *handler) healthy(w http.ResponseWriter, r *http.Request) error {
+	if process, err := strconv.ParseUint(r.Header.Get(processHeader), 10, 64); err == nil && h.Standing != nil && h.hasEvicted(process) {
+		w.Header().Set(evictedHeader, "true")
+	}
 	sendJSON(w, http.StatusOK, jsonType, map[string]string{"status": "ok"})
 	return nil
 }
@@ -38,7 +52,7 @@ func (h *handler) ready(w http.ResponseWriter, r *http.Request) error {
 	if err := h.Writes.Ready(); err != nil {
 		return fmt.Errorf("not ready: %w", asUnavailable{err})
 	}
-	return healthy(w, r)
+	return h.healthy(w, r)
 }
 
 // asUnavailable keeps an error's text and makes it a 503, whatever it was.

@@ -217,11 +217,11 @@ func (w *response) finish() bool {
 		w.conn.ResetOnClose(false)
 	}
 	switch {
-	case w.unread == 0:
-		return !w.last
-	case w.last:
+	case w.last && (w.unread != 0 || w.conn.isFarBehind()):
 		w.conn.hangUp()
 		return false
+	case w.unread == 0:
+		return !w.last
 	}
 	_, err := w.conn.In.Discard(int(w.unread))
 	return err == nil

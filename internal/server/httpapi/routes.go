@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -60,7 +61,7 @@ func (h *handler) routes() []route {
 		{http.MethodPost, "/v1/tokens", auth.Admin, h.unlimited(h.createToken)},
 		{http.MethodGet, "/v1/tokens", auth.Admin, h.unlimited(h.listTokens)},
 		{http.MethodDelete, "/v1/tokens/{name}", auth.Admin, h.unlimited(h.revokeToken)},
-		{http.MethodGet, "/healthz", open, healthy},
+		{http.MethodGet, "/healthz", open, h.healthy},
 		{http.MethodGet, "/readyz", open, h.ready},
 		{http.MethodGet, "/openapi.json", open, h.inTurn(describeAPI)},
 	}
@@ -217,6 +218,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	}
 	r = r.WithContext(limit.WithRequest(ctx, clientOf(r), nil))
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		if h.Process != 0 {
+			w.Header().Set(processHeader, strconv.FormatUint(h.Process, 10))
+		}
 		return h.serveWatched(w, r, rt.serve)
 	}
 	return rt.serve(w, r)

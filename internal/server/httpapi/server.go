@@ -295,12 +295,16 @@ func (c *conn) readRequest() (*http.Request, int) {
 		return nil, http.StatusBadRequest
 	}
 	c.afterPost = r.Method == http.MethodPost
-	r.Close = r.Close || c.lengths.isAmbiguous(r)
+	r.Close = r.Close || c.lengths.isAmbiguous(r) || c.isFarBehind()
 	if status := c.vet(r); status != 0 {
 		return nil, status
 	}
 	return r, 0
 }
+
+// isFarBehind reports whether the connection's requests will soon seem too old, as those behind a long backlog all do.
+// It is closed then, and what its client sends again on another has a known age.
+func (c *conn) isFarBehind() bool { return c.server.door.Epoch() > c.epoch+table.RequestEpochs/2 }
 
 // vet makes the checks that http.ReadRequest leaves to a server.
 func (c *conn) vet(r *http.Request) (status int) {
