@@ -82,6 +82,7 @@ type Machine struct {
 
 	now     time.Duration
 	woke    time.Duration // when the last gap between events ended, or never
+	paused  time.Duration // likewise for the last long one
 	effects []Effect
 
 	probe    indirectProbe
@@ -101,7 +102,7 @@ type Machine struct {
 // New returns a machine that will join as me, which has no incarnation yet.
 func New(me Member, now time.Duration) *Machine {
 	return &Machine{
-		me: me, now: now, woke: never, isolated: never, hasStore: never, census: newCensus(),
+		me: me, now: now, woke: never, paused: never, isolated: never, hasStore: never, census: newCensus(),
 		catalog:   heartbeats{sent: never, answered: never, unanswered: never, flowing: now, prompt: now},
 		join:      admission{reachable: never, mostly: never, lapsed: never, fenced: never},
 		slowUntil: never,
@@ -198,7 +199,7 @@ func (m *Machine) forgetSilence() {
 	}
 	m.probe, m.catalog.flowing, m.catalog.prompt, m.join.reachable = indirectProbe{}, m.now, m.now, never
 	m.join.mostly, m.census.lockedOut, m.census.larger = never, never, never
-	m.hasStore = never // Like one that keeps restarting, a node that keeps pausing counts for no side.
+	m.hasStore, m.paused = never, m.now // Like one that keeps restarting, a node that keeps pausing counts for no side.
 }
 
 // adopt moves to a newer view, keeping what was observed of the members that stay.

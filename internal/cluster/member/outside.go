@@ -151,7 +151,8 @@ func (m *Machine) record() *HeartbeatRecord {
 		}
 		return r
 	}
-	r.Reach, r.NoStore = uint64(m.reach()), m.tick.NoStore
+	// A member that keeps pausing would count for the view by this record, and for another side only while it answers.
+	r.Reach, r.NoStore = uint64(m.reach()), m.tick.NoStore || m.now-m.paused < storeProvenAfter
 	for _, p := range m.peers {
 		late := min(p.took, p.tookBefore) >= unheardAfter && m.answeredWithin(p, freshFor)
 		if late || m.probing() && m.cannotHear(p) {

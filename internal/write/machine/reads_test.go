@@ -55,3 +55,13 @@ func TestAnUnfitNodeIsPreferredToOneThatRefusesWrites(t *testing.T) {
 	l.wait(2 * member.TickInterval)
 	check(t, slices.Equal(l.unfit, []table.Incarnation{2}), "a node without the store may get the roles")
 }
+
+func TestUnderClassicTurnsANodeThatCannotLoadALongTailRefusesWrites(t *testing.T) {
+	l := newPair()
+	l.config.Commit.Mode = commit.Classic
+	l.step(Returned{Event: commit.Loaded{Load: commit.Load{Whole: true}, Failed: true}})
+	l.wait(member.TickInterval)
+	check(t, l.Ready() != nil, "it takes writes that it cannot commit")
+	l.wait(stalledFor)
+	check(t, l.Ready() == nil, "it is never forgiven")
+}

@@ -112,7 +112,7 @@ func (m *Machine) onReturned(e Returned) {
 	case commit.Loaded:
 		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
 		if answer.Load.Whole && answer.Failed {
-			m.reads.unfit = stalledFor
+			m.reads.unfit, m.reads.refusing = stalledFor, stalledFor
 		}
 	}
 	if s := m.Session(e.Session); s != nil {
