@@ -472,3 +472,5 @@ An engineer who made none of them read each one.
 | `TestAViewLapsesWithARestore`, and two patches in `test/planted` | It required the 409 for an append across a restore that lost nothing, which is the bug. `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` takes its place, and the patches follow the code. | It requires the refusal of a delete after each kind of loss, and of an append whose column is lost. This awaits its independent check. |
 | `TestKnownStallsAreExpectedToFail` | A script in `testdata/open` may also fail by refusing writes too late, and under any of twenty seeds. | [A new script](r4-34-attack-on-membership.md) shows that. The test demands only that the open bugs still show. This awaits its independent check. |
 | `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. This awaits its independent check. |
+| The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. This awaits its independent check. |
+| The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). This awaits its independent check. |

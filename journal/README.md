@@ -262,6 +262,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
 - [Under classic turns, a node that could commit nothing said that it was ready](r4-34-classic-node-without-its-reads.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
+- [A crowded catalog refused all writes for 40 s after the fault had ended](r4-34-crowded-catalog-was-slow-to-recover.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
@@ -271,6 +272,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
 - [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
+- [A second attack on the fixes for stalls and for the Kafka door](r4-34-second-attack-on-stalls.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
 - [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)

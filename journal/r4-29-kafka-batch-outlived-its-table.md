@@ -6,12 +6,16 @@
 
 **The fix.** A removed note leaves a mark under its name's hash, of which there are at most 4,096. A batch that may be in a table which cannot be asked is refused (`CheckNotLost`).
 It is taken if its stream has gone on in a later table, or if its timestamp is from after the name passed on. Without that last rule, a producer that had only been idle would lose new records,
-and librdkafka would double others because of the failure. So a repeat that is stamped anew, or by a clock that is days ahead, still lands again.
+and librdkafka would double others because of the failure. So a repeat that is stamped by a clock that is days ahead still lands again.
 The cost: an old producer that sets old timestamps itself can be refused, and must then be replaced. A rename beyond the 4,096th takes one more catalog transaction.
 
 A producer that goes on past missing batches, as after a restore, is now logged with the numbers that are missing.
 
 **The tests.** `TestAfterAnErasureARepeatIsRefusedAndNewRecordsLand`, `TestFormerTablesAreKeptByNameAndBounded`, `TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches`, and the cases `kafka-batch-lands-again-after-erasure` and `kafka-batch-lands-again-after-4096-renames`.
 
-**The attack.** We read the rules against repeats from before and after an erasure, with several batches in flight and with new epochs, and found only the two limits above.
-The cases `kafka-restamped-batch-lands-again-after-erasure` and `kafka-backdated-batch-is-refused-after-erasure` show them, and are expected to fail.
+**The attack.** We read the rules against repeats from before and after an erasure, with several batches in flight and with new epochs, and found two limits.
+The case `kafka-backdated-batch-is-refused-after-erasure` shows the cost above, and is expected to fail.
+
+The other was that kafkajs stamps each try anew, so its repeat brought an erased row back (`kafka-restamped-batch-lands-again-after-erasure`). The timestamp is now ignored on a connection whose Produce requests are of version 7 or older,
+as kafkajs's are, unless it names librdkafka. That costs availability: such an idempotent producer that has sent nothing to a partition between the drop and the erasure, five days by default, gets `INVALID_RECORD` and must be replaced.
+Nothing tells its new record from a repeat, and a refusal is better than a double.

@@ -6,9 +6,10 @@
 
 **The fix.** Once in an epoch, a connection that is not empty counts its unread bytes. What comes behind them arrived later. It costs such a connection one system call in an epoch.
 
-That is done only below 32 KiB. A fuller socket may have held older requests back at the client, as a frozen node's does. So a client that keeps more than that unread
-for 48 epochs on end is still refused until its backlog shrinks, and so are new connections if the listener's queue is never empty for as long. Neither gets a wrong answer.
+That is done only below 32 KiB. A fuller socket may have held older requests back at the client, as a frozen node's does. So a connection that has fallen 24 epochs behind
+is closed after its next answer, which says so. That costs such a client a new connection every 12 minutes, on which it sends its unanswered requests again.
+New connections are still refused if the listener's queue is never empty for 48 epochs. They get no wrong answer.
 
 **The tests.** `TestAPipelineThatNeverEmptiesKeepsUpWithTheEpoch` and `TestWhatComesBehindALongBacklogKeepsItsEpoch`.
 
-The case `deep-pipeline-is-refused-as-too-late` shows what is left, and is expected to fail.
+For the closing: `TestAConnectionThatIsFarBehindEndsBeforeItsRequestsSeemTooOld`, and the case `deep-pipeline-is-refused-as-too-late`.

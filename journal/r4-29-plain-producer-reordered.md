@@ -5,8 +5,8 @@
 **The cause.** Such a producer is kept in order within one connection. When it learned of a new leader, its batches there overtook those that the old one still had.
 
 **The fix.** After a join, the other nodes stop reading such a producer's connections, answer what they have read, and hang up. So the producer changes leaders at once, while the new node holds its batches back for 2 s (`kafka/joins.go`).
-The cost is that wait, and that a join now causes retries, or failed records with `retries=0`. In the case, whose producer is seconds ahead of the nodes, about a quarter of the records fail.
-The case demands order only if none fails, so it says little now, and cannot fail by chance. We therefore also ran it with order demanded of all that landed: see the attack.
+The cost is that wait, and that a join now causes retries, or failed records with `retries=0`. In the case, whose producer is seconds ahead of the nodes, a quarter of the records or more fail.
+The case demands order of all that landed. It fails without the hanging up, and without the new node's wait.
 
 We first had the former leader refuse the batches, as a broker does. That left 15 of 16 partitions out of order: librdkafka sent refused batches again, even with `retries=0`, behind newer ones.
 

@@ -22,4 +22,5 @@ No format changes. The model needed no change, since it lets any node evict any 
 **Still open.** A node whose every step waits long for a CPU can take over 5 s to refuse writes: in 7 of 200 runs if the waits are up to 700 ms, and in none if they are up to 500 ms.
 Its writes still need the turn, so nothing collides. `test/sim/testdata/open` has the script.
 
-And where a cut leaves two majorities that differ by one node, a member that keeps pausing can make them seem equal. The smaller then keeps the view, and goes on writing. Its script is there too.
+**Fixed since.** Where a cut left two majorities that differed by one node, a member that kept pausing made them seem equal, and the smaller kept the view. Like a node outside, a member now counts for no side
+for 3 s after a pause. So a side that is locked out may take over from members that have all just paused. The script is `bug-a-pausing-member-makes-two-majorities-seem-equal`.

@@ -5,9 +5,13 @@
 **The cause.** A producer asks for metadata only after an error, or every five minutes, and a join caused no error.
 
 **The fix.** When a node joins, the others hang up on each producer that may know fewer than three, once they have answered what they have read (`kafka/joins.go`). That makes it ask again. The cost is a new connection, and a retry of what was unread.
-Producers with `acks=0` are spared, since they would lose records. A producer whose only node stops just as the others come back is still stranded.
+Producers with `acks=0` are spared, since they would lose records.
+
+A producer whose only node stopped just as another came back was still stranded. So a node that is alone also lists, as brokers that lead nothing, up to eight that it has seen drain or close their ports.
+That costs a producer a refused connection now and then, or its connection timeout if that machine has gone since. Nodes that fell silent are not listed, since kafka-python would wait on them,
+so a producer can still be stranded beside those, or beside nodes that its own has never seen.
 
 **The tests.** `TestAJoinDismissesTheProducersThatItWouldHarm`, and the case `kafka-producer-waits-for-the-one-node-it-knows`.
 
 **The attack.** The hanging up [doubled the records](r4-29-kafka-hang-up-doubled-records.md) of producers without idempotence, which is fixed. Idempotent ones lost and doubled nothing.
-The case `kafka-producer-stranded-when-its-only-node-stops` shows what is left, and is expected to fail.
+The case `kafka-producer-stranded-when-its-only-node-stops` and `TestALoneNodeAlsoListsThoseThatHaveClosedTheirPorts` test the listing.

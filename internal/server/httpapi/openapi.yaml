@@ -648,6 +648,9 @@ paths:
     get:
       operationId: healthy
       summary: Whether the process lives
+      description: >-
+        Send the Turntable-Process header of a read's answer to ask about the process that serves that read.
+        The answer has "Turntable-Evicted: true" if this node is a working member of the cluster, and that process is not.
       security: []
       responses:
         "200": &ok {description: "Yes.", content: {application/json: {}}}

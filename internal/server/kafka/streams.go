@@ -99,12 +99,20 @@ func (c *conn) route(b *batch, records *kmsg.RecordBatch, w *write.Write) bool {
 				gap = end.String()
 			}
 		}
-		found.Err = c.Writes.CheckNotLost(ctx, w, issued, time.UnixMilli(records.FirstTimestamp), c.EpochLength)
+		found.Err = c.Writes.CheckNotLost(ctx, w, issued, c.madeAt(records), c.EpochLength)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.gap = gap
 	return b.Resume(found)
+}
+
+// madeAt returns when a batch was first made, or the zero time if it may be of any age: kafkajs stamps each try anew.
+func (c *conn) madeAt(records *kmsg.RecordBatch) time.Time {
+	if c.dated.Load() && !c.librdkafka.Load() {
+		return time.Time{}
+	}
+	return time.UnixMilli(records.FirstTimestamp)
 }
 
 func (b *batch) locked(do func()) {
