@@ -182,8 +182,9 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 	r.answered = response.Header
 	c.hear(response.Header)
 	if response.StatusCode < http.StatusMultipleChoices && r.into == nil {
+		process := response.Header.Get(processHeader)
 		r.stream = &streamBody{ReadCloser: response.Body, header: response.Header, cancel: cancel, watch: func() func() {
-			return c.watch(ctx, n, response.Header.Get(processHeader), func() {
+			return c.watch(ctx, n, process, func() {
 				c.setRest(n, 0, errSilent)
 				cancel(errSilent)
 			})
