@@ -30,8 +30,6 @@ const (
 	brokersPoll = 100 * time.Millisecond
 	// enoughBrokers is how many a producer should know.
 	enoughBrokers = 3
-	// maxFormer is how many that have left are remembered.
-	maxFormer = 8
 	// handoverWait is how long a node that has joined holds back batches without an id.
 	handoverWait = 2 * time.Second
 	// lingerWait is how long a producer may take to read its last answers. By then it would have given them up.
@@ -55,21 +53,6 @@ type roster struct {
 	// join, and until then librdkafka is not told that the address leads. A node often joins twice, as it refuses writes at first.
 	sortsUntil time.Time
 	leadsFrom  map[string]time.Time
-	// former has the last few that were listed, and whose addresses no longer are. The latest is last.
-	former []member.Member
-}
-
-// spares returns the brokers to list besides r's, though they lead nothing. A producer that knows only one is stranded if
-// that stops just as another comes back. These have closed their ports, so a producer that tries one need not wait.
-func (r *roster) spares(departures []member.Departure) (spares []member.Member) {
-	for _, m := range r.former {
-		if len(r.since) == 1 && slices.ContainsFunc(departures, func(d member.Departure) bool {
-			return d.Incarnation == m.Incarnation && (d.Reason == member.Drained || d.Reason == member.PortClosed)
-		}) {
-			spares = append(spares, m)
-		}
-	}
-	return spares
 }
 
 // outgrows reports whether a producer that was told of the brokers in known should hear of r's.
@@ -120,8 +103,6 @@ func (s *Server) brokers() *roster {
 			r.joins, r.since[m.Kafka] = old.joins+1, old.joins+1
 		}
 	}
-	r.former = slices.DeleteFunc(slices.Concat(old.former, old.Members), func(m member.Member) bool { return r.since[m.Kafka] != 0 })
-	r.former = r.former[max(len(r.former)-maxFormer, 0):]
 	r.sortsUntil, r.leadsFrom = old.sortsUntil, map[string]time.Time{}
 	if r.joins > old.joins && s.dismissHarmed(r) {
 		r.sortsUntil = time.Now().Add(handoverWait)

@@ -79,13 +79,3 @@ func TestLibrdkafkaHearsOfANewLeaderOnlyOnceItHasSortedItsRecords(t *testing.T) 
 		}
 	}
 }
-
-func TestALoneNodeAlsoListsThoseThatHaveClosedTheirPorts(t *testing.T) {
-	_, resize := growing(t, 4)
-	left := []member.Departure{{Incarnation: 4, Reason: member.Drained}, {Incarnation: 3, Reason: member.Silent}, {Incarnation: 2, Reason: member.PortClosed}}
-	for _, step := range []struct{ nodes, spares int }{{3, 0}, {2, 0}, {1, 2}, {2, 0}, {1, 2}} {
-		if spares := resize(step.nodes).spares(left); len(spares) != step.spares {
-			t.Errorf("beside %d nodes it lists %v", step.nodes, spares)
-		}
-	}
-}

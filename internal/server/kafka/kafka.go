@@ -60,6 +60,7 @@ type Config struct {
 	Watchlist *door.Watchlist
 	// Brokers returns the members that take produce requests now.
 	Brokers func() []member.Member
+	Stopped *Stopped // optional
 	// Proxied says that the address which producers are given may lead to other nodes too.
 	Proxied bool
 	// Secret is the same on all nodes, and ties producer ids to tokens.

@@ -40,7 +40,7 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	}
 	response := q.ResponseKind().(*kmsg.MetadataResponse)
 	listed := map[string]bool{} // The nodes behind one load balancer are one broker.
-	for _, m := range slices.Concat(view.Members, brokers.spares(c.Writes.Status().View.Departures)) {
+	for _, m := range slices.Concat(view.Members, c.Stopped.beside(len(brokers.since))) {
 		if listed[m.Kafka] {
 			continue
 		}

@@ -127,5 +127,6 @@ func (l *liveness) onChanged(status member.Status) {
 	if status.Slow != l.writes.Status().Slow {
 		l.log.Warn("compared its round trips with its peers'; a slow node leaves its turns and uploads to them", "slow", status.Slow)
 	}
+	l.stopped.See(status.View)
 	l.writes.SetStatus(status)
 }

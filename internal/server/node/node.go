@@ -32,6 +32,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/console"
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
+	"github.com/turntable-db/turntable/internal/server/kafka"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
@@ -112,6 +113,7 @@ type Node struct {
 	maintainer *maintain.Maintainer
 	monitor    *console.Monitor
 	handler    http.Handler
+	stopped    kafka.Stopped
 }
 
 // Run serves until ctx ends, and then drains.
