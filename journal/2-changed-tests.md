@@ -477,3 +477,5 @@ An engineer who made none of them read each one.
 | `Record.Stalls`, the verdict of the benchmark and the fault tests | Time in an outage is charged to no other fault. | [The check was wrong](r4-34-bench-blamed-the-next-fault.md). The limit is the same, and a stall before or after the outage still counts. Checked. The same where there is no outage. Where there is one it is looser, and rightly: P5 and P72 each give 15 s, before the outage and after it. Its new test shows that both still count. |
 | `lost_indexes` in `test/cases/parts/_errands.py` | After it had found that a lost empty run is never rebuilt, it spared runs of up to 1,000 bytes. This change had no row. | It was **weaker**: the errand was right, and its workload was changed to pass. It also spared the runs of a few writes. The independent check undid the change. |
 | the judge of the mixed history, on an engine's files | It accepts a 400 for files that do not exist, if the engine may have put them into an old or empty store before its first try. | The judge was wrong: engines write straight to the store, so those files are really gone (seed 43101). The commit must still never land. This awaits its independent check. |
+| The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. This awaits its independent check. |
+| The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). This awaits its independent check. |
