@@ -60,6 +60,8 @@ type Config struct {
 	Groups int
 	// Timing, unless it is zero, must be the cluster's for this client to change the view or the epoch.
 	Timing Timing
+	// BeforeShowing, if set, is given the revision of the last change to what a reader is about to get, and may hold that back. See Showing.
+	BeforeShowing func(ctx context.Context, revision int64) error
 	// Held makes calls fail until Release: a node must not act on a catalog that it has not
 	// yet compared with the store.
 	Held bool

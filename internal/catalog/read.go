@@ -36,7 +36,7 @@ func (c *Client) Read(ctx context.Context, name string, after uint64) (table.Sna
 		resp, err := c.retry(ctx, &pb.TxnRequest{
 			Compare: []*pb.Compare{is(namePrefix+name, number(uint64(id)))},
 			Success: readTable(id, after),
-			Failure: []*pb.RequestOp{get(namePrefix + name)},
+			Failure: []*pb.RequestOp{get(namePrefix + name), get(releasedKey(name))},
 		})
 		switch {
 		case err != nil:
@@ -44,7 +44,7 @@ func (c *Client) Read(ctx context.Context, name string, after uint64) (table.Sna
 		case resp.Succeeded:
 			return c.finishRead(ctx, resp, id, after)
 		case valueOf(resp, 0) == nil:
-			return table.Snapshot{}, fmt.Errorf("%w: %s", table.ErrNotFound, name)
+			return table.Snapshot{}, cmp.Or(c.show(ctx, resp, 1), fmt.Errorf("%w: %s", table.ErrNotFound, name))
 		}
 		id = table.ID(numberAtEnd(valueOf(resp, 0)))
 		c.ids.Add(name, id, rememberedIDBytes)
@@ -74,6 +74,9 @@ func (c *Client) finishRead(ctx context.Context, resp *pb.TxnResponse, id table.
 		if records, err = c.allPages(ctx, resp, 3, found(resp, 1), id, after); err != nil {
 			return s, err
 		}
+	}
+	if err := c.show(ctx, resp, 1, 2); err != nil {
+		return s, err
 	}
 	return decodeSnapshot(id, valueOf(resp, 0), found(resp, 1), records, after)
 }

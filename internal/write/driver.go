@@ -74,7 +74,9 @@ func (s *Service) Run() {
 
 // step also shows the machine's state to other goroutines.
 func (s *Service) step(now commit.Now, event machine.Event) {
-	for _, effect := range s.machine.Step(now, event) {
+	effects := s.machine.Step(now, event)
+	s.stamped.Store(s.machine.Stamped())
+	for _, effect := range effects {
 		s.carryOut(effect)
 	}
 	if was, is := *s.refusal.Load(), s.machine.Ready(); was != is { //nolint:errorlint // any change counts

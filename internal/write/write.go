@@ -82,6 +82,7 @@ type Service struct {
 	// These show other goroutines what the machine was last told, and what it last said.
 	status   atomic.Pointer[member.Status]
 	epoch    atomic.Uint64
+	stamped  atomic.Int64
 	draining atomic.Bool
 	refusal  atomic.Pointer[error]
 	report   atomic.Pointer[machine.Report]
@@ -315,6 +316,9 @@ func (s *Service) AwaitStamp(ctx context.Context) error {
 	}
 	return nil
 }
+
+// Stamped returns the highest stamp that this node knows to be in the store.
+func (s *Service) Stamped() int64 { return s.stamped.Load() }
 
 var errUnstamped = fmt.Errorf("%w: the change is made, but the node could not note that in the store", table.ErrOutcomeUnknown)
 

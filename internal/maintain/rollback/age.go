@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,6 +91,8 @@ func (g *Guard) learn(m Marker) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.required.Cluster == "" || g.required.Less(m.Position) {
+		// It takes two markers to show a catalog whose revision has been raised to be old. A starting node records the second, unless the store is full.
+		g.evident = max(g.evident, cmp.Or(g.required, m).Revision)
 		g.required, g.learned = m, time.Now()
 		if m.Count > 0 {
 			g.Catalog.ExpectMarker(m.Key())

@@ -69,6 +69,7 @@ type Guard struct {
 	mu       sync.Mutex
 	required Marker    // the last that is known to have been recorded
 	learned  time.Time // when
+	evident  int64     // the revision up to which AwaitEvidence need not wait
 }
 
 // Admit releases the catalog's client once it has compared the catalog with the store, for

@@ -61,6 +61,8 @@ type Scanner interface {
 type Config struct {
 	Catalog Catalog
 	Scanner Scanner
+	// AwaitStamp, if set, must succeed between learning of versions and sending their rows. It is write.Service's.
+	AwaitStamp func(context.Context) error
 	// Reads is the node's places for reads. A follower has one only while it reads by itself.
 	Reads      *limit.Limit
 	Registerer prometheus.Registerer // optional

@@ -3,11 +3,14 @@ package follow
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -35,6 +38,8 @@ type job struct {
 	after     uint64 // the version of the one that is furthest behind
 	news      table.News
 	followers int
+	// stamped is shared by the jobs of one poll.
+	stamped func() error
 }
 
 // poll runs for as long as there are followers.
@@ -56,6 +61,7 @@ func (h *Hub) poll() {
 		// The catalog's client bounds the call, and retries it through an election.
 		news, err := h.config.Catalog.News(context.Background(), asked)
 		var moved []*job
+		stamped := sync.OnceValue(h.awaitStamp)
 		h.mu.Lock()
 		for i, j := range jobs {
 			if err != nil {
@@ -63,7 +69,7 @@ func (h *Hub) poll() {
 				h.failLocked(j.feeds, err)
 				continue
 			}
-			j.news = news[i]
+			j.news, j.stamped = news[i], stamped
 			j.news.Incomplete = j.news.Incomplete || time.Since(j.table.polled) > lookAgainAfter
 			if j.table.polled = began; j.news.Incomplete || len(j.news.Records) > 0 {
 				j.table.busy, moved = true, append(moved, j)
@@ -74,6 +80,13 @@ func (h *Hub) poll() {
 		slices.SortFunc(moved, func(a, b *job) int { return b.followers - a.followers })
 		spread(moved, tablesInStep, func(j *job) { go h.advanceTable(j) })
 	}
+}
+
+func (h *Hub) awaitStamp() error {
+	if h.config.AwaitStamp == nil || h.config.AwaitStamp(context.Background()) == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: the table's last change cannot be noted in the store", table.ErrUnavailable)
 }
 
 func (h *Hub) listJobs() (jobs []*job, more bool) {
@@ -108,9 +121,16 @@ func (h *Hub) failLocked(feeds []*feed, err error) {
 // the stored rows in the scanner's cache, and a table takes one core however many feeds it has.
 func (h *Hub) advanceTable(j *job) {
 	ctx := context.Background()
+	var in scan.Location
+	var err error
+	if !j.news.Incomplete {
+		err = j.stamped()
+	}
 	_ = h.advancing.Acquire(ctx, 1) // fails only if ctx ends
 	defer h.advancing.Release(1)
-	in, err := j.locate(ctx)
+	if err == nil {
+		in, err = j.locate(ctx)
+	}
 	for i := 0; err == nil && i < len(j.feeds); i++ {
 		h.advance(j.feeds[i], in)
 	}
@@ -125,7 +145,7 @@ func (h *Hub) advanceTable(j *job) {
 // versions, or there are very many.
 func (j *job) locate(ctx context.Context) (scan.Location, error) {
 	if j.news.Incomplete {
-		return j.feeds[0].query.Locate(ctx, j.after)
+		return j.feeds[0].query.Locate(catalog.Showing(ctx), j.after)
 	}
 	return j.feeds[0].query.InRecords(j.news.Records), nil
 }

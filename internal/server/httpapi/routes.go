@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/sys/delay"
@@ -214,6 +215,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	ctx, err := started(r.Context(), w, r)
 	if err != nil {
 		return err
+	}
+	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == http.MethodOptions {
+		ctx = catalog.Showing(ctx)
 	}
 	r = r.WithContext(limit.WithRequest(ctx, clientOf(r), nil))
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {

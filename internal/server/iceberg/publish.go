@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -118,7 +119,7 @@ func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent
 	// of those wins once, so the rounds are bounded by the number of nodes.
 	for redrafts := 0; ; {
 		// Read after the pointer, so the head is at or past the parent's version.
-		snap, err := s.cfg.Catalog.ReadID(ctx, id, 0)
+		snap, err := s.cfg.Catalog.ReadID(catalog.Showing(ctx), id, 0)
 		if err != nil {
 			return nil, err
 		}

@@ -251,7 +251,7 @@ func (n *Node) connect() (err error) {
 	}
 	c.Catalog.LocalIP, c.Catalog.Latency, c.Catalog.OnCall, c.Catalog.Held = c.DialFrom, c.CatalogLatency, n.metrics.catalogCalls.Inc, true
 	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
-	c.Catalog.Timing = c.timing()
+	c.Catalog.Timing, c.Catalog.BeforeShowing = c.timing(), n.beforeShowing
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
@@ -334,6 +334,14 @@ func (n *Node) connect() (err error) {
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, LoadNotes: n.bucket, Log: n.log,
 	})
 	return nil
+}
+
+// beforeShowing keeps from readers what a rollback of the catalog could undo unnoticed.
+func (n *Node) beforeShowing(ctx context.Context, revision int64) error {
+	if n.config.TrustCatalog || revision <= n.writes.Stamped() {
+		return nil
+	}
+	return n.guard.AwaitEvidence(ctx, revision, n.writes.AwaitStamp)
 }
 
 // readersPuts returns this node's part of the quarter of the budget that Iceberg loads may spend.

@@ -300,6 +300,9 @@ func (m *Machine) Next() time.Duration {
 	return m.uploads.Next()
 }
 
+// Stamped returns the highest stamp that the node knows to be durable.
+func (m *Machine) Stamped() int64 { return m.evidence.stored }
+
 // Ready is nil while the node takes writes, and otherwise says why it does not.
 func (m *Machine) Ready() error { return m.refusal }
 

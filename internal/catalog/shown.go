@@ -1,0 +1,24 @@
+package catalog
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+type showingKey struct{}
+
+// Showing says that what Read and ReadID find with ctx goes to a reader. They then return only after Config.BeforeShowing.
+func Showing(ctx context.Context) context.Context { return context.WithValue(ctx, showingKey{}, true) }
+
+// show takes an answer, and those of its operations that decide what a reader gets.
+func (c *Client) show(ctx context.Context, resp *pb.TxnResponse, operations ...int) error {
+	if c.config.BeforeShowing == nil || ctx.Value(showingKey{}) == nil {
+		return nil
+	}
+	var revision int64
+	for _, i := range operations {
+		revision = max(revision, lastChange(resp, i))
+	}
+	return c.config.BeforeShowing(ctx, revision)
+}
