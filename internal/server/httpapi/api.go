@@ -164,7 +164,10 @@ func newHandler(c Config) *handler {
 		pages:    admission.Places("requests for metrics or pages", 1),
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
-	h.followers = follow.New(follow.Config{Catalog: c.Catalog, Scanner: c.Scanner, AwaitStamp: c.Writes.AwaitStamp, Reads: h.reads, Registerer: c.Registerer})
+	h.followers = follow.New(follow.Config{
+		Catalog: c.Catalog, Scanner: c.Scanner, Reads: h.reads, Registerer: c.Registerer,
+		AwaitStamp: func(ctx context.Context) error { return c.Writes.AwaitStamp(ctx) },
+	})
 	h.gaveWay = metric.Counter(c.Registerer, "turntable_stalled_reads_total", "Reads that were broken off because their client had stopped reading while others waited.")
 	metric.Gauge(c.Registerer, "turntable_reads", "Places for reads that are taken.", h.reads.Held)
 	for _, kind := range problemKinds {
