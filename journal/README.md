@@ -197,6 +197,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A commit that was refused on an old store landed later](r4-30-old-store-refused-a-commit.md)
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
+- [Readers saw a version that a rollback could undo unnoticed](r4-30-readers-saw-unstamped-versions.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
 - [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)

@@ -30,8 +30,7 @@ Changes that are no swaps [get stamps too](r4-30-acknowledged-without-a-stamp.md
 - A restore after later writes takes a repeat or a failed write from just before the backup for a loss.
 - Format 4: the stamp in packs' names, the folder `stamps/`, and four fields in messages between nodes.
 
-**What is left.** A read can see a version before its stamp is stored. If the catalog is rolled back to just then and the nodes die, that version, which no writer was told of, is used again.
-Closing this would make every read of fresh rows wait for a PUT. `reader-saw-a-version-that-a-rollback-reuses` shows it, and is expected to fail. [Operating](../docs/operating.md#a-catalog-that-is-older-than-the-store) has the smaller gaps.
+**What was left.** A read could see a version before its stamp was stored. [Now it waits too.](r4-30-readers-saw-unstamped-versions.md)
 
 **The tests.** `evidence_test.go` in `write/machine`, `stamps_test.go` in `rollback` and `backup`, `TestSeedsWithStamps` in the simulator, the planted bugs `stamps-*`, and the cases
 `catalog-rolled-back-by-a-moment-*`, `bumped-catalog-rolled-back-by-a-moment` and `restore-misses-a-write-that-was-under-way`.

@@ -103,7 +103,14 @@ func CheckLastObjects(ctx context.Context, c SwapReader, s store.Store, unchange
 	}
 	var both errgroup.Group
 	both.Go(func() error {
-		return check(last.OfTable, func() (bool, error) { return exists(ctx, s, table.SpareKey(last.OfTable.Key)) })
+		return check(last.OfTable, func() (bool, error) {
+			if has, err := exists(ctx, s, table.SpareKey(last.OfTable.Key)); has || err != nil {
+				return has, err
+			}
+			var id table.ID
+			_, _ = fmt.Sscanf(last.OfTable.Key, table.TablesPrefix+"%d/", &id)
+			return exists(ctx, s, table.ErasedKey(id)) // An erasure takes both, whatever their epoch.
+		})
 	})
 	if !last.PackStores { // which have checks of their own
 		err = check(last.Pack, func() (bool, error) {

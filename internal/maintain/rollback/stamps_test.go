@@ -125,7 +125,7 @@ func TestAStoreThatLacksTheLastManifestOrPartAndItsSpareIsOld(t *testing.T) {
 		swap := &table.Swap{View: 1, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1, Versions: []table.Version{{Table: 1, Record: record}}}
 		_, _, err := c.Swap(t.Context(), swap)
 		must(t, err)
-		for key, want := range map[string]error{object: nil, table.SpareKey(object): nil, "neither": store.ErrWrongStore} {
+		for key, want := range map[string]error{object: nil, table.SpareKey(object): nil, table.ErasedKey(1): nil, "neither": store.ErrWrongStore} {
 			s := snapshot(t, bucket)
 			must(t, s.Put(t.Context(), key, nil))
 			if err := rollback.CheckLastObjects(t.Context(), c, s, false); !errors.Is(err, want) {
