@@ -179,6 +179,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Suspicions that a write lands twice, not at all, or late](r4-29-suspicions.md)
 - [Undrop brought back the wrong table](r4-29-undrop-took-the-wrong-table.md)
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
+- [Two absences were still believed from an old store](r4-30-absences-that-were-still-believed.md)
 - [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
@@ -186,6 +187,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One damaged record kept the bundled store from starting](r4-30-damaged-log-record.md)
 - [A damaged metadata file failed every load of its table](r4-30-damaged-metadata.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
+- [A flipped bit in the log's last batch dropped acknowledged objects](r4-30-flipped-bit-in-the-last-batch.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
 - [A lost catalog still costs the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
@@ -198,6 +200,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
 - [Readers saw a version that a rollback could undo unnoticed](r4-30-readers-saw-unstamped-versions.md)
+- [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
 - [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
@@ -209,6 +212,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
 - [A snapshot of the store passed behind a proxy, or if it lacked only a checkpoint](r4-30-store-restart-went-unseen.md)
 - [A snapshot of the store from the last moment took writes](r4-30-store-snapshot-of-the-last-moment.md)
+- [A snapshot of the store was accepted once its last epoch had closed](r4-30-store-snapshot-outwaited-its-refusal.md)
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
@@ -217,6 +221,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Every engine's commit got 409 after a restore](r4-31-commits-across-a-restore.md)
 - [A delete was acknowledged, and left an updated row or a matching row of an earlier version](r4-31-deletes.md)
 - [DuckDB read an old snapshot, and its DELETE removed nothing](r4-31-duckdb.md)
+- [One fast clock stopped Spark's commits](r4-31-fast-clock-stopped-spark.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
 - [Incremental reads skipped rows after a delete, or went on in another table](r4-31-incremental-reads.md)
 - [Overwrites lost and doubled rows](r4-31-overwrites.md)
@@ -225,12 +230,15 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
 - [A refused commit landed later, and one that had landed was refused](r4-31-refusals.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
+- [An alteration that had landed was told that it had failed](r4-31-repeated-alteration.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
 - [A slow holder's clock stopped retention, and the other suspicions](r4-31-suspicions.md)
 - [Time travel showed another moment](r4-31-time-travel.md)
+- [Spark's TRUNCATE was refused beside appenders, and an empty overwrite lost rows](r4-31-truncate-beside-appenders.md)
 - [What engines can still run into](r4-31-what-is-left.md)
 - [A Python frame landed once whole and once in pieces](r4-32-a-frame-landed-in-two-forms.md)
+- [`load`'s notes missed three changed or mistaken files, and a damaged one stopped loads for good](r4-32-attack-on-the-notes.md)
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
@@ -239,6 +247,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
 - [`load` doubled a corrected file, and skipped a look-alike](r4-32-load-mistook-one-file-for-another.md)
 - [`load` stored a line that a pipe had cut off](r4-32-load-stored-a-cut-line.md)
+- [More values were changed on their way in](r4-32-more-values-changed-on-the-way.md)
 - [`load` stored wrong numbers from DuckDB's Parquet, and took a shortened file for whole](r4-32-parquet-was-misread.md)
 - [The documented way to reload rejects destroyed them](r4-32-rejects-were-lost-when-reloaded.md)
 - [Five small things that had no case](r4-32-seen-by-hand.md)
@@ -277,6 +286,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
+- [What a storm of PUTs reported ahead excused a later overspend](r4-34-storm-excused-a-later-overspend.md)
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
 - [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)

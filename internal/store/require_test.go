@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -93,4 +94,21 @@ func TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject(t *testing
 			}
 		})
 	}
+}
+
+func TestAnAbsenceWaitsForTheCheckOfAStoreThatMayHaveRestarted(t *testing.T) {
+	s, verdict := objectstest.Client(t, objectstest.Start(t)+"/turntable", objectstest.Keys), store.ErrWrongStore
+	put(t, s, "marker", nil)
+	s.Require("marker")
+	s.CheckAfterRestarts(func(context.Context, bool) error { return verdict })
+	expect := func(key string, want error) {
+		t.Helper()
+		if _, err := (store.Confirmed{S3: s}).Get(t.Context(), key, 0, -1); !errors.Is(err, want) {
+			t.Errorf("%s gave %v, want %v", key, err, want)
+		}
+	}
+	expect("marker", nil)
+	expect("missing", store.ErrWrongStore)
+	verdict = nil
+	expect("missing", store.ErrNotFound)
 }

@@ -39,41 +39,63 @@ func readOf(session table.Incarnation, request commit.Effect) read {
 
 // namesReads counts time in ticks, like direction.
 type namesReads struct {
-	waited map[read]time.Duration // by those in flight
-	unfit  time.Duration          // for how much longer
+	flying map[read]flight
+	unfit  time.Duration // for how much longer
 	// refusing is the same, but counts from when a read was first found wanting. One that hangs through a
 	// short outage ends only at its timeout, and a node must take writes within 15 s of a fault's end.
 	refusing time.Duration
-	overdue  map[read]bool
 }
 
-func (n *namesReads) began(r read) { n.waited[r] = 0 }
+// flight is how a read that has not ended is doing.
+type flight struct {
+	copies  int           // the same read may be sent again while it is under way
+	waited  time.Duration // by the last of them
+	spent   bool          // it can start no refusal: it has started one, or probes were late too while it was under way
+	excused bool          // it was under way while the store was lost, so how it ends says nothing about this node
+}
+
+func (n *namesReads) began(r read) {
+	f := n.flying[r]
+	f.copies, f.waited = f.copies+1, 0
+	n.flying[r] = f
+}
 
 func (n *namesReads) ended(r read, undelivered bool) {
-	if undelivered && !n.overdue[r] {
-		n.refusing = stalledFor
+	f := n.flying[r]
+	if undelivered {
+		n.findWanting(f)
 	}
-	delete(n.overdue, r)
-	if delete(n.waited, r); undelivered {
-		n.unfit = stalledFor
+	if f.copies--; f.copies > 0 {
+		n.flying[r] = f
+	} else {
+		delete(n.flying, r)
+	}
+}
+
+func (n *namesReads) findWanting(f flight) {
+	if f.excused {
+		return
+	}
+	if n.unfit = stalledFor; !f.spent {
+		n.refusing = stalledFor
 	}
 }
 
 func (n *namesReads) tick(store *storeHealth) {
 	n.unfit = max(n.unfit-member.TickInterval, 0)
 	n.refusing = max(n.refusing-member.TickInterval, 0)
-	for r := range n.waited {
-		if n.waited[r] += member.TickInterval; n.waited[r] > stalledAfter+3*store.usual {
-			n.unfit = stalledFor
-			if !n.overdue[r] {
-				n.overdue[r], n.refusing = true, stalledFor
-			}
-		}
-	}
 	// What an outage explains must not be held against the node once that is over.
-	if store.reads.state(store.patience()) == lost {
+	outage := store.reads.state(store.patience()) == lost
+	if outage {
 		n.unfit = 0
-		clear(n.waited)
+	}
+	for r, f := range n.flying {
+		f.excused, f.spent = f.excused || outage, f.spent || store.reads.state(store.patience()) == late
+		if f.waited += member.TickInterval; f.waited > stalledAfter+3*store.usual {
+			n.findWanting(f)
+			f.spent = true
+		}
+		n.flying[r] = f
 	}
 }
 

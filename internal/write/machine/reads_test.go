@@ -47,6 +47,43 @@ func TestUnderClassicTurnsANodeWithoutItsReadsRefusesWritesWhileAPeerIsFit(t *te
 	check(t, l.Ready() == nil, "it is never forgiven")
 }
 
+func TestAReadThatWasSentIntoAnOutageMayTimeOutAfterIt(t *testing.T) {
+	l := newPair()
+	l.config.Commit.Mode = commit.Classic
+	l.Machine.reads.began(read{})
+	l.reads = failing
+	l.wait(3 * time.Second)
+	l.reads = prompt
+	l.wait(8 * time.Second)
+	l.step(Returned{Event: commit.NamesLoaded{Undelivered: true}})
+	l.wait(member.TickInterval)
+	check(t, l.Ready() == nil && l.fitness.own == Fit, "the outage is held against it")
+}
+
+func TestTwoCopiesOfAReadThatHangsCostOneRefusal(t *testing.T) {
+	l := newPair()
+	l.config.Commit.Mode = commit.Classic
+	l.Machine.reads.began(read{})
+	l.Machine.reads.began(read{})
+	l.wait(stalledFor)
+	l.step(Returned{Event: commit.NamesLoaded{Undelivered: true}})
+	l.step(Returned{Event: commit.NamesLoaded{Undelivered: true}})
+	l.wait(2 * stalledAfter)
+	check(t, l.Ready() == nil, "it still refuses writes")
+}
+
+func TestAReadThatHangsThroughAShortOutageCostsNoRefusal(t *testing.T) {
+	l := newPair()
+	l.config.Commit.Mode = commit.Classic
+	l.reads = hanging
+	l.wait(probeEvery)
+	l.Machine.reads.began(read{})
+	l.wait(time.Second)
+	l.reads = prompt
+	l.wait(2 * stalledAfter)
+	check(t, l.Ready() == nil && l.fitness.own == Unfit, "it refuses writes, or keeps its roles")
+}
+
 func TestAnUnfitNodeIsPreferredToOneThatRefusesWrites(t *testing.T) {
 	l, slow := newPair(), statusOf(1, 1, 2)
 	slow.Status.Slow = true
