@@ -361,16 +361,17 @@ func (c *collector) delete(ctx context.Context, keys iter.Seq2[string, error]) e
 			return
 		}
 		group.Go(func() error {
-			if c.AwaitDeletable != nil {
-				if err := c.AwaitDeletable(ctx, batch); err != nil {
-					return err
+			batch, kept := batch, error(nil)
+			if c.Deletable != nil {
+				if batch, kept = c.Deletable(ctx, batch); len(batch) == 0 {
+					return kept
 				}
 			}
 			err := c.Store.Delete(ctx, batch)
 			if err == nil {
 				c.metrics.deleted.Add(float64(len(batch)))
 			}
-			return err
+			return errors.Join(err, kept)
 		})
 		next = time.Now().Add(time.Duration(len(batch)) * time.Second / deleteRate)
 	}

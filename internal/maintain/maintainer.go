@@ -85,8 +85,8 @@ type Config struct {
 	Indexer     Indexer // without one, no lookup index is made
 	// OnArchived, if set, is told of the records that a checkpoint by this node has archived.
 	OnArchived func(id table.ID, records []table.Record)
-	// AwaitDeletable, if set, comes before garbage is deleted, and may delay or refuse that.
-	AwaitDeletable func(ctx context.Context, keys []string) error
+	// Deletable, if set, comes before garbage is deleted, and may delay that. It returns the keys that may go, with an error unless those are all.
+	Deletable func(ctx context.Context, keys []string) ([]string, error)
 	// Hot, if set, returns the tables that placement.Owner keeps apart.
 	Hot func() []table.ID
 	// LongTails, if set, returns the tables whose tails this node sees filling as their holder, and those whose writes are refused for it.

@@ -148,9 +148,35 @@ func AwaitDeletable(ctx context.Context, c SwapReader, keys []string) error {
 			return err
 		}
 		if time.Since(began) > standIn {
-			return errors.New("no rollback marker has followed the last swap")
+			return errUnmarked
 		}
 	}
+}
+
+var errUnmarked = errors.New("no rollback marker has followed the last swap")
+
+// Deletable returns those of keys, which are garbage, that may be deleted. Unless that is all of them, it also returns an error.
+//
+// A full store may take no marker until garbage has gone. So if none comes, only what stands in for one is kept.
+func Deletable(ctx context.Context, c SwapReader, keys []string) ([]string, error) {
+	if err := AwaitDeletable(ctx, c, keys); err == nil {
+		return keys, nil
+	} else if !errors.Is(err, errUnmarked) {
+		return nil, err
+	}
+	last, err := c.LastSwap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	marker, _ := parseMarker(last.Marker)
+	rest := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		return key == last.Pack.Key || key == last.OfTable.Key || key == table.SpareKey(last.OfTable.Key) ||
+			table.IsPack(key) && table.StampOf(key) > marker.Revision
+	})
+	if len(rest) < len(keys) {
+		return rest, errUnmarked
+	}
+	return rest, nil
 }
 
 // exists counts a damaged object too.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,6 +136,27 @@ func TestASnapshotStaysOldAndItsEvidenceStaysUntilAMarkerHasFollowed(t *testing.
 	}
 	g.Tend(t.Context())
 	must(t, rollback.AwaitDeletable(t.Context(), later, []string{pack}))
+}
+
+func TestWithoutMarkersGarbageGoesButEvidenceStays(t *testing.T) {
+	t.Parallel()
+	at, c, bucket := founded(t, table.FormatGuarded)
+	g := guard(t, at, bucket)
+	must(t, g.Admit(t.Context()))
+	pack, part := table.PackPrefix+table.Position{Epoch: 1}.String()+"-node-1", table.NewPartKey(1, 1)
+	writes := []table.Write{{File: table.File{Object: pack}}, {Name: table.Name{Kind: table.ByPart}, File: table.File{Object: part}}}
+	record := &table.Record{Version: 1, Kind: table.Append, Writes: writes}
+	_, _, err := c.Swap(t.Context(), &table.Swap{View: 1, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1, Versions: []table.Version{{Table: 1, Record: record}}})
+	must(t, err)
+	garbage := []string{table.NewPartKey(1, 1), stamped(table.StampPrefix, 1, 1), stamped(table.PackPrefix, 1, 1)}
+	all := append([]string{pack, part, table.SpareKey(part), stamped(table.StampPrefix, 1, c.SwapSeen()), stamped(table.PackPrefix, 1, c.SwapSeen())}, garbage...)
+	if got, err := rollback.Deletable(t.Context(), afterEpochs{c}, all); err == nil || !slices.Equal(got, garbage) {
+		t.Errorf("got %q and %v, want %q and an error", got, err, garbage)
+	}
+	g.Tend(t.Context())
+	if got, err := rollback.Deletable(t.Context(), afterEpochs{c}, all); err != nil || !slices.Equal(got, all) {
+		t.Errorf("after a marker: got %q and %v", got, err)
+	}
 }
 
 type afterEpochs struct{ rollback.SwapReader }
