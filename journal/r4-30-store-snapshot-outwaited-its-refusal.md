@@ -8,7 +8,7 @@ But epochs go on while a store is refused.
 
 **The fix.** The check holds for as long as no marker has followed the last swap. In return, garbage collection deletes nothing that the check may look for until one has (`rollback.AwaitDeletable`).
 
-**The cost.** One read of the catalog for each batch of deletes. No garbage is collected while markers can't be recorded for epochs on end.
+**The cost.** One read of the catalog for each batch of deletes. At first no garbage was collected while markers couldn't be recorded for epochs on end, [which kept a full store full](r4-30-full-store-kept-its-garbage.md).
 A right store that has lost both the last pack and its stamp stays refused until `restore --overwrite`.
 
 **The tests.** `TestASnapshotStaysOldAndItsEvidenceStaysUntilAMarkerHasFollowed`, and the case `store-snapshot-is-accepted-once-its-epoch-closes`.
