@@ -6,6 +6,7 @@
 | A file that was exported again with a new column landed twice. | Every row's hash had changed. | A note counts the table's columns, and rows are compared in those. The case `load-doubles-a-file-that-gained-a-column`. |
 | After a lost answer, a load took a look-alike's write for its own, and exited 0. | A duplicate that might be its own retry passed for a write that a restore had lost. | Only a write that is no duplicate does. `TestARetryDoesNotTakeALookAlikesWriteForItsOwn`. |
 | After the store had damaged a note, that file's name could never be loaded again, whatever the flags. | A node answered 503. | It says that the note is damaged. `load` stops, and `--as` or `--same-file` replaces the note. The case `a-damaged-note-stops-loads-for-good`. |
+| After that fix, a long look-alike of a file whose note was damaged counted as loaded. | A damaged note passed for that of a load that had stopped elsewhere. | Nothing takes such a load over, so even the same file needs `--same-file`. `TestALongFileDoesNotTakeOverALoadWhoseNoteIsDamaged`. |
 
 **The cost.** One more note for each file, which is a GET and two PUTs beside the others. A file whose path two machines have used may be read once more.
 

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -134,5 +136,42 @@ func TestALoadThatWaitsForItsInputCanBeStopped(t *testing.T) {
 	l := Loader{Stdin: silent, Inferring: func(string) {}}
 	if _, err := l.Infer(ctx, []string{Stdin}); !errors.Is(err, context.Canceled) {
 		t.Error(err)
+	}
+}
+
+func TestALongFileDoesNotTakeOverALoadWhoseNoteIsDamaged(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "counts.csv")
+	if err := os.WriteFile(file, []byte("n\n"+strings.Repeat("1234567\n", batchSize/7)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var writes atomic.Int32
+	var notes sync.Map
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		note, found := notes.Load(r.URL.Path)
+		switch {
+		case r.Method == http.MethodPost:
+			writes.Add(1)
+			_, _ = io.WriteString(w, `{"rows":1,"duplicate":true,"version":7}`)
+		case r.Method == http.MethodPut:
+			notes.Store(r.URL.Path, string(body))
+			_, _ = io.WriteString(w, `{}`)
+		case found:
+			_, _ = fmt.Fprint(w, note)
+		case writes.Load() > 0: // Only the owner's note is read after the first write.
+			_, _ = io.WriteString(w, `{"note":{"damaged":true}}`)
+		default:
+			_, _ = io.WriteString(w, `{"name":"t","version":7}`)
+		}
+	}))
+	defer node.Close()
+	c, _ := client.New(client.Config{URLs: []string{node.URL}})
+	l := Loader{Client: c, Table: "t", Progress: func(Progress) {}}
+	if err := l.Load(t.Context(), []string{file}); err == nil || !strings.Contains(err.Error(), "--same-file") {
+		t.Errorf("it counts as loaded: %v", err)
+	}
+	l.SameFile = true
+	if err := l.Load(t.Context(), []string{file}); err != nil {
+		t.Errorf("as the same file: %v", err)
 	}
 }

@@ -191,7 +191,9 @@ func (w *watch) answered(ctx context.Context, b batch, duplicate, landedBefore, 
 
 func (w *watch) mistakenFor(owner visit) error {
 	where := owner.Location
-	if owner.Host != w.now.Host {
+	if owner.Damaged {
+		where = "a file whose note is damaged"
+	} else if owner.Host != w.now.Host {
 		where = owner.Host + ":" + where
 	}
 	return fmt.Errorf("it has the name and the first rows of %s, which was loaded before, so it does not count as loaded. "+
@@ -211,7 +213,7 @@ func (w *watch) isFrom(v visit) bool {
 // If it is another file after all, nothing is lost: the other load has not succeeded, and is refused from now on.
 func (w *watch) takesOver(owner visit, first batch) bool {
 	_, err := os.Stat(owner.Location)
-	return !owner.Finished && (owner.Host != w.now.Host || errors.Is(err, fs.ErrNotExist)) && !w.in.isAll(first)
+	return !owner.Finished && !owner.Damaged && (owner.Host != w.now.Host || errors.Is(err, fs.ErrNotExist)) && !w.in.isAll(first)
 }
 
 // isAll reports whether the input is known to end with its first batch.
