@@ -10,3 +10,7 @@ The note proves nothing by itself, so neither a crash nor a restore can make it 
 It costs a change of columns one PUT, and its refusal up to five listings. Earlier releases ignore the notes. They last for as long as names do, which is 34 epochs.
 
 **The test.** `test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one`.
+
+**The attack.** An engine that had kept an old schema was told that its alteration had succeeded, if the same one had landed and been undone. The column was not there.
+Its request can be the very same as a repeat, so either answer could be false. Where a later alteration has changed the names or comments that the first gave, both now get 504, which says that the outcome is unknown.
+The test is `test_a_stale_alteration_does_not_pass_for_the_repeat_of_one_that_was_undone`.

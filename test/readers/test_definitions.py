@@ -299,6 +299,21 @@ def test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one(site, alte
     assert get(node, f"/v1/tables/{name}")[0]["columns"] == columns
 
 
+@pytest.mark.parametrize("alter, undo", [
+    (lambda u: u.rename_column("v", "w"), lambda u: u.rename_column("w", "v")),
+    (lambda u: u.add_column("a", LongType()), lambda u: u.delete_column("a")),
+    (lambda u: u.delete_column("lane").update_column("v", doc="one"), lambda u: u.update_column("v", doc="another")),
+], ids=["rename", "add", "comment"])
+def test_a_stale_alteration_does_not_pass_for_the_repeat_of_one_that_was_undone(site, alter, undo):
+    name, engine = filled(site.node(1)), PyIceberg(site, site.urls[0])
+    first, stale = engine.load(name), engine.load(name)
+    alter(first.update_schema()).commit()
+    undo(first.update_schema()).commit()
+    with pytest.raises(Exception, match="a later one has changed it again"):
+        alter(stale.update_schema()).commit()
+    assert engine.load(name).schema() == first.schema()
+
+
 def test_pyiceberg_filters_rows_from_before_an_alteration(site):
     """It applies a filter to each file's own columns, so it must get none of the older files, with or without deleted rows."""
     node, name = site.node(1), next(names)

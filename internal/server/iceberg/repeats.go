@@ -17,6 +17,10 @@ import (
 // alterationNote has the version that a try found, and the alterationDigest of what it was about to commit.
 const alterationNote = "%d~%x"
 
+// errAlteredAgain is for what may be a repeat, which has landed, or a new request from an engine that has kept an old schema, which has not.
+var errAlteredAgain = fmt.Errorf("%w: an alteration just like this has landed, and a later one has changed it again. Load the table anew, and look at its columns",
+	table.ErrOutcomeUnknown)
+
 func (c *commitRequest) changesColumns() bool {
 	return slices.ContainsFunc(c.Updates, func(u update) bool { return u.Action == "add-schema" })
 }
@@ -86,9 +90,26 @@ func (s *Server) findAlteration(ctx context.Context, t *table.Snapshot, after, d
 	for r, err := range s.cfg.Archive.History(ctx, snap, after) {
 		if errors.Is(err, table.ErrExpired) {
 			break
-		} else if err != nil || r.Kind != table.Append && alterationDigest(&r.Change, r.Change.Generation) == digest {
-			return err == nil, err
+		} else if err != nil {
+			return false, err
+		}
+		if r.Kind != table.Append && alterationDigest(&r.Change, r.Change.Generation) == digest {
+			if !stillHolds(&r.Change, &t.Root) {
+				return false, errAlteredAgain
+			}
+			return true, nil
 		}
 	}
 	return false, nil
+}
+
+// stillHolds reports whether root has the names and annotations that a change gave. Nothing undoes a drop or a widening.
+func stillHolds(c *table.Change, root *table.Root) bool {
+	for _, step := range c.Steps() {
+		at := root.Schema.Index(step.Column.Name)
+		if (step.Kind == table.AddColumn || step.Kind == table.RenameColumn) && (at < 0 || root.Schema[at].ID != step.Column.ID) {
+			return false
+		}
+	}
+	return c.Edit == nil || c.Edit.Annotations.Equal(c.Edit.Former) || c.Edit.Annotations.Equal(root.Annotations)
 }
