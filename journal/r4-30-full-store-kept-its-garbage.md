@@ -5,7 +5,7 @@
 **The cause.** [Garbage collection waited for a marker](r4-30-store-snapshot-outwaited-its-refusal.md) to follow the last swap, and the marker waited for room. The bundled store takes empty objects almost to the end, and was spared.
 
 **The fix.** If no marker comes within 6 s, the batch is deleted all the same, except for what stands in for a marker: the last pack, the last manifest or part and its spare, and whatever has a stamp above the
-recorded marker (`rollback.Deletable`). A snapshot of the store still takes no delete.
+recorded marker (`rollback.Deletable`). A snapshot of the store still takes no delete, and pack stores, which would, keep all that they have.
 
 **The cost.** Until there is room for a marker, each batch waits for 6 s. A checkpoint from just before the store became full has no marker and no stamp. If the catalog is put back to just before it, after its packs have
 been deleted and before a marker could be stored, that is not noticed. This takes both faults and a snapshot from those 2 s, whereas almost every store that fills up met the stall.

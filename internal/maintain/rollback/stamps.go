@@ -158,6 +158,7 @@ var errUnmarked = errors.New("no rollback marker has followed the last swap")
 // Deletable returns those of keys, which are garbage, that may be deleted. Unless that is all of them, it also returns an error.
 //
 // A full store may take no marker until garbage has gone. So if none comes, only what stands in for one is kept.
+// So is all that pack stores have: it takes no room from markers, and they would delete it even if the main store is a snapshot.
 func Deletable(ctx context.Context, c SwapReader, keys []string) ([]string, error) {
 	if err := AwaitDeletable(ctx, c, keys); err == nil {
 		return keys, nil
@@ -171,7 +172,7 @@ func Deletable(ctx context.Context, c SwapReader, keys []string) ([]string, erro
 	marker, _ := parseMarker(last.Marker)
 	rest := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
 		return key == last.Pack.Key || key == last.OfTable.Key || key == table.SpareKey(last.OfTable.Key) ||
-			table.IsPack(key) && table.StampOf(key) > marker.Revision
+			table.IsPack(key) && (last.PackStores || table.StampOf(key) > marker.Revision)
 	})
 	if len(rest) < len(keys) {
 		return rest, errUnmarked

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -150,13 +151,27 @@ func TestWithoutMarkersGarbageGoesButEvidenceStays(t *testing.T) {
 	must(t, err)
 	garbage := []string{table.NewPartKey(1, 1), stamped(table.StampPrefix, 1, 1), stamped(table.PackPrefix, 1, 1)}
 	all := append([]string{pack, part, table.SpareKey(part), stamped(table.StampPrefix, 1, c.SwapSeen()), stamped(table.PackPrefix, 1, c.SwapSeen())}, garbage...)
-	if got, err := rollback.Deletable(t.Context(), afterEpochs{c}, all); err == nil || !slices.Equal(got, garbage) {
-		t.Errorf("got %q and %v, want %q and an error", got, err, garbage)
+	expect := func(c rollback.SwapReader, want []string) {
+		if got, err := rollback.Deletable(t.Context(), afterEpochs{c}, all); err == nil || !slices.Equal(got, want) {
+			t.Errorf("got %q and %v, want %q and an error", got, err, want)
+		}
 	}
+	var both sync.WaitGroup
+	both.Go(func() { expect(c, garbage) })
+	both.Go(func() { expect(withPackStores{c}, garbage[:1]) })
+	both.Wait()
 	g.Tend(t.Context())
 	if got, err := rollback.Deletable(t.Context(), afterEpochs{c}, all); err != nil || !slices.Equal(got, all) {
 		t.Errorf("after a marker: got %q and %v", got, err)
 	}
+}
+
+type withPackStores struct{ rollback.SwapReader }
+
+func (c withPackStores) LastSwap(ctx context.Context) (catalog.LastSwap, error) {
+	last, err := c.SwapReader.LastSwap(ctx)
+	last.PackStores = true
+	return last, err
 }
 
 type afterEpochs struct{ rollback.SwapReader }
