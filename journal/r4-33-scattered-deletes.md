@@ -11,6 +11,9 @@ Readers fold those lists, and the tail's batches, into one shared union, which t
 
 No format has changed, so this works before an upgrade is finished. A list that the release before has already merged stays as large as it is until its rows are erased.
 The cost is speed: a node's first read of such a table fetches the full lists one after another, at up to 4 bytes for each deleted row, and so does a read of an earlier version whose union is not in memory.
-Readers of different versions no longer share the parts of their sets, so each such version takes up to a bit a row while it is read.
+Readers of different versions no longer share the parts of sets that overlap, so each such version takes up to a bit a row while it is read.
+
+**A bug in that fix.** At first it also merged sets that do not overlap. `TestReadersShareTheIDsOfDeletedRows` then peaked at 444 to 536 MiB, where it had taken about 420 and allows 512.
+Such sets now stay apart (`SharedSets.Gather`, `TestOnlySetsThatOverlapAreMerged`).
 
 **The tests.** The case, `TestScatteredDeletesTakeAboutABitARowToCheckpointAndToRead`, `TestATailOfScatteredDeletesIsReadInAboutABitARow`, `TestAUnionGoesOnFromTheOneBefore`, and three planted bugs.

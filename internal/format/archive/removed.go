@@ -198,7 +198,7 @@ func (a *Archive) deletedThrough(ctx context.Context, lists []RowList, version u
 			break
 		}
 	}
-	union, err := a.unions.Union(ctx, keys, func(ctx context.Context, i int) (table.RowSet, error) {
+	gathered, err := a.unions.Gather(ctx, keys, func(ctx context.Context, i int) (table.RowSet, error) {
 		contents, err := a.fetchRowList(ctx, full[i])
 		if err != nil {
 			return table.RowSet{}, err
@@ -206,7 +206,7 @@ func (a *Archive) deletedThrough(ctx context.Context, lists []RowList, version u
 		return contents.all, nil
 	})
 	err = cmp.Or(group.Wait(), err)
-	return append(slices.Concat(sets...), union), err
+	return append(slices.Concat(sets...), gathered...), err
 }
 
 // share gives all readers the same copy of some part of a list. One without an object is too small to matter.

@@ -115,3 +115,21 @@ func TestAUnionGoesOnFromTheOneBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlySetsThatOverlapAreMerged(t *testing.T) {
+	spans := [][2]table.RowID{{0, 10}, {10, 20}, {30, 40}, {35, 50}, {60, 70}}
+	shared, fetched := archive.NewSharedSets(), 0
+	for _, c := range []struct {
+		keys          string
+		sets, fetched int
+		rows          int64
+	}{{"a b c", 3, 3, 30}, {"a b", 2, 3, 20}, {"a b c d e", 3, 6, 50}, {"a b c d e", 3, 6, 50}} {
+		sets, err := shared.Gather(t.Context(), strings.Fields(c.keys), func(_ context.Context, i int) (table.RowSet, error) {
+			fetched++
+			return table.RowRange(spans[i][0], spans[i][1]), nil
+		})
+		if err != nil || len(sets) != c.sets || sets.CountWithin(0, 100) != c.rows || fetched != c.fetched {
+			t.Errorf("%s gave %d sets with %d rows after %d fetches: %v", c.keys, len(sets), sets.CountWithin(0, 100), fetched, err)
+		}
+	}
+}

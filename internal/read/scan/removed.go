@@ -73,7 +73,7 @@ func (s *Scanner) removedIn(ctx context.Context, id table.ID, records []table.Re
 	for i := range keys {
 		keys[i] = keyOfRemovals(batches[i])
 	}
-	union, err := s.unions.Union(ctx, keys, func(ctx context.Context, i int) (table.RowSet, error) {
+	sets, err := s.unions.Gather(ctx, keys, func(ctx context.Context, i int) (table.RowSet, error) {
 		removals, err := s.Removals(ctx, id, batches[i])
 		return archive.UnionOf(removals), err
 	})
@@ -85,7 +85,6 @@ func (s *Scanner) removedIn(ctx context.Context, id table.ID, records []table.Re
 	if err != nil {
 		return nil, err
 	}
-	sets := table.RowSets{union}
 	var small table.RowSetBuilder
 	for _, r := range removals {
 		if r.Rows.Size() > table.MaxInlineRows {
