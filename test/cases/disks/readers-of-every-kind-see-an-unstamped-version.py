@@ -36,7 +36,7 @@ def case():
     readers = {
         "a read": says("/v1/tables/t/rows", '"id":2'),
         "the producer": says("/v1/tables/t/producers/depot", '"last_sequence":2'),
-        "the history": says("/v1/tables/t/versions", '"version":2'),
+        "the history": lambda: c.call("GET", "/v1/tables/t/versions", timeout=3).text.count('"kind":"append"') == 2,
         "an engine": says("/iceberg/v1/namespaces/default/tables/t", '"total-records":"2"'),
     }
     threading.Thread(target=send, args=[2], daemon=True).start()
