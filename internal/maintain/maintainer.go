@@ -85,14 +85,16 @@ type Config struct {
 	Indexer     Indexer // without one, no lookup index is made
 	// OnArchived, if set, is told of the records that a checkpoint by this node has archived.
 	OnArchived func(id table.ID, records []table.Record)
-	// AwaitDeletable, if set, comes before garbage is deleted, and may delay or refuse that.
-	AwaitDeletable func(ctx context.Context, keys []string) error
+	// Deletable, if set, comes before garbage is deleted, and may delay that. It returns the keys that may go, with an error unless those are all.
+	Deletable func(ctx context.Context, keys []string) ([]string, error)
 	// Hot, if set, returns the tables that placement.Owner keeps apart.
 	Hot func() []table.ID
 	// LongTails, if set, returns the tables whose tails this node sees filling as their holder, and those whose writes are refused for it.
 	LongTails func() (held, refused []table.ID)
 	// Pressed, if set, reports whether some packs have a single copy, or the catalog is nearly full. Checkpoints then come sooner.
-	Pressed     func() bool
+	Pressed func() bool
+	// Crowded, if set, reports whether all writes are refused until tails have become shorter.
+	Crowded     func() bool
 	Limits      Limits
 	EpochLength time.Duration
 	Registerer  prometheus.Registerer
@@ -185,6 +187,9 @@ func (m *Maintainer) Run(ctx context.Context) {
 	m.jobs.Go(func() { m.everyEpoch(ctx, "mark", newCollector(m).step) })
 	if m.LongTails != nil {
 		m.jobs.Go(func() { m.watchLongTails(ctx) })
+	}
+	if m.Crowded != nil {
+		m.jobs.Go(func() { m.watchRoom(ctx) })
 	}
 	for sleep(ctx, max(m.EpochLength/ticksPerEpoch, minTick)) {
 		if _, _, active := m.Node.Standing(); active {

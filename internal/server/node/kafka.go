@@ -17,7 +17,7 @@ func (n *Node) serveKafka(l net.Listener) *kafka.Server {
 	server := kafka.New(kafka.Config{
 		Writes: n.writes, Account: n.account, Catalog: stampedSerials{n.catalog, n.writes}, Auth: n.keyring, Secret: c.Trust.ProducerKey(), Brokers: n.brokers, Clock: n.receivedAt,
 		Door: n.door, Watchlist: n.watchlist, Refusals: n.refusals, Proxied: c.KafkaAdvertise != "", MaxBody: c.MaxBody,
-		EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
+		EpochLength: c.EpochLength, Stopped: &n.stopped, Registerer: n.metrics.registry, Log: n.log,
 	})
 	go server.Serve(l)
 	return server
