@@ -11,5 +11,6 @@ so that one table whose index no node gets cannot stop the cluster. The cost is 
 and seeds 25 and 739 with edits. Such a read now counts for nothing, however it ends (`TestAReadThatWasSentIntoAnOutageMayTimeOutAfterIt`).
 In seed 9271 the second copy of a hanging read counted as a new failure (`TestTwoCopiesOfAReadThatHangsCostOneRefusal`).
 In seed 649 with deletes and alterations the outage was too short for the store to count as lost. A read now starts no refusal if probes were late too (`TestAReadThatHangsThroughAShortOutageCostsNoRefusal`).
+In seeds 5398 and 6568 with deletes and alterations, one read or one load of a long tail was late and then arrived, and the node still refused writes for 10 s. A refusal now ends then, unless another read is late (`TestARefusalEndsWhenItsReadIsDeliveredAfterAll`).
 
 **The tests.** `TestUnderClassicTurnsANodeWithoutItsReadsRefusesWritesWhileAPeerIsFit`, and the case `kafka-node-with-bad-store-link-holds-producers`.

@@ -7,7 +7,7 @@ and [hanging up on producers](r4-29-kafka-hang-up-doubled-records.md), and ran v
 | --- | --- |
 | A crowded catalog with default epochs, and with a restart | [It recovered too slowly](r4-34-crowded-catalog-was-slow-to-recover.md), which is fixed. |
 | Under classic turns, a node that cannot load a long tail | It was unfit but said that it was ready, though no other holder commits its writes. It now refuses writes for 10 s, [as for other reads](r4-34-classic-node-without-its-reads.md), which sends its other tables' clients elsewhere too. `TestUnderClassicTurnsANodeThatCannotLoadALongTailRefusesWrites` shows it. |
-| Drawn scripts of four new kinds: links that break after everyone has been evicted, a node that flaps beside lasting faults, faults under a load that makes long tails, and one fault that keeps coming back | SWEEP |
+| Drawn scripts of four new kinds: links that break after everyone has been evicted, a node that flaps beside lasting faults, faults under a load that makes long tails, and one fault that keeps coming back | Nothing failed in 1,050 scripts. They were not kept. |
 | Five kinds of Kafka producer through 14 restarts of one or two nodes of three | Every record landed once, at most 5.3 s late. Only producers without idempotence, which had retried, were out of order. |
 | The case `probation-never-ends-on-a-stuttering-catalog` | The first attack's fix covers it, so it is no longer expected to fail. |
 

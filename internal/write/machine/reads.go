@@ -70,6 +70,19 @@ func (n *namesReads) ended(r read, undelivered bool) {
 	} else {
 		delete(n.flying, r)
 	}
+	if f.spent && !undelivered {
+		n.deliveredAfterAll()
+	}
+}
+
+// deliveredAfterAll ends a refusal unless another read is late. A node that is only slow can still commit its writes.
+func (n *namesReads) deliveredAfterAll() {
+	for _, f := range n.flying {
+		if f.spent {
+			return
+		}
+	}
+	n.refusing = 0
 }
 
 func (n *namesReads) findWanting(f flight) {

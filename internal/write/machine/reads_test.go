@@ -102,3 +102,19 @@ func TestUnderClassicTurnsANodeThatCannotLoadALongTailRefusesWrites(t *testing.T
 	l.wait(stalledFor)
 	check(t, l.Ready() == nil, "it is never forgiven")
 }
+
+func TestARefusalEndsWhenItsReadIsDeliveredAfterAll(t *testing.T) {
+	l := newPair()
+	l.config.Commit.Mode = commit.Classic
+	l.Machine.reads.began(read{})
+	l.wait(stalledFor / 2)
+	check(t, l.Ready() != nil, "it takes writes while its read hangs")
+	l.step(Returned{Event: commit.NamesLoaded{}})
+	l.wait(member.TickInterval)
+	check(t, l.Ready() == nil && l.fitness.own == Unfit, "it refuses writes after a slow read, or keeps its roles")
+
+	l.step(Returned{Event: commit.Loaded{Load: commit.Load{Whole: true}, Failed: true}})
+	l.step(Returned{Event: commit.Loaded{Load: commit.Load{Whole: true}}})
+	l.wait(member.TickInterval)
+	check(t, l.Ready() == nil, "it refuses writes although it has loaded its long tail")
+}

@@ -113,6 +113,8 @@ func (m *Machine) onReturned(e Returned) {
 		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
 		if answer.Load.Whole && answer.Failed {
 			m.reads.unfit, m.reads.refusing = stalledFor, stalledFor
+		} else if answer.Load.Whole {
+			m.reads.deliveredAfterAll()
 		}
 	}
 	if s := m.Session(e.Session); s != nil {
