@@ -480,3 +480,4 @@ An engineer who made none of them read each one.
 | the judge of the mixed history, on an engine's files | It accepts a 400 for files that do not exist, if the engine may have put them into an old or empty store before its first try. | The judge was wrong: engines write straight to the store, so those files are really gone (seed 43101). The commit must still never land. Checked. It is looser, and rightly: it excuses only a 400 with those words, and only if a wrong store was up between the engine's load and its first try. A refused commit that lands is still reported. |
 | The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. Checked. Stricter: order is demanded in every run, and so is each acknowledged record, once. It also needs 1,000 acknowledgments from the time of the joins, so it can't pass on nothing. |
 | The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). Checked. Stricter: not a byte of it changed, and it must pass in every mode. |
+| `test_the_readme_works` | Its steps keep Go's caches, which they lost with their own `HOME`. Their limit of 120 s is the same. | They spent most of it on compiling what the first terminal had just built, and on a busy machine ran out of it. This awaits its independent check. |

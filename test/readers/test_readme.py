@@ -39,6 +39,9 @@ def first_terminal(command, directory):
 def with_duckdb(home):
     """Returns an environment whose duckdb has nothing left to download."""
     env = os.environ | {"HOME": str(home), "PATH": os.path.dirname(sys.executable) + os.pathsep + os.environ["PATH"]}
+    # Go keeps its caches under HOME too. Without them, `go run` would compile everything again within the steps' time limit.
+    caches = ["GOCACHE", "GOMODCACHE"]
+    env |= dict(zip(caches, subprocess.check_output(["go", "env", *caches], text=True).splitlines(), strict=True))
     installs = "".join(f"INSTALL '{local.duckdb_extension(name)}';" for name in ("httpfs", "avro", "iceberg"))
     subprocess.run(["duckdb", "-c", installs], env=env, check=True)
     return env
