@@ -486,7 +486,6 @@ An engineer who made none of them read each one.
 | the judge of the mixed history, on an engine's files | It accepts a 400 for files that do not exist, if the engine may have put them into an old or empty store before its first try. | The judge was wrong: engines write straight to the store, so those files are really gone (seed 43101). The commit must still never land. Checked. It is looser, and rightly: it excuses only a 400 with those words, and only if a wrong store was up between the engine's load and its first try. A refused commit that lands is still reported. |
 | The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. Checked. Stricter: order is demanded in every run, and so is each acknowledged record, once. It also needs 1,000 acknowledgments from the time of the joins, so it can't pass on nothing. |
 | The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). Checked. Stricter: not a byte of it changed, and it must pass in every mode. |
-| the judge of the mixed history, on an engine's files | It accepts a 400 for files that do not exist, if the engine may have put them into an old or empty store before its first try. | The judge was wrong: engines write straight to the store, so those files are really gone (seed 43101). The commit must still never land. This awaits its independent check. |
 | The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. Checked. Stricter: the workload is the same, and it has lost its excuse and gained two demands. |
 | The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). Checked: the file is identical. |
 | Three patches in `test/planted` (`machine-outage-…`, `machine-undelivered-…`, `stamps-lost-pack-…`), and Spark's helpers in `test/readers` | The patches follow their lines. The helpers have an option for two settings, which earlier tests leave off. These changes had no row. | As strict, by an independent check: each patch takes out the same rule, and is still caught. |

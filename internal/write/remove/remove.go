@@ -286,7 +286,10 @@ func (r *Remover) landed(ctx context.Context, id table.ID, version uint64) (tabl
 	return table.Record{}, fmt.Errorf("%w: version %d is no removal", table.ErrMalformed, version)
 }
 
-var errTooOldToCompare = fmt.Errorf("%w, or too long ago to compare the two", table.ErrNameReused)
+var (
+	errTooOldToCompare = fmt.Errorf("%w, or too long ago to compare the two", table.ErrNameReused)
+	errMarkerLost      = fmt.Errorf("%w: a delete with this name has landed, but the store has lost what would tell whether this is the same", table.ErrOutcomeUnknown)
+)
 
 // checkRepeat fails if a delete that landed had other conditions.
 func (r *Remover) checkRepeat(ctx context.Context, first *table.Removal, where []string, matches scan.Found) error {
@@ -300,6 +303,9 @@ func (r *Remover) checkRepeat(ctx context.Context, first *table.Removal, where [
 		// remembers longer. The first answer will do only if it is true that no such row is left.
 		if matches.Rows.IsEmpty() {
 			return nil
+		}
+		if made, _ := table.EpochOf(first.Marker); matches.Epoch < made+table.NameEpochs {
+			return errMarkerLost
 		}
 		return errTooOldToCompare
 	case err != nil:
