@@ -33,7 +33,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K25 | fixed | [The entry](r4-30-restore-changes-answers.md), and [that for a store that is down](r4-30-revocation-was-not-noted.md). |
 | K26 | fixed | [The entry](r4-29-retry-landed-in-two-tables.md), but for a bare request after a drop, which is open as K27. |
 | K27 | fixed | [The entry](r4-29-retry-landed-in-two-tables.md), but for a bare request after a drop, which is open: `bare-retry-after-a-drop-lands-in-two-tables`. |
-| K28 | fixed | [The entry](r4-29-kafka-batch-outlived-its-table.md), but for a repeat that is stamped anew after erasure, which is open: `kafka-restamped-batch-lands-again-after-erasure`. |
+| K28 | fixed | [The entry](r4-29-kafka-batch-outlived-its-table.md). |
 | K29 | open | `librdkafka-doubles-a-record-after-a-timeout`. A retry without idempotence is a new write. |
 | K30 | no bug | A follower is promised appended rows (P31). One that sends no generation asks for whichever table has the name, and both clients send it. |
 | K31 | fixed | [The entry](r4-31-deletes.md). |
