@@ -202,6 +202,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
 - [Readers saw a version that a rollback could undo unnoticed](r4-30-readers-saw-unstamped-versions.md)
+- [The repeat of a removal heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-removal.md)
 - [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
 - [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -33,6 +34,9 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 		found = s.Head.Version
 		return plan(s)
 	})
+	if errors.Is(err, errNoColumn) {
+		err = h.alterer.Gone(r.Context(), err)
+	}
 	if err == nil && snap.Head.Version != found && snap.Root.Dropped == 0 {
 		// The change has landed, so this must not fail the request.
 		if now, err := readTable(r.Context(), h.Catalog, snap.Root.Name, noTail); err == nil && now.ID == snap.ID {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"iter"
 	"net/http"
 	"time"
@@ -106,7 +107,9 @@ func (h *handler) listTokens(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handler) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	name := r.PathValue("name")
-	if err := h.Tokens.Revoke(r.Context(), bearer(r), name); err != nil {
+	if err := h.Tokens.Revoke(r.Context(), bearer(r), name); errors.Is(err, auth.ErrNoSuchToken) {
+		return h.alterer.Gone(r.Context(), err)
+	} else if err != nil {
 		return err
 	}
 	h.Log.Info("revoked a token", "name", name)

@@ -150,7 +150,7 @@ func (s *Server) dropNamespace(r *http.Request) (any, error) {
 	}
 	err := s.changeNamespace(r, name, func(old map[string]string) (map[string]string, error) {
 		if old == nil {
-			return nil, noSuch("Namespace", name)
+			return nil, s.cfg.Alterer.Gone(r.Context(), noSuch("Namespace", name))
 		}
 		return nil, nil
 	})

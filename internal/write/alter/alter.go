@@ -59,7 +59,9 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 	var first table.ID
 	for range maxAttempts {
 		snap, err := find()
-		if err != nil {
+		if errors.Is(err, table.ErrNotFound) {
+			return snap, a.Gone(ctx, err)
+		} else if err != nil {
 			return snap, err
 		}
 		if first = cmp.Or(first, snap.ID); snap.ID != first {
@@ -102,6 +104,14 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 		return snap, nil
 	}
 	return table.Snapshot{}, table.ErrStale
+}
+
+// Gone returns absent once the store has a stamp. An earlier try may have removed what a change finds missing, and its sender takes that as done.
+func (a Alterer) Gone(ctx context.Context, absent error) error {
+	if a.Writes.AwaitStamp(ctx) != nil {
+		return fmt.Errorf("%w: %v, but the node could not note that in the store", table.ErrOutcomeUnknown, absent) //nolint:errorlint // it must not decide the status
+	}
+	return absent
 }
 
 // Created must succeed before a new table is acknowledged.
