@@ -11,6 +11,7 @@ These tests still demand less than they once did. Every other that is called wea
 | The independent check's `storeless` | That a node which alone has lost the store refuses its very next write. | A peer uploads it, so a 200 is true. It must be answered in 5 s, and survive the death of all nodes. From 5 s on only 503 will do. |
 | Recovery at the model's slack pace | That the 15 s include the model's own waits. | No cluster can pass hundreds of writes through a tail of nine in that time. All other time counts. |
 | `TestGateTakesABurstButNoStandingQueue` | A refusal after 250 ms from a gate that has seen no write land, or that has seen thousands land at once. | The first may be a slow store, and gets 2.75 s. The second is a fast node. One landed write gives the first figures. |
+| Expiry before format 4 | That rows expire while the holder's clock is behind. | Its test went with [a retry](r4-31-suspicions.md) that helped only until an upgrade was finished. |
 | Half a TLS record | That it costs nothing. | Its memory had no bound. 2,500 clients may be in the middle of a full one. |
 | `TestAnAbandonedFileIsNotSent` | That one write can be withdrawn from its upload. | The feature is gone. Rows that are uploaded in vain are never committed. |
 | `TestOverloadEvictsNoOne` | That `/metrics` answers within 2 s under overload. | It did so only by chance, and no promise needs it. |
@@ -467,6 +468,12 @@ An engineer who made none of them read each one.
 | `TestRowsExpireThoughTheHoldersClockIsBehind` | Removed with the retry that it tested. | That was [the second of two fixes](r4-31-suspicions.md) for one bug. `TestAHoldersSlowClockHoldsNoExpiryUp` tests the other. Checked: its code has gone. The remaining fix works only from format 4 on, so during an upgrade a holder's slow clock again holds expiry back, as at 08d015a. |
 | `test_a_stream_goes_on_through_compaction_and_idleness`, `test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing` | Spark first runs a stream on another cluster. Their epochs, workload and demands are the same. | A stream must move on within 10 epochs, which there is 5 s. On a busy machine a new JVM's first batch took 4.2 s, and 8.9 s on one core. A warm one's took 0.8 s at most. Checked, and as strict: the warm-up touches another cluster, and no limit or assertion changed. It takes only the JVM's start out of the 5 s. |
 | `test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one` | It is no longer expected to fail, has moved to test_definitions.py, and has five kinds of alteration. | [The bug is fixed.](r4-31-repeated-alteration.md) Checked. Stricter: the old case is the first of the five, the columns must stay as they were, and another alteration must still be refused. |
+| `TestATornTailIsDropped` | In a header or a key it flips two bits, where it flipped one. In an object's bytes it still flips one. | It demanded that one flipped bit in a header of the last batch drops that batch, which [is the bug](r4-30-flipped-bit-in-the-last-batch.md). `TestAFlippedBitInTheLastBatchIsNotTakenForATornTail` now has those flips. Checked, and as strict: the same bytes are damaged, and the same keys demanded. Cuts and zeroed tails are unchanged. The new test flips every third byte of one header. |
+| `TestWithoutAStampOnlyADropIsAcknowledged`, its planted bug, and the simulator's check of stamps | They let a drop be acknowledged without a stamp, [which is the bug](r4-30-acknowledged-without-a-stamp.md). `TestWithoutAStampNothingIsAcknowledged` takes its place. | The waits are the same, and a drop is now held to the rule too. Checked. Stricter: a drop must now end as unknown, with its version, and the simulator excuses one kind fewer. The sweep with stamps also left the race build, like the other sweeps, with the same seeds. |
+| `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange`, and two planted bugs | It took a closed connection for a restart, [as the code no longer does](r4-30-store-restart-went-unseen.md). `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts` takes its place, and the patches follow the code. | It replaces the store behind a proxy, and covers deletes and absences too. Checked, and as strict for the bundled store, the only one that the old test had: the upload must fail and leave nothing. On another store it must fail, but may leave its object. |
+| `TestRowsExpireThoughTheHoldersClockIsBehind` | Removed with the retry that it tested. | That was [the second of two fixes](r4-31-suspicions.md) for one bug. `TestAHoldersSlowClockHoldsNoExpiryUp` tests the other. Checked. From format 4 on the other test demands more, since the holder may not wait at all. It is **weaker** at format 3: nothing tests a holder whose clock is behind, and that holds expiry up until the upgrade is finished, as at 08d015a. |
+| `test_a_stream_goes_on_through_compaction_and_idleness`, `test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing` | Spark first runs a stream on another cluster. Their epochs, workload and demands are the same. | A stream must move on within 10 epochs, which there is 5 s. On a busy machine a new JVM's first batch took 4.2 s, and 8.9 s on one core. A warm one's took 0.8 s at most. Checked, and as strict: only a fixture was added, and it touches neither their cluster nor their tables. |
+| `test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one` | It is no longer expected to fail, has moved to test_definitions.py, and has five kinds of alteration. | [The bug is fixed.](r4-31-repeated-alteration.md) Checked. Stricter: the old rename is among the five, the columns must stay as they were, and another alteration must still be refused. |
 | the judge of the mixed history | An engine's delete that gets 409 because a row was updated is reported under a name of its own. It also reports the verdicts that new faults note. | All that it reported is still reported, under the same promise. Checked, and as strict: the condition of the P7 check is the same, and only the finding's name differs. |
 | `TestDamageIsNotTakenForATornTail` | It flips two bits of a header, where it flipped one. It demands the same refusal. | One bit is now [corrected](r4-30-damaged-log-record.md), which a new test demands for every byte of a header. Checked, and as strict: both refusals are still demanded, and one flipped bit must now cost no object. |
 | `TestADuplicateOfItsOwnAttemptCountsAsLoaded` | Its node counts only POSTs as writes, and no longer all but OPTIONS. | `load` now [asks the cluster for its notes](r4-32-load-depended-on-its-machine.md). Checked, and as strict: the answers to writes and the expectations are the same. |
@@ -480,3 +487,6 @@ An engineer who made none of them read each one.
 | The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. Checked. Stricter: the workload is the same, and it has lost its excuse and gained two demands. |
 | The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). Checked: the file is identical. |
 | Three patches in `test/planted` (`machine-outage-…`, `machine-undelivered-…`, `stamps-lost-pack-…`), and Spark's helpers in `test/readers` | The patches follow their lines. The helpers have an option for two settings, which earlier tests leave off. These changes had no row. | As strict, by an independent check: each patch takes out the same rule, and is still caught. |
+| the judge of the mixed history, on an engine's files | It accepts a 400 for files that do not exist, if the engine may have put them into an old or empty store before its first try. | The judge was wrong: engines write straight to the store, so those files are really gone (seed 43101). The commit must still never land. Checked. It is looser, and rightly: it excuses only a 400 with those words, and only if a wrong store was up between the engine's load and its first try. A refused commit that lands is still reported. |
+| The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. Checked. Stricter: order is demanded in every run, and so is each acknowledged record, once. It also needs 1,000 acknowledgments from the time of the joins, so it can't pass on nothing. |
+| The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). Checked. Stricter: not a byte of it changed, and it must pass in every mode. |
