@@ -62,7 +62,7 @@ No acknowledged write was lost, no chain forked, and no read was stale. **It fou
 | P7 | After a restore that lost nothing, engines' appends, deletes and updates got 409. `checkNotRestored` refuses every earlier view. | 42101 to 42106 | `append-across-a-restore-gets-a-conflict` |
 | clocks | While one node's clock was ten minutes fast, every statement of Spark's failed. Engines are shown the holder's time, and Java's library refuses to commit after it. | 42304 | `a-fast-clock-stops-javas-commits`, `one-wrong-clock-stops-spark` |
 
-The scenarios and the seeds are still running.
+The results of the scenarios, and of the seeds that the table does not name, were lost when the machine stopped. All that is known of them is that `stuttering-catalog` failed.
 
 **The new histories** are in [test/cases/long](../test/cases/README.md), which CI does not play. They add old, empty, full and damaged disks, restores, replaced pack stores, a full catalog, a wrong clock,
 late and slow repeats, changed rules, producers without idempotence, kafkajs, Spark's and DuckDB's statements, and a search of every object for erased bytes.
@@ -83,3 +83,50 @@ Their first drafts were wrong in three ways, which were corrected:
 - A wrong clock in the mixed history, whose judge goes by the versions' times. Spark's overwrites and streams under faults.
 - The errands' own checks are not tested with forgeries, except that the search for erased bytes must find a value that stays.
 - Power cuts, slow links, and any store or etcd but the bundled ones.
+
+## Check 3: `46575bf5`, `1fb5c4dd` and `4082ea43`, after the stamps
+
+The check began on `46575bf5`, and moved to each later commit when its fixes were merged. Load averages were between 10 and 210, and the check had a share of 12 cores. No run used `IGNORE`.
+A new history, `mixed-history-rollbacks`, puts the whole catalog or the store back by 0.03 to 2.5 s under load, while the nodes die with it, sleep through it or run on.
+
+**Without a snapshot of the store's last 2 s, no acknowledged write was lost, no chain forked, and no read was stale.** Of the catalog's rollbacks 33 were refused. 1, of 30 ms, passed, and the judge found nothing lost by it.
+**With such a snapshot, data was lost in three ways.** Two have been fixed, and one is open.
+
+| promise | what happened, and why | seed, commit | its case |
+| --- | --- | --- | --- |
+| P1, P84 | A snapshot was refused only until the last pack's epoch closed. It then took writes, and the right disk was refused. | 43501, `46575bf5` | `store-snapshot-is-accepted-once-its-epoch-closes`. Fixed: it holds, and so does the seed. |
+| P12, P84 | With pack stores, a snapshot of the main store was accepted at once. It lacked checkpoints, so tables could not be read. | 43504, `46575bf5` | `store-snapshot-beside-pack-stores-loses-a-table`. Fixed: it holds. |
+| P12, P84 | With pack stores, a snapshot of 30 ms before was accepted without one manifest, so one table's history could not be read. Probably a later swap had brought in an older object. This was not traced. | 43511, `4082ea43` | **Open.** `store-snapshot-passes-behind-a-late-swap` shows that cause for a pack. No case shows it for a manifest. |
+| P40 | With pack stores, a snapshot that lacked only a delete's marker was accepted, and the delete's repeat got 422. | 43504, `1fb5c4dd` | `store-snapshot-without-a-deletes-marker-is-accepted`. The answer is fixed: the case holds on `5049d15a`. The seed was not played again. |
+| P7 | An engine's update and a delete got 409 across a move that lost nothing. The restore took requests that never landed for losses. | 43104, `46575bf5` | **Open.** `engine-delete-across-a-move-gets-a-conflict` |
+| P7 | An engine's delete got 409 because one of its rows had been updated. | 14 runs | **Open,** as in check 2. |
+| P5 | kafka-python waited 15.2 s for a paused node. It was matched by what the client saw. | 41006, `1fb5c4dd` | **Open.** `kafka-python-keeps-asking-a-paused-node-for-leaders` |
+| P44 | With default epochs, and all nodes restarted every 12 s or so, rows outlived their retention by two minutes. Probably no node lived for the epoch after which it first looks. This was not traced. | 43505, `46575bf5` | None. Restarts may cost time. |
+
+One finding was the judge's own fault, [and it was corrected](2-changed-tests.md#round-4): with seed 43101 an engine had put its files into an old store, and was rightly told that they do not exist.
+
+| history | held | seeds, with those that held in bold |
+| --- | --- | --- |
+| `mixed-history-shared-turns` | 0 of 3 | 43001, 43006, 43012 |
+| `mixed-history-classic-turns` | 0 of 3 | 41006, 42002, 43002 |
+| `mixed-history-default-settings` | 1 of 2 | **43003**, 43010 |
+| `mixed-history-long-faults` | 1 of 3 | **41004**, 43004, 43008 |
+| `mixed-history-disks` | 2 of 6 | 42102, **42106**, **43101** once judged again, 43103 (classic), 43104 (default epochs), 43108 |
+| `mixed-history-pack-stores` | 1 of 2 | **43201**, 43202 |
+| `mixed-history-rollbacks`, with 120 s of load | 4 of 9 | On `46575bf5`: 43501, 43504, 43505 (default epochs). Later: **43501**, 43504, **43506**, **43507** (classic), 43511, **43519** |
+| `errands` | 3 of 3 | **43301**, **43302** (disks), **43304** (a wrong clock) |
+| `errands-of-engines`, `errands-in-a-full-catalog` | 3 of 3 | **43301** for both, and **43401** for the first |
+
+So every mixed history stays among the expected failures. In the first six, each run that failed broke only P7, except 41006.
+
+**The independent scenarios: 19 were played, in 23 runs, and all passed.** The longest delay was 6.2 s. They were `stuttering-catalog` and `lost-store` twice, `old-catalog` three times, `catalog-members`, `chaos`, `classic-chaos`,
+`half-dead`, `links`, `moving`, `roaming`, `storeless`, `one-storeless`, `storeless-roles`, `packs-chaos`, `packs-two`, and `uploader-kills`, `-cuts`, `-bad-store` and `-lost-store`.
+
+**The changed tests.** Each [row](2-changed-tests.md#round-4) that awaited its check has a verdict. The errand that loses indexes had been weakened, and was put back.
+The test of Spark's TRUNCATE now demands a conflict, the test of known stalls is looser, and nothing tests a holder's slow clock at format 3.
+
+**Not checked.**
+
+- The other 40 scenarios, the floods among them, and the saved seeds that are not named above.
+- Any history on a commit after `4082ea43`. That one had only four histories and five scenarios.
+- Rollbacks behind a proxy or with `--trust-catalog`, and all that check 2 left out.
