@@ -89,7 +89,7 @@ Their first drafts were wrong in three ways, which were corrected:
 The check began on `46575bf5`, and moved to each later commit when its fixes were merged. Load averages were between 10 and 210, and the check had a share of 12 cores. No run used `IGNORE`.
 A new history, `mixed-history-rollbacks`, puts the whole catalog or the store back by 0.03 to 2.5 s under load, while the nodes die with it, sleep through it or run on.
 
-**Without a snapshot of the store's last 2 s, no acknowledged write was lost, no chain forked, and no read was stale.** Of the catalog's rollbacks 33 were refused. 1, of 30 ms, passed, and the judge found nothing lost by it.
+**Without a snapshot of the store's last 2 s, no acknowledged write was lost, no chain forked, and no read was stale.** Of the catalog's rollbacks 33 were refused. One, of 30 ms, passed, and the judge found nothing lost by it.
 **With such a snapshot, data was lost in three ways.** Two have been fixed, and one is open.
 
 | promise | what happened, and why | seed, commit | its case |
@@ -99,7 +99,7 @@ A new history, `mixed-history-rollbacks`, puts the whole catalog or the store ba
 | P12, P84 | With pack stores, a snapshot of 30 ms before was accepted without one manifest, so one table's history could not be read. Probably a later swap had brought in an older object. This was not traced. | 43511, `4082ea43` | **Open.** `store-snapshot-passes-behind-a-late-swap` shows that cause for a pack. No case shows it for a manifest. |
 | P40 | With pack stores, a snapshot that lacked only a delete's marker was accepted, and the delete's repeat got 422. | 43504, `1fb5c4dd` | `store-snapshot-without-a-deletes-marker-is-accepted`. The answer is fixed: the case holds on `5049d15a`. The seed was not played again. |
 | P7 | An engine's update and a delete got 409 across a move that lost nothing. The restore took requests that never landed for losses. | 43104, `46575bf5` | **Open.** `engine-delete-across-a-move-gets-a-conflict` |
-| P7 | An engine's delete got 409 because one of its rows had been updated. | 14 runs | **Open,** as in check 2. |
+| P7 | An engine's delete got 409 because one of its rows had been updated. | 13 runs | **Open,** as in check 2. |
 | P5 | kafka-python waited 15.2 s for a paused node. It was matched by what the client saw. | 41006, `1fb5c4dd` | **Open.** `kafka-python-keeps-asking-a-paused-node-for-leaders` |
 | P44 | With default epochs, and all nodes restarted every 12 s or so, rows outlived their retention by two minutes. Probably no node lived for the epoch after which it first looks. This was not traced. | 43505, `46575bf5` | None. Restarts may cost time. |
 
