@@ -489,6 +489,5 @@ An engineer who made none of them read each one.
 | Three patches in `test/planted` (`machine-outage-…`, `machine-undelivered-…`, `stamps-lost-pack-…`), and Spark's helpers in `test/readers` | The patches follow their lines. The helpers have an option for two settings, which earlier tests leave off. These changes had no row. | As strict, by an independent check: each patch takes out the same rule, and is still caught. |
 | The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. Checked. Stricter: the workload is the same, and it has lost its excuse and gained two demands. |
 | The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). Checked: the file is identical. |
-| Three patches in `test/planted` (`machine-outage-…`, `machine-undelivered-…`, `stamps-lost-pack-…`), and Spark's helpers in `test/readers` | The patches follow their lines. The helpers have an option for two settings, which earlier tests leave off. These changes had no row. | As strict, by an independent check: each patch takes out the same rule, and is still caught. |
 | `test_the_readme_works` | Its steps keep Go's caches, which they lost with their own `HOME`. Their limit of 120 s is the same. | They spent most of it on compiling what the first terminal had just built, and on a busy machine ran out of it. Checked: the steps, their limit and what they must print are the same. They are no longer tried with empty caches, which a reader who has run the first terminal does not have. |
 | The case `readers-of-every-kind-see-an-unstamped-version` | It looks for a second append in the history, where it looked for version 2, which may be a checkpoint. This change had no row. | As strict, by an independent check: the write is seen whatever its version. |

@@ -32,11 +32,13 @@ Just before the stamps, at `cced6ee`, three runs of 55 s with S3 latency gave th
 | calls to the catalog for a write, and its CPU | 0.18; 0.72 ms | 0.24; 0.83 ms |
 | PUTs for a write | 0.084 | 0.084 |
 
-The highest load, the stall at a failure, pack stores and budgets were not measured again.
+The highest load, the stall at a failure, pack stores and budgets were not measured again. Nor was the wait that later fixes added to [reads of fresh rows](r4-30-readers-saw-unstamped-versions.md), which is one more pack,
+or to [uploads to a store that is neither the bundled one nor Amazon's](r4-30-store-restart-went-unseen.md).
 
 ## Availability
 
 - A write that has landed gets 504 if no stamp can be stored for 10 s. A revocation does if its note can't be.
+- While the store is down, reads of what changed just before get 503, and new tables, tokens, drops and Kafka producers' ids get 504.
 - A node that has lost the catalog for 3 s serves nothing until it has compared the catalog with the store.
 - Writes are refused once the catalog is three quarters full.
 - A large delete can hold its table's appends for up to 8 s.
