@@ -28,6 +28,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
@@ -305,7 +306,8 @@ func (s *Service) AwaitStamp(ctx context.Context) error {
 	if !s.config.AwaitStamps {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	// The request has had its turn at the catalog. Behind its client's other calls, a change that is made would be left unacknowledged.
+	ctx, cancel := context.WithTimeout(limit.WithRequest(ctx, limit.Client{}, nil), catalogWait)
 	defer cancel()
 	last, err := s.config.Catalog.LastChange(ctx)
 	if err == nil && last.Revision != 0 {

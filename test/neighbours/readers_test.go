@@ -76,6 +76,20 @@ func TestListingWideTables(t *testing.T) {
 	})
 }
 
+func TestAChangeDoesNotLoseItsStampBehindItsOwnClientsListings(t *testing.T) {
+	s := start(t, up.Config{})
+	s.prepare(50, 4, func(i int) cluster.Answer {
+		return s.neighbour.Call(http.MethodPut, fmt.Sprint("/v1/tables/t", i), columns(1000))
+	})
+	s.ctx = t.Context()
+	t.Cleanup(s.running.Wait)
+	s.loops(600, func(int) { s.send(http.MethodGet, "/v1/tables", "") })
+	time.Sleep(time.Second)
+	for _, name := range nodes {
+		s.newToken("through-"+name, "read")
+	}
+}
+
 func TestManyDeletes(t *testing.T) {
 	s := start(t, up.Config{})
 	s.halves("searched", 10)
