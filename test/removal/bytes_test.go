@@ -30,25 +30,29 @@ func (s *site) filesWith(value string, decode func(name string, contents []byte)
 
 func asStored(_ string, contents []byte) []byte { return contents }
 
+func decoded(name string, contents []byte) []byte {
+	return cluster.Unpack(name, bytes.TrimRight(contents, "\x00")) // etcd's log is mostly unused room
+}
+
 // awaitGone fails unless a value leaves the disk in time. Decoding is slow, so it is done only
-// at the end, on whatever is left of the store.
+// once no plain copy is left. The store overwrites its dead objects one by one, in no such order.
 func (s *site) awaitGone(value string, began time.Time, within time.Duration) {
 	s.t.Helper()
 	for {
 		waited, left := time.Since(began), s.filesWith(value, asStored)
 		if len(left) == 0 {
-			s.t.Logf("gone after %v of %v", time.Since(began), within)
-			break
+			gone := time.Since(began)
+			if left = s.filesWith(value, decoded); len(left) == 0 {
+				s.t.Logf("gone after %v of %v", gone, within)
+				return
+			}
+			s.t.Logf("after %v it is still encoded in %v", gone, left)
+			waited = time.Since(began) // A second search must begin in time.
 		}
 		if waited > within {
 			s.t.Fatalf("after %v the value is still in %v", waited, left)
 		}
 		time.Sleep(within / 40)
-	}
-	if left := s.filesWith(value, func(name string, contents []byte) []byte {
-		return cluster.Unpack(name, bytes.TrimRight(contents, "\x00")) // etcd's log is mostly unused room
-	}); len(left) > 0 {
-		s.t.Errorf("the value is still encoded in %v", left)
 	}
 }
 
