@@ -186,7 +186,7 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 		return loaded, err
 	}
 	for i, t := range tables {
-		if !whole && resp.Responses[3+2*i].GetResponseRange().GetMore() {
+		if !whole && isLong(resp.Responses[3+2*i].GetResponseRange()) {
 			loaded.TooLong = append(loaded.TooLong, t.Table)
 			continue
 		}
@@ -207,4 +207,14 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 		loaded.Tables = append(loaded.Tables, s)
 	}
 	return loaded, nil
+}
+
+// isLong reports whether a tail takes several pages, or so long to decode that the node would seem to be stuck on the catalog.
+func isLong(tail *pb.RangeResponse) bool {
+	const longBytes = 4 << 20
+	size := 0
+	for _, kv := range tail.GetKvs() {
+		size += len(kv.Value)
+	}
+	return tail.GetMore() || size > longBytes
 }

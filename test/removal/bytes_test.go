@@ -47,7 +47,7 @@ func (s *site) awaitGone(value string, began time.Time, within time.Duration) {
 				return
 			}
 			s.t.Logf("after %v it is still encoded in %v", gone, left)
-			waited = time.Since(began) // A second search must begin in time.
+			waited = time.Since(began) + within/40 // A second search must begin in time.
 		}
 		if waited > within {
 			s.t.Fatalf("after %v the value is still in %v", waited, left)

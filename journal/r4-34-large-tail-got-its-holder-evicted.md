@@ -1,0 +1,11 @@
+# A tail of few but large versions got healthy nodes evicted
+
+**How it showed.** `TestAStuckTableIsBoundedAndTakesNoOtherDown/many_writes` failed now and then under the race detector: two nodes were evicted as unable to commit, and another table's writers got 503.
+With six copies side by side, all six failed. `08d015a` failed one of four.
+
+**The cause.** A load that takes over about 2 s makes its node look stuck, so long tails are loaded apart and not timed. But a tail counted as long only if it had more versions than a page.
+This one has half as many, with 256 writes each, and decoding them took too long.
+
+**The fix and its cost.** A tail of over 4 MiB counts as long too (`catalog.isLong`). Its first load is wasted, so a new holder fetches it twice. Six copies side by side then got through that phase without a 503.
+
+**The tests.** That one, and `TestATailIsLongByItsBytesToo`.
