@@ -163,30 +163,26 @@ func TestAGapInTheLogIsNamed(t *testing.T) {
 	}
 }
 
-// The first restore gives versions 2 and 3 to others with as many rows, so the abandoned version 4 would seem to follow them.
-func TestTheLogOfAnAbandonedHistoryDoesNotContinueAnother(t *testing.T) {
+// A node that slept through a restore stores a checkpoint of the abandoned versions 2 and 3. Those that
+// have replaced them have as many rows, so the new version 4 would seem to follow either.
+func TestTheLogDoesNotContinueAnAbandonedHistory(t *testing.T) {
 	r := newRunning(t, openCatalog(t))
 	r.append(0)
-	r.append(0)
-	r.append(0)
-	r.append(0)
-	abandoned, err := r.store.Get(t.Context(), r.parts[3], 0, -1)
-	must(t, err)
-	key := r.parts[3]
+	sleeper := *r.site
+	sleeper.holder, sleeper.revision = map[table.RowID]string{}, 100
 	r.crash()
-	r.lose(slices.Concat(r.parts[1:], r.keys(table.PackPrefix)[1:])...)
-	r.restore(nil, false)
+	r.restore(beforeTheTable, false)
 	r.start()
 	r.append(0)
 	r.append(0)
-	r.checkpoint(0)
-	want := r.snap.Root.Through
+	gap := r.parts[len(r.parts)-1]
+	r.append(0)
+	sleeper.write(2)
+	sleeper.write(2)
+	sleeper.checkpoint(0)
 	r.crash()
-	r.lose(r.parts...)
-	must(t, r.store.Put(t.Context(), key, abandoned))
-	if report := r.restore(beforeTheTable, false); report.Tables[0].Rows != 2*int64(want) {
-		t.Errorf("restored %+v", report.Tables)
-	}
+	r.lose(gap)
+	r.refuses(beforeTheTable, "the version log goes up to version 4")
 }
 
 func TestATableWithoutVersionsComesBackFromItsNote(t *testing.T) {
