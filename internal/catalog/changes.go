@@ -23,7 +23,7 @@ import (
 const loggedKey = Prefix + "logged"
 
 // tailsAtOnce is how many tables' records are read in one transaction.
-const tailsAtOnce = 16
+const tailsAtOnce = 32
 
 var errWatchEnded = errors.New("the catalog has ended the watch")
 
@@ -133,29 +133,47 @@ func (c *Client) changesBetween(ctx context.Context, after, through int64) (Chan
 	return changes, err
 }
 
-// landingsBetween reads each table's records from its head back, in pages that grow, until it gets to older ones.
+// landingsBetween first reads the tables' heads, unless they are few, since etcd goes through a whole tail to find its newer records.
 func (c *Client) landingsBetween(ctx context.Context, ids []table.ID, after, through int64) (landings []Landing, _ error) {
-	var pages []*pb.RequestOp
-	for _, id := range ids {
-		pages = append(pages, getRecords(id, NoTail, 0, 1))
+	newer := func(id table.ID, newest uint64) *pb.RequestOp {
+		page := getRecords(id, newest, 0, pageRecords)
+		page.GetRequestRange().MinModRevision, page.GetRequestRange().MaxModRevision = after+1, through
+		return page
 	}
-	for atOnce := len(pages); len(pages) > 0; atOnce = min(len(pages), tailsAtOnce) {
-		resp, err := c.do(ctx, pages[:atOnce]...)
+	var heads, pages []*pb.RequestOp
+	for _, id := range ids {
+		head := getRecords(id, NoTail, 0, 1)
+		head.GetRequestRange().KeysOnly = true
+		heads, pages = append(heads, head), append(pages, newer(id, NoTail))
+	}
+	if len(ids) > tailsAtOnce {
+		resp, err := c.do(ctx, heads...)
 		if err != nil {
 			return nil, err
 		}
-		for i := range atOnce {
-			var oldest Landing
-			for _, kv := range found(resp, i) {
-				if oldest = landingOf(kv); oldest.Revision > after && oldest.Revision <= through {
-					landings = append(landings, oldest)
-				}
-			}
-			if oldest.Revision > after && resp.Responses[i].GetResponseRange().GetMore() {
-				pages = append(pages, getRecords(oldest.Table, oldest.Version-1, 0, min(16*pages[i].GetRequestRange().Limit, pageRecords)))
+		pages = nil
+		for i, id := range ids {
+			if lastChange(resp, i) > after {
+				pages = append(pages, newer(id, NoTail))
 			}
 		}
-		pages = pages[atOnce:]
+	}
+	for len(pages) > 0 {
+		n := min(len(pages), tailsAtOnce)
+		resp, err := c.do(ctx, pages[:n]...)
+		if err != nil {
+			return nil, err
+		}
+		pages = pages[n:]
+		for i := range n {
+			for _, kv := range found(resp, i) {
+				landings = append(landings, landingOf(kv))
+			}
+			if resp.Responses[i].GetResponseRange().GetMore() {
+				oldest := landings[len(landings)-1]
+				pages = append(pages, newer(oldest.Table, oldest.Version-1))
+			}
+		}
 	}
 	return landings, nil
 }

@@ -45,8 +45,8 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 		saved = v.(uint64)
 	}
 	if !slices.ContainsFunc(snap.Tail, func(r table.Record) bool {
-		// A checkpoint's record is logged again with the next version.
-		return r.Version > saved && r.Kind != table.Checkpoint && r.Epoch.ClosedAt(e)
+		loggedAgain := r.Kind == table.Checkpoint && r.Version == snap.Root.Through+1 // with the next version
+		return r.Version > saved && !loggedAgain && r.Epoch.ClosedAt(e)
 	}) {
 		return nil
 	}

@@ -175,8 +175,9 @@ func follows(next *table.Record, parent table.Head) bool {
 }
 
 // after returns the records that continue a history which ends at head, if the run is of that history.
-func (r *run) after(head table.Head) []table.Record {
-	first := r.records[0].Version
+// The catalog has had that head in the epoch known or a later one.
+func (r *run) after(head table.Head, known table.Epoch) []table.Record {
+	first, since := r.records[0].Version, restoredIn(r.records[0].Ticket.Incarnation)
 	switch {
 	case head.Version+1 < first || head.Version >= r.head().Version:
 		return nil
@@ -186,8 +187,8 @@ func (r *run) after(head table.Head) []table.Record {
 		}
 	case !follows(&r.records[0], head):
 		return nil
-	// Between two restores there is only one history. Across a restore, nothing says what a version followed.
-	case head.Version > 0 && restoredIn(head.Ticket.Incarnation) != restoredIn(r.records[0].Ticket.Incarnation):
+	// Between two restores there is only one history. But a head from before a restore may have been abandoned by it.
+	case head.Version > 0 && restoredIn(head.Ticket.Incarnation) != since && known < since:
 		return nil
 	}
 	return r.records[head.Version+1-first:]
@@ -196,12 +197,12 @@ func (r *run) after(head table.Head) []table.Record {
 // replay returns the states that the log leads to from some others.
 func (l *logged) replay(states []*state) (further []*state) {
 	for _, s := range states {
-		head := s.manifest.Head
+		head, known := s.manifest.Head, epochOf(s.key)-min(epochOf(s.key), leadEpochs)
 		if n := len(s.tail); n > 0 {
-			head = s.tail[n-1].Head()
+			head, known = s.tail[n-1].Head(), s.saved.Epoch
 		}
 		for _, r := range l.runs {
-			if records := r.after(head); records != nil {
+			if records := r.after(head, known); records != nil {
 				next := *s
 				next.logged = run{r.restoredIn, records}
 				further = append(further, &next)

@@ -185,6 +185,22 @@ func TestTheLogDoesNotContinueAnAbandonedHistory(t *testing.T) {
 	r.refuses(beforeTheTable, "the version log goes up to version 4")
 }
 
+func TestTheLogContinuesAHistoryThatARestoreHasKept(t *testing.T) {
+	r := newRunning(t, openCatalog(t))
+	r.append(0)
+	r.crash()
+	r.restore(beforeTheTable, false)
+	r.start()
+	r.acknowledge(0)
+	b, err := Take(t.Context(), r.catalog)
+	must(t, err)
+	r.lose(r.parts...) // which a restore need not read, since they are older than the backup
+	r.append(0)
+	r.crash()
+	r.restore(b, false)
+	r.hasAllBut()
+}
+
 func TestATableWithoutVersionsComesBackFromItsNote(t *testing.T) {
 	r := newRunning(t, openCatalog(t))
 	Notes{Catalog: r.catalog, Store: r.store, Log: slog.Default()}.Created(t.Context(), "scans")
