@@ -1,6 +1,7 @@
 """Promises 1 to 3. A stock etcd is restored from a snapshot of a moment ago, with its revision bumped as etcd advises, under running nodes.
 It lacks one acknowledged delete, and may have every rollback marker. The nodes must not serve it, and neither must their next starts."""
-from _more_parts import *
+from _durability_parts import *
+from _stock_etcd import Etcd
 from harness import *
 
 
