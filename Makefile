@@ -5,6 +5,8 @@
 RACE ?= false
 TEST_FLAGS ?=
 BENCH_FLAGS ?=
+# The data of the tests that pass would take 4 GB.
+PYTEST_FLAGS := -q -p no:cacheprovider -o tmp_path_retention_policy=failed
 CI_TARGETS := lint
 
 # A test's cluster keeps half a core busy, and two under the race detector. The tests assert

@@ -298,6 +298,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
+- [CI ran out of disk, and then out of time](r4-35-ci-filled-the-disk.md)
 - [What the fixes cost](r4-35-costs.md)
 - [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)

@@ -8,7 +8,7 @@ CI_TARGETS += test-kafka
 .PHONY: test-kafka bench-kafka compare-kafka
 
 test-kafka: build $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/rsyslog ## Send to a real cluster with six Kafka clients
-	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/pytest -q -p no:cacheprovider test/kafka $(KAFKA_FLAGS)
+	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/pytest $(PYTEST_FLAGS) test/kafka $(KAFKA_FLAGS)
 
 bench-kafka: build $(KAFKA)/Client.class ## Measure one Java producer with default settings, at cloud latency
 	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/python test/kafka/measure.py

@@ -2,7 +2,7 @@ CI_TARGETS += test-python
 
 .PHONY: test-python
 test-python: build .venv-python/installed ## Test the Python client against a real cluster
-	.venv-python/bin/pytest -q -p no:cacheprovider python/tests
+	.venv-python/bin/pytest $(PYTEST_FLAGS) python/tests
 
 .venv-python/installed: python/pyproject.toml
 	python3 -m venv .venv-python

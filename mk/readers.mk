@@ -10,7 +10,7 @@ CI_TARGETS += test-readers
 
 test-readers: build $(READERS)/installed ## Read a real cluster with PyIceberg, DuckDB, Spark and ClickHouse, and run the README's commands
 	command -v jq >/dev/null || $(APT_INSTALL) jq
-	ICEBERG_JARS=$(READERS)/jars $(READERS)/bin/pytest -q -p no:cacheprovider -n $(READERS_AT_ONCE) --dist loadgroup test/readers $(READERS_FLAGS)
+	ICEBERG_JARS=$(READERS)/jars $(READERS)/bin/pytest $(PYTEST_FLAGS) -n $(READERS_AT_ONCE) --dist loadgroup test/readers $(READERS_FLAGS)
 
 $(READERS)/installed: test/readers/requirements.txt mk/readers.mk
 	python3 -m venv --clear $(READERS)
