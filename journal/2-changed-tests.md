@@ -495,3 +495,4 @@ An engineer who made none of them read each one.
 | `TestRestoreBringsBackTheTail`, `TestANodeThatSleptThroughARestoreStartsAfresh`, `TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches`, `TestARestoreSaysWhenItBringsDeletedRowsBack`, `TestARestoreKeepsAnUpdateInItsTailAndWarnsOfALaterOne`, and the users of `restore` in `test/removal` and `loseCatalog` in `test/alter` | They damage the version log when they lose the catalog, and some stop their nodes first for that. No demand has changed. | They test what follows a restore that loses versions, which [now takes that second fault](r4-30-lost-catalog-costs-the-last-writes.md). Not yet checked independently. |
 | The case `random-damage-costs-only-what-was-lost` | After a lost or old catalog it demands every row, delete, column and name of a write. It used to excuse all that came after the last checkpoint. | Stricter, with the same seed and workload. Not yet checked independently. |
 | The planted bug `backup-staged-table-is-restored-as-live` | It patches `table/log.go`. | The same line has moved there. |
+| The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. It awaits its check. |
