@@ -16,10 +16,6 @@ const (
 	markerKey = Prefix + "store-marker"
 	// markerRequestKey is written by a node that wants to see a fresh marker. Only its revision matters.
 	markerRequestKey = Prefix + "store-marker-request"
-	// lastPackKey names a pack of the last swap that brought one in, which may be newer than the marker.
-	lastPackKey = Prefix + "store-pack"
-	// lastObjectKey does the same for the objects under tables' prefixes.
-	lastObjectKey = Prefix + "store-object"
 	// changeKey is written with each change that a client is told of and that is no swap. Only its revision matters.
 	changeKey = Prefix + "change"
 )

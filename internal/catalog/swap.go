@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -62,13 +61,7 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 			addNaming(req, v)
 		}
 	}
-	pack, ofTable := newestObjects(s)
-	if pack != "" {
-		req.Success = append(req.Success, put(lastPackKey, []byte(pack)))
-	}
-	if ofTable != "" {
-		req.Success = append(req.Success, put(lastObjectKey, []byte(ofTable)))
-	}
+	req.Success = append(req.Success, listLanded(s))
 	resp, err := c.txn(ctx, callTimeout, req)
 	if err != nil {
 		return table.NotRefused, s.Head(), err
@@ -89,19 +82,6 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 		err = damaged(fmt.Sprint("group ", s.Group), errors.New("a swap was refused for no reason that it shows"))
 	}
 	return refusal, head, err
-}
-
-// newestObjects returns the keys of the last pack that a swap brings in, and of its last manifest or part, if it has any.
-func newestObjects(s *table.Swap) (pack, ofTable string) {
-	for _, v := range s.Versions {
-		ofTable = cmp.Or(table.SparedObject(&v.Record.Change, v.Record.Writes), ofTable)
-		for i := range v.Record.Writes {
-			if object := v.Record.Writes[i].File.Object; object > pack && table.IsPack(object) {
-				pack = object
-			}
-		}
-	}
-	return pack, ofTable
 }
 
 // SwapSeen returns the revision of the last swap that Swap has made, or whose effects it or Load has seen.
@@ -126,29 +106,22 @@ type LastSwap struct {
 	table.Position
 	RestoredIn table.Epoch // that of the last restore, or 0
 	PackStores bool        // the cluster has them
-	// Pack is the newest that any swap has brought in, and OfTable the newest table.SparedObject.
-	Pack, OfTable Landed
-	Marker        string // as in State
-}
-
-// Landed is an object, and the revision of the swap that brought it in.
-type Landed struct {
-	Key  string
-	Swap int64
+	Marker     string      // as in State
+	// Landed has the packs and table.SparedObjects of all swaps since that marker, and perhaps of some before it.
+	Landed []Landed
 }
 
 // LastSwap reads it, even while other calls are barred.
 func (c *Client) LastSwap(ctx context.Context) (LastSwap, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
-		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), get(lastPackKey), get(markerKey), get(changeKey), get(lastObjectKey),
+		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), getAll(landedPrefix), get(markerKey), get(changeKey),
 	}})
 	if err != nil {
 		return LastSwap{}, err
 	}
 	last := LastSwap{Position: table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1))), Revision: max(lastChange(resp, 0), lastChange(resp, 6))}}
 	last.PackStores = len(valueOf(resp, 3)) > 0
-	last.Pack, last.OfTable = Landed{string(valueOf(resp, 4)), lastChange(resp, 4)}, Landed{string(valueOf(resp, 7)), lastChange(resp, 7)}
-	last.Marker = string(valueOf(resp, 5))
+	last.Landed, last.Marker = decodeLanded(found(resp, 4)), string(valueOf(resp, 5))
 	if restore := valueOf(resp, 2); len(restore) >= 8 {
 		last.RestoredIn = table.Epoch(binary.BigEndian.Uint64(restore))
 	}

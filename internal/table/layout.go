@@ -131,17 +131,23 @@ func NewPartKey(id ID, e Epoch) string { return NewObjectKey(id, partFolder, e, 
 // IsPartKey reports whether a key is from NewPartKey.
 func IsPartKey(key string) bool { return path.Base(path.Dir(key)) == partFolder }
 
-// SparedObject returns the object that is stored last for a checkpoint, or for the last of some writes that has parts. It is "" for anything else.
-func SparedObject(c *Change, writes []Write) string {
-	for i := len(writes) - 1; i >= 0; i-- {
-		if writes[i].Name.Kind == ByPart {
-			return writes[i].File.Object
+// SparedObjects returns the object under its table's prefix that is stored last for each entry of a version that has any:
+// a checkpoint's manifest, the marker of a removal, or the last part of a write.
+func SparedObjects(c *Change, writes []Write) (objects []string) {
+	if c.Manifest != "" {
+		return []string{c.Manifest}
+	} else if c.Removal != nil && c.Removal.Marker != "" {
+		return []string{c.Removal.Marker} // An update's parts are stored before it.
+	}
+	for i := range writes {
+		if writes[i].Name.Kind == ByPart && (i+1 == len(writes) || writes[i+1].Name.Kind != ByPart) {
+			objects = append(objects, writes[i].File.Object)
 		}
 	}
-	return c.Manifest
+	return objects
 }
 
-// SpareKey names an empty object that is stored after a SparedObject, and before its swap. A store that has neither is a
+// SpareKey names an empty object that is stored after each of SparedObjects, and before its swap. A store that has neither is a
 // snapshot from before them, and one that has only the spare has merely lost an object. No table refers to it, so it is collected as a marker is.
 func SpareKey(object string) string {
 	return path.Dir(path.Dir(object)) + "/spares/" + strings.TrimSuffix(path.Base(object), path.Ext(object))

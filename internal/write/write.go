@@ -290,12 +290,13 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 
 // leaveSpare stores the table.SpareKey that an entry needs, if any.
 func (s *Service) leaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
-	object := table.SparedObject(c, parts)
-	if object == "" || !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
+	if !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
 		return nil
 	}
-	if err := s.config.Store.Put(ctx, table.SpareKey(object), nil); err != nil {
-		return fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
+	for _, object := range table.SparedObjects(c, parts) {
+		if err := s.config.Store.Put(ctx, table.SpareKey(object), nil); err != nil {
+			return fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
+		}
 	}
 	return nil
 }

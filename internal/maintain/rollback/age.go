@@ -131,6 +131,7 @@ func (g *Guard) extend(ctx context.Context, state catalog.State) error {
 	recorded, err := g.Catalog.RecordMarker(ctx, state.Marker, m.Key())
 	if recorded {
 		g.learn(m)
+		_ = g.Catalog.ForgetLanded(ctx, m.Revision) // If the lists stay, they go with the next marker.
 	}
 	return err
 }

@@ -1,11 +1,12 @@
 package rollback
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -75,64 +76,95 @@ func stampUnder(ctx context.Context, s store.Store, prefix string, from table.Po
 	return 0, nil
 }
 
-// CheckLastObjects fails with ErrMismatch if s is a snapshot from between the recorded marker and the last write, checkpoint or engine's commit.
+// looksAtOnce is how many objects CheckLastObjects asks for at a time.
+const looksAtOnce = 32
+
+// CheckLastObjects fails with ErrMismatch if s is a snapshot that lacks an object of a swap since the recorded marker.
 //
-// It then lacks an object that the catalog names for one of those. So does the right store if it has lost that one object, which must not
-// stop the cluster. But the right store has a spare of a table's object, and a stamp of a pack's swap, if that was acknowledged.
+// So does the right store if it has lost that one object, which must not stop the cluster. But the right store has a spare of a table's
+// object, and a stamp of a pack's swap, if that was acknowledged.
 // A stamp counts only if s is unchanged (see store.AgeCheck), since otherwise it may have gone astray into the snapshot.
 func CheckLastObjects(ctx context.Context, c SwapReader, s store.Store, unchanged bool) error {
 	last, err := c.LastSwap(ctx)
 	if err != nil {
 		return err
 	}
-	check := func(object catalog.Landed, merelyLost func() (bool, error)) error {
-		if !unmarked(last, object) {
-			return nil
-		}
-		if has, err := exists(ctx, s, object.Key); has || err != nil {
-			return err
-		}
-		if lost, err := merelyLost(); lost || err != nil {
-			return err
-		}
-		// If this node has been paused, the object may have been deleted meanwhile.
-		if now, err := c.LastSwap(ctx); err != nil {
-			return err
-		} else if !unmarked(now, object) || now.Pack != object && now.OfTable != object {
-			return CheckLastObjects(ctx, c, s, unchanged)
-		}
-		return fmt.Errorf("%w: %w: it lacks %s and all that came after it; %s", ErrMismatch, store.ErrWrongStore, object.Key, storeRemedy)
-	}
-	var both errgroup.Group
-	both.Go(func() error {
-		return check(last.OfTable, func() (bool, error) {
-			if has, err := exists(ctx, s, table.SpareKey(last.OfTable.Key)); has || err != nil {
-				return has, err
+	looks, looking := errgroup.WithContext(ctx)
+	looks.SetLimit(looksAtOnce)
+	var lacking atomic.Pointer[catalog.Landed]
+	for _, object := range lastObjects(last) {
+		looks.Go(func() error {
+			has, err := hasOrHad(looking, s, last, object, unchanged)
+			if !has && err == nil {
+				lacking.Store(&object)
+				return ErrMismatch
 			}
-			var id table.ID
-			_, _ = fmt.Sscanf(last.OfTable.Key, table.TablesPrefix+"%d/", &id)
-			return exists(ctx, s, table.ErasedKey(id)) // An erasure takes both, whatever their epoch.
-		})
-	})
-	if !last.PackStores { // which have checks of their own
-		err = check(last.Pack, func() (bool, error) {
-			if !unchanged {
-				return false, nil
-			}
-			epoch, _ := table.EpochOf(last.Pack.Key)
-			before := catalog.LastSwap{Position: table.Position{Epoch: epoch, Revision: last.Pack.Swap - 1}, RestoredIn: last.RestoredIn}
-			stamp, err := StampAbove(ctx, s, before)
-			return stamp != 0, err
+			return err
 		})
 	}
-	return cmp.Or(err, both.Wait())
+	if err := looks.Wait(); lacking.Load() == nil {
+		return err
+	}
+	// If this node has been paused, the object may have been deleted meanwhile.
+	if now, err := c.LastSwap(ctx); err != nil {
+		return err
+	} else if !slices.Contains(lastObjects(now), *lacking.Load()) {
+		return CheckLastObjects(ctx, c, s, unchanged)
+	}
+	return fmt.Errorf("%w: %w: it lacks %s and all that came after it; %s", ErrMismatch, store.ErrWrongStore, lacking.Load().Key, storeRemedy)
 }
 
-// unmarked reports whether no recorded marker has followed an object's swap, so that only the object can tell the right store from a snapshot.
-func unmarked(last catalog.LastSwap, object catalog.Landed) bool {
+// lastObjects returns the objects of which any may be the last that the main store was given for a swap. A snapshot that has them has all.
+//
+// A pack is named after a revision before it is stored, so it follows all objects of the swaps up to that revision. It
+// lands only if the store that took it has passed this check. So only the objects of later swaps are left, and it is one of them.
+// Without such a pack the marker is one too, since a node may not yet have heard that it must require this one.
+func lastObjects(last catalog.LastSwap) []catalog.Landed {
+	objects, followed := unmarked(last), int64(0)
+	if last.PackStores { // which have checks of their own
+		objects = slices.DeleteFunc(objects, func(object catalog.Landed) bool { return table.IsPack(object.Key) })
+	}
+	for _, object := range objects {
+		if named, ok := table.ParsePosition(strings.TrimPrefix(object.Key, table.PackPrefix)); ok {
+			followed = max(followed, min(named.Revision, object.Swap-1))
+		}
+	}
+	if marker, recorded := parseMarker(last.Marker); recorded && followed <= marker.Revision {
+		return append(objects, catalog.Landed{Key: last.Marker, Swap: marker.Revision})
+	}
+	return slices.DeleteFunc(objects, func(object catalog.Landed) bool { return object.Swap <= followed })
+}
+
+// hasOrHad reports whether s has an object, or something that was stored after it.
+func hasOrHad(ctx context.Context, s store.Store, last catalog.LastSwap, object catalog.Landed, unchanged bool) (bool, error) {
+	signs := []string{object.Key}
+	var id table.ID
+	if _, err := fmt.Sscanf(object.Key, table.TablesPrefix+"%d/", &id); err == nil {
+		signs = append(signs, table.SpareKey(object.Key), table.ErasedKey(id)) // An erasure takes both, whatever their epoch.
+	} else if marker, ok := parseMarker(object.Key); ok {
+		signs = append(signs, marker.spareKey())
+	}
+	for _, key := range signs {
+		if has, err := exists(ctx, s, key); has || err != nil {
+			return has, err
+		}
+	}
+	if !table.IsPack(object.Key) || !unchanged {
+		return false, nil
+	}
+	epoch, _ := table.EpochOf(object.Key)
+	before := catalog.LastSwap{Position: table.Position{Epoch: epoch, Revision: object.Swap - 1}, RestoredIn: last.RestoredIn}
+	stamp, err := StampAbove(ctx, s, before)
+	return stamp != 0, err
+}
+
+// unmarked returns the objects whose swaps no recorded marker has followed, so that only they can tell the right store from a snapshot.
+func unmarked(last catalog.LastSwap) []catalog.Landed {
 	marker, recorded := parseMarker(last.Marker)
-	_, named := table.EpochOf(object.Key)
-	return recorded && named && marker.Revision < object.Swap
+	return slices.DeleteFunc(slices.Clone(last.Landed), func(object catalog.Landed) bool {
+		_, named := table.EpochOf(object.Key)
+		return !recorded || !named || object.Swap <= marker.Revision
+	})
 }
 
 // AwaitDeletable returns once deleting keys, which are garbage, can take nothing that CheckLastObjects looks for.
@@ -141,9 +173,9 @@ func unmarked(last catalog.LastSwap, object catalog.Landed) bool {
 func AwaitDeletable(ctx context.Context, c SwapReader, keys []string) error {
 	for began := time.Now(); ; time.Sleep(retryPause) {
 		last, err := c.LastSwap(ctx)
-		if err != nil || !slices.ContainsFunc([]catalog.Landed{last.Pack, last.OfTable}, func(object catalog.Landed) bool {
+		if err != nil || !slices.ContainsFunc(unmarked(last), func(object catalog.Landed) bool {
 			epoch, _ := table.EpochOf(object.Key)
-			return unmarked(last, object) && (epoch.ClosedAt(last.Epoch) || slices.Contains(keys, object.Key))
+			return epoch.ClosedAt(last.Epoch) || slices.Contains(keys, object.Key)
 		}) {
 			return err
 		}
@@ -170,9 +202,12 @@ func Deletable(ctx context.Context, c SwapReader, keys []string) ([]string, erro
 		return nil, err
 	}
 	marker, _ := parseMarker(last.Marker)
+	kept := map[string]bool{}
+	for _, object := range unmarked(last) {
+		kept[object.Key], kept[table.SpareKey(object.Key)] = true, true
+	}
 	rest := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-		return key == last.Pack.Key || key == last.OfTable.Key || key == table.SpareKey(last.OfTable.Key) ||
-			table.IsPack(key) && (last.PackStores || table.StampOf(key) > marker.Revision)
+		return kept[key] || table.IsPack(key) && (last.PackStores || table.StampOf(key) > marker.Revision)
 	})
 	if len(rest) < len(keys) {
 		return rest, errUnmarked
