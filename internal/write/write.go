@@ -276,7 +276,7 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 			return 0, err
 		}
 	}
-	if err := s.leaveSpare(ctx, &c, nil); err != nil {
+	if err := s.LeaveSpare(ctx, &c, nil); err != nil {
 		return 0, err
 	}
 	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: oldest}})
@@ -288,8 +288,8 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 	return receipt.Version, err
 }
 
-// leaveSpare stores the table.SpareKey that an entry needs, if any.
-func (s *Service) leaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
+// LeaveSpare stores the table.SpareKey that an entry needs, if any.
+func (s *Service) LeaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
 	if !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
 		return nil
 	}
@@ -329,11 +329,8 @@ var errUnstamped = fmt.Errorf("%w: the change is made, but the node could not no
 // It may yet land as it was.
 var ErrOutdated = errors.New("the holder cannot tell which of the rows are still in the table")
 
-// Commit lands an entry whose parts, if it has any, are durable. A removal must have its Rows and Seen.
+// Commit lands an entry whose parts, if it has any, are durable, as is what LeaveSpare stores. A removal must have its Rows and Seen.
 func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
-	if err := s.leaveSpare(s.ctx, &e.Change, e.Parts); err != nil {
-		return table.Receipt{}, err
-	}
 	a := &machine.Attempt{Entry: e}
 	a.Epoch = s.Epoch()
 	if e.Change.Removal != nil {

@@ -65,6 +65,8 @@ type Config struct {
 	Store   store.Store
 	// Share tells a table's owner of rows that have landed. It must not block.
 	Share func([]table.Copy)
+	// LeaveSpare, if set, is that of *write.Service.
+	LeaveSpare func(context.Context, *table.Change, []table.Write) error
 }
 
 // Remover is safe for concurrent use. Its errors are those of package table.
@@ -221,6 +223,11 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
 	} else {
 		e.Began = table.StartOf(ctx).Epoch
+	}
+	if r.LeaveSpare != nil { // once, and not while a later attempt has new rows kept back
+		if err := r.LeaveSpare(ctx, &e.Change, e.Parts); err != nil {
+			return table.Receipt{}, err
+		}
 	}
 	sending, weight := r.sendingSmall, int64(min(found.Rows.Size()+table.PartsSize(e.Parts), table.MaxRemovalBytes))
 	if weight > table.MaxInlineRows {

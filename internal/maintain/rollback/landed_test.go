@@ -1,0 +1,162 @@
+package rollback_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// lander returns a function that lands records in one swap.
+func lander(t *testing.T, c *catalog.Client) func(...table.Record) {
+	var head table.GroupHead
+	var version uint64
+	return func(records ...table.Record) {
+		t.Helper()
+		swap := &table.Swap{View: 1, Parent: head, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1}
+		for _, r := range records {
+			version++
+			r.Version = version
+			swap.Versions = append(swap.Versions, table.Version{Table: 1, Record: &r})
+		}
+		refusal, next, err := c.Swap(t.Context(), swap)
+		if head = next; err != nil || refusal != table.NotRefused {
+			t.Fatal(refusal, err)
+		}
+	}
+}
+
+func packAfter(revision int64, n int) string {
+	return fmt.Sprint(table.PackPrefix, table.Position{Epoch: 1, Revision: revision}, "-node-", n)
+}
+
+func appendOf(objects ...string) table.Record {
+	r := table.Record{Kind: table.Append}
+	for _, object := range objects {
+		w := table.Write{File: table.File{Object: object}}
+		if table.IsPartKey(object) {
+			r.Writes, w.Name.Kind = append(r.Writes, table.Write{}), table.ByPart
+		}
+		r.Writes = append(r.Writes, w)
+	}
+	return r
+}
+
+func TestASnapshotIsOldWhateverTheOrderInWhichObjectsLand(t *testing.T) {
+	t.Parallel()
+	checkpoint := func(manifest string) table.Record {
+		return table.Record{Kind: table.Checkpoint, Change: table.Change{Kind: table.Checkpoint, Manifest: manifest}}
+	}
+	removal := func(marker string) table.Record {
+		return table.Record{Kind: table.Delete, Change: table.Change{Kind: table.Delete, Removal: &table.Removal{Marker: marker}}}
+	}
+	rows := func(object string) table.Record { return appendOf(object) }
+	kinds := map[string]struct {
+		key    func(n int) string
+		record func(string) table.Record
+	}{
+		"pack":     {func(n int) string { return packAfter(0, n) }, rows},
+		"manifest": {func(int) string { return table.NewObjectKey(1, "manifests", 1, "manifest") }, checkpoint},
+		"part":     {func(int) string { return table.NewPartKey(1, 1) }, rows},
+		"marker":   {func(int) string { return table.NewMarkerKey(1, 1, 1) }, removal},
+	}
+	at, c, bucket := founded(t, table.FormatGuarded)
+	g, land, n := guard(t, at, bucket), lander(t, c), 0
+	must(t, g.Admit(t.Context()))
+	for name, kind := range kinds {
+		for order, landBoth := range map[string]func(acknowledged, heldUp string){
+			"before a late swap": func(acknowledged, heldUp string) { land(kind.record(acknowledged)); land(kind.record(heldUp)) },
+			"in one swap":        func(acknowledged, heldUp string) { land(kind.record(acknowledged), kind.record(heldUp)) },
+			"beside a late part": func(acknowledged, heldUp string) {
+				if name == "part" {
+					land(appendOf(acknowledged, heldUp))
+				} else {
+					land(kind.record(acknowledged))
+				}
+			},
+		} {
+			g.Tend(t.Context())
+			n += 2
+			acknowledged, heldUp := kind.key(n), kind.key(n+1)
+			s := snapshot(t, bucket)
+			must(t, s.Put(t.Context(), heldUp, nil))
+			landBoth(acknowledged, heldUp)
+			for _, unchanged := range []bool{true, false} {
+				if err := rollback.CheckLastObjects(t.Context(), c, s, unchanged); !errors.Is(err, store.ErrWrongStore) {
+					t.Errorf("a snapshot without a %s that landed %s: %v", name, order, err)
+				}
+			}
+			if err := rollback.CheckLastObjects(t.Context(), withPackStores{c}, s, false); (err == nil) != (name == "pack") {
+				t.Errorf("with pack stores, a snapshot without a %s that landed %s: %v", name, order, err)
+			}
+			sign := table.SpareKey(acknowledged)
+			if name == "pack" {
+				sign = stamped(table.StampPrefix, 1, c.SwapSeen())
+			}
+			must(t, s.Put(t.Context(), sign, nil))
+			if err := rollback.CheckLastObjects(t.Context(), c, s, true); err != nil {
+				t.Errorf("the right store, which has lost a %s that landed %s: %v", name, order, err)
+			}
+		}
+	}
+}
+
+type counted struct {
+	store.Store
+	gets atomic.Int64
+}
+
+func (s *counted) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	s.gets.Add(1)
+	return s.Store.Get(ctx, key, offset, length)
+}
+
+func TestAPackVouchesOnlyForWhatHadLandedWhenItWasNamed(t *testing.T) {
+	t.Parallel()
+	at, c, bucket := founded(t, table.FormatGuarded)
+	must(t, guard(t, at, bucket).Admit(t.Context()))
+	land := lander(t, c)
+	for n := range 5 {
+		land(appendOf(packAfter(c.SwapSeen(), n))) // and is lost
+	}
+	early, late := packAfter(c.SwapSeen(), 5), packAfter(c.SwapSeen(), 6)
+	land(appendOf(late))
+	land(appendOf(early))
+	must(t, bucket.Put(t.Context(), early, nil))
+	if err := rollback.CheckLastObjects(t.Context(), c, bucket, false); !errors.Is(err, store.ErrWrongStore) {
+		t.Errorf("without a pack that was on its way at the same time: %v", err)
+	}
+	must(t, bucket.Put(t.Context(), late, nil))
+	s := &counted{Store: bucket}
+	if err := rollback.CheckLastObjects(t.Context(), c, s, false); err != nil || s.gets.Load() != 2 {
+		t.Errorf("with both: %v, after %d requests", err, s.gets.Load())
+	}
+}
+
+// A node requires only the marker that it has heard of, and the lists have gone with the next.
+func TestASnapshotFromBeforeTheLastMarkerIsOldToANodeThatMissedIt(t *testing.T) {
+	t.Parallel()
+	at, c, bucket := founded(t, table.FormatGuarded)
+	g := guard(t, at, bucket)
+	must(t, g.Admit(t.Context()))
+	old := snapshot(t, bucket)
+	lander(t, c)(appendOf(packAfter(0, 1), table.NewPartKey(1, 1)))
+	g.Tend(t.Context())
+	last, err := c.LastSwap(t.Context())
+	if err != nil || len(last.Landed) != 0 {
+		t.Errorf("after a marker the catalog lists %v, %v", last.Landed, err)
+	}
+	if err := rollback.CheckLastObjects(t.Context(), c, old, true); !errors.Is(err, store.ErrWrongStore) {
+		t.Errorf("the snapshot: %v", err)
+	}
+	must(t, bucket.Delete(t.Context(), []string{last.Marker}))
+	if err := rollback.CheckLastObjects(t.Context(), c, bucket, false); err != nil {
+		t.Errorf("the right store, which has lost the marker: %v", err)
+	}
+}
