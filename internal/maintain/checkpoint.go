@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -117,6 +119,16 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	key, err := m.Archive.Save(ctx, next, manifestKey)
 	if err != nil {
 		return nil, err
+	}
+	if m.LookAgain {
+		added := objectSet(next)
+		for object := range base.Objects() {
+			delete(added, object)
+		}
+		delete(added, key) // which Change looks for
+		if err := store.StillHas(ctx, m.Store, slices.Collect(maps.Keys(added))); err != nil {
+			return nil, err
+		}
 	}
 
 	change := table.Change{Kind: table.Checkpoint, Base: snap.Root.Manifest, Manifest: key, Through: next.Through, Unerased: next.Unerased()}

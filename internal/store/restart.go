@@ -2,8 +2,11 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A store that restarts on a snapshot of a moment ago has the required object. So a client can also be given a dearer check.
@@ -61,4 +64,21 @@ func (r *restarts) suspect(ctx context.Context) error {
 		return (*check)(ctx, false)
 	}
 	return nil
+}
+
+// StillHas fails unless s has objects that were stored a while ago, and have yet to land. No check of its age looks for those, so it
+// may have restarted on a snapshot that lacks them. The error is never ErrNotFound, since nothing that a table refers to is lost.
+func StillHas(ctx context.Context, s Store, keys []string) error {
+	const atOnce = 32
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(atOnce)
+	for _, key := range keys {
+		looks.Go(func() error {
+			if _, err := s.Get(ctx, key, 0, 0); err != nil {
+				return fmt.Errorf("looking for an object that was stored a while ago: %v", err) //nolint:errorlint // see above
+			}
+			return nil
+		})
+	}
+	return looks.Wait()
 }

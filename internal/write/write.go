@@ -288,15 +288,23 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 	return receipt.Version, err
 }
 
-// LeaveSpare stores the table.SpareKey that an entry needs, if any.
+// LeaveSpare stores the table.SpareKey that an entry needs, if any. It vouches for all of the entry's objects, so those are then looked for.
 func (s *Service) LeaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
-	if !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
+	objects := table.SparedObjects(c, parts)
+	if len(objects) == 0 || !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
 		return nil
 	}
-	for _, object := range table.SparedObjects(c, parts) {
-		if err := s.config.Store.Put(ctx, table.SpareKey(object), nil); err != nil {
-			return fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
+	err := s.config.Store.Put(ctx, table.SpareKey(objects[0]), nil) // one entry has one
+	for _, part := range parts {
+		if part.File.Object != objects[0] {
+			objects = append(objects, part.File.Object)
 		}
+	}
+	if err == nil {
+		err = store.StillHas(ctx, s.config.Store, objects)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
 	}
 	return nil
 }
