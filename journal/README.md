@@ -184,6 +184,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
 - [A catalog that was rolled back by a moment lost acknowledged writes](r4-30-catalog-rolled-back-by-a-moment.md)
+- [A checkpoint brought in a file that a snapshot of the store had replaced](r4-30-checkpoint-across-a-store-snapshot.md)
 - [One damaged record kept the bundled store from starting](r4-30-damaged-log-record.md)
 - [A damaged metadata file failed every load of its table](r4-30-damaged-metadata.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
@@ -215,6 +216,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
 - [A change got 504 on a healthy cluster, behind its own client's listings](r4-30-stamp-queued-behind-its-own-client.md)
 - [A snapshot of the store passed behind a proxy, or if it lacked only a checkpoint](r4-30-store-restart-went-unseen.md)
+- [A snapshot of the store passed if the last swap had brought in an older object](r4-30-store-snapshot-behind-a-late-swap.md)
 - [A snapshot of the store from the last moment took writes](r4-30-store-snapshot-of-the-last-moment.md)
 - [A snapshot of the store was accepted once its last epoch had closed](r4-30-store-snapshot-outwaited-its-refusal.md)
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)

@@ -6,6 +6,6 @@ The mixed history with rollbacks found it. No row was lost.
 **The cause.** The marker has the key by which a repeat's conditions are compared with the first ones. A missing marker was always taken to have been collected.
 
 **The fix and its cost.** While the marker is too young for that, the answer is 504, with an unknown outcome. A delete that really reuses such a key gets that too.
-The snapshot itself is still accepted, since it lacks nothing that a read needs.
+The snapshot itself was still accepted, until [a later fix](r4-30-store-snapshot-behind-a-late-swap.md).
 
 **The test.** The case `store-snapshot-without-a-deletes-marker-is-accepted`.

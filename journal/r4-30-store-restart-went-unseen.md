@@ -13,10 +13,7 @@ The catalog also names the last manifest or part, and an empty spare that is sto
 and nothing counts as stored while the catalog is down. If such a store loses the very last write's pack within 2 s, it is taken for a snapshot, and needs that pack or a `restore --overwrite`.
 `--trust-catalog` turns all of this off. Format 4: the key `store-object`, the folders `spares/`, and the header `Turntable-Start`.
 
-**What is left.** The catalog names only the last swap's pack. If that swap was held up, its pack may be older than the snapshot, which then passes although it lacks another write's.
-Naming the pack with the highest key moves the gap to an upload that was held up. Only a list of every pack since the marker would close it, and a node cannot ask for hundreds of objects after each upload.
-`store-snapshot-passes-behind-a-late-swap` shows it, and is expected to fail. Reads of what the snapshot lacks fail, and the right disk has it all.
-What is left to try: let each swap list its objects under a key that the next marker clears, and look for all of them only at a node's start and after a restart of the bundled store.
+**What was left.** The catalog named only the last swap's objects, which may be older than a snapshot that lacks another write's. [A later fix](r4-30-store-snapshot-behind-a-late-swap.md) has that, and replaces the key `store-object`.
 
 **The tests.** `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts`, `TestAStoreThatLacksTheLastManifestOrPartAndItsSpareIsOld`, and the cases `store-snapshot-behind-a-proxy-takes-writes` and
 `store-snapshot-without-a-checkpoint-takes-writes`.

@@ -96,7 +96,7 @@ A new history, `mixed-history-rollbacks`, puts the whole catalog or the store ba
 | --- | --- | --- | --- |
 | P1, P84 | A snapshot was refused only until the last pack's epoch closed. It then took writes, and the right disk was refused. | 43501, `46575bf5` | `store-snapshot-is-accepted-once-its-epoch-closes`. Fixed: it holds, and so does the seed. |
 | P12, P84 | With pack stores, a snapshot of the main store was accepted at once. It lacked checkpoints, so tables could not be read. | 43504, `46575bf5` | `store-snapshot-beside-pack-stores-loses-a-table`. Fixed: it holds. |
-| P12, P84 | With pack stores, a snapshot of 30 ms before was accepted without one manifest, so one table's history could not be read. Probably a later swap had brought in an older object. This was not traced. | 43511, `4082ea43` | **Open.** `store-snapshot-passes-behind-a-late-swap` shows that cause for a pack. No case shows it for a manifest. |
+| P12, P84 | With pack stores, a snapshot of 30 ms before was accepted without one manifest, so one table's history could not be read. Probably a later swap had brought in an older object. This was not traced. | 43511, `4082ea43` | [That cause is fixed](r4-30-store-snapshot-behind-a-late-swap.md), and so is [a twin](r4-30-checkpoint-across-a-store-snapshot.md). |
 | P40 | With pack stores, a snapshot that lacked only a delete's marker was accepted, and the delete's repeat got 422. | 43504, `1fb5c4dd` | `store-snapshot-without-a-deletes-marker-is-accepted`. The answer is fixed: the case holds on `5049d15a`. The seed was not played again. |
 | P7 | An engine's update and a delete got 409 across a move that lost nothing. The restore took requests that never landed for losses. | 43104, `46575bf5` | **Open.** `engine-delete-across-a-move-gets-a-conflict` |
 | P7 | An engine's delete got 409 because one of its rows had been updated. | 13 runs | **Open,** as in check 2. |

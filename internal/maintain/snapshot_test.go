@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,10 +26,11 @@ func TestACheckpointBringsInNoFileThatTheStoreNoLongerHas(t *testing.T) {
 		}
 		a.snap.Epoch++
 		a.maintain()
-		if len(a.results) != 1 || a.results[0].file.Object == "" {
+		at := slices.IndexFunc(a.results, func(c *compaction) bool { return c.file.Object != "" })
+		if at < 0 {
 			continue
 		}
-		a.check(a.store.Delete(t.Context(), []string{a.results[0].file.Object}))
+		a.check(a.store.Delete(t.Context(), []string{a.results[at].file.Object}))
 		if _, err := a.m.checkpoint(t.Context(), a.snap.ID, a.results, 0); err != nil {
 			refused++
 		}

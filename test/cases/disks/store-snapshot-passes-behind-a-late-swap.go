@@ -2,7 +2,7 @@
 
 // package: internal/maintain/rollback
 
-// Nothing old takes a write. docs/operating.md admits this gap. The catalog names only the pack of the last swap. Here that
+// Nothing old takes a write. The catalog used to name only the pack of the last swap. Here that
 // swap was held up, so its pack is in a snapshot of the store that lacks the pack of an earlier, acknowledged write.
 package rollback_test
 
