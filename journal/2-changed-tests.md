@@ -496,3 +496,5 @@ An engineer who made none of them read each one.
 | The case `random-damage-costs-only-what-was-lost` | After a lost or old catalog it demands every row, delete, column and name of a write. It used to excuse all that came after the last checkpoint. | Stricter, with the same seed and workload. Not yet checked independently. |
 | The planted bug `backup-staged-table-is-restored-as-live` | It patches `table/log.go`. | The same line has moved there. |
 | The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. It awaits its check. |
+| The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. |
+| The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. |

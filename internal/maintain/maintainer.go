@@ -89,6 +89,8 @@ type Config struct {
 	Deletable func(ctx context.Context, keys []string) ([]string, error)
 	// SaveTails says that packs have the version log, which garbage collection must then keep whole.
 	SaveTails bool
+	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.
+	LookAgain bool
 	// Hot, if set, returns the tables that placement.Owner keeps apart.
 	Hot func() []table.ID
 	// LongTails, if set, returns the tables whose tails this node sees filling as their holder, and those whose writes are refused for it.
