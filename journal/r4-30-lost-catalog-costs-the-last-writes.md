@@ -10,7 +10,16 @@ Its uploader takes them from a watch of the catalog, so they have landed, and th
 The log has records and first roots only, so no token and no value of a row. It is deleted with the packs. Garbage collection first saves the tail of a table that gets no checkpoint.
 A table without versions comes back from the note of its creation, which now has its root.
 
-**The cost.** COST
+**The cost.** These are three runs each of `turntable bench --nodes 8 --cloud` at 3,000 writes a second. The machine was busy, so the waits say only that any difference is within its noise.
+
+| for each write | before | after |
+| --- | --- | --- |
+| PUT-priced requests | 0.081 to 0.085 | 0.083 to 0.085 |
+| bytes uploaded | 4,360 to 4,590 | 5,150 to 5,360 |
+| calls to the catalog | 0.16 to 0.18 | 0.16 to 0.18 |
+| bytes to and from the catalog | 480 to 490 | 870 to 1,040 |
+| median wait, ms | 72, 86, 76 | 84, 67, 85 |
+| p99, ms | 113, 174, 236 | 146, 100, 178 |
 
 - A stamp now needs the catalog. A pack that is asked for one waits up to 1 s for its records, and a write that has landed gets 504 if no node can read them in time.
 - A node that has stored no stamp for a minute first reads every table's head. The first stamp after a restore or an upgrade logs all tails. A restore reads the end of each pack since the backup.
