@@ -9,7 +9,7 @@ import subprocess
 import pyarrow
 import pytest
 from pyiceberg.transforms import IdentityTransform
-from pyiceberg.types import LongType, StringType
+from pyiceberg.types import IntegerType, LongType, StringType
 
 import engines
 import local
@@ -312,6 +312,31 @@ def test_a_stale_alteration_does_not_pass_for_the_repeat_of_one_that_was_undone(
     with pytest.raises(Exception, match="a later one has changed it again"):
         alter(stale.update_schema()).commit()
     assert engine.load(name).schema() == first.schema()
+
+
+@pytest.mark.parametrize("alter, undo", [
+    (lambda u: u.delete_column("v"), lambda u: u.add_column("v", LongType())),
+    (lambda u: u.rename_column("v", "w"), lambda u: u.add_column("v", LongType())),
+    (lambda u: u.update_column("lane", LongType()), lambda u: u.delete_column("lane").add_column("lane", IntegerType())),
+], ids=["drop", "rename", "widen"])
+def test_a_stale_alteration_does_not_succeed_once_another_column_has_the_name(site, alter, undo):
+    name, engine = filled(site.node(1)), PyIceberg(site, site.urls[0])
+    first, stale = engine.load(name), engine.load(name)
+    alter(first.update_schema()).commit()
+    undo(first.update_schema()).commit()
+    with pytest.raises(Exception, match="a later one has changed it again"):
+        alter(stale.update_schema()).commit()
+    assert engine.load(name).schema() == first.schema()
+
+
+def test_the_repeat_of_an_alteration_that_reuses_a_name_is_not_refused_after_a_later_one(site):
+    node = site.node(1)
+    name = filled(node)
+    first, repeat = (PyIceberg(site, site.urls[0]).load(name) for _ in range(2))
+    for loaded in first, repeat:
+        loaded.update_schema().delete_column("v").add_column("v", LongType()).commit()
+        node.call("POST", f"/v1/tables/{name}/columns", json.dumps({"name": "later", "type": "long"}))
+    assert [c.name for c in repeat.schema().fields] == ["n", "lane", "v", "later"]
 
 
 def test_pyiceberg_filters_rows_from_before_an_alteration(site):

@@ -108,7 +108,7 @@ func (h *handler) listTokens(w http.ResponseWriter, r *http.Request) error {
 func (h *handler) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	name := r.PathValue("name")
 	if err := h.Tokens.Revoke(r.Context(), bearer(r), name); errors.Is(err, auth.ErrNoSuchToken) {
-		return h.alterer.Gone(r.Context(), err)
+		return h.alterer.AlreadyDone(r.Context(), err)
 	} else if err != nil {
 		return err
 	}

@@ -79,7 +79,7 @@ func (s *Server) createTable(r *http.Request) (any, error) {
 	}
 	switch {
 	case errors.Is(err, table.ErrExists):
-		return nil, alreadyExists("Table", name)
+		return nil, s.cfg.Alterer.AlreadyDone(r.Context(), alreadyExists("Table", name))
 	case errors.Is(err, table.ErrUnavailable) && !request.Staged:
 		return nil, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 	case err != nil:

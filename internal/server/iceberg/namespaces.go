@@ -137,7 +137,7 @@ func (s *Server) createNamespace(r *http.Request) (any, error) {
 	maps.Copy(created.Properties, request.Properties)
 	return created, s.changeNamespace(r, name, func(old map[string]string) (map[string]string, error) {
 		if old != nil {
-			return nil, alreadyExists("Namespace", name)
+			return nil, s.cfg.Alterer.AlreadyDone(r.Context(), alreadyExists("Namespace", name))
 		}
 		return created.Properties, nil
 	})
@@ -150,7 +150,7 @@ func (s *Server) dropNamespace(r *http.Request) (any, error) {
 	}
 	err := s.changeNamespace(r, name, func(old map[string]string) (map[string]string, error) {
 		if old == nil {
-			return nil, s.cfg.Alterer.Gone(r.Context(), noSuch("Namespace", name))
+			return nil, s.cfg.Alterer.AlreadyDone(r.Context(), noSuch("Namespace", name))
 		}
 		return nil, nil
 	})

@@ -103,11 +103,14 @@ func (s *Server) findAlteration(ctx context.Context, t *table.Snapshot, after, d
 	return false, nil
 }
 
-// stillHolds reports whether root has the names and annotations that a change gave. Nothing undoes a drop or a widening.
+// stillHolds reports whether root has the columns and annotations that a change gave, and no later column under a name that it freed.
 func stillHolds(c *table.Change, root *table.Root) bool {
-	for _, step := range c.Steps() {
-		at := root.Schema.Index(step.Column.Name)
-		if (step.Kind == table.AddColumn || step.Kind == table.RenameColumn) && (at < 0 || root.Schema[at].ID != step.Column.ID) {
+	steps := c.Steps()
+	for _, step := range steps {
+		if at := root.Schema.Index(step.Column.Name); step.Kind != table.DropColumn && (at < 0 || root.Schema[at].ID != step.Column.ID) {
+			return false
+		}
+		if at := root.Schema.Index(step.Was.Name); at >= 0 && !slices.ContainsFunc(steps, func(s table.Change) bool { return s.Column.ID == root.Schema[at].ID }) {
 			return false
 		}
 	}

@@ -60,12 +60,12 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 	for range maxAttempts {
 		snap, err := find()
 		if errors.Is(err, table.ErrNotFound) {
-			return snap, a.Gone(ctx, err)
+			return snap, a.AlreadyDone(ctx, err)
 		} else if err != nil {
 			return snap, err
 		}
 		if first = cmp.Or(first, snap.ID); snap.ID != first {
-			return snap, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, snap.Root.Name)
+			return snap, a.AlreadyDone(ctx, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, snap.Root.Name))
 		}
 		change, err := plan(&snap)
 		if err != nil {
@@ -106,12 +106,13 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 	return table.Snapshot{}, table.ErrStale
 }
 
-// Gone returns absent once the store has a stamp. An earlier try may have removed what a change finds missing, and its sender takes that as done.
-func (a Alterer) Gone(ctx context.Context, absent error) error {
+// AlreadyDone returns refusal once the store has a stamp. It is for a change that finds missing what it would remove, or
+// present what it would create. That may be the work of an earlier try, and its sender takes the refusal for success.
+func (a Alterer) AlreadyDone(ctx context.Context, refusal error) error {
 	if a.Writes.AwaitStamp(ctx) != nil {
-		return fmt.Errorf("%w: %v, but the node could not note that in the store", table.ErrOutcomeUnknown, absent) //nolint:errorlint // it must not decide the status
+		return fmt.Errorf("%w: %v, but the node could not note that in the store", table.ErrOutcomeUnknown, refusal) //nolint:errorlint // it must not decide the status
 	}
-	return absent
+	return refusal
 }
 
 // Created must succeed before a new table is acknowledged.
