@@ -202,6 +202,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
 - [Readers saw a version that a rollback could undo unnoticed](r4-30-readers-saw-unstamped-versions.md)
+- [The repeat of a creation heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-creation.md)
 - [The repeat of a removal heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-removal.md)
 - [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
@@ -235,6 +236,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A refused commit landed later, and one that had landed was refused](r4-31-refusals.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [An alteration that had landed was told that it had failed](r4-31-repeated-alteration.md)
+- [An engine was told that it had dropped a column which was still there](r4-31-stale-alteration-of-a-reused-name.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
 - [A slow holder's clock stopped retention, and the other suspicions](r4-31-suspicions.md)

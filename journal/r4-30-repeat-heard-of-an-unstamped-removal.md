@@ -5,6 +5,6 @@ The catalog then came back from a snapshot, unnoticed, and with it what had been
 
 **The cause.** Only successes waited for a stamp, but a sender takes that 404 for one.
 
-**The fix and its cost.** A change that finds its table, column, namespace or token missing waits for a stamp too (`Alterer.Gone`). While the store is down it can get 504 in place of 404, even if the thing never existed.
+**The fix and its cost.** A change that finds its table, column, namespace or token missing waits for a stamp too (`Alterer.AlreadyDone`). While the store is down it can get 504 in place of 404, even if the thing never existed.
 
-**The test.** The case `repeated-drop-hears-of-an-unstamped-drop`.
+**The tests.** The case `repeated-drop-hears-of-an-unstamped-drop`, and for a column `TestWithoutAStampNoRemovalHearsThatItsObjectIsGone`. [Creations had the same bug.](r4-30-repeat-heard-of-an-unstamped-creation.md)
