@@ -33,9 +33,9 @@ type damage struct {
 	lostWrites map[table.File]bool
 	// relisted says that a list of removed rows is lost, and has been made again as far as that can be done.
 	relisted bool
-	// strays is the data files that a repair writes anew. A footer does not tell all that a manifest says of a file, and
-	// the inputs of a lost file were garbage, which a node that sleeps through the restore may yet delete.
-	strays map[string]bool
+	// strays is the data files that a repair writes anew, each without some erased rows. A footer does not tell all that a manifest
+	// says of a file, and the inputs of a lost file were garbage, which a node that sleeps through the restore may yet delete.
+	strays map[string]table.RowSet
 }
 
 func (d *damage) lose(format string, args ...any) {
@@ -44,7 +44,7 @@ func (d *damage) lose(format string, args ...any) {
 
 // findDamage gives t a manifest that lists only what the store has, and notes what that costs.
 func (r *roller) findDamage(ctx context.Context, t *rolled, rebuilt bool) error {
-	t.manifest, t.strays = t.manifest.Clone(), map[string]bool{}
+	t.manifest, t.strays = t.manifest.Clone(), map[string]table.RowSet{}
 	if rebuilt {
 		if err := r.adoptFiles(ctx, t); err != nil {
 			return err
@@ -67,12 +67,15 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, rebuilt bool) error 
 				files = append(files, f)
 				continue
 			}
-			copies := t.copiesOf(&f, content)
-			for _, c := range copies {
-				t.strays[c.Object] = true
+			found, err := r.copiesOf(ctx, t, &f, content)
+			if err != nil {
+				return err
 			}
-			files, t.needsRepair = append(files, copies...), true
-			if n := f.Rows - rowsIn(copies); n > 0 {
+			for _, c := range found.files {
+				t.strays[c.Object] = found.erased
+			}
+			files, t.needsRepair = append(files, found.files...), true
+			if n := f.Rows - found.rows(); n > 0 {
 				t.lose("the store has lost %s, and with it %d rows of the versions %d to %d", f.Object, n, f.First, f.Last)
 			}
 		}
@@ -131,30 +134,6 @@ func rowsIn(files []table.DataFile) (n int64) {
 		n += files[i].Rows
 	}
 	return n
-}
-
-// copiesOf returns other files with rows of a lost one: those that it was compacted from, or else its live copy.
-func (t *rolled) copiesOf(lost *table.DataFile, content table.Content) []table.DataFile {
-	var inputs []table.DataFile
-	for key, m := range t.manifests {
-		// A manifest from before a restore may be of a history that was abandoned, unless the table still uses its object.
-		related := restoredIn(m.Head.Ticket.Incarnation) == restoredIn(t.manifest.Head.Ticket.Incarnation) ||
-			slices.ContainsFunc(t.manifest.Segments[archive.History], func(p archive.Segment) bool { return p.Object == key })
-		// The inputs of a file with holes have the erased rows too, and nothing says any more which those are.
-		if lost.Holes > 0 || !related {
-			continue
-		}
-		for _, f := range m.Of(content).Files {
-			if !t.lacks(f.Object) && f.FirstRow >= lost.FirstRow && f.EndRow() <= lost.EndRow() {
-				f.Filter, f.Live = table.FilterPlace{}, nil
-				inputs = append(inputs, f)
-			}
-		}
-	}
-	if inputs = tile(inputs); lost.Live != nil && rowsIn(inputs) < lost.Rows {
-		return []table.DataFile{*lost.Live}
-	}
-	return inputs
 }
 
 // tile returns some of files that do not overlap, in order. It prefers those that reach furthest.
@@ -266,7 +245,8 @@ func (r *roller) adoptFiles(ctx context.Context, t *rolled) error {
 			if f.Last > t.manifest.Through || f.FirstRow.Content() != content || f.EndRow() > of.Head.NextRow {
 				continue
 			}
-			if t.strays[f.Object] = true; r.mayBeAbandoned(t, f.Object) {
+			t.strays[f.Object] = table.RowSet{}
+			if r.mayBeAbandoned(t, f.Object) {
 				doubtful = append(doubtful, f)
 			} else {
 				files = append(files, f)

@@ -99,8 +99,8 @@ func forgetLostWrites(t *rolled) {
 func (r *roller) archiveTail(ctx context.Context, t *rolled, m *archive.Manifest, content table.Content) (live int64, err error) {
 	of, newFile, newList := t.Of(content), r.namer(t.id, table.DataFolder, "parquet"), r.namer(t.id, "removed", "ids")
 	for i, f := range m.Files {
-		if t.strays[f.Object] {
-			if m.Files[i], err = r.scanner.Compact(ctx, t.id, of.Root, newFile, []table.DataFile{f}, nil); err != nil {
+		if erased, stray := t.strays[f.Object]; stray {
+			if m.Files[i], err = r.scanner.Rewrite(ctx, t.id, of.Root, newFile, []table.DataFile{f}, erased); err != nil {
 				return 0, err
 			}
 		}
