@@ -302,6 +302,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
 - [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
+- [An attack on giving up losses, on upgrades, and on some late fixes](r4-35-attack-on-restores-and-upgrades.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [CI ran out of disk, and then out of time](r4-35-ci-filled-the-disk.md)
 - [What the fixes cost](r4-35-costs.md)

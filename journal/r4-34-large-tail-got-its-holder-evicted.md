@@ -9,3 +9,7 @@ This one has half as many, with 256 writes each, and decoding them took too long
 **The fix and its cost.** A tail of over 4 MiB counts as long too (`catalog.isLong`). Its first load is wasted, so a new holder fetches it twice. Six copies side by side then got through that phase without a 503.
 
 **The tests.** That one, and `TestATailIsLongByItsBytesToo`.
+
+**The attack, and what is left.** One load fetches up to 60 tails, and nothing bounds their sum. With 58 tails of just under 4 MiB it took 2 s, but no node was evicted.
+With 30 full tails, on an overloaded machine, the view changed four times after a start, most writes got 503, and one waited 18 s. The cluster recovered by itself.
+A fix must bound the bytes that are asked for, and the loads of long tails that run at once. That changes every handover, and was not tried. `TestManyLargeTailsAreExpectedToComeInOneTimedLoad` shows the unbounded sum, though not the eviction.
