@@ -24,7 +24,10 @@ const maxDeclared = 1000
 func (c *Client) Namespaces(ctx context.Context) ([]string, error) {
 	declared := getAll(declaredPrefix)
 	declared.GetRequestRange().KeysOnly = true
-	resp, err := c.do(ctx, getAll(namespacePrefix), declared)
+	resp, err := c.do(ctx, getAll(namespacePrefix), declared, get(changeKey)) // A dropped one leaves no other trace.
+	if err == nil {
+		err = c.show(ctx, resp, 0, 1, 2)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +52,10 @@ func (c *Client) readNamespace(ctx context.Context, name string) (properties map
 	count := getAll(declaredPrefix)
 	count.GetRequestRange().CountOnly = true
 	keys := []string{namespacePrefix + name, declaredPrefix + name}
-	resp, err := c.do(ctx, get(keys[0]), get(keys[1]), count)
+	resp, err := c.do(ctx, get(keys[0]), get(keys[1]), count, get(changeKey))
+	if err == nil {
+		err = c.show(ctx, resp, 0, 1, 3)
+	}
 	if err != nil {
 		return nil, nil, false, err
 	}

@@ -223,7 +223,10 @@ func (c *Client) RootsAfter(ctx context.Context, after table.ID) ([]table.Snapsh
 
 // Names returns the canonical name of every table, in order.
 func (c *Client) Names(ctx context.Context) ([]string, error) {
-	resp, err := c.do(ctx, getAll(namePrefix))
+	resp, err := c.do(ctx, getAll(namePrefix), getAll(releasedPrefix))
+	if err == nil {
+		err = c.show(ctx, resp, 0, 1)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -272,6 +275,7 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns func(*ta
 				if !withColumns(&s.Root) {
 					s.Root.Schema, s.Root.Annotations = nil, table.Annotations{}
 				}
+				s.Changed = max(lastChange(resp, 1+2*i), lastChange(resp, 2+2*i))
 				all = append(all, s)
 			case !errors.Is(err, table.ErrNotFound):
 				unreadable.IDs, unreadable.first = append(unreadable.IDs, id), cmp.Or(unreadable.first, err)
@@ -302,6 +306,18 @@ func (c *Client) AllTables(ctx context.Context) ([]table.Snapshot, error) {
 }
 
 func (c *Client) list(ctx context.Context, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
+	all, err := c.listInTurn(ctx, withColumns)
+	var revision int64
+	for i := range all {
+		revision = max(revision, all[i].Changed)
+	}
+	if err := c.showChange(ctx, revision); err != nil {
+		return nil, err
+	}
+	return all, err
+}
+
+func (c *Client) listInTurn(ctx context.Context, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
 	ctx, release, err := c.awaitTurn(ctx, clientCalls)
 	if err != nil {
 		return nil, err

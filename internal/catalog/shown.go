@@ -8,17 +8,24 @@ import (
 
 type showingKey struct{}
 
-// Showing says that what Read and ReadID find with ctx goes to a reader. They then return only after Config.BeforeShowing.
+// Showing says that what Read, ReadID and the lists of tables and namespaces find with ctx goes to a reader. They then return only after Config.BeforeShowing.
 func Showing(ctx context.Context) context.Context { return context.WithValue(ctx, showingKey{}, true) }
+
+// NotShowing undoes Showing, for a caller that holds back by itself what has no evidence yet.
+func NotShowing(ctx context.Context) context.Context { return context.WithValue(ctx, showingKey{}, nil) }
 
 // show takes an answer, and those of its operations that decide what a reader gets.
 func (c *Client) show(ctx context.Context, resp *pb.TxnResponse, operations ...int) error {
-	if c.config.BeforeShowing == nil || ctx.Value(showingKey{}) == nil {
-		return nil
-	}
 	var revision int64
 	for _, i := range operations {
 		revision = max(revision, lastChange(resp, i))
+	}
+	return c.showChange(ctx, revision)
+}
+
+func (c *Client) showChange(ctx context.Context, revision int64) error {
+	if c.config.BeforeShowing == nil || ctx.Value(showingKey{}) == nil {
+		return nil
 	}
 	return c.config.BeforeShowing(ctx, revision)
 }

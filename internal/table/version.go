@@ -309,4 +309,6 @@ type Snapshot struct {
 	// after Root.Through, or after the version that the reader asked from if that is later.
 	Tail  []Record
 	Epoch Epoch // the cluster's, at that moment
+	// Changed is the catalog's revision of the table's last change. Only a read of many tables sets it.
+	Changed int64
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -58,6 +59,8 @@ type Guard struct {
 	Require func(key string)
 	// Vet, if set, may refuse the store for a new cluster.
 	Vet func(context.Context) error
+	// Clocks asks members for the time, and returns their answers by address. It is needed only beside nodes of format 3.
+	Clocks func(context.Context, []member.Member) map[string]time.Time
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
 	// Stamps says that acknowledgments wait for stamps, without which CheckLastObjects would take a lost pack for an old store.
@@ -111,7 +114,7 @@ func (g *Guard) admit(ctx context.Context) error {
 	if before.Cluster == "" { // otherwise the catalog has said which format the cluster is at
 		err = CheckStore(ctx, g.Store)
 	} else if before.Format == table.FormatShortRoots {
-		err = checkLineage(ctx, g.Store)
+		err = g.checkBuild(ctx)
 	}
 	if err != nil {
 		return err

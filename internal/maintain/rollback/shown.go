@@ -38,3 +38,10 @@ func (g *Guard) AwaitEvidence(ctx context.Context, revision int64, awaitStamp fu
 	g.evident = max(g.evident, revision)
 	return nil
 }
+
+// Evident returns the revision up to which AwaitEvidence would return at once.
+func (g *Guard) Evident() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.evident
+}

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -228,9 +229,31 @@ func (s *Scanner) Find(ctx context.Context, name, generation string, content tab
 
 const unboundedIDs = math.MaxInt
 
-// FindAll is Find, but never stops short. Its result can take a bit for each row of the table.
+// On its way to the store a removal's ids are copied so often, and a read copies those that await erasure so often.
+const copiesOfNew, copiesOfRemoved = 8, 3
+
+var errTooManyIDs = table.Invalidf("a node has too little memory for the ids of these rows, beside those that await erasure. " +
+	"Remove a part of them, and the rest once that is erased; or give all nodes over 1 GiB, and say so in GOMEMLIMIT")
+
+// checkRoom refuses a removal that would take this node, or any that reads the table afterwards, over its memory.
+func (s *Scanner) checkRoom(ids table.RowSet, removed table.RowSets) error {
+	needed := copiesOfNew * ids.Size()
+	for _, set := range removed {
+		needed += copiesOfRemoved * set.Size()
+	}
+	if needed > s.memory && !ids.IsEmpty() {
+		return errTooManyIDs
+	}
+	return nil
+}
+
+// FindAll is Find, but fails rather than stop short. Its result can take a bit for each row of the table.
 func (s *Scanner) FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
-	return s.search(ctx, name, generation, content, where, unboundedIDs)
+	found, err := s.search(ctx, name, generation, content, where, s.memory/copiesOfNew)
+	if err == nil && found.Partial {
+		return Found{}, errTooManyIDs
+	}
+	return found, err
 }
 
 func (s *Scanner) search(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error), maxBytes int,
@@ -247,7 +270,9 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 		if err != nil {
 			return Found{}, err
 		}
-		return r.find(ctx, maxBytes)
+		removed := r.removed
+		found, err := r.find(ctx, maxBytes)
+		return found, cmp.Or(err, s.checkRoom(found.Rows, removed))
 	})
 }
 
@@ -321,7 +346,7 @@ func (s *Scanner) Refresh(ctx context.Context, name string, old Found) (Found, e
 		found = old
 		found.Version, found.Epoch = src.Head.Version, src.Epoch
 		found.Rows = old.Rows.And(stored).Without(removed.Within(old.Rows.Bounds()))
-		return found, err
+		return found, cmp.Or(err, s.checkRoom(found.Rows, removed))
 	})
 }
 

@@ -7,10 +7,12 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -52,6 +54,8 @@ type Config struct {
 	Peers   PeerCache // optional
 	// CacheBytes bounds the cache of footers and small files. Zero turns it off.
 	CacheBytes int64
+	// Memory is how much the node has, which bounds the ids of removed rows. Zero means no bound.
+	Memory int
 	// GroupBytes is for tests and measurements: see rows.NewCompactor.
 	GroupBytes int
 }
@@ -62,6 +66,7 @@ type Scanner struct {
 	// damaged. It must not block.
 	OnLostIndex func(id table.ID, object string)
 
+	memory   int
 	catalog  Catalog
 	archive  Archive
 	fetcher  *fetcher
@@ -79,6 +84,7 @@ type Scanner struct {
 // New returns a Scanner.
 func New(c Config) *Scanner {
 	return &Scanner{
+		memory:          cmp.Or(c.Memory, math.MaxInt),
 		catalog:         c.Catalog,
 		archive:         c.Archive,
 		fetcher:         &fetcher{store: c.Store, cache: newCache(c.CacheBytes)},

@@ -40,6 +40,8 @@ type Config struct {
 	Tail     func(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Manifest func(context.Context, table.Root) (*archive.Manifest, error)
 	Hot      func() []table.ID // those that placement.Owner keeps apart
+	// Evident, if set, waits briefly for the store to have evidence of the catalog's changes up to a revision, and returns how far it has.
+	Evident func(revision int64) int64
 }
 
 // Status is the answer of GET /v1/status. Rates are per second, since the status before.

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -26,6 +27,8 @@ type Table struct {
 	Rows        int64   `json:"rows"`
 	VersionRate float64 `json:"versions_per_second"`
 	RowRate     float64 `json:"rows_per_second"`
+	// Behind says that the store has no evidence of the table's last change yet. The figures are then the last for which it had, or 0.
+	Behind bool `json:"behind,omitempty"`
 	// KeepSeconds is the time of its retention rule, if it has one.
 	KeepSeconds float64 `json:"keep_seconds,omitempty"`
 	// Tail counts the versions whose rows are still in packs.
@@ -51,12 +54,43 @@ type tableWatch struct {
 	known   map[table.ID]*watched
 	when    time.Time
 	dropped []string
+	shown   map[table.ID]shown
+}
+
+// shown is what may be told of a table, since no rollback of the catalog could undo it unnoticed.
+type shown struct {
+	evident *table.Snapshot
+	next    *table.Snapshot // the oldest that awaits evidence, which on a busy table the newest may never have
+}
+
+// holdBack replaces each table whose last change has no evidence with an earlier state of it.
+func (tw *tableWatch) holdBack(snapshots []table.Snapshot, evidentUpTo func(int64) int64) []table.Snapshot {
+	var newest int64
+	for i := range snapshots {
+		newest = max(newest, snapshots[i].Changed)
+	}
+	evident, all, told := evidentUpTo(newest), make(map[table.ID]shown, len(snapshots)), make([]table.Snapshot, len(snapshots))
+	for i, s := range snapshots {
+		t := tw.shown[s.ID]
+		if t.next != nil && t.next.Changed <= evident {
+			t = shown{evident: t.next}
+		}
+		if s.Changed <= evident {
+			t = shown{evident: &s}
+		} else if t.next == nil {
+			t.next = &s
+		}
+		all[s.ID], told[i] = t, *cmp.Or(t.evident, &table.Snapshot{ID: s.ID, Root: table.Root{Name: s.Root.Name}})
+	}
+	tw.shown = all
+	return told
 }
 
 type watched struct {
 	id        table.ID
 	head      table.Head
 	root      table.Root
+	blank     bool // nothing of it could be shown
 	dataFiles *DataFiles
 	counted   string // the manifest that dataFiles sums up
 	tried     time.Time
@@ -67,6 +101,11 @@ type watched struct {
 
 func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 	snapshots, err := c.Tables(ctx)
+	if err != nil {
+		snapshots = nil
+	} else if c.Evident != nil {
+		snapshots = tw.holdBack(snapshots, c.Evident)
+	}
 	tw.dropped = nil
 	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(s table.Snapshot) bool {
 		if s.Root.Dropped != 0 {
@@ -83,15 +122,15 @@ func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 	var stale []*watched
 	for i, s := range snapshots {
 		t := Table{id: s.ID, Name: s.Root.Name, Version: s.Head.Version, Rows: s.Head.Rows, Tail: s.Head.Version - s.Root.Through}
-		t.KeepSeconds = s.Root.Retention.Keep.Seconds()
+		t.KeepSeconds, t.Behind = s.Root.Retention.Keep.Seconds(), tw.shown[s.ID].next != nil
 		w := tw.known[s.ID]
 		if w == nil {
 			w = &watched{id: s.ID}
-		} else if interval <= maxInterval && t.Version > w.head.Version {
+		} else if interval <= maxInterval && !w.blank && t.Version > w.head.Version {
 			t.VersionRate = float64(t.Version-w.head.Version) / interval.Seconds()
 			t.RowRate = float64(s.Head.NextRow-w.head.NextRow) / interval.Seconds()
 		}
-		w.head, w.root = s.Head, s.Root
+		w.head, w.root, w.blank = s.Head, s.Root, t.Behind && tw.shown[s.ID].evident == nil
 		if s.Root.Manifest == "" {
 			w.dataFiles, w.counted = new(DataFiles), ""
 		}

@@ -38,6 +38,7 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/socket"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
@@ -114,6 +115,8 @@ type Node struct {
 	monitor    *console.Monitor
 	handler    http.Handler
 	stopped    kafka.Stopped
+
+	awaitingEvidence sync.Mutex // see evident
 }
 
 // Run serves until ctx ends, and then drains.
@@ -302,7 +305,7 @@ func (n *Node) connect() (err error) {
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
-	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes})
+	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: tuning.Memory()})
 	n.remover = remove.New(remove.Config{Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share})
 	crowded := func() bool { return n.catalog.Crowded() != nil }
 	n.maintainer = maintain.New(maintain.Config{
@@ -333,6 +336,7 @@ func (n *Node) connect() (err error) {
 		Statements: iceberg.Statements{Store: bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.monitor = n.newMonitor()
+	n.guard.Clocks = n.monitor.Clocks
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),

@@ -30,6 +30,15 @@ const (
 	ceilingStep = 8 << 20
 )
 
+// Memory returns how many bytes a node may count on: 1 GiB, unless GOMEMLIMIT says that it has more.
+func Memory() int {
+	const least = 1 << 30
+	if os.Getenv("GOMEMLIMIT") == "" {
+		return least
+	}
+	return int(max(debug.SetMemoryLimit(-1), least))
+}
+
 type collector struct {
 	percent, ceiling uint64
 	hungry           bool // the process has lately handled more than hungryAbove writes

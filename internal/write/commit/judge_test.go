@@ -206,6 +206,18 @@ func TestPartsCountTowardsASwapsSize(t *testing.T) {
 	r.check(len(r.land().Versions) < 8, "the catalog would refuse a swap of this size")
 }
 
+func TestAtFormat3AHoldersSlowClockHoldsUpOnlyAnOlderNodesExpiry(t *testing.T) {
+	for searchedBelow, want := range map[table.RowID]int{0: 0, 10: 1} {
+		r := newRig(t, Shared)
+		r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3}, Format: table.FormatShortRoots})
+		r.store(scans, scansRoot, appended(table.Write{Rows: 10}))
+		r.submit(r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 1, Due: 1}), func(e *Entry) { e.SearchedBelow = searchedBelow }))
+		if got := len(all[Swap](r.log)); got != want {
+			t.Errorf("an expiry that has searched below row %d makes %d swaps", searchedBelow, got)
+		}
+	}
+}
+
 func TestAHoldersSlowClockHoldsNoExpiryUp(t *testing.T) {
 	r := newRig(t, Shared)
 	r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3}, Format: table.FormatGuarded})

@@ -47,7 +47,7 @@ func (r *Remover) expire(ctx context.Context, tableName string, content table.Co
 			found.Rows, found.Partial = older, true
 		}
 		_, err = r.commit(ctx, tableName, found, nil, commit.Entry{
-			Write: table.Write{Digest: removalDigest}, Change: table.Change{Kind: table.Expire, Removal: &removal},
+			Write: table.Write{Digest: removalDigest}, Change: table.Change{Kind: table.Expire, Removal: &removal}, SearchedBelow: found.NextRow,
 		})
 		expired = expired || err == nil
 		if err != nil || !found.Partial {

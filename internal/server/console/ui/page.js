@@ -111,7 +111,7 @@ function kept(seconds) {
 }
 
 function tableRow(t) {
-  const figures = [t.rows_per_second, t.versions_per_second, t.version, t.rows, t.tail].map(number);
+  const figures = [t.rows_per_second, t.versions_per_second, t.version, t.rows, t.tail].map((n) => t.behind && !t.version ? "…" : number(n));
   figures.push(...(t.merged ? [number(t.merged.files), size(t.merged.bytes + (t.tail_bytes ?? 0))] : ["…", "…"]));
   return element("tr", "",
     element("td", "text", t.name, ...(t.keep_seconds ? [quiet(`keeps ${kept(t.keep_seconds)}`)] : [])),

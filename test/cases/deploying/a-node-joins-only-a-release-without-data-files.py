@@ -1,0 +1,27 @@
+# seconds: 600
+"""docs/upgrading.md: a cluster from before 9145042 is refused untouched, and one of 08d015a is upgraded. Neither has a data file here, and no node has
+left either, so a further node of this build must ask the members."""
+from harness import Cluster, expect, main, wait_until
+from _known_builds import THIS, build
+
+
+def case():
+    for commit, admitted in ("258a35c", False), ("08d015a", True):
+        build(commit)
+        c = Cluster("--nodes 2")
+        c.create("t")
+        c.append("t", [{"id": 1}]).ok()
+        argv = [THIS, *c.parts["node-1"]["argv"][1:]]
+        for flag, value in ("--name", "new"), ("--listen", "127.0.0.1:7990"), ("--peer-listen", "127.0.0.1:7991"), ("--kafka-listen", "127.0.0.1:7992"):
+            argv += [flag, value]
+        c.parts["new"] = {**c.parts["node-1"], "name": "new", "url": "http://127.0.0.1:7990", "argv": [*argv, "--advertise", "127.0.0.1"]}
+        c.start("new")
+        assert wait_until(lambda: not c.is_running("new") or c.await_ready("new", seconds=0), 30), c.log("new")
+        refused = not c.is_running("new")
+        assert not refused or "has been left as it was" in c.log("new"), c.log("new")
+        expect(refused != admitted, f"beside {commit}, the node was {'refused' if refused else 'admitted'}")
+        expect(len(c.rows("t", node="new" if admitted else 0)) == 1, "the row is gone")
+        c.down()
+
+
+main(case)
