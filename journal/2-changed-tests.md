@@ -11,7 +11,7 @@ These tests still demand less than they once did. Every other that is called wea
 | The independent check's `storeless` | That a node which alone has lost the store refuses its very next write. | A peer uploads it, so a 200 is true. It must be answered in 5 s, and survive the death of all nodes. From 5 s on only 503 will do. |
 | Recovery at the model's slack pace | That the 15 s include the model's own waits. | No cluster can pass hundreds of writes through a tail of nine in that time. All other time counts. |
 | `TestGateTakesABurstButNoStandingQueue` | A refusal after 250 ms from a gate that has seen no write land, or that has seen thousands land at once. | The first may be a slow store, and gets 2.75 s. The second is a fast node. One landed write gives the first figures. |
-| Expiry before format 4 | That rows expire while the holder's clock is behind. | Its test went with [a retry](r4-31-suspicions.md) that helped only until an upgrade was finished. |
+| Expiry before format 4 | That rows expire while the holder's clock is behind. | Its test went with [a retry](r4-31-suspicions.md). `TestAtFormat3AHoldersSlowClockHoldsUpOnlyAnOlderNodesExpiry` has since taken its place, for upgraded nodes. |
 | Half a TLS record | That it costs nothing. | Its memory had no bound. 2,500 clients may be in the middle of a full one. |
 | `TestAnAbandonedFileIsNotSent` | That one write can be withdrawn from its upload. | The feature is gone. Rows that are uploaded in vain are never committed. |
 | `TestOverloadEvictsNoOne` | That `/metrics` answers within 2 s under overload. | It did so only by chance, and no promise needs it. |
@@ -450,6 +450,7 @@ An engineer who made none of them read each one.
 | `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. Checked independently: only the flag was added. |
 | `TestARevokedTokenStaysRevoked`, and the simulator | The first checks the error that `Notes.Revoked` now returns. The simulator has an option for stamps, which its existing runs leave off. | [Stamps](r4-30-catalog-rolled-back-by-a-moment.md). Checked. Stricter: one more error is checked. Without the option, the simulator's gate, packs and random draws are as before. Its new poor links excuse a side only in the new scripts that have them. |
 | `internal/table/batch_test.go` | `StampedDigest` has one more argument, which its calls give as false. Rows were added for true. | The pinned digest and the earlier rows demand what they did. Checked, and as strict: the pinned digest and every earlier row are unchanged. |
+| `commit-rows-expire-by-senders-clock-alone.patch` | It follows its line again, which now [spares an upgraded sender](r4-31-suspicions.md). | It takes out the same rule, and the same test must catch it. |
 | `commit-rows-expire-by-senders-clock-alone.patch`, `commit-equal-values-a-lap-later-are-a-repeat.patch` | They follow their lines. The first [now applies only before format 4](r4-29-suspicions.md). | They take out the same rules, and the same tests must catch them. Checked, and as strict: each takes out its whole rule, and its test still catches it. From format 4 on the first rule no longer exists, and `TestAHoldersSlowClockHoldsNoExpiryUp` demands that. |
 | `test_a_truncate_takes_every_row_from_before_it` | It demanded that a TRUNCATE lands while rows arrive at each load. It now demands a refusal that changes nothing, and then an empty table once they stop. | [Its requests are those of an overwrite that must spare those rows](r4-31-overwrites.md). That overwrite's test is no longer expected to fail. Checked. Stricter on rows, and **weaker on conflicts**: it now demands a 409 where it demanded a landing, which breaks P7. That demand lives on only as the expected failure `test_spark_replaces_rows_beside_a_depot[truncate]`, and only with Spark's cache off. |
 | `TestTimeTravelShowsAMomentCloseByOrFails`, `test_time_travel_shows_a_moment_close_by_or_fails` | They allow no other moment. The second no longer demands an answer for a time at which a busy table had no snapshot. | [Those answers were wrong](r4-31-time-travel.md). Checked. Stricter on answers, and it asks three engines for two answers fewer, which had been out of date. P67 allows those failures. The idle table must still answer four times, and `TestAnIdleStretchIsNoGap` is unchanged. |

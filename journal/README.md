@@ -278,6 +278,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The limits that had been written into promise 4](r4-34-admitted-limits.md)
 - [An attack on the new membership rules found eight more faults](r4-34-attack-on-membership.md)
 - [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
+- [A paused leader of the catalog was blamed on the store](r4-34-catalog-was-blamed-on-the-store.md)
 - [Under classic turns, a node that could commit nothing said that it was ready](r4-34-classic-node-without-its-reads.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [A crowded catalog refused all writes for 40 s after the fault had ended](r4-34-crowded-catalog-was-slow-to-recover.md)

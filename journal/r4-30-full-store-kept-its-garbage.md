@@ -15,4 +15,4 @@ been deleted and before a marker could be stored, that is not noticed. This take
 **What held,** on real processes: reads on a node that is cut off from its peers or from the store, or starts while cut off; reads under `--put-budget 5`, which waited 0.9 s at most; twelve crashes of all nodes on
 another store with a prefix and epochs of 100 ms; restores with and without `--accept-loss`, also onto a refused snapshot; a move of packs after a crash; and the collection of spares and stamps, and erasure, with and without pack stores.
 
-**What is left.** On another store than the bundled one or Amazon S3, each upload asks the catalog. So when the catalog's leader is paused, a few writes get 503 "cannot use the store", where they would only have waited.
+**What did not.** [A paused leader of the catalog was blamed on the store.](r4-34-catalog-was-blamed-on-the-store.md)

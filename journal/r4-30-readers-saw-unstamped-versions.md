@@ -12,6 +12,9 @@ Otherwise it asks for a stamp, as a write does. If none can be stored it looks f
 On a quiet cluster it is one more PUT for each change and node that reads it. While the store is down, a node can't serve or describe a table whose last 4 s it had not seen stamped, even from its cache, and says so after about 3 s.
 While the store takes no empty object, that holds for a table whose last version got no stamp. `--trust-catalog` turns it off. Nothing was measured.
 
-**What is left.** The list of tables, the status page and errors do not wait, so that they work during an outage. They have no rows, but may count a version a moment early.
+**The lists and the status page** did not wait at first, and counted a version, a new table or a drop a moment early. The lists of tables and namespaces now wait as reads do, so they too fail in an outage of the store
+that follows a change. The status page must work then. It waits for 0.5 s at most, and gives a table without evidence its last figures that had some (`console/tables.go`). Watching a busy cluster now asks for a stamp each second.
 
-**The tests.** The cases `reader-saw-a-version-that-a-rollback-reuses`, `readers-of-every-kind-see-an-unstamped-version` and `holds-a-store-that-takes-no-uploads-is-read`.
+**What is left.** Error messages and metrics do not wait. No metric has a table's version or rows. A status page that has never seen a table with evidence shows its name, without figures, if it has any version.
+
+**The tests.** The cases `reader-saw-a-version-that-a-rollback-reuses`, `readers-of-every-kind-see-an-unstamped-version`, `lists-count-an-unstamped-version` and `holds-a-store-that-takes-no-uploads-is-read`.

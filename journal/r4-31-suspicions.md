@@ -5,8 +5,10 @@
 **The cause.** The holder keeps an expiry back until its own clock has reached the expiry's time. That one timed out, and the next had a later time.
 
 **The fix.** From format 4 on, [the holder's clock is not asked](r4-29-suspicions.md). We also tried a failed look again with its old time, and took that out, since it helped only until an upgrade was finished.
+That left the bug at format 3. There the holder must still doubt an older node, which goes by its own clock alone. So a newer node's expiry says how far it has searched, which an older one never sends, and is not kept back.
+Only a holder or an owner that still runs 08d015a has the bug.
 
-**The test.** `TestAHoldersSlowClockHoldsNoExpiryUp`.
+**The tests.** `TestAHoldersSlowClockHoldsNoExpiryUp`, `TestAtFormat3AHoldersSlowClockHoldsUpOnlyAnOlderNodesExpiry` and `TestAnExpirySaysHowFarItHasSearched`.
 
 These were suspected too:
 

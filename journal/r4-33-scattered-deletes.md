@@ -16,4 +16,8 @@ Readers of different versions no longer share the parts of sets that overlap, so
 **A bug in that fix.** At first it also merged sets that do not overlap. `TestReadersShareTheIDsOfDeletedRows` then peaked at 444 to 536 MiB, where it had taken about 420 and allows 512.
 Such sets now stay apart (`SharedSets.Gather`, `TestOnlySetsThatOverlapAreMerged`).
 
-**The tests.** The case, `TestScatteredDeletesTakeAboutABitARowToCheckpointAndToRead`, `TestATailOfScatteredDeletesIsReadInAboutABitARow`, `TestAUnionGoesOnFromTheOneBefore`, and three planted bugs.
+**Billions of rows.** The ids still take a bit for each row, and nothing bounded that. A delete, an engine's commit or an expiry is now refused if eight times its ids and three times those that await erasure
+exceed the node's memory (`Scanner.checkRoom`), which is taken to be 1 GiB unless `GOMEMLIMIT` is more. The eight is from the peak for every other row of a billion, and the three is an estimate. Neither was run at that size.
+The cost: a larger node needs that variable for such deletes, and a table at the bound takes no removal until its rows are erased. Removals that are checked at the same moment do not count each other.
+
+**The tests.** The case, `TestARemovalWhoseIDsWouldNotFitIntoMemoryIsRefused`, `TestScatteredDeletesTakeAboutABitARowToCheckpointAndToRead`, `TestATailOfScatteredDeletesIsReadInAboutABitARow`, `TestAUnionGoesOnFromTheOneBefore`, and three planted bugs.

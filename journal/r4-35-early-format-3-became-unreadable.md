@@ -7,10 +7,10 @@
 **The fix.** Both are refused before anything is written, with the way to move the rows. While a cluster is at format 3, a node that starts, and each command that opens the store, [reads the footer of one data file](../internal/maintain/rollback/format.go).
 Reading the old files would not have been enough, since the old nodes can't read the new ones. The cost: a listing and a GET at each start, until the upgrade is finished.
 
-**What can't be known.** Such a cluster that has no data file yet stores and sends nothing that 08d015a might not have, so it is admitted. That is right if its old nodes have stopped. If they go on and make their first checkpoint afterwards, nothing can prevent it.
-No release was such a build.
+**A cluster without a data file** was admitted at first, and became unreadable in the same way. Two things that came after the lineage columns tell it from one of 08d015a: a departure in the view has
+the highest incarnation, and a member that is polled for its status tells the time. A rolling upgrade always leaves a departure. Without one, the node polls the older members, and waits until each has answered.
+The cost: if a cluster of 08d015a has no data file, has never had a departure, and all its nodes are killed, they must come back at their addresses, with either build. Unreleased builds from between 9145042 and 4bd55858
+may be refused too. Nothing can stop an operator from starting an early build beside a cluster of format 3, since it must take 08d015a back.
 
-**The tests.** The case `an-upgrade-within-format-3-leaves-tables-unreadable`, and `TestACatalogWithoutAnIDOrTagsIsOfAnEarlierRelease`.
-
-**What stays open.** `an-early-cluster-without-data-files-is-admitted` shows that last gap, and is expected to fail. What the two builds store of their members and send to each other was compared, and nothing is always there in only one.
-Refusing every cluster of format 3 without a data file would close it, but would also refuse the rolling upgrade of a sound cluster of 08d015a.
+**The tests.** The cases `an-upgrade-within-format-3-leaves-tables-unreadable`, `an-early-cluster-without-data-files-is-admitted` and `a-node-joins-only-a-release-without-data-files`,
+`TestACatalogWithoutAnIDOrTagsIsOfAnEarlierRelease` and `TestAClusterWithoutDataFilesMustShowThatItsBuildIsNotEarly`.

@@ -66,7 +66,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K58 | open | `make neighbours`. The flooded table's 7 s were not looked into. |
 | K59 | undecided | 19 runs with cuts did not show it again. One way to exit 1 wrongly is [fixed](r4-34-bench-blamed-the-next-fault.md), but the three runs' records are gone. |
 | K60 | open | `TestTheBudgetIsExpectedToBeOverspentUnreported`: one request in 3,037, under one seed of 150. |
-| K61 | fixed | [The entry](r4-33-scattered-deletes.md). Ids still take a bit for each row of a table, so one with billions of rows needs more than 1 GiB. That has no test. |
+| K61 | fixed | [The entry](r4-33-scattered-deletes.md). Ids still take a bit for each row of a table, so a removal that would not fit into memory is refused. |
 | K62 | no bug | The bounds on a commit hold it. The worst that we could make, 1,020 rows of 8 MiB in 1,000 columns, took a node to 859 MiB, and three such commits together to 902. Gigabytes of rejects were not tried. |
 | K63 | fixed | [The entry](r4-33-catalog-memory.md). |
 | K64 | no bug | It is the price of remembering sequence numbers for ever, which P48 allows for. Memory stays bounded. |

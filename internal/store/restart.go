@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 )
@@ -25,6 +26,7 @@ type AgeCheck func(ctx context.Context, unchanged bool) error
 type restarts struct {
 	check atomic.Pointer[AgeCheck]
 	start atomic.Pointer[string] // nil unless the store has ids
+	old   atomic.Bool            // the last check that came to a verdict found it so
 }
 
 // CheckAfterRestarts makes uploads, deletes and Confirmed's absences fail with check's error, if the store may have restarted since check last succeeded.
@@ -57,8 +59,19 @@ func (r *restarts) follow(ctx context.Context, checked string) (err error) {
 
 // suspect makes the check of a store that does not tell of its restarts.
 func (r *restarts) suspect(ctx context.Context) error {
-	if check := r.check.Load(); check != nil {
-		return (*check)(ctx, false)
+	check := r.check.Load()
+	if check == nil || ctx.Value(probingKey{}) != nil && !r.old.Load() {
+		return nil
 	}
-	return nil
+	err := (*check)(ctx, false)
+	if err == nil || errors.Is(err, ErrWrongStore) {
+		r.old.Store(err != nil)
+	}
+	return err
 }
+
+type probingKey struct{}
+
+// Probing says that an upload with ctx only asks whether the store takes any, and that nothing relies on its object.
+// Unless the store has been found old, it is then spared the check, which needs the catalog and would blame the store if that were silent.
+func Probing(ctx context.Context) context.Context { return context.WithValue(ctx, probingKey{}, true) }

@@ -10,6 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
@@ -164,7 +165,7 @@ func (s *Service) packKey(epoch table.Epoch, stamp int64, empty bool) string {
 
 func (s *Service) probe(p machine.Probe) {
 	if p.Write {
-		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(s.ctx, s.packKey(p.Epoch, 0, true), nil)})
+		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(store.Probing(s.ctx), s.packKey(p.Epoch, 0, true), nil)})
 	} else {
 		s.post(machine.Probed{Probe: p, Err: s.config.Look(s.ctx)})
 	}

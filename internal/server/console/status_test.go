@@ -159,3 +159,17 @@ func TestTheSlowestClockNeedsAPeersAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestATableIsShownAsItLastWasWithEvidence(t *testing.T) {
+	var tw tableWatch
+	for _, step := range []struct {
+		version, evident int64
+		want             uint64
+	}{{5, 4, 0}, {6, 5, 5}, {7, 5, 5}, {8, 6, 6}, {9, 9, 9}} {
+		busy := table.Snapshot{ID: 1, Head: table.Head{Version: uint64(step.version)}, Changed: step.version}
+		got := tw.holdBack([]table.Snapshot{busy, {ID: 2, Changed: 10}}, func(int64) int64 { return step.evident })
+		if len(got) != 1 || got[0].Head.Version != step.want {
+			t.Errorf("at %+v it shows %+v", step, got)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -69,8 +68,8 @@ func (tw *tableWatch) holdBack(snapshots []table.Snapshot, evidentUpTo func(int6
 	for i := range snapshots {
 		newest = max(newest, snapshots[i].Changed)
 	}
-	evident, all, told := evidentUpTo(newest), make(map[table.ID]shown, len(snapshots)), make([]table.Snapshot, len(snapshots))
-	for i, s := range snapshots {
+	evident, all, told := evidentUpTo(newest), make(map[table.ID]shown, len(snapshots)), make([]table.Snapshot, 0, len(snapshots))
+	for _, s := range snapshots {
 		t := tw.shown[s.ID]
 		if t.next != nil && t.next.Changed <= evident {
 			t = shown{evident: t.next}
@@ -80,7 +79,11 @@ func (tw *tableWatch) holdBack(snapshots []table.Snapshot, evidentUpTo func(int6
 		} else if t.next == nil {
 			t.next = &s
 		}
-		all[s.ID], told[i] = t, *cmp.Or(t.evident, &table.Snapshot{ID: s.ID, Root: table.Root{Name: s.Root.Name}})
+		if all[s.ID] = t; t.evident != nil {
+			told = append(told, *t.evident)
+		} else if t.next.Head.Version > 0 { // Otherwise it is new.
+			told = append(told, table.Snapshot{ID: s.ID, Root: table.Root{Name: s.Root.Name}})
+		}
 	}
 	tw.shown = all
 	return told

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 // slowSearch finds a row in a late epoch.
@@ -23,5 +25,29 @@ func TestADeleteWhoseSearchMayHaveOutlastedItsKeyIsRefused(t *testing.T) {
 	})
 	if !errors.Is(err, table.ErrTooLate) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// oldRow finds one of ten rows, and keeps the entries that are committed.
+type oldRow struct {
+	Scanner
+	Writes
+	committed []commit.Entry
+}
+
+func (*oldRow) Find(context.Context, string, string, table.Content, func(*table.Root) ([]string, error)) (scan.Found, error) {
+	return scan.Found{Table: 1, Rows: table.RowRange(0, 1), NextRow: 10}, nil
+}
+
+func (o *oldRow) Commit(e commit.Entry) (table.Receipt, error) {
+	o.committed = append(o.committed, e)
+	return table.Receipt{}, nil
+}
+
+// By that a holder at format 3 knows that it need not ask its own clock.
+func TestAnExpirySaysHowFarItHasSearched(t *testing.T) {
+	o := new(oldRow)
+	if _, err := New(Config{Writes: o, Scanner: o}).Expire(t.Context(), "t", time.Now()); err != nil || o.committed[0].SearchedBelow != 10 {
+		t.Errorf("it commits %+v: %v", o.committed, err)
 	}
 }

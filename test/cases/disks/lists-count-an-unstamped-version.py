@@ -6,11 +6,13 @@ from harness import *
 
 
 def case():
-    c, holding = Cluster("--nodes 1"), threading.Event()
+    c, holding, packed = Cluster("--nodes 1"), threading.Event(), threading.Event()
 
     def lose_evidence(request):
         if holding.is_set() and request.command == "PUT" and re.search("/(stamps|rollback-markers)/", request.path):
             raise ConnectionError
+        if holding.is_set() and request.command == "PUT" and "/packs/" in request.path:
+            packed.set()
 
     def sees(path, change):
         return lambda: (reply := c.call("GET", path, timeout=3)).status == 200 and change(reply.json())
@@ -36,6 +38,7 @@ def case():
     }
     with concurrent.futures.ThreadPoolExecutor(10) as pool:
         pool.submit(c.append, "t", [{"id": 2}], timeout=4)
+        assert packed.wait(10)  # or that pack could bring the others' stamp
         pool.submit(c.call, "PUT", "/v1/tables/new", {"columns": [{"name": "id", "type": "long"}]}, timeout=4)
         pool.submit(c.call, "DELETE", "/v1/tables/old", timeout=4)
         pool.submit(c.call, "POST", "/iceberg/v1/namespaces", {"namespace": ["north"]}, timeout=4)
