@@ -11,7 +11,7 @@ These tests still demand less than they once did. Every other that is called wea
 | The independent check's `storeless` | That a node which alone has lost the store refuses its very next write. | A peer uploads it, so a 200 is true. It must be answered in 5 s, and survive the death of all nodes. From 5 s on only 503 will do. |
 | Recovery at the model's slack pace | That the 15 s include the model's own waits. | No cluster can pass hundreds of writes through a tail of nine in that time. All other time counts. |
 | `TestGateTakesABurstButNoStandingQueue` | A refusal after 250 ms from a gate that has seen no write land, or that has seen thousands land at once. | The first may be a slow store, and gets 2.75 s. The second is a fast node. One landed write gives the first figures. |
-| Expiry before format 4 | That rows expire while the holder's clock is behind. | Its test went with [a retry](r4-31-suspicions.md). `TestAtFormat3AHoldersSlowClockHoldsUpOnlyAnOlderNodesExpiry` has since taken its place, for upgraded nodes. |
+| Expiry before format 4 | That rows expire while the clock of a holder that still runs 08d015a is behind. | Its test went with [a retry](r4-31-suspicions.md). `TestAtFormat3AHoldersSlowClockHoldsUpOnlyAnOlderNodesExpiry` has since taken its place, for upgraded nodes. |
 | Half a TLS record | That it costs nothing. | Its memory had no bound. 2,500 clients may be in the middle of a full one. |
 | `TestAnAbandonedFileIsNotSent` | That one write can be withdrawn from its upload. | The feature is gone. Rows that are uploaded in vain are never committed. |
 | `TestOverloadEvictsNoOne` | That `/metrics` answers within 2 s under overload. | It did so only by chance, and no promise needs it. |

@@ -11,7 +11,9 @@ def case():
     def lose_evidence(request):
         if holding.is_set() and request.command == "PUT" and re.search("/(stamps|rollback-markers)/", request.path):
             raise ConnectionError
-        if holding.is_set() and request.command == "PUT" and "/packs/" in request.path:
+        if holding.is_set() and request.command == "PUT" and "/packs/" in request.path and request.headers["Content-Length"] != "0":
+            if packed.is_set():  # Only the first pack passes, since a later one could bring a stamp.
+                raise ConnectionError
             packed.set()
 
     def sees(path, change):
@@ -36,16 +38,22 @@ def case():
         "an engine's list of tables": sees("/iceberg/v1/namespaces/default/tables", lambda s: names(s) != ["old", "t"]),
         "its list of namespaces": sees("/iceberg/v1/namespaces", lambda s: ["north"] in s["namespaces"]),
     }
+    changes = [
+        lambda: c.call("PUT", "/v1/tables/new", {"columns": [{"name": "id", "type": "long"}]}, timeout=4),
+        lambda: c.call("DELETE", "/v1/tables/old", timeout=4),
+        lambda: c.call("POST", "/iceberg/rw/v1/namespaces", {"namespace": ["north"]}, timeout=4),
+    ]
     with concurrent.futures.ThreadPoolExecutor(10) as pool:
         pool.submit(c.append, "t", [{"id": 2}], timeout=4)
-        assert packed.wait(10)  # or that pack could bring the others' stamp
-        pool.submit(c.call, "PUT", "/v1/tables/new", {"columns": [{"name": "id", "type": "long"}]}, timeout=4)
-        pool.submit(c.call, "DELETE", "/v1/tables/old", timeout=4)
-        pool.submit(c.call, "POST", "/iceberg/v1/namespaces", {"namespace": ["north"]}, timeout=4)
+        assert packed.wait(10)
+        for change in changes:
+            pool.submit(change)
         saw = [who for who, seen in zip(readers, pool.map(lambda reader: wait_until(reader, 3), readers.values())) if seen]
     expect(not saw, f"these told of a change: {', '.join(saw)}")
     expect(sees("/v1/status", lambda s: rows(s).get("t") == 1)(), "the status page has lost the table")
     holding.clear()
+    for change in changes:  # The node may have refused one, once it had noticed the store's trouble.
+        assert wait_until(lambda: 0 < change().status < 500, 30)
     for who, reader in readers.items():
         expect(wait_until(reader, 20), f"{who} tells of no change once the store is well")
 
