@@ -13,7 +13,7 @@ On a quiet cluster it is one more PUT for each change and node that reads it. Wh
 While the store takes no empty object, that holds for a table whose last version got no stamp. `--trust-catalog` turns it off. Nothing was measured.
 
 **The lists and the status page** did not wait at first, and counted a version, a new table or a drop a moment early. The lists of tables and namespaces now wait as reads do, so they too fail in an outage of the store
-that follows a change. The status page must work then. It waits for 0.5 s at most, and gives a table without evidence its last figures that had some (`console/tables.go`). Watching a busy cluster now asks for a stamp each second.
+that follows a change. The status page must work then, and used to hang on its read of each tail. It waits for 0.5 s at most, and gives a table without evidence its last figures that had some (`console/tables.go`). Watching a busy cluster now asks for a stamp each second.
 
 **What is left.** Error messages and metrics do not wait. No metric has a table's version or rows. A status page that has never seen a table with evidence shows its name, without figures, if it has any version.
 

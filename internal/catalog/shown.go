@@ -12,7 +12,9 @@ type showingKey struct{}
 func Showing(ctx context.Context) context.Context { return context.WithValue(ctx, showingKey{}, true) }
 
 // NotShowing undoes Showing, for a caller that holds back by itself what has no evidence yet.
-func NotShowing(ctx context.Context) context.Context { return context.WithValue(ctx, showingKey{}, nil) }
+func NotShowing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, showingKey{}, nil)
+}
 
 // show takes an answer, and those of its operations that decide what a reader gets.
 func (c *Client) show(ctx context.Context, resp *pb.TxnResponse, operations ...int) error {
