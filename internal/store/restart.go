@@ -3,8 +3,11 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A store that restarts on a snapshot of a moment ago has the required object. So a client can also be given a dearer check.
@@ -75,3 +78,20 @@ type probingKey struct{}
 // Probing says that an upload with ctx only asks whether the store takes any, and that nothing relies on its object.
 // Unless the store has been found old, it is then spared the check, which needs the catalog and would blame the store if that were silent.
 func Probing(ctx context.Context) context.Context { return context.WithValue(ctx, probingKey{}, true) }
+
+// StillHas fails unless s has objects that were stored a while ago, and have yet to land. No check of its age looks for those, so it
+// may have restarted on a snapshot that lacks them. The error is never ErrNotFound, since nothing that a table refers to is lost.
+func StillHas(ctx context.Context, s Store, keys []string) error {
+	const atOnce = 32
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(atOnce)
+	for _, key := range keys {
+		looks.Go(func() error {
+			if _, err := s.Get(ctx, key, 0, 0); err != nil {
+				return fmt.Errorf("looking for an object that was stored a while ago: %v", err) //nolint:errorlint // see above
+			}
+			return nil
+		})
+	}
+	return looks.Wait()
+}

@@ -276,7 +276,7 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 			return 0, err
 		}
 	}
-	if err := s.leaveSpare(ctx, &c, nil); err != nil {
+	if err := s.LeaveSpare(ctx, &c, nil); err != nil {
 		return 0, err
 	}
 	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: oldest}})
@@ -288,13 +288,22 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 	return receipt.Version, err
 }
 
-// leaveSpare stores the table.SpareKey that an entry needs, if any.
-func (s *Service) leaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
-	object := table.SparedObject(c, parts)
-	if object == "" || !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
+// LeaveSpare stores the table.SpareKey that an entry needs, if any. It vouches for all of the entry's objects, so those are then looked for.
+func (s *Service) LeaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
+	objects := table.SparedObjects(c, parts)
+	if len(objects) == 0 || !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
 		return nil
 	}
-	if err := s.config.Store.Put(ctx, table.SpareKey(object), nil); err != nil {
+	err := s.config.Store.Put(ctx, table.SpareKey(objects[0]), nil) // one entry has one
+	for _, part := range parts {
+		if part.File.Object != objects[0] {
+			objects = append(objects, part.File.Object)
+		}
+	}
+	if err == nil {
+		err = store.StillHas(ctx, s.config.Store, objects)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
 	}
 	return nil
@@ -328,11 +337,8 @@ var errUnstamped = fmt.Errorf("%w: the change is made, but the node could not no
 // It may yet land as it was.
 var ErrOutdated = errors.New("the holder cannot tell which of the rows are still in the table")
 
-// Commit lands an entry whose parts, if it has any, are durable. A removal must have its Rows and Seen.
+// Commit lands an entry whose parts, if it has any, are durable, as is what LeaveSpare stores. A removal must have its Rows and Seen.
 func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
-	if err := s.leaveSpare(s.ctx, &e.Change, e.Parts); err != nil {
-		return table.Receipt{}, err
-	}
 	a := &machine.Attempt{Entry: e}
 	a.Epoch = s.Epoch()
 	if e.Change.Removal != nil {
