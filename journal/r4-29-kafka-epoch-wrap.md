@@ -10,15 +10,15 @@ The cost is a format step, and that other values under the same numbers are told
 A lap can also end in one of those two epochs. Of the clients that we test, only librdkafka lets its epoch go round, and it never stamps a record twice. So a connection that names librdkafka in its
 ApiVersions request clears one bit of the tag, and between two such digests the timestamp always counts. Its new record is then refused or asked for again, and not dropped.
 
-A binding can hide that name, and librdkafka before 1.4 gives none. So the rule was turned round: a stamp counts on every connection that sends ApiVersions, unless it uses kafkajs's version of that request,
-or names Sarama. Sarama is spared from what we know of its source, and was not run. The cost: an unknown client that stamps a retry anew gets `INVALID_RECORD` for a batch that has landed.
+A binding can hide that name, and librdkafka before 1.4 gives none. Turning the rule round, so that a stamp counts for every client but kafkajs and Sarama, was built and undone.
+An unknown client that stamps a retry anew then got `INVALID_RECORD` for a batch that had landed. That takes one lost answer, where this bug takes exactly 32,768 failures.
 
 **For the clients that remain, no fix exists.** One producer lands a batch, loses the answer, and sends it again with a later stamp. Another lands the same batch, fails 32,768 times while it reaches no node, and sends an
 equal record. The cluster gets the same bytes from both. An acknowledgment loses the second's record, landing doubles the first's, and a refusal fails the first after any lost answer, which
 `TestAVeryLateRepeatIsRecognizedWhateverItsTimestamps` forbids. Making the producer take a new id in time does not help: it counts its epochs by itself, and no node sees one of that lap. Nor does
 another first epoch, since a lap is as long from anywhere, or an age for ids, which would refuse the late repeat. The case `kafka-epoch-lap-ends-where-it-began` shows it, and is expected to fail.
 
-**The tests.** `TestAStampTellsWritesApartOnlyWhereGenerationsMayHaveGoneRound`, `TestAStampedDigestIsPinned`, `TestEqualValuesUnderAnEpochThatHasComeRoundAreNew`, `TestLibrdkafkasEqualValuesExactlyALapLaterAreNoRepeat`, `TestOnlyClientsThatMayStampAnewHaveEqualValuesTakenForARepeat`, and the case `kafka-epoch-wrap-drops-a-record`.
+**The tests.** `TestAStampTellsWritesApartOnlyWhereGenerationsMayHaveGoneRound`, `TestAStampedDigestIsPinned`, `TestEqualValuesUnderAnEpochThatHasComeRoundAreNew`, `TestLibrdkafkasEqualValuesExactlyALapLaterAreNoRepeat`, and the case `kafka-epoch-wrap-drops-a-record`.
 
 **The attack.** Digests are compared only under one name, which has the producer's token, id, partition and numbers. So nobody else can aim at a collision, and a producer that reuses its numbers meets one once in 2<sup>32</sup> times.
 A lap with equal values is missed once in 65,536 times. Three idempotent clients lost and doubled nothing through joins, kills and reset connections.

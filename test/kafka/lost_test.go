@@ -90,28 +90,3 @@ func TestLibrdkafkasEqualValuesExactlyALapLaterAreNoRepeat(t *testing.T) {
 	c.send(first).expect(ok)
 	s.expectRows(0, 0)
 }
-
-// A binding can give librdkafka any name, and before 1.4 it gave none. kafkajs and Sarama stamp each try anew.
-func TestOnlyClientsThatMayStampAnewHaveEqualValuesTakenForARepeat(t *testing.T) {
-	s := start(t, 1)
-	for _, client := range []struct {
-		versions kmsg.ApiVersionsRequest
-		want     []*kerr.Error
-	}{
-		{kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "depot-sender", ClientSoftwareVersion: "1"}, invalid},
-		{kmsg.ApiVersionsRequest{Version: 0}, invalid},
-		{kmsg.ApiVersionsRequest{Version: 2}, ok},
-		{kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "sarama", ClientSoftwareVersion: "1"}, ok},
-	} {
-		c := s.connect(0)
-		c.must(c.conn.Send(&client.versions))
-		_, err := c.conn.Receive(&client.versions)
-		c.must(err)
-		b := batch(c.newID(), 0, 0, 0)
-		b.Time = time.Unix(1_790_000_000, 0)
-		c.send(b, b).expect(ok, ok)
-		b.Time = b.Time.Add(time.Hour)
-		c.send(b).expect(client.want)
-	}
-	s.expectRows(0, 0, 0, 0)
-}

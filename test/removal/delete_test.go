@@ -88,7 +88,7 @@ func TestLargeDeletesThatOverlapCountEachRowOnce(t *testing.T) {
 				s.verify()
 			}
 			check()
-			s.awaitArchived(s.snapshot().Head.Version)
+			s.awaitAllArchived()
 			check()
 			s.awaitErased()
 			check()

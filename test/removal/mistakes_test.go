@@ -132,7 +132,7 @@ func TestRowsFromBeforeAndAfterARuleExpireApart(t *testing.T) {
 		}
 		return nil
 	})
-	s.awaitArchived(s.snapshot().Head.Version)
+	s.awaitAllArchived()
 	if removed := s.manifest().Removed; len(removed.Deleted) != 1 || removed.Deleted[0].Rows != 1 || removed.ExpiredBelow != 2 {
 		t.Errorf("the manifest has %+v", removed)
 	}

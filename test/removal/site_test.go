@@ -124,6 +124,16 @@ func (s *site) awaitArchived(version uint64) {
 	})
 }
 
+// awaitAllArchived waits for every version so far. A checkpoint at the head is left out, since only a later change would archive it.
+func (s *site) awaitAllArchived() {
+	now := s.snapshot()
+	version := now.Head.Version
+	if n := len(now.Tail); n > 0 && now.Tail[n-1].Change.Kind == table.Checkpoint {
+		version--
+	}
+	s.awaitArchived(version)
+}
+
 // send makes one request, with a key unless that is empty.
 func (s *site) send(ctx context.Context, node, method, path, key string, body []byte) (status int, header http.Header, answer []byte, err error) {
 	request := must(http.NewRequestWithContext(ctx, method, node+path, bytes.NewReader(body)))

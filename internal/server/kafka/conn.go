@@ -59,7 +59,6 @@ type conn struct {
 	streams     map[streamKey]*stream
 	keptStreams int         // the last time that some were forgotten
 	share       *limit.Hold // see memory.go
-	firm        bool        // its ApiVersions request is not that of a client which stamps each try anew
 
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
 	habits

@@ -38,8 +38,6 @@ const (
 	readingWait = 500 * time.Millisecond
 	// kafkajsProduce is the newest version of a Produce request that kafkajs has.
 	kafkajsProduce = 7
-	// kafkajsVersions is that of an ApiVersions request. librdkafka has never used it.
-	kafkajsVersions = 2
 )
 
 var errDismissed = errors.New("a node has joined, so the producer is to ask for metadata again")

@@ -182,7 +182,7 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission
 	// Not of the batch's bytes, since a producer may compress it differently when it sends it again.
 	w.Digest = table.Digest(body)
 	if c.Writes.Status().View.Format.Allows(table.FormatGuarded) {
-		w.Digest = table.StampedDigest(w.Digest, records.FirstTimestamp, c.firm)
+		w.Digest = table.StampedDigest(w.Digest, records.FirstTimestamp, c.librdkafka.Load())
 	}
 	return w, err
 }

@@ -59,8 +59,6 @@ func (c *conn) handle(frame []byte) error {
 		c.asksVersions = true
 		// The rest is the name and version of its software. Bindings give their own, and Confluent's do not always add "rdkafka".
 		c.librdkafka.CompareAndSwap(false, bytes.Contains(header.Src, []byte("rdkafka")) || bytes.Contains(header.Src, []byte("confluent-kafka-")))
-		// Sarama, which names itself, stamps each try anew as kafkajs does.
-		c.firm = version != kafkajsVersions && !bytes.Contains(header.Src, []byte("sarama"))
 	} else {
 		request := key.Request()
 		if request.SetVersion(version); request.ReadFrom(header.Src) != nil {
