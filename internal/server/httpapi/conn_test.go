@@ -52,7 +52,7 @@ func TestStrangersWithLargeHeadersPushOutOnlyEachOther(t *testing.T) {
 			io.WriteString(known, start+large)
 			for name, conn := range map[string]net.Conn{"known": known, "unfinished": say(start + large), "refused": say(start + large + "\r\n")} {
 				await(t, "the "+name+" connection is closed", func() bool {
-					for range 10 {
+					for range 50 { // so that the look below, which waits, takes little of the time that await allows
 						say(start + large)
 					}
 					conn.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
