@@ -198,7 +198,7 @@ func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) 
 
 func (s *Service) probe(p machine.Probe) {
 	if p.Write {
-		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(s.ctx, s.packKey(p.Epoch, 0, versionlog.Part{}), nil)})
+		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(store.Probing(s.ctx), s.packKey(p.Epoch, 0, versionlog.Part{}), nil)})
 	} else {
 		s.post(machine.Probed{Probe: p, Err: s.config.Look(s.ctx)})
 	}
