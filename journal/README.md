@@ -181,6 +181,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [Two absences were still believed from an old store](r4-30-absences-that-were-still-believed.md)
 - [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
+- [A restore took a lost file's rows from an abandoned history, and passed over a sound input](r4-30-attack-on-lost-files-inputs.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
 - [A catalog that was rolled back by a moment lost acknowledged writes](r4-30-catalog-rolled-back-by-a-moment.md)
@@ -240,6 +241,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [An alteration that had landed was told that it had failed](r4-31-repeated-alteration.md)
 - [An engine was told that it had dropped a column which was still there](r4-31-stale-alteration-of-a-reused-name.md)
+- [An engine was told that it had dropped a column which was still there in another case](r4-31-stale-drop-of-a-name-in-another-case.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
 - [A slow holder's clock stopped retention, and the other suspicions](r4-31-suspicions.md)

@@ -23,9 +23,7 @@ func (r *roller) copiesOf(ctx context.Context, t *rolled, lost *table.DataFile, 
 	var inputs []table.DataFile
 	for _, key := range slices.Backward(slices.Sorted(maps.Keys(t.manifests))) {
 		m := t.manifests[key]
-		// A manifest from before a restore may be of a history that was abandoned, unless the table still uses its object.
-		if restoredIn(m.Head.Ticket.Incarnation) != restoredIn(t.manifest.Head.Ticket.Incarnation) &&
-			!slices.ContainsFunc(t.manifest.Segments[archive.History], func(p archive.Segment) bool { return p.Object == key }) {
+		if !t.shares(key, m) {
 			continue
 		}
 		earlier = append(earlier, m.Of(content))
@@ -57,22 +55,31 @@ func (r *roller) copiesOf(ctx context.Context, t *rolled, lost *table.DataFile, 
 	return best, nil
 }
 
+// shares reports whether a manifest is sure to be of t's history, and not of one that a restore has abandoned.
+func (t *rolled) shares(key string, m *archive.Manifest) bool {
+	ours := t.manifest.Head
+	if m.Head.Version > ours.Version { // The restore may have come since t's manifest.
+		ours = t.Head
+	}
+	return restoredIn(m.Head.Ticket.Incarnation) == restoredIn(ours.Ticket.Incarnation) ||
+		slices.ContainsFunc(t.manifest.Segments[archive.History], func(p archive.Segment) bool { return p.Object == key })
+}
+
 // inputsIn returns those files of an earlier manifest that have rows of a lost one, if it can tell which of their rows were erased since.
 //
 // A row is erased if that manifest lists it as removed, and the table's manifest no longer does. Other rows may have been both removed and
 // erased in between, and must not come back. There are none if the ids that the lost file can have had are just as many as its rows.
 func (r *roller) inputsIn(ctx context.Context, t *rolled, m *archive.Manifest, lost *table.DataFile, content table.Content) (found substitutes, _ error) {
 	first, end := lost.FirstRow, lost.EndRow()
-	var unseen, others table.RowSetBuilder
-	unseen.AddRange(m.Head.NextRow, end)
-	var inputs []table.DataFile
+	var others table.RowSetBuilder
+	var inputs, unseen []table.DataFile
 	for _, f := range m.Files {
 		if f.FirstRow >= end || f.EndRow() <= first {
 			continue
 		}
 		// The output of a compaction that never landed can span two lost files, and a repair writes it anew only once.
 		if _, taken := t.strays[f.Object]; taken || t.lacks(f.Object) {
-			unseen.AddRange(f.FirstRow, f.EndRow())
+			unseen = append(unseen, f)
 		} else {
 			inputs = append(inputs, f)
 		}
@@ -89,7 +96,11 @@ func (r *roller) inputsIn(ctx context.Context, t *rolled, m *archive.Manifest, l
 		return found, err
 	}
 	erased := then.Within(first, end).Without(now.Within(first, end))
-	possible := unseen.Finish().Within(first, end).Without(erased).Len()
+	possible := int64(end - min(max(m.Head.NextRow, first), end)) // These came later.
+	for _, f := range unseen {
+		from, to := max(f.FirstRow, first), min(f.EndRow(), end)
+		possible += min(int64(to-from), f.Rows) - erased.Within(from, to).Len()
+	}
 	for _, f := range inputs {
 		ids, err := r.scanner.RowIDs(ctx, &f)
 		if err != nil {

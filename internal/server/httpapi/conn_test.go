@@ -51,9 +51,11 @@ func TestStrangersWithLargeHeadersPushOutOnlyEachOther(t *testing.T) {
 			}
 			io.WriteString(known, start+large)
 			for name, conn := range map[string]net.Conn{"known": known, "unfinished": say(start + large), "refused": say(start + large + "\r\n")} {
+				strangers := 1500 // More would hide a budget that is too large.
 				await(t, "the "+name+" connection is closed", func() bool {
-					for range 50 { // so that the look below, which waits, takes little of the time that await allows
+					for range min(50, strangers) { // so that the look below, which waits, takes little of the time that await allows
 						say(start + large)
+						strangers--
 					}
 					conn.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 					_, err := io.Copy(io.Discard, conn)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -110,7 +111,8 @@ func stillHolds(c *table.Change, root *table.Root) bool {
 		if at := root.Schema.Index(step.Column.Name); step.Kind != table.DropColumn && (at < 0 || root.Schema[at].ID != step.Column.ID) {
 			return false
 		}
-		if at := root.Schema.Index(step.Was.Name); at >= 0 && !slices.ContainsFunc(steps, func(s table.Change) bool { return s.Column.ID == root.Schema[at].ID }) {
+		at := slices.IndexFunc(root.Schema, func(c table.Column) bool { return strings.EqualFold(c.Name, step.Was.Name) }) // as DuckDB and Spark do
+		if at >= 0 && !slices.ContainsFunc(steps, func(s table.Change) bool { return s.Column.ID == root.Schema[at].ID }) {
 			return false
 		}
 	}
