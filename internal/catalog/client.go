@@ -77,6 +77,8 @@ type Client struct {
 	marker   atomic.Pointer[string] // see ExpectMarker
 	contact  contact
 	calls    *limit.Limit
+	// storeRestart is nil until one has been seen.
+	storeRestart atomic.Pointer[StoreRestart]
 	// tokenPage is a guess at the value of tokenPageKey.
 	tokenPage atomic.Uint64
 	// ids remembers which id each name led to. It is only a guess, which every read checks.

@@ -32,11 +32,9 @@ type Landed struct {
 	Swap int64
 }
 
-// listLanded returns one operation that lists a swap's packs and table.SparedObjects. Before table.FormatGuarded no marker
-// would clear the lists, so it then does nothing. etcd counts it as up to five.
-func listLanded(s *table.Swap) *pb.RequestOp {
-	var packs, objects []string
-	for _, v := range s.Versions {
+// broughtIn returns the packs and the table.SparedObjects of some versions, each once.
+func broughtIn(versions []table.Version) (packs, objects []string) {
+	for _, v := range versions {
 		objects = append(objects, table.SparedObjects(&v.Record.Change, v.Record.Writes)...)
 		for i := range v.Record.Writes {
 			if object := v.Record.Writes[i].File.Object; table.IsPack(object) {
@@ -44,14 +42,23 @@ func listLanded(s *table.Swap) *pb.RequestOp {
 			}
 		}
 	}
+	slices.Sort(packs)
+	slices.Sort(objects)
+	return slices.Compact(packs), slices.Compact(objects)
+}
+
+// listLanded returns one operation that lists those of a swap. Before table.FormatGuarded no marker
+// would clear the lists, so it then does nothing. etcd counts it as up to five.
+func listLanded(s *table.Swap) *pb.RequestOp {
+	packs, objects := broughtIn(s.Versions)
+	objects = slices.DeleteFunc(objects, func(key string) bool { return mayBeCollected(key, s.Oldest) })
 	before := &pb.TxnRequest{Compare: []*pb.Compare{is(formatReachedKey(table.FormatGuarded), nil)}}
 	list := func(prefix string, keys []string) {
 		if len(keys) == 0 {
 			return
 		}
-		slices.Sort(keys)
 		ofGroup, sequence := prefix+string(number(uint64(s.Group))), s.Head().Sequence
-		before.Failure = append(before.Failure, put(ofGroup+string(number(sequence)), []byte(strings.Join(slices.Compact(keys), "\n"))))
+		before.Failure = append(before.Failure, put(ofGroup+string(number(sequence)), []byte(strings.Join(keys, "\n"))))
 		if sequence > maxLanded {
 			before.Failure = append(before.Failure, remove(ofGroup, ofGroup+string(number(sequence-maxLanded))))
 		}
@@ -59,6 +66,13 @@ func listLanded(s *table.Swap) *pb.RequestOp {
 	list(landedPacksPrefix, packs)
 	list(landedObjectsPrefix, objects)
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: before}}
+}
+
+// mayBeCollected is for a removal's marker, which alone can land long after its epoch has closed, as when its node has been paused.
+// Garbage collection keeps it and its spare for over table.NameEpochs. After that, the right store may have neither.
+func mayBeCollected(object string, oldest table.Epoch) bool {
+	epoch, _ := table.EpochOf(object)
+	return epoch+table.NameEpochs <= oldest
 }
 
 // decodeLanded returns each object once, with the first swap that lists it.

@@ -47,9 +47,10 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 			is(viewIDKey, number(s.View)),
 			is(headKey, encodeGroupHead(s.Parent)),
 			compare(epochKey, pb.Compare_LESS, number(uint64(s.Oldest+table.OpenEpochs))),
+			storeStartsAtMost(s.StoreRestarts + 1),
 		},
 		Success: append(make([]*pb.RequestOp, 0, 1+len(s.Versions)), put(headKey, encodeGroupHead(s.Head()))),
-		Failure: []*pb.RequestOp{get(viewIDKey), get(headKey), get(epochKey)},
+		Failure: []*pb.RequestOp{get(viewIDKey), get(headKey), get(epochKey), get(storeStartKey)},
 	}
 	if s.Parent.Sequence > 0 {
 		above := table.Ticket{Counter: s.Ticket.Counter, Incarnation: s.Ticket.Incarnation + 1}
@@ -76,7 +77,9 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 		return table.NotRefused, head, err
 	}
 	refusal := s.Check(numberAtEnd(valueOf(resp, 0)), head, table.Epoch(numberAtEnd(valueOf(resp, 2))))
-	if refusal == table.NotRefused && claimsName(s) {
+	if starts := c.sawStoreStart(found(resp, 3)); refusal == table.NotRefused && starts > s.StoreRestarts+1 {
+		refusal = table.StoreRestarted
+	} else if refusal == table.NotRefused && claimsName(s) {
 		refusal = table.NameTaken
 	} else if refusal == table.NotRefused {
 		err = damaged(fmt.Sprint("group ", s.Group), errors.New("a swap was refused for no reason that it shows"))

@@ -25,8 +25,12 @@ const (
 // AgeCheck fails if the store is old, and may only read. unchanged says that no node has changed the store since it started without checking it first.
 type AgeCheck func(ctx context.Context, unchanged bool) error
 
+// StartNote records the id of a start where all nodes see it.
+type StartNote func(ctx context.Context, id string) error
+
 type restarts struct {
 	check atomic.Pointer[AgeCheck]
+	note  atomic.Pointer[StartNote]
 	start atomic.Pointer[string] // nil unless the store has ids
 }
 
@@ -36,6 +40,9 @@ func (s *S3) CheckAfterRestarts(check AgeCheck) {
 		s.restarts.check.Store(&check)
 	}
 }
+
+// NoteStarts makes note come before that check, if the store has ids. It must be called before CheckAfterRestarts.
+func (s *S3) NoteStarts(note StartNote) { s.restarts.note.Store(&note) }
 
 // header returns the value of StartHeader, or nil if there is no check.
 func (r *restarts) header() []string {
@@ -49,11 +56,15 @@ func (r *restarts) header() []string {
 
 // follow makes the check after an answer whose CheckedHeader told of a restart.
 func (r *restarts) follow(ctx context.Context, checked string) (err error) {
-	if check := r.check.Load(); check != nil {
+	id := strings.TrimPrefix(checked, Restarted)
+	if note := r.note.Load(); note != nil {
+		err = (*note)(ctx, id)
+	}
+	if check := r.check.Load(); check != nil && err == nil {
 		err = (*check)(ctx, true)
 	}
 	if err == nil {
-		r.start.Store(new(strings.TrimPrefix(checked, Restarted)))
+		r.start.Store(&id)
 	}
 	return err
 }

@@ -23,6 +23,8 @@ type Swap struct {
 	Ticket   Ticket
 	Versions []Version // each table's are together, and in order
 	Oldest   Epoch     // of the objects that the versions bring in
+	// StoreRestarts is how many restarts of the store those objects are known to have survived or followed.
+	StoreRestarts int64
 }
 
 // Version is one table's part in a swap.
@@ -48,10 +50,12 @@ const (
 	// NameTaken: a version gives its table a name that is taken, or may have been since Change.FreeAt.
 	// Check does not cover it. A swap has at most one version that changes where a name leads.
 	NameTaken
+	// StoreRestarted: the catalog has noted more than Swap.StoreRestarts. Check does not cover that either.
+	StoreRestarted
 )
 
 func (r Refusal) String() string {
-	return [...]string{"none", "view_moved", "head_moved", "ticket_too_low", "epoch_closed", "name_taken"}[r]
+	return [...]string{"none", "view_moved", "head_moved", "ticket_too_low", "epoch_closed", "name_taken", "store_restarted"}[r]
 }
 
 // Check is the swap's condition. The catalog evaluates the same four comparisons

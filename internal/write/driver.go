@@ -112,7 +112,11 @@ func (s *Service) carryOut(effect machine.Effect) {
 	case machine.Probe:
 		go s.probe(e)
 	case machine.Call:
-		go func() { s.post(machine.Returned{Session: e.Session, Event: s.call(e.Effect)}) }()
+		call := func() commit.Event { return s.call(e.Effect) }
+		if swap, ok := e.Effect.(commit.Swap); ok {
+			call = s.swap(swap.Swap)
+		}
+		go func() { s.post(machine.Returned{Session: e.Session, Event: call()}) }()
 	}
 }
 
@@ -170,14 +174,9 @@ func (s *Service) probe(p machine.Probe) {
 	}
 }
 
-// call makes a commit machine's request, and returns the answer.
+// call makes any other request of a commit machine than a swap, and returns the answer.
 func (s *Service) call(request commit.Effect) commit.Event {
 	switch e := request.(type) {
-	case commit.Swap:
-		began := time.Now()
-		refusal, head, err := s.config.Catalog.Swap(s.ctx, e.Swap)
-		s.metrics.swapped(e.Swap, refusal, err, began)
-		return commit.Swapped{Swap: e.Swap, Refusal: refusal, Head: head, Unknown: err != nil, LastSwap: s.config.Catalog.SwapSeen()}
 	case commit.TrialSwap:
 		return commit.TrialDone{TrialSwap: e, Failed: s.config.Catalog.TrialSwap(s.ctx) != nil}
 	case commit.Load:

@@ -75,7 +75,8 @@ type Service struct {
 	awaited sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
 	formers *lru.Cache[tenure, catalog.Tenures]
 
-	machine *machine.Machine // only Run touches it
+	machine *machine.Machine      // only Run touches it
+	looks   [table.MaxGroups]look // likewise: that of each group's last swap
 	events  chan machine.Event
 	process string // keeps this process's keys apart from all others
 	packs   atomic.Uint64

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -158,5 +159,32 @@ func TestASnapshotFromBeforeTheLastMarkerIsOldToANodeThatMissedIt(t *testing.T) 
 	must(t, bucket.Delete(t.Context(), []string{last.Marker}))
 	if err := rollback.CheckLastObjects(t.Context(), c, bucket, false); err != nil {
 		t.Errorf("the right store, which has lost the marker: %v", err)
+	}
+}
+
+// A delete's node may be paused after it has stored the marker and its spare, until garbage collection has taken both.
+func TestADeleteThatHasOutlastedItsMarkerDoesNotMakeTheStoreOld(t *testing.T) {
+	t.Parallel()
+	at, c, bucket := founded(t, table.FormatGuarded)
+	must(t, guard(t, at, bucket).Admit(t.Context()))
+	var head table.GroupHead
+	for _, age := range []table.Epoch{maintain.DefaultLimits.GraceEpochs, table.NameEpochs - 1} {
+		r := &table.Record{Version: head.Sequence + 1, Kind: table.Delete}
+		r.Change = table.Change{Kind: table.Delete, Removal: &table.Removal{Marker: table.NewMarkerKey(1, 1, 1)}}
+		swap := &table.Swap{View: 1, Parent: head, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1 + age, Versions: []table.Version{{Table: 1, Record: r}}}
+		_, next, err := c.Swap(t.Context(), swap)
+		must(t, err)
+		head = next
+		if err := rollback.CheckLastObjects(t.Context(), c, bucket, false); errors.Is(err, store.ErrWrongStore) != (age < table.NameEpochs) {
+			t.Errorf("without a marker of %d epochs ago: %v", age, err)
+		}
+	}
+}
+
+func TestARestartOfTheStoreCastsDoubtOnAManifestThatIsNamedAhead(t *testing.T) {
+	manifest := table.NewObjectKey(1, "manifests", 1+maintain.DefaultLimits.LeadEpochs, "manifest")
+	swap := &table.Swap{Versions: []table.Version{{Record: &table.Record{Change: table.Change{Manifest: manifest}}}}}
+	if (catalog.StoreRestart{Count: 1, Noted: table.Position{Epoch: 1}}).Doubts(swap) == nil {
+		t.Error("it would not be looked for")
 	}
 }

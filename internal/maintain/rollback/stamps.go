@@ -76,6 +76,13 @@ func stampUnder(ctx context.Context, s store.Store, prefix string, from table.Po
 	return 0, nil
 }
 
+// GuardRestarts makes s take no change after a restart until it has passed CheckLastObjects. The restart
+// is first noted in the catalog, so that no swap can bring in an object from before it behind the check's back.
+func GuardRestarts(c *catalog.Client, s *store.S3) {
+	s.NoteStarts(c.NoteStoreStart)
+	s.CheckAfterRestarts(func(ctx context.Context, unchanged bool) error { return CheckLastObjects(ctx, c, s, unchanged) })
+}
+
 // looksAtOnce is how many objects CheckLastObjects asks for at a time.
 const looksAtOnce = 32
 

@@ -284,9 +284,7 @@ func (n *Node) connect() (err error) {
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 	}
 	if n.guard.Stamps {
-		n.bucket.CheckAfterRestarts(func(ctx context.Context, unchanged bool) error {
-			return rollback.CheckLastObjects(ctx, n.catalog, n.bucket, unchanged)
-		})
+		rollback.GuardRestarts(n.catalog, n.bucket)
 	}
 	n.writes = write.New(n.ctx, write.Config{
 		Commit: commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},

@@ -67,6 +67,8 @@ type (
 		Unknown bool
 		Refusal table.Refusal
 		Head    table.GroupHead // as a refused swap found it
+		// Missing is the objects that the store may have lost in a restart. If there are any, no copy of the swap can land.
+		Missing []string
 		// LastSwap is as in Message.
 		LastSwap int64
 	}

@@ -234,8 +234,26 @@ func (g *group) onRefused(f *flight, e Swapped) {
 		g.conclude([]Result{{Attempt: w.Write.Attempt, Outcome: Stale}})
 	case table.EpochClosed:
 		g.epoch = max(g.epoch, f.Oldest+table.OpenEpochs)
+	case table.StoreRestarted:
+		g.giveUpMissing(f, e.Missing)
 	default:
 	}
+}
+
+// giveUpMissing answers the entries that need one of some objects. Another holder may yet find those, so the outcome is unknown.
+func (g *group) giveUpMissing(f *flight, objects []string) {
+	missing := func(object string) bool { return slices.Contains(objects, object) }
+	var results []Result
+	for _, v := range f.versions {
+		for _, w := range v.entries {
+			if missing(w.Write.File.Object) || slices.ContainsFunc(table.SparedObjects(&w.Change, w.Parts), missing) {
+				results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Unknown})
+				g.queue.drop(w)
+				g.holds.release(w)
+			}
+		}
+	}
+	g.conclude(results)
 }
 
 // conclude tells each attempt's origin its result, with one message for each origin.

@@ -141,3 +141,19 @@ func TestLookupsAreBoundedAndHangingOnesStopNoOtherTable(t *testing.T) {
 		t.Errorf("%d ran, leaving %d in flight and %d tables", len(began), l.inFlight, len(l.tables))
 	}
 }
+
+func TestOnlyTheEntriesWhoseObjectsAreMissingAreGivenUp(t *testing.T) {
+	r := newHolder(t)
+	r.submit(r.write(scans))
+	in := func(pack string) func(*Entry) { return func(e *Entry) { e.Write.File.Object = pack } }
+	inPart := func(e *Entry) {
+		e.Parts = []table.Write{{Name: e.Write.Name.Part(0), Rows: 1, File: table.File{Object: "part"}}}
+	}
+	lost, lostPart, kept := r.write(scans, in("lost")), r.write(scans, inPart), r.write(scans, in("kept"))
+	r.submit(lost, lostPart, kept)
+	r.land()
+	refused := effectOf[Swap](t, take[Swap](r)).Swap
+	r.do(Swapped{Swap: refused, Refusal: table.StoreRestarted, Head: refused.Parent, Missing: []string{"lost", "part"}})
+	r.check(len(r.land().Versions[0].Record.Writes) == 1, "the next swap has other writes than the one whose pack is there")
+	r.check(r.outcome(lost) == Unknown && r.outcome(lostPart) == Unknown && r.outcome(kept) == Landed, "the outcomes are wrong")
+}

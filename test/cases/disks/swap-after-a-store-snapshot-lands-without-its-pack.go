@@ -2,12 +2,11 @@
 
 // package: internal/maintain/rollback
 
-// P1. README.md admits this gap. A write is held up between its upload and its swap, for as long as the bundled store takes to restart on a
-// snapshot from before that upload. The snapshot lacks nothing that has landed, and passes. Then the swap lands, and the write gets its stamp.
+// P1. A write is held up between its upload and its swap, for as long as the bundled store takes to restart on a
+// snapshot from before that upload. The snapshot lacks nothing that has landed, and passes. The swap used to land then, and the write got its stamp.
 package rollback_test
 
 import (
-	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -38,9 +37,7 @@ func TestCaseASwapThatIsHeldUpAcrossARestartOnASnapshot(t *testing.T) {
 	defer proxy.Close()
 	s := objectstest.Client(t, proxy.URL, objectstest.Keys)
 	s.Require(recorded(t, c))
-	s.CheckAfterRestarts(func(ctx context.Context, unchanged bool) error {
-		return rollback.CheckLastObjects(ctx, c, s, unchanged)
-	})
+	rollback.GuardRestarts(c, s)
 
 	heldUp := packAfter(c.Revision(), 1)
 	must(t, s.Put(t.Context(), heldUp, nil))
