@@ -192,6 +192,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A full store kept its garbage for good](r4-30-full-store-kept-its-garbage.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
+- [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
 - [A lost catalog still costs the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [The repeat of a delete was told that its key had been reused, after the store had lost its marker](r4-30-lost-marker-refused-a-repeat.md)
@@ -220,6 +221,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A snapshot of the store from the last moment took writes](r4-30-store-snapshot-of-the-last-moment.md)
 - [A snapshot of the store was accepted once its last epoch had closed](r4-30-store-snapshot-outwaited-its-refusal.md)
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
+- [A swap that was held up across a restart of the store landed without its pack](r4-30-swap-across-a-store-restart.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
 - [`verify` passed a catalog that the nodes refused as old](r4-30-verify-passed-an-old-catalog.md)

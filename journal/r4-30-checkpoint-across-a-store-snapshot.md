@@ -10,11 +10,6 @@ If one is missing nothing is sent. Maintenance tries again, and a client gets 50
 
 **The cost.** One HEAD for each of those objects, 32 at a time. So a checkpoint waits for the store twice more, and a delete or an engine's commit once more. `--trust-catalog` does without.
 
-**What is left.** An entry can be held up after its last upload or look, as by a holder that is paused, for as long as the store takes to restart on a snapshot and be accepted. It then lands without its object.
-Another store than the bundled one is refused at the next upload, so no write is acknowledged. The bundled store is checked only once for each start, and the write is acknowledged.
-`swap-after-a-store-snapshot-lands-without-its-pack` shows that, and is expected to fail. No fix has been built. There are two to try:
-
-- Note each start of the store in the catalog, and refuse a swap whose objects are from before it, until the holder has looked for them. That is complete, but changes the swap's conditions and how entries go back to their origins.
-- Check the bundled store after each upload too, for the epochs that were open at its restart. That is small, but misses nodes that start later, and ties uploads to the catalog after every ordinary crash.
+**What was left.** An entry could be held up after its last upload or look, until the store had restarted on a snapshot and been accepted. [A later fix](r4-30-swap-across-a-store-restart.md) has that.
 
 **The tests.** `TestACheckpointBringsInNoFileThatTheStoreNoLongerHas`, `TestAnEntryIsNotSentIfTheStoreNoLongerHasOneOfItsObjects`, and the case `checkpoint-across-a-store-snapshot-loses-its-file`.

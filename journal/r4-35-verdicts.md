@@ -7,7 +7,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | id | verdict | |
 | --- | --- | --- |
 | K1 | fixed | [The entry](r4-30-old-store.md). Every upload now depends on the newest marker, on any server. |
-| K2 | fixed | [The entry](r4-30-old-store.md), and [that for a snapshot of the last 2 s](r4-30-store-snapshot-of-the-last-moment.md). [Behind a proxy too](r4-30-store-restart-went-unseen.md), and [behind a late swap](r4-30-store-snapshot-behind-a-late-swap.md). Open for a swap that is held up across the restart: `swap-after-a-store-snapshot-lands-without-its-pack`. |
+| K2 | fixed | [The entry](r4-30-old-store.md), and [that for a snapshot of the last 2 s](r4-30-store-snapshot-of-the-last-moment.md). [Behind a proxy too](r4-30-store-restart-went-unseen.md), and [behind a late swap](r4-30-store-snapshot-behind-a-late-swap.md). So is [a swap that is held up across the restart](r4-30-swap-across-a-store-restart.md). |
 | K3 | fixed | [The entry](r4-30-catalog-rolled-back-by-a-moment.md), and [that for readers](r4-30-readers-saw-unstamped-versions.md). |
 | K4 | fixed | [The entry](r4-30-old-catalog-outruns-guard.md), and K3 for the last seconds. |
 | K5 | fixed | [The entry](r4-30-catalog-member-rolled-back-in-place.md). A copy from the last 5 ms before a crash still passes. That has no test. |

@@ -1,0 +1,24 @@
+# A swap that was held up across a restart of the store landed without its pack
+
+**How it showed.** A write was held up between its upload and its swap. The bundled store restarted on a snapshot from before that upload, which lacked nothing that had landed, and was accepted. The swap then landed, and the write was acknowledged.
+
+**The cause.** That store is [checked once for each start](r4-30-store-restart-went-unseen.md), and only [for what has landed](r4-30-store-snapshot-behind-a-late-swap.md). Nothing kept an older object from landing afterwards.
+
+**The fix.** A node notes the store's new start in the catalog before it checks the store. The catalog refuses a swap whose holder has not heard of the last note (`catalog/restarts.go`).
+A holder that has heard of it first looks for the swap's objects whose names may be older than the note (`write/restarts.go`). So a swap lands either before the note, and the check finds its objects, or after a look at the new store.
+If the look fails, the swap is sent so that it is refused. The entries with such objects are given up as unknown, and the others go into the next swap. All copies of a swap share one look.
+
+Having the origin look before it acknowledges would have been less code. But the version would still have landed without its rows, and a repeat through another node would have been acknowledged as a duplicate.
+
+**The cost.**
+
+- One more comparison in each swap, which adds nothing to etcd's count of operations. One more read of the catalog when a node starts or the store restarts, and one write for each start of the store.
+- After a restart, a holder may have one swap refused. The packs that were in flight get a HEAD. Other objects are named ahead, so a swap waits for one HEAD for up to 9 epochs if it has a checkpoint, and 17 if it has a delete.
+  If the store does not answer that within 1 s, those entries' outcomes are unknown.
+- If the store restarts while the catalog is full, it takes no upload and confirms no absence until the catalog has room. Writes are refused then anyway, but this can fail an engine's load of a table.
+- The key `store-start`, also at format 3. A holder of the release before does not heed it.
+
+**What is left.** Another store does not tell of its restarts. There such a swap lands, is not acknowledged, and has the store refused at the next upload. The simulator and the specification do not model this condition.
+
+**The tests.** `TestASwapThatIsHeldUpAcrossARestartOfTheStoreLandsOnlyWithItsObjects`, `TestOnlyTheEntriesWhoseObjectsAreMissingAreGivenUp`, `TestARestartOfTheStoreCastsDoubtOnAManifestThatIsNamedAhead`,
+and the case `swap-after-a-store-snapshot-lands-without-its-pack`.
