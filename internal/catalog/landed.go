@@ -32,7 +32,7 @@ type Landed struct {
 	Swap int64
 }
 
-// broughtIn returns the packs and the table.SparedObjects of some versions, each once.
+// broughtIn returns the packs and the table.SparedObjects of some versions. A pack comes once for each of its writes.
 func broughtIn(versions []table.Version) (packs, objects []string) {
 	for _, v := range versions {
 		objects = append(objects, table.SparedObjects(&v.Record.Change, v.Record.Writes)...)
@@ -42,9 +42,7 @@ func broughtIn(versions []table.Version) (packs, objects []string) {
 			}
 		}
 	}
-	slices.Sort(packs)
-	slices.Sort(objects)
-	return slices.Compact(packs), slices.Compact(objects)
+	return packs, objects
 }
 
 // listLanded returns one operation that lists those of a swap. Before table.FormatGuarded no marker
@@ -57,8 +55,9 @@ func listLanded(s *table.Swap) *pb.RequestOp {
 		if len(keys) == 0 {
 			return
 		}
+		slices.Sort(keys)
 		ofGroup, sequence := prefix+string(number(uint64(s.Group))), s.Head().Sequence
-		before.Failure = append(before.Failure, put(ofGroup+string(number(sequence)), []byte(strings.Join(keys, "\n"))))
+		before.Failure = append(before.Failure, put(ofGroup+string(number(sequence)), []byte(strings.Join(slices.Compact(keys), "\n"))))
 		if sequence > maxLanded {
 			before.Failure = append(before.Failure, remove(ofGroup, ofGroup+string(number(sequence-maxLanded))))
 		}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -73,7 +74,8 @@ func (r StoreRestart) Doubts(s *table.Swap) (keys []string) {
 		return nil
 	}
 	packs, objects := broughtIn(s.Versions)
-	for _, key := range packs {
+	slices.Sort(packs)
+	for _, key := range slices.Compact(packs) {
 		if named, _ := table.ParsePosition(strings.TrimPrefix(key, table.PackPrefix)); named.Revision < r.Noted.Revision {
 			keys = append(keys, key)
 		}
