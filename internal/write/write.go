@@ -75,11 +75,12 @@ type Service struct {
 	awaited sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
 	formers *lru.Cache[tenure, catalog.Tenures]
 
-	machine *machine.Machine      // only Run touches it
-	looks   [table.MaxGroups]look // likewise: that of each group's last swap
+	machine *machine.Machine // only Run touches it
 	events  chan machine.Event
 	process string // keeps this process's keys apart from all others
 	packs   atomic.Uint64
+
+	looks [table.MaxGroups]look // that of each group's last swap; only Run touches them
 
 	// These show other goroutines what the machine was last told, and what it last said.
 	status   atomic.Pointer[member.Status]
