@@ -22,3 +22,4 @@ Having the origin look before it acknowledges would have been less code. But the
 
 **The tests.** `TestASwapThatIsHeldUpAcrossARestartOfTheStoreLandsOnlyWithItsObjects`, `TestOnlyTheEntriesWhoseObjectsAreMissingAreGivenUp`, `TestARestartOfTheStoreCastsDoubtOnAManifestThatIsNamedAhead`,
 and the case `swap-after-a-store-snapshot-lands-without-its-pack`.
+It was also played on real processes with a paused holder, which depends too much on timing for CI. Four times of four, the write got 504 and its repeat landed.
