@@ -215,6 +215,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A flipped bit in a catalog member's database was served](r4-30-rot-in-the-catalog-was-served.md)
 - [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
 - [A change got 504 on a healthy cluster, behind its own client's listings](r4-30-stamp-queued-behind-its-own-client.md)
+- [The status page made up figures while it held a table back](r4-30-status-page-made-up-figures.md)
 - [A snapshot of the store passed behind a proxy, or if it lacked only a checkpoint](r4-30-store-restart-went-unseen.md)
 - [A snapshot of the store passed if the last swap had brought in an older object](r4-30-store-snapshot-behind-a-late-swap.md)
 - [A snapshot of the store from the last moment took writes](r4-30-store-snapshot-of-the-last-moment.md)

@@ -173,3 +173,29 @@ func TestATableIsShownAsItLastWasWithEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestFiguresThatAreHeldBackMakeUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld()
+		config, evident := &w.monitors["a"].config, int64(0)
+		tables := config.Tables
+		config.Evident = func(int64) int64 { return evident }
+		config.Tables = func(ctx context.Context) ([]table.Snapshot, error) {
+			all, err := tables(ctx)
+			all[0].Changed = int64(all[0].Head.Version)
+			return append(all, table.Snapshot{ID: 9, Head: all[0].Head, Changed: all[0].Changed, Root: table.Root{Name: "gone", Dropped: 1}}), err
+		}
+		if s := w.status(t, time.Second); len(s.Tables) != 1 || s.Tables[0].DataFiles != nil {
+			t.Errorf("without any evidence, the tables are %+v", s.Tables)
+		}
+		evident = 1000
+		w.status(t, time.Second)
+		w.status(t, time.Minute) // with the figures of a minute ago
+		evident = math.MaxInt64
+		for range 2 {
+			if got := w.status(t, time.Second).Tables[0].VersionRate; got > 100 {
+				t.Errorf("100 versions a second are shown as %v", got)
+			}
+		}
+	})
+}

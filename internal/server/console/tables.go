@@ -51,38 +51,43 @@ type DataFiles struct {
 // tableWatch remembers the tables from one status to the next.
 type tableWatch struct {
 	known   map[table.ID]*watched
-	when    time.Time
 	dropped []string
 	shown   map[table.ID]shown
 }
 
 // shown is what may be told of a table, since no rollback of the catalog could undo it unnoticed.
 type shown struct {
-	evident *table.Snapshot
-	next    *table.Snapshot // the oldest that awaits evidence, which on a busy table the newest may never have
+	evident *sighting
+	next    *sighting // the oldest that awaits evidence, which on a busy table the newest may never have
+}
+
+// sighting is a table as it was at some time.
+type sighting struct {
+	table.Snapshot
+	when time.Time
 }
 
 // holdBack replaces each table whose last change has no evidence with an earlier state of it.
-func (tw *tableWatch) holdBack(snapshots []table.Snapshot, evidentUpTo func(int64) int64) []table.Snapshot {
-	var newest int64
+func (tw *tableWatch) holdBack(snapshots []table.Snapshot, evidentUpTo func(int64) int64) []sighting {
+	now, newest := time.Now(), int64(0)
 	for i := range snapshots {
 		newest = max(newest, snapshots[i].Changed)
 	}
-	evident, all, told := evidentUpTo(newest), make(map[table.ID]shown, len(snapshots)), make([]table.Snapshot, 0, len(snapshots))
+	evident, all, told := evidentUpTo(newest), make(map[table.ID]shown, len(snapshots)), make([]sighting, 0, len(snapshots))
 	for _, s := range snapshots {
 		t := tw.shown[s.ID]
 		if t.next != nil && t.next.Changed <= evident {
 			t = shown{evident: t.next}
 		}
 		if s.Changed <= evident {
-			t = shown{evident: &s}
+			t = shown{evident: &sighting{s, now}}
 		} else if t.next == nil {
-			t.next = &s
+			t.next = &sighting{s, now}
 		}
 		if all[s.ID] = t; t.evident != nil {
 			told = append(told, *t.evident)
-		} else if t.next.Head.Version > 0 { // Otherwise it is new.
-			told = append(told, table.Snapshot{ID: s.ID, Root: table.Root{Name: s.Root.Name}})
+		} else if t.next.Head.Version > 0 && s.Root.Dropped == 0 { // Otherwise it is new, or may be long gone.
+			told = append(told, sighting{Snapshot: table.Snapshot{ID: s.ID, Root: table.Root{Name: s.Root.Name}}})
 		}
 	}
 	tw.shown = all
@@ -93,7 +98,7 @@ type watched struct {
 	id        table.ID
 	head      table.Head
 	root      table.Root
-	blank     bool // nothing of it could be shown
+	when      time.Time // at which it had that head, or zero if nothing of it could be shown
 	dataFiles *DataFiles
 	counted   string // the manifest that dataFiles sums up
 	tried     time.Time
@@ -103,25 +108,22 @@ type watched struct {
 }
 
 func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
-	snapshots, err := c.Tables(ctx)
-	if err != nil {
-		snapshots = nil
-	} else if c.Evident != nil {
-		snapshots = tw.holdBack(snapshots, c.Evident)
-	}
 	tw.dropped = nil
-	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(s table.Snapshot) bool {
+	all, err := c.Tables(ctx)
+	if err != nil {
+		return []Table{}, err
+	}
+	evident := c.Evident
+	if evident == nil {
+		evident = func(revision int64) int64 { return revision }
+	}
+	snapshots := slices.DeleteFunc(tw.holdBack(all, evident), func(s sighting) bool {
 		if s.Root.Dropped != 0 {
 			tw.dropped = append(tw.dropped, s.Root.Name)
 		}
 		return s.Root.Dropped != 0
 	})
-	tables := make([]Table, len(snapshots))
-	if err != nil {
-		return tables, err
-	}
-	interval, known := time.Since(tw.when), make(map[table.ID]*watched, len(snapshots))
-	tw.when = time.Now()
+	tables, known := make([]Table, len(snapshots)), make(map[table.ID]*watched, len(snapshots))
 	var stale []*watched
 	for i, s := range snapshots {
 		t := Table{id: s.ID, Name: s.Root.Name, Version: s.Head.Version, Rows: s.Head.Rows, Tail: s.Head.Version - s.Root.Through}
@@ -129,12 +131,12 @@ func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 		w := tw.known[s.ID]
 		if w == nil {
 			w = &watched{id: s.ID}
-		} else if interval <= maxInterval && !w.blank && t.Version > w.head.Version {
+		} else if interval := s.when.Sub(w.when); interval <= maxInterval && t.Version > w.head.Version {
 			t.VersionRate = float64(t.Version-w.head.Version) / interval.Seconds()
 			t.RowRate = float64(s.Head.NextRow-w.head.NextRow) / interval.Seconds()
 		}
-		w.head, w.root, w.blank = s.Head, s.Root, t.Behind && tw.shown[s.ID].evident == nil
-		if s.Root.Manifest == "" {
+		w.head, w.root, w.when = s.Head, s.Root, s.when
+		if s.Root.Manifest == "" && !s.when.IsZero() {
 			w.dataFiles, w.counted = new(DataFiles), ""
 		}
 		if s.Root.Manifest != w.counted || w.measured < s.Head.Version {
