@@ -100,6 +100,8 @@ func (g *Guard) checkBuild(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// One that is not running can make no file, and may never come back.
+	view.Members = slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return len(view.Departures) == 0 && g.Stopped(ctx, m.Address) })
 	return checkMembers(view, g.Address, func(members []member.Member) map[string]time.Time { return g.Clocks(ctx, members) })
 }
 
@@ -123,7 +125,7 @@ func checkMembers(view member.View, self string, clocks func([]member.Member) ma
 	told := clocks(older)
 	for _, m := range older {
 		if clock, answered := told[m.Address]; !answered {
-			silent = fmt.Errorf("the cluster has no data file yet, and %s has not said which build it runs; start that node again", m.Name)
+			silent = fmt.Errorf("the cluster has no data file yet, and %s has not said which build it runs; start that node again, or any node with the release before", m.Name)
 		} else if clock.IsZero() {
 			return errEarly
 		}

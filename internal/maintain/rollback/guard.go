@@ -61,6 +61,8 @@ type Guard struct {
 	Vet func(context.Context) error
 	// Clocks asks members for the time, and returns their answers by address. It is needed only beside nodes of format 3.
 	Clocks func(context.Context, []member.Member) map[string]time.Time
+	// Stopped reports whether an address is known to have no node. It is needed as Clocks is.
+	Stopped func(ctx context.Context, address string) bool
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
 	// Stamps says that acknowledgments wait for stamps, without which CheckLastObjects would take a lost pack for an old store.

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -339,7 +340,7 @@ func (n *Node) connect() (err error) {
 		Statements: iceberg.Statements{Store: bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.monitor = n.newMonitor()
-	n.guard.Clocks = n.monitor.Clocks
+	n.guard.Clocks, n.guard.Stopped = n.monitor.Clocks, n.refuses
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
@@ -356,6 +357,15 @@ func (n *Node) beforeShowing(ctx context.Context, revision int64) error {
 		return nil
 	}
 	return n.guard.AwaitEvidence(ctx, revision, n.writes.AwaitStamp)
+}
+
+// refuses reports whether nothing listens at a peer's address.
+func (n *Node) refuses(ctx context.Context, address string) bool {
+	conn, err := socket.NewDialer(n.config.DialFrom, time.Second).DialContext(ctx, "tcp", address)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // readersPuts returns this node's part of the quarter of the budget that Iceberg loads may spend.
