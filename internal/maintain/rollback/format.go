@@ -100,9 +100,15 @@ func (g *Guard) checkBuild(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// One that is not running can make no file, and may never come back.
-	view.Members = slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return len(view.Departures) == 0 && g.Stopped(ctx, m.Address) })
-	return checkMembers(view, g.Address, func(members []member.Member) map[string]time.Time { return g.Clocks(ctx, members) })
+	return checkMembers(view, g.Address, func(members []member.Member) map[string]time.Time {
+		told := g.Clocks(ctx, members)
+		for _, m := range members {
+			if _, answered := told[m.Address]; !answered && g.Stopped(ctx, m.Address) {
+				told[m.Address] = time.Now() // It can make no file and may never come back, so it passes.
+			}
+		}
+		return told
+	})
 }
 
 // checkMembers goes by two things that came after the lineage columns, and before the first release of format 3:
