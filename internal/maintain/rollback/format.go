@@ -100,7 +100,15 @@ func (g *Guard) checkBuild(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return checkMembers(view, g.Address, func(members []member.Member) map[string]time.Time { return g.Clocks(ctx, members) })
+	return checkMembers(view, g.Address, func(members []member.Member) map[string]time.Time {
+		told := g.Clocks(ctx, members)
+		for _, m := range members {
+			if _, answered := told[m.Address]; !answered && g.Stopped(ctx, m.Address) {
+				told[m.Address] = time.Now() // It can make no file and may never come back, so it passes.
+			}
+		}
+		return told
+	})
 }
 
 // checkMembers goes by two things that came after the lineage columns, and before the first release of format 3:
@@ -123,7 +131,7 @@ func checkMembers(view member.View, self string, clocks func([]member.Member) ma
 	told := clocks(older)
 	for _, m := range older {
 		if clock, answered := told[m.Address]; !answered {
-			silent = fmt.Errorf("the cluster has no data file yet, and %s has not said which build it runs; start that node again", m.Name)
+			silent = fmt.Errorf("the cluster has no data file yet, and %s has not said which build it runs; start that node again, or any node with the release before", m.Name)
 		} else if clock.IsZero() {
 			return errEarly
 		}
