@@ -2,9 +2,23 @@
 
 package sim
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
 // The tests in this file show open bugs, and are skipped for as long as they do.
+
+// skipIfBroken skips a test whose run broke the given rule, and fails it for any other error.
+func skipIfBroken(t *testing.T, rule Rule, seed uint64, script string) {
+	t.Helper()
+	_, err := Run(script, options(seed))
+	if v, ok := errors.AsType[*Violation](err); ok && v.Rule == rule {
+		t.Skipf("seed %d: %v", seed, err)
+	} else if err != nil {
+		t.Fatalf("seed %d: %v", seed, err)
+	}
+}
 
 func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 	for name, fault := range map[string]string{
@@ -13,9 +27,7 @@ func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(10) {
-				if _, err := Run(cloud+"nodes 3; let victims n1..n2; "+fault+"; wait 5s; expect victims relieved", options(seed+1)); err != nil {
-					t.Skipf("seed %d: %v", seed+1, err)
-				}
+				skipIfBroken(t, Expected, seed+1, cloud+"nodes 3; let victims n1..n2; "+fault+"; wait 5s; expect victims relieved")
 			}
 		})
 	}
@@ -23,7 +35,5 @@ func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 
 func TestTheBudgetIsExpectedToBeOverspentUnreported(t *testing.T) {
 	const script = "turns shared 10s; budget 20; nodes 3; tables 2; edits 12; load 20; wait 2s; pause n1; wait 20s; resume n1; wait 50s"
-	if _, err := Run(script, options(93)); err != nil {
-		t.Skip(err)
-	}
+	skipIfBroken(t, WithinBudget, 93, script)
 }
