@@ -291,6 +291,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
 - [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
+- [Retention stood still while the nodes kept restarting](r4-34-retention-waited-for-a-long-life.md)
 - [A second attack on the fixes for stalls and for the Kafka door](r4-34-second-attack-on-stalls.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What a storm of PUTs reported ahead excused a later overspend](r4-34-storm-excused-a-later-overspend.md)
