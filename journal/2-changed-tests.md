@@ -493,6 +493,6 @@ An engineer who made none of them read each one.
 | The case `readers-of-every-kind-see-an-unstamped-version` | It looks for a second append in the history, where it looked for version 2, which may be a checkpoint. This change had no row. | As strict, by an independent check: the write is seen whatever its version. |
 | `awaitGone` in `test/removal` | If an encoded copy outlasts the last plain one, it looks again until the same limit. | It failed at 26 s of the promised 36, since it demanded that encoded copies go no later than plain ones, which nothing promises. Checked independently, and as strict on the promise: the limit, the workload and both searches are the same. |
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. |
-| The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. |
-| The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. |
-| The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. It awaits its check. |
+| The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | Checked, and as strict: the bug and the test that must catch it are the same. |
+| The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Checked. Stricter: its code is the same, and it must now pass. |
+| The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. Checked, and as strict: all 18 copied definitions are identical, and signals, cuts and waits do the same. The cases now also know a part by its start time. |
