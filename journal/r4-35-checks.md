@@ -130,3 +130,42 @@ The test of Spark's TRUNCATE now demands a conflict, the test of known stalls is
 - The other 40 scenarios, the floods among them, and the saved seeds that are not named above.
 - Any history on a commit after `4082ea43`. That one had only four histories and five scenarios.
 - Rollbacks behind a proxy or with `--trust-catalog`, and all that check 2 left out.
+
+## Check 4: `dfb8b49c`, and `a074e891` with one fix
+
+All scenarios and the first histories ran on `dfb8b49c`. Histories marked ¹ also had [the fix for retention](r4-34-retention-waited-for-a-long-life.md), which the checker wrote and no one has attacked.
+Those marked ² had that fix on `a074e891`. Load averages were between 14 and 238, and the check had a share of 12 cores, later 22. No run used `IGNORE`, and no failure was played again.
+
+**No acknowledged write was lost or doubled, no chain forked, and no read was stale. Of all 59 scenarios, 58 passed.** The longest delay was 9.2 s, in `classic-links`.
+
+| promise | what happened, and why | found by | its test |
+| --- | --- | --- | --- |
+| P44 | Rows outlived their retention by over a minute. No node lived until its first poll, which came 20 to 26 s after its start. That also fits check 3's finding. | `default-settings`, seed 1 | **Fixed.** `TestRetentionIsAppliedByANodeThatKeepsRestarting` |
+| P46 | While no node lives for an epoch, no epoch ends, so erasure waits. | tracing P44 | **Open.** `epochs-stand-still-while-all-nodes-keep-restarting` |
+| P7 | An engine's delete got 409, though no update had landed since its load. One of 5,018 rows had, 65 epochs before. Once such ids are erased, `Scanner.Replaced` assumes the worst for 68 epochs. That needs an `--erase-within` of a few hours or less. | 44006 | **Open.** `engine-delete-after-a-large-update-is-erased-gets-a-conflict` |
+| P24 | One of 14 nodes refused two new writes as `not_written`, and blamed the upload. Probably it was two epochs of 500 ms behind its uploader, and `Epoch.Covers` refused the pack. With epochs of 100 ms, pauses of 0.45 s gave that answer to 4 of 1,644 writes, and with 30 s to none. The rule guards P1, and `08d015a` has it too. | `uploader-and-next`, at a load of 93 | **Open,** and not proven from the record. The script `bug-a-slow-upload-outlives-its-name` demands that refusal. |
+| P7 | An engine's delete got 409 because one of its rows had been updated. | many runs | **Open,** as in check 2. |
+| P7 | An engine's delete got 409 across a restore. | 44102, 44104 | **Open,** as in check 3. |
+| P5 | kafka-python waited over 15 s. It was matched by what the client saw. | 44004, 44016, 44018 | **Open,** as in check 2. |
+
+| history | held | seeds, with those that held in bold |
+| --- | --- | --- |
+| `mixed-history-shared-turns` | 3 of 5 | **44001**, 44006¹, **44009**¹, **44013**², 44017² |
+| `mixed-history-classic-turns` | 3 of 5 | **44002**, 44007¹, **44010**¹, **44014**², 44018² |
+| `mixed-history-default-settings` | 2 of 5 | **44003**, 44008¹, 44011¹, 44015², **44019**² |
+| `mixed-history-long-faults` | 1 of 4 | 44004 (classic), 44005, **44012**¹, 44016² (classic) |
+| those four, on their usual seed | 11 of 15 | 1 |
+| `mixed-history-disks` | 0 of 4 | 44101, 44102 (classic), 44103¹ (default epochs), 44104² |
+| `mixed-history-pack-stores` | 2 of 2 | **44201**, **44202**¹ (classic) |
+| `mixed-history-rollbacks`, with 120 s of load | 4 of 5 | **44501**, **44502** (classic), 44503², **44504**² (classic), **44505**² (default epochs) |
+| `errands`, `errands-of-engines`, `errands-in-a-full-catalog` | 4 of 4 | **44301**, **44302**¹ (classic, disks), **44401**, **44303**¹ |
+
+The Kafka clients were reinstalled during the check. So 44103 had none, and a sixteenth run of seed 1 lacked Java's and could not be played. Its judge found nothing.
+
+**The changed tests.** The three [rows](2-changed-tests.md#round-4) that awaited a check at `a074e891` are as strict. The two skips in `test/sim` are in new tests, and replace none.
+But they skipped any error, even a lost write, and now skip only their own.
+
+**Not checked.**
+
+- Any commit after `a074e891`, and the scenarios on any after `dfb8b49c`.
+- A wrong clock, `errands-of-engines` under classic turns, and all that check 3 left out but its scenarios.
