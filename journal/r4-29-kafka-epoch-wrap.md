@@ -10,8 +10,13 @@ The cost is a format step, and that other values under the same numbers are told
 A lap can also end in one of those two epochs. Of the clients that we test, only librdkafka lets its epoch go round, and it never stamps a record twice. So a connection that names librdkafka in its
 ApiVersions request clears one bit of the tag, and between two such digests the timestamp always counts. Its new record is then refused or asked for again, and not dropped.
 
-For a client that gives no such name, no fix exists. Its new record and kafkajs's retry are the same bytes, of which one must land and the other must not. Refusing both would stop kafkajs for good after any lost answer.
-The case `kafka-epoch-lap-ends-where-it-began` shows that, and is expected to fail.
+A binding can hide that name, and librdkafka before 1.4 gives none. Turning the rule round, so that a stamp counts for every client but kafkajs and Sarama, was built and undone.
+An unknown client that stamps a retry anew then got `INVALID_RECORD` for a batch that had landed. That takes one lost answer, where this bug takes exactly 32,768 failures.
+
+**For the clients that remain, no fix exists.** One producer lands a batch, loses the answer, and sends it again with a later stamp. Another lands the same batch, fails 32,768 times while it reaches no node, and sends an
+equal record. The cluster gets the same bytes from both. An acknowledgment loses the second's record, landing doubles the first's, and a refusal fails the first after any lost answer, which
+`TestAVeryLateRepeatIsRecognizedWhateverItsTimestamps` forbids. Making the producer take a new id in time does not help: it counts its epochs by itself, and no node sees one of that lap. Nor does
+another first epoch, since a lap is as long from anywhere, or an age for ids, which would refuse the late repeat. The case `kafka-epoch-lap-ends-where-it-began` shows it, and is expected to fail.
 
 **The tests.** `TestAStampTellsWritesApartOnlyWhereGenerationsMayHaveGoneRound`, `TestAStampedDigestIsPinned`, `TestEqualValuesUnderAnEpochThatHasComeRoundAreNew`, `TestLibrdkafkasEqualValuesExactlyALapLaterAreNoRepeat`, and the case `kafka-epoch-wrap-drops-a-record`.
 

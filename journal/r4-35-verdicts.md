@@ -7,7 +7,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | id | verdict | |
 | --- | --- | --- |
 | K1 | fixed | [The entry](r4-30-old-store.md). Every upload now depends on the newest marker, on any server. |
-| K2 | fixed | [The entry](r4-30-old-store.md), and [that for a snapshot of the last 2 s](r4-30-store-snapshot-of-the-last-moment.md). [Behind a proxy too](r4-30-store-restart-went-unseen.md), and [behind a late swap](r4-30-store-snapshot-behind-a-late-swap.md). Open for a swap that is held up across the restart: `swap-after-a-store-snapshot-lands-without-its-pack`. |
+| K2 | fixed | [The entry](r4-30-old-store.md), and [that for a snapshot of the last 2 s](r4-30-store-snapshot-of-the-last-moment.md). [Behind a proxy too](r4-30-store-restart-went-unseen.md), and [behind a late swap](r4-30-store-snapshot-behind-a-late-swap.md). So is [a swap that is held up across the restart](r4-30-swap-across-a-store-restart.md). |
 | K3 | fixed | [The entry](r4-30-catalog-rolled-back-by-a-moment.md), and [that for readers](r4-30-readers-saw-unstamped-versions.md). |
 | K4 | fixed | [The entry](r4-30-old-catalog-outruns-guard.md), and K3 for the last seconds. |
 | K5 | fixed | [The entry](r4-30-catalog-member-rolled-back-in-place.md). A copy from the last 5 ms before a crash still passes. That has no test. |
@@ -66,7 +66,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K58 | open | `make neighbours`. The flooded table's 7 s were not looked into. |
 | K59 | undecided | 19 runs with cuts did not show it again. One way to exit 1 wrongly is [fixed](r4-34-bench-blamed-the-next-fault.md), but the three runs' records are gone. |
 | K60 | open | `TestTheBudgetIsExpectedToBeOverspentUnreported`: one request in 3,037, under one seed of 150. |
-| K61 | fixed | [The entry](r4-33-scattered-deletes.md). Ids still take a bit for each row of a table, so one with billions of rows needs more than 1 GiB. That has no test. |
+| K61 | fixed | [The entry](r4-33-scattered-deletes.md). Ids still take a bit for each row of a table, so a removal that would not fit into memory is refused. |
 | K62 | no bug | The bounds on a commit hold it. The worst that we could make, 1,020 rows of 8 MiB in 1,000 columns, took a node to 859 MiB, and three such commits together to 902. Gigabytes of rejects were not tried. |
 | K63 | fixed | [The entry](r4-33-catalog-memory.md). |
 | K64 | no bug | It is the price of remembering sequence numbers for ever, which P48 allows for. Memory stays bounded. |

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -103,11 +104,15 @@ func (s *Server) findAlteration(ctx context.Context, t *table.Snapshot, after, d
 	return false, nil
 }
 
-// stillHolds reports whether root has the names and annotations that a change gave. Nothing undoes a drop or a widening.
+// stillHolds reports whether root has the columns and annotations that a change gave, and no later column under a name that it freed.
 func stillHolds(c *table.Change, root *table.Root) bool {
-	for _, step := range c.Steps() {
-		at := root.Schema.Index(step.Column.Name)
-		if (step.Kind == table.AddColumn || step.Kind == table.RenameColumn) && (at < 0 || root.Schema[at].ID != step.Column.ID) {
+	steps := c.Steps()
+	for _, step := range steps {
+		if at := root.Schema.Index(step.Column.Name); step.Kind != table.DropColumn && (at < 0 || root.Schema[at].ID != step.Column.ID) {
+			return false
+		}
+		at := slices.IndexFunc(root.Schema, func(c table.Column) bool { return strings.EqualFold(c.Name, step.Was.Name) }) // as DuckDB and Spark do
+		if at >= 0 && !slices.ContainsFunc(steps, func(s table.Change) bool { return s.Column.ID == root.Schema[at].ID }) {
 			return false
 		}
 	}
