@@ -32,11 +32,9 @@ type Landed struct {
 	Swap int64
 }
 
-// listLanded returns one operation that lists a swap's packs and table.SparedObjects. Before table.FormatGuarded no marker
-// would clear the lists, so it then does nothing. etcd counts it as up to five.
-func listLanded(s *table.Swap) *pb.RequestOp {
-	var packs, objects []string
-	for _, v := range s.Versions {
+// broughtIn returns the packs and the table.SparedObjects of some versions. A pack comes once for each of its writes.
+func broughtIn(versions []table.Version) (packs, objects []string) {
+	for _, v := range versions {
 		objects = append(objects, table.SparedObjects(&v.Record.Change, v.Record.Writes)...)
 		for i := range v.Record.Writes {
 			if object := v.Record.Writes[i].File.Object; table.IsPack(object) {
@@ -44,6 +42,14 @@ func listLanded(s *table.Swap) *pb.RequestOp {
 			}
 		}
 	}
+	return packs, objects
+}
+
+// listLanded returns one operation that lists those of a swap. Before table.FormatGuarded no marker
+// would clear the lists, so it then does nothing. etcd counts it as up to five.
+func listLanded(s *table.Swap) *pb.RequestOp {
+	packs, objects := broughtIn(s.Versions)
+	objects = slices.DeleteFunc(objects, func(key string) bool { return mayBeCollected(key, s.Oldest) })
 	before := &pb.TxnRequest{Compare: []*pb.Compare{is(formatReachedKey(table.FormatGuarded), nil)}}
 	list := func(prefix string, keys []string) {
 		if len(keys) == 0 {
@@ -59,6 +65,13 @@ func listLanded(s *table.Swap) *pb.RequestOp {
 	list(landedPacksPrefix, packs)
 	list(landedObjectsPrefix, objects)
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: before}}
+}
+
+// mayBeCollected is for a removal's marker, which alone can land long after its epoch has closed, as when its node has been paused.
+// Garbage collection keeps it and its spare for over table.NameEpochs. After that, the right store may have neither.
+func mayBeCollected(object string, oldest table.Epoch) bool {
+	epoch, _ := table.EpochOf(object)
+	return epoch+table.NameEpochs <= oldest
 }
 
 // decodeLanded returns each object once, with the first swap that lists it.
