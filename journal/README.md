@@ -193,9 +193,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A full store kept its garbage for good](r4-30-full-store-kept-its-garbage.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
-- [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
-- [A lost catalog still costs the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
+- [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [The repeat of a delete was told that its key had been reused, after the store had lost its marker](r4-30-lost-marker-refused-a-repeat.md)
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)
@@ -303,6 +302,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
 - [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
+- [A classic node refuses writes for 10 s after a read that fails late](r4-34-refusal-after-a-late-failure.md)
 - [Retention stood still while the nodes kept restarting](r4-34-retention-waited-for-a-long-life.md)
 - [A second attack on the fixes for stalls and for the Kafka door](r4-34-second-attack-on-stalls.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)

@@ -85,7 +85,7 @@ func TestSeeds(t *testing.T) {
 	total, failures := sweep(t, Draw)
 	t.Logf("%d seeds from %d, %d failed: %v", *seeds, *firstSeed, failures, total)
 	if failures > 0 {
-		t.Log("to replay one: go test ./test/sim -run TestSeeds -seeds 1 -first-seed SEED -trace")
+		t.Log("to replay one: go test ./test/sim -run TestSeeds -seeds 1 -first-seed SEED -args -trace")
 	}
 	for counter, n := range total[:Alterations] {
 		// A swap with too low a ticket is one that the machines never send.
