@@ -297,6 +297,7 @@ func (c *catalog) trialSwap(by *incarnation, e commit.TrialSwap) {
 func (c *catalog) swap(by *incarnation, s *table.Swap) {
 	p, g := by.process, &c.groups[s.Group]
 	c.watch.onSwapSent(s)
+	look := p.lookFor(s)
 	fail := func() { by.step(c.Bug.onTimeout(s)) }
 	c.newest = c.call(p, callTimeout, p.host.losesSwaps() || p.host.fullSwapsHang, fail, func(r *request) func() {
 		r.writes = true
@@ -304,7 +305,10 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.counts[LateSwaps]++
 		}
 		refusal := c.Bug.onSwap(s, c.view.ID, g.head).Check(c.view.ID, g.head, c.epoch)
-		if refusal == table.NotRefused && c.nameTaken(s) {
+		noted := c.restarts.noted
+		if refusal == table.NotRefused && noted > look.survived {
+			refusal = table.StoreRestarted
+		} else if refusal == table.NotRefused && c.nameTaken(s) {
 			refusal = table.NameTaken
 			c.counts[NamesTaken]++
 		} else if refusal == table.NotRefused {
@@ -314,8 +318,11 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.counts[Refusals]++
 			c.counts[Refusals+Counter(refusal)]++
 		}
-		reply := commit.Swapped{Swap: s, Refusal: refusal, Head: g.head, LastSwap: c.stamps.ofGroup[s.Group]}
+		reply := commit.Swapped{Swap: s, Refusal: refusal, Head: g.head, Missing: look.missing, LastSwap: c.stamps.ofGroup[s.Group]}
 		return func() {
+			if refusal != table.NotRefused {
+				p.restartsSeen = noted
+			}
 			by.step(reply)
 			c.stage.happen(momentReply, p)
 		}
@@ -325,6 +332,7 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 
 func (c *catalog) land(by *incarnation, s *table.Swap) {
 	c.watch.onLanding(by, s)
+	c.watch.checkSurvived(s)
 	c.stamps.onLanding(s)
 	c.groups[s.Group].head = s.Head()
 	for _, v := range s.Versions {

@@ -67,6 +67,8 @@ const (
 	Updates
 	Conflicts
 	TooLate // attempts that began so long ago that their table may have forgotten their name
+	// FailedLooks comes only with Options.Restarts.
+	FailedLooks
 	counters
 )
 
@@ -79,7 +81,7 @@ var counterNames = [counters]string{
 	"alterations", "erasures", "names-taken", "stale",
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
-	"inserts", "updates", "conflicts", "too-late",
+	"inserts", "updates", "conflicts", "too-late", "failed-looks",
 }
 
 func (c Counter) String() string { return counterNames[c] }

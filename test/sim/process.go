@@ -47,6 +47,8 @@ func (f faults) losesSwaps() bool { return f.noCatalog || f.hung || f.swapsHang 
 // process drives the machines that ship, as packages node and write do. It decides nothing.
 type process struct {
 	*world
+	restartsSeen int64 // of the store
+
 	host    *host
 	id      uint64
 	members *member.Machine

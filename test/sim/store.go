@@ -44,6 +44,10 @@ type object struct {
 	named int // by so many attempts
 
 	held, durable, deleted bool
+
+	// These are for Options.Restarts.
+	restarts     int64 // how many came before its name
+	landed, lost bool
 }
 
 // manifest is a checkpoint's archive of names.
@@ -104,7 +108,7 @@ func (s *store) put(p *process, epoch table.Epoch, body []byte, done func(key st
 }
 
 func (s *store) putStamped(p *process, epoch table.Epoch, stamp int64, body []byte, done func(key string)) *object {
-	o := &object{key: table.PackPrefixOf(epoch) + strconv.Itoa(len(s.objects)), epoch: epoch, by: p.host, bytes: body}
+	o := &object{key: table.PackPrefixOf(epoch) + strconv.Itoa(len(s.objects)), epoch: epoch, by: p.host, bytes: body, restarts: s.restarts.noted}
 	if stamp != 0 {
 		o.key = table.Stamped(o.key, stamp)
 	}

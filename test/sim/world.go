@@ -30,6 +30,8 @@ type Options struct {
 	Slack bool
 	// Stamps makes acknowledgments wait for evidence in the store, as they do without --trust-catalog.
 	Stamps bool
+	// Restarts has the store restart on a snapshot about once a second, until the script is over.
+	Restarts bool
 }
 
 // Result is what a run did.
@@ -94,6 +96,8 @@ type world struct {
 	stage   stage
 	demand  demand
 	stamps  stamps
+
+	restarts restarts
 }
 
 func newWorld(o Options) *world {
@@ -105,6 +109,10 @@ func newWorld(o Options) *world {
 	w.clients.world, w.watch.world, w.demand.world = w, w, w
 	w.clients.attempts, w.maxTail = map[table.Attempt]*attempt{}, commit.DefaultMaxTail
 	w.after(member.TickInterval, w.watch.patrol)
+	if o.Restarts {
+		w.restarts.looks = map[*table.Swap]look{}
+		w.after(time.Second, w.restartStore)
+	}
 	return w
 }
 

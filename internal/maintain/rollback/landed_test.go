@@ -4,10 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
@@ -187,4 +196,48 @@ func TestARestartOfTheStoreCastsDoubtOnAManifestThatIsNamedAhead(t *testing.T) {
 	if (catalog.StoreRestart{Count: 1, Noted: table.Position{Epoch: 1}}).Doubts(swap) == nil {
 		t.Error("it would not be looked for")
 	}
+}
+
+// The catalog can't refuse such a swap, since that store does not tell of its restarts.
+func TestASwapAcrossARestartOfAnotherStoreGetsNoStampUntilTheRightDiskIsBack(t *testing.T) {
+	t.Parallel()
+	at, c, marked := founded(t, table.FormatGuarded)
+	must(t, guard(t, at, marked).Admit(t.Context()))
+	disk := func() *url.URL {
+		address := objectstest.Start(t)
+		direct := objectstest.Client(t, address, objectstest.Keys)
+		for _, key := range keysOf(t, marked) {
+			must(t, direct.Put(t.Context(), key, nil))
+		}
+		target, _ := url.Parse(address)
+		return target
+	}
+	right, old := disk(), disk()
+	var present atomic.Pointer[url.URL]
+	present.Store(right)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Del(store.RequiresHeader) // as any other store ignores it
+		r.Header.Del("Authorization")
+		keys := aws.Credentials{AccessKeyID: objectstest.Keys.Access, SecretAccessKey: objectstest.Keys.Secret}
+		_ = v4.NewSigner().SignHTTP(r.Context(), keys, r, r.Header.Get("X-Amz-Content-Sha256"), "s3", store.DefaultRegion, time.Now())
+		httputil.NewSingleHostReverseProxy(present.Load()).ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	s := objectstest.Client(t, proxy.URL, objectstest.Keys)
+	s.Require(recorded(t, c))
+	rollback.GuardRestarts(c, s)
+
+	heldUp := packAfter(c.Revision(), 1)
+	must(t, s.Put(t.Context(), heldUp, nil))
+	present.Store(old)
+	must(t, s.Put(t.Context(), packAfter(c.Revision(), 2), nil))
+	lander(t, c)(appendOf(heldUp))
+	stamp := stamped(table.StampPrefix, 1, c.SwapSeen())
+	for range 2 { // The second finds the first, which has gone astray into the snapshot.
+		if err := s.Put(t.Context(), stamp, nil); !errors.Is(err, store.ErrWrongStore) {
+			t.Errorf("the stamp gets %v", err)
+		}
+	}
+	present.Store(right)
+	must(t, s.Put(t.Context(), stamp, nil))
 }
