@@ -496,7 +496,7 @@ An engineer who made none of them read each one.
 | The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. As strict, by an independent check: it is the same step of one revision, in the same search for a stamp, and the unchanged test still catches it. |
 | The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. Stricter, by an independent check: only the comment differs, and a failure now fails CI. |
 | The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. As strict, by an independent check: every tool of the nine cases is the same line for line, and both harnesses keep their limits, their steps of polling and their checks. The independent check now heals with `nft flush ruleset`, so a heal without a cut is no longer an error; a cut that fails still is. Its parts get a session of their own where they had a group, and the cases now know a part by its start time too. |
-| The case `swap-after-a-store-snapshot-lands-without-its-pack` | It is no longer expected to fail. It sets its client up with `rollback.GuardRestarts`, as a node now does, where it had a copy of the node's earlier lines. | [The fix](r4-30-swap-across-a-store-restart.md) needs the start's id, which the copy did not pass on. Its steps and its verdict are the same, and it fails without the note. It awaits its check. |
+| The case `swap-after-a-store-snapshot-lands-without-its-pack` | It is no longer expected to fail. It sets its client up with `rollback.GuardRestarts`, as a node now does, where it had a copy of the node's earlier lines. | [The fix](r4-30-swap-across-a-store-restart.md) needs the start's id, which the copy did not pass on. Its steps and its verdict are the same, and it fails without the note. As strict, by an independent check: only the set-up differs, it is the node's own, and with the note taken out the case fails as before. It shows only that the catalog refuses the swap, since it has no holder; the holder's look has tests of its own. |
 | The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. |
 | The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. |
 | The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. It awaits its check. |

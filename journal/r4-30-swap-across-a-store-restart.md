@@ -13,13 +13,20 @@ Having the origin look before it acknowledges would have been less code. But the
 **The cost.**
 
 - One more comparison in each swap, which adds nothing to etcd's count of operations. One more read of the catalog when a node starts or the store restarts, and one write for each start of the store.
-- After a restart, a holder may have one swap refused. The packs that were in flight get a HEAD. Other objects are named ahead, so a swap waits for one HEAD for up to 9 epochs if it has a checkpoint, and 17 if it has a delete.
+- After a restart, a holder may have one swap refused. The packs that were in flight get a HEAD. Other objects are named only after an epoch, so until that ends, a swap waits for one HEAD for each checkpoint, delete or engine's commit.
   If the store does not answer that within 1 s, those entries' outcomes are unknown.
 - If the store restarts while the catalog is full, it takes no upload and confirms no absence until the catalog has room. Writes are refused then anyway, but this can fail an engine's load of a table.
 - The key `store-start`, also at format 3. A holder of the release before does not heed it.
 
-**What is left.** Another store does not tell of its restarts. There such a swap lands, is not acknowledged, and has the store refused at the next upload. The simulator and the specification do not model this condition.
+**What is left.** Another store does not tell of its restarts. There such a swap lands, is not acknowledged, and has the store refused at the next upload.
+So it does on the bundled store if it comes before the note. That breaks no promise: the store is then a snapshot that lacks a landed write, and is refused like any other until the right disk is back.
+The specification does not model this condition.
 
 **The tests.** `TestASwapThatIsHeldUpAcrossARestartOfTheStoreLandsOnlyWithItsObjects`, `TestOnlyTheEntriesWhoseObjectsAreMissingAreGivenUp`, `TestARestartOfTheStoreCastsDoubtOnAManifestThatIsNamedAhead`,
 and the case `swap-after-a-store-snapshot-lands-without-its-pack`.
 It was also played on real processes with a paused holder, which depends too much on timing for CI. Four times of four, the write got 504 and its repeat landed.
+
+**The attack** found [needless looks](r4-30-looks-outlasted-a-store-restart.md), and no lost or doubled write. A refusal for a restart is given only if the group's head has not moved, and the count never falls, so no copy of that swap has landed or can.
+A restore clears the count, but every node then starts afresh. The simulator now has the condition (`TestSeedsWithRestartsOfTheStore`), and 6,000 seeds held. It fails if the refusal is left out, or if no entry is given up.
+Sixteen kills of the store under load, half of them with pack stores, cost none of 13,942 writes its 200, and the longest waited 0.8 s.
+`TestASwapAcrossARestartOfAnotherStoreGetsNoStampUntilTheRightDiskIsBack` shows what happens on another store.

@@ -81,7 +81,7 @@ func (r StoreRestart) Doubts(s *table.Swap) (keys []string) {
 		}
 	}
 	for _, key := range objects {
-		if epoch, _ := table.EpochOf(key); epoch <= r.Noted.Epoch+table.PartLeadEpochs { // None is named further ahead.
+		if epoch, _ := table.EpochOf(key); epoch <= r.Noted.Epoch+table.LeadOf(key) {
 			keys = append(keys, key)
 		}
 	}

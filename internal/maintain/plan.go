@@ -63,7 +63,7 @@ var DefaultLimits = Limits{
 	ChunkEntries: 64,
 	IndexAfter:   16, IndexInputs: 8, IndexFiles: 128,
 	LiveCopyRows: 8192,
-	LeadEpochs:   8,
+	LeadEpochs:   table.ManifestLeadEpochs,
 	GraceEpochs:  archive.GraceEpochs, PackGraceEpochs: PackGraceEpochs,
 }
 

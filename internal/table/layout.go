@@ -131,6 +131,20 @@ func NewPartKey(id ID, e Epoch) string { return NewObjectKey(id, partFolder, e, 
 // IsPartKey reports whether a key is from NewPartKey.
 func IsPartKey(key string) bool { return path.Base(path.Dir(key)) == partFolder }
 
+// ManifestLeadEpochs is how far ahead a manifest is named.
+const ManifestLeadEpochs = 8
+
+// LeadOf returns how many epochs ahead one of SparedObjects is named at most.
+func LeadOf(object string) Epoch {
+	switch path.Base(path.Dir(object)) {
+	case markerFolder:
+		return 0
+	case partFolder:
+		return PartLeadEpochs
+	}
+	return ManifestLeadEpochs
+}
+
 // SparedObjects returns the object under its table's prefix that is stored last for each entry of a version that has any:
 // a checkpoint's manifest, the marker of a removal, or the last part of a write.
 func SparedObjects(c *Change, writes []Write) (objects []string) {
