@@ -348,6 +348,7 @@ func (p *process) tellMember(event member.Event) {
 		case member.Heartbeat:
 			p.catalog.heartbeat(p, e)
 		case member.Propose:
+			p.tracef("%s proposes view %d without %v", p.host.name, e.Next.ID, e.Removed)
 			p.catalog.propose(p, e)
 		case member.Changed:
 			p.onStatus(p.Bug.onStatus(e.Status))

@@ -30,6 +30,13 @@ type admission struct {
 	fenced    time.Duration // when we last were, or never
 	joined    time.Duration // when we last did, after that
 	viewSeen  time.Duration // when the view last changed
+	hungAlone bool          // a swap or load is still unanswered that was stuck while our heartbeats got through
+}
+
+// noteHanging keeps the evidence for onFenced, which a stutter of the catalog just before the eviction would hide.
+func (m *Machine) noteHanging() {
+	alone := m.age(m.catalog.flowing) >= m.tick.CatalogWait && m.age(m.catalog.unanswered) <= slowHeartbeat
+	m.join.hungAlone = m.tick.CatalogWait >= StuckAfter && (m.join.hungAlone || alone)
 }
 
 // onFenced sets the probation. A node that was only paused serves none, since its links were
@@ -43,7 +50,7 @@ func (m *Machine) onFenced() {
 	}
 	hung := m.tick.CatalogWait >= StuckAfter || m.tick.HungFor-m.age(m.catalog.unanswered) > slowHeartbeat
 	switch {
-	case hung && m.age(m.catalog.flowing) >= stuckAfter:
+	case j.hungAlone || hung && m.age(m.catalog.flowing) >= stuckAfter:
 		j.probation = maxProbation
 	case j.fenced != never && m.now-j.joined < flapsWithin+flapRoundTrips*m.catalog.usual:
 		j.probation = min(max(2*j.probation, flappingProbation), maxProbation)

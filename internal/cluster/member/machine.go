@@ -152,6 +152,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 func (m *Machine) onTick(t Tick) {
 	m.tick = t
 	m.mark(&m.hasStore, !t.NoStore)
+	m.noteHanging()
 	m.lookAround()
 	m.measure(t.Late)
 	m.judgePace()

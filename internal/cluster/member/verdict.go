@@ -194,6 +194,15 @@ func (m *Machine) wonADispute() bool {
 	return suspect || len(losers) > 0
 }
 
+// mayWinAgainst reports whether this node may evict a peer for their link. It does not evict the same one
+// again while another of its own links is poor, since the fault is then more likely here.
+func (m *Machine) mayWinAgainst(other *peer) bool {
+	again := slices.ContainsFunc(m.view.Departures, func(d Departure) bool {
+		return d.Reason == BrokenLink && d.By == m.me.Name && d.Name == other.Name
+	})
+	return !m.wonADispute() && !(again && m.anyPeer(func(p *peer) bool { return p != other && m.now-p.missed < forgiveAfter }))
+}
+
 // resolveCut deals with members that are alive and that too few others miss. Every pair of
 // members must be able to talk, so someone has to go, and it should be as few as possible.
 func (m *Machine) resolveCut() verdicts {
@@ -213,10 +222,10 @@ func (m *Machine) resolveCut() verdicts {
 			if longest >= resignAfter && m.probeAge() >= probeAfter && !m.undecided(unheard[0]) {
 				return resign
 			}
-		case len(unheard) == 1 && m.onlyOurLink(unheard[0]) && !m.wonADispute():
+		case len(unheard) == 1 && m.onlyOurLink(unheard[0]) && m.mayWinAgainst(unheard[0]):
 			return verdicts{unheard[0].Incarnation: BrokenLink}
 		case m.probeAge() < probeAfter:
-		case len(unheard) == 1 && longest >= linkAfter && !m.wonADispute():
+		case len(unheard) == 1 && longest >= linkAfter && m.mayWinAgainst(unheard[0]):
 			return verdicts{unheard[0].Incarnation: BrokenLink}
 		case longest >= resignAfter && !slices.ContainsFunc(unheard, m.undecided):
 			return resign

@@ -3,9 +3,12 @@ package commit
 import (
 	"time"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/turn"
 )
+
+const varyResendsAfter = 4 * time.Second
 
 // turns is this node's claims in one group's line.
 type turns struct {
@@ -92,7 +95,12 @@ func (t *turns) onLanded() {
 }
 
 func (t *turns) tick() {
-	if t.since(t.resent) >= resendAfter {
+	period := resendAfter
+	// A fixed period may keep step with a link that flaps, so that every copy of a claim is lost.
+	if waited := t.since(t.claimed); waited >= varyResendsAfter {
+		period -= waited / time.Second % 3 * member.TickInterval
+	}
+	if t.since(t.resent) >= period {
 		t.resent = t.now
 		t.tell(t.Resend())
 	}
