@@ -1,0 +1,37 @@
+# Fresh seeds broke the 15 s in sixteen runs
+
+**How it showed.** On the code of `dfb8b49c`, with `go test ./test/sim -run '^(TestAMajority|TestAFlapping|TestTheViewComes)' -seeds 400000 -first-seed 71000000`. Every failure was a stall, and none broke a rule of safety.
+
+| draw | scripts | failed | still fail |
+| --- | --- | --- | --- |
+| `DrawTangle` | 8,000 | 5 | 0 |
+| `DrawPoorLinks` | 8,000 | 3 | 0 |
+| `DrawLasting` | 100,000 | 5 | 3 |
+| `DrawLockout` | 100,000 | 3 | 3 |
+| `DrawFlapping`, `DrawFlappingLockout` | 20,000 and 8,000 | 0 | |
+
+The last column counts those same seeds. SWEEPS
+
+## Fixed
+
+No format changes. Each script fails without the fixes under some of CI's 50 seeds.
+
+| seeds | the cause | the fix, and its cost | script |
+| --- | --- | --- | --- |
+| 71000379, 71002326, 71002724, 71005140, 71006967 | The member that kept a node out had lost another link too. Nothing used that one, so no one knew, and the view seemed as large as the node's side. | A node that is locked out by at most eight members asks the others about them, and those then ping them. That costs each member up to eight more pings every 300 ms meanwhile. An older member takes the question for a probe under way, and may wait 2.2 s and not 0.2 before it probes those itself. | `bug-an-unused-broken-link-keeps-a-node-out` |
+| 71004847, 71005341 | A member with several poor links evicted the same healthy peer each time that it came back. | It does not evict that peer again for their link while it has lost a ping to another, or had a late pong, in the last minute. Such a link then costs 2.6 s and not 0.7. | `bug-a-node-with-poor-links-keeps-evicting-one-peer` |
+| 71001208 | A claim was sent again every 500 ms, always while a link with a period of 1 s was down. | After 4 s the period varies between 300 and 500 ms. A claim that waits so long costs a third more messages. | `bug-resent-claims-keep-step-with-a-flapping-link` |
+| 71019495 | A stutter of the catalog just before its eviction made a node blame the catalog for its hung swap, so it came straight back. | It remembers that the swap was stuck while its heartbeats got through, and serves the 8 s. | `bug-a-stutter-spares-a-hanging-node-its-probation` |
+| 71058612 | A node outside whose heartbeats landed but timed out could never join, yet counted for the view. | After 2.5 s without an answer its record says that it counts for no side. | `bug-a-node-that-cannot-join-counts-for-the-view` |
+
+## Still open
+
+The scripts are in `test/sim/testdata/open`.
+
+| seeds | what happens | what we learnt | script |
+| --- | --- | --- | --- |
+| 71017323, 71089883 | Three or four nodes lose only their real swaps. | It is [the known stall](r4-34-majority-locked-out.md). On a catalog that stutters, three are enough. | `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` |
+| 71011339 | Two nodes end a probation of 8 s just after they are cut from a member. They join, since it has answered in the last 4 s, are evicted, and serve another. | Holding that join back while the node's side is the larger did not cure it, and was undone. A shorter limit on that silence was not tried. | `a-node-joins-beside-a-member-that-it-has-just-lost` |
+| 71031760 | With 560 ms to the catalog, six nodes need 7 s to take over from a slow member, 4 s to join one by one, and as long again for their classic turns. | Nothing is stuck. A node admits only itself, so joins can't be merged without a new rule. Not tried. | `six-nodes-take-over-and-join-one-by-one-on-a-slow-catalog` |
+| 71093035 | A lone member that is 680 ms from its peers evicts a joiner three times, which puts off the takeover. | A new peer gets 500 ms, since nothing is known of its pongs. Not tried. | `a-slow-lone-member-evicts-each-joiner` |
+| 71079910 | Both ends of a broken link are a second or more from the third member. Each is isolated and alone, so neither acts, and the third waits for both until the fault ends. | There is no healthy majority, but the third should refuse writes or go on alone. An end could resign when a slow peer's record has a larger reach. Not tried. | `slow-members-never-settle-a-broken-link` |
