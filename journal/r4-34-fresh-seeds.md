@@ -7,7 +7,7 @@
 | `DrawTangle` | 8,000 | 5 | 0 |
 | `DrawPoorLinks` | 8,000 | 3 | 0 |
 | `DrawLasting` | 100,000 | 5 | 3 |
-| `DrawLockout` | 100,000 | 3 | 3 |
+| `DrawLockout` | 100,000 | 3 | 2 |
 | `DrawFlapping`, `DrawFlappingLockout` | 20,000 and 8,000 | 0 | |
 
 The last column counts those same seeds. SWEEPS
@@ -23,6 +23,7 @@ No format changes. Each script fails without the fixes under some of CI's 50 see
 | 71001208 | A claim was sent again every 500 ms, always while a link with a period of 1 s was down. | After 4 s the period varies between 300 and 500 ms. A claim that waits so long costs a third more messages. | `bug-resent-claims-keep-step-with-a-flapping-link` |
 | 71019495 | A stutter of the catalog just before its eviction made a node blame the catalog for its hung swap, so it came straight back. | It remembers that the swap was stuck while its heartbeats got through, and serves the 8 s. | `bug-a-stutter-spares-a-hanging-node-its-probation` |
 | 71058612 | A node outside whose heartbeats landed but timed out could never join, yet counted for the view. | After 2.5 s without an answer its record says that it counts for no side. | `bug-a-node-that-cannot-join-counts-for-the-view` |
+| 71079910 | Both ends of a broken link were a second or more from the third member. Each was isolated and alone, so neither acted, and the third waited for both until the fault ended. | Such a node resigns if a slow peer's record has a larger reach. It was refusing writes already, and must now join again. | `bug-slow-members-never-settle-a-broken-link` |
 
 ## Still open
 
@@ -34,4 +35,3 @@ The scripts are in `test/sim/testdata/open`.
 | 71011339 | Two nodes end a probation of 8 s just after they are cut from a member. They join, since it has answered in the last 4 s, are evicted, and serve another. | Holding that join back while the node's side is the larger did not cure it, and was undone. A shorter limit on that silence was not tried. | `a-node-joins-beside-a-member-that-it-has-just-lost` |
 | 71031760 | With 560 ms to the catalog, six nodes need 7 s to take over from a slow member, 4 s to join one by one, and as long again for their classic turns. | Nothing is stuck. A node admits only itself, so joins can't be merged without a new rule. Not tried. | `six-nodes-take-over-and-join-one-by-one-on-a-slow-catalog` |
 | 71093035 | A lone member that is 680 ms from its peers evicts a joiner three times, which puts off the takeover. | A new peer gets 500 ms, since nothing is known of its pongs. Not tried. | `a-slow-lone-member-evicts-each-joiner` |
-| 71079910 | Both ends of a broken link are a second or more from the third member. Each is isolated and alone, so neither acts, and the third waits for both until the fault ends. | There is no healthy majority, but the third should refuse writes or go on alone. An end could resign when a slow peer's record has a larger reach. Not tried. | `slow-members-never-settle-a-broken-link` |

@@ -244,6 +244,10 @@ func (m *Machine) resolveCut() verdicts {
 		gone[p.Incarnation] = SmallerSide
 	}
 	if reach == 1 {
+		// A peer that answers, however late, has no cause to evict us. But its writes wait for the link that we have lost.
+		if len(unheard) > 0 && m.anyPeer(func(p *peer) bool { return p.record.Reach > 1 }) {
+			return resign
+		}
 		return nil
 	}
 	return gone
