@@ -98,7 +98,7 @@ func (t *turns) tick() {
 	period := resendAfter
 	// A fixed period may keep step with a link that flaps, so that every copy of a claim is lost.
 	if waited := t.since(t.claimed); waited >= varyResendsAfter {
-		period -= waited / time.Second % 3 * member.TickInterval
+		period -= time.Duration(int(waited.Seconds())%3) * member.TickInterval
 	}
 	if t.since(t.resent) >= period {
 		t.resent = t.now
