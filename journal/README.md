@@ -203,6 +203,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
 - [Readers saw a version that a rollback could undo unnoticed](r4-30-readers-saw-unstamped-versions.md)
+- [The repeat of a creation heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-creation.md)
 - [The repeat of a removal heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-removal.md)
 - [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
@@ -210,6 +211,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
 - [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
 - [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
+- [A restore gave up rows that were in a lost file's inputs, if any row had been erased](r4-30-restore-passed-over-inputs-with-erased-rows.md)
 - [A revocation was acknowledged that only the catalog knew of](r4-30-revocation-was-not-noted.md)
 - [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)
 - [A flipped bit in a catalog member's database was served](r4-30-rot-in-the-catalog-was-served.md)
@@ -237,6 +239,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A refused commit landed later, and one that had landed was refused](r4-31-refusals.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [An alteration that had landed was told that it had failed](r4-31-repeated-alteration.md)
+- [An engine was told that it had dropped a column which was still there](r4-31-stale-alteration-of-a-reused-name.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
 - [A slow holder's clock stopped retention, and the other suspicions](r4-31-suspicions.md)
@@ -301,6 +304,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
 - [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
+- [An attack on giving up losses, on upgrades, and on some late fixes](r4-35-attack-on-restores-and-upgrades.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [CI ran out of disk, and then out of time](r4-35-ci-filled-the-disk.md)
 - [What the fixes cost](r4-35-costs.md)
