@@ -288,7 +288,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [A crowded catalog refused all writes for 40 s after the fault had ended](r4-34-crowded-catalog-was-slow-to-recover.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
-- [Fresh seeds broke the 15 s in sixteen runs](r4-34-fresh-seeds.md)
+- [Fresh seeds found sixteen stalls](r4-34-fresh-seeds.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
 - [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
