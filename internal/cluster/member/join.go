@@ -83,8 +83,7 @@ func (m *Machine) tryJoin() {
 		reachable = reachable && !m.cannotHear(p)
 		allHeard = allHeard && m.hears(p)
 	}
-	// The side is as of the last records. A member of it that has since fallen silent puts the takeover off.
-	if takeOver && reachable {
+	if takeOver {
 		m.proposeToJoin(dead)
 		return
 	}

@@ -117,9 +117,6 @@ func (m *Machine) send(address string, probe Probe) {
 // doubted returns the peers that a probe asks about. Every ping must carry them, since each pong
 // replaces the last one's testimony. Half a tick of slack keeps the first from asking about no one.
 func (m *Machine) doubted() (list []table.Incarnation) {
-	if m.role == joining {
-		return m.lockedOutBy()
-	}
 	if !m.probing() {
 		return nil
 	}
@@ -181,8 +178,7 @@ func (m *Machine) answer(address string, ping Probe) {
 			pong.Unheard = append(pong.Unheard, inc)
 		}
 		// A node that misses many members may well be the one that is cut off, so we don't rely on it.
-		// Nor on one outside, which evicts no one.
-		if len(ping.Unheard) <= table.DefaultGroups && m.byAddr[address] != nil {
+		if len(ping.Unheard) <= table.DefaultGroups {
 			p.accused = m.now
 		}
 	}
