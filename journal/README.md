@@ -181,6 +181,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [Two absences were still believed from an old store](r4-30-absences-that-were-still-believed.md)
 - [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
+- [A restore took a lost file's rows from an abandoned history, and passed over a sound input](r4-30-attack-on-lost-files-inputs.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
 - [A catalog that was rolled back by a moment lost acknowledged writes](r4-30-catalog-rolled-back-by-a-moment.md)
@@ -192,6 +193,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A full store kept its garbage for good](r4-30-full-store-kept-its-garbage.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
+- [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
+- [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
 - [A lost catalog still costs the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [The repeat of a delete was told that its key had been reused, after the store had lost its marker](r4-30-lost-marker-refused-a-repeat.md)
@@ -217,11 +220,13 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A flipped bit in a catalog member's database was served](r4-30-rot-in-the-catalog-was-served.md)
 - [A pack store that was down kept nodes from starting](r4-30-silent-pack-store.md)
 - [A change got 504 on a healthy cluster, behind its own client's listings](r4-30-stamp-queued-behind-its-own-client.md)
+- [The status page made up figures while it held a table back](r4-30-status-page-made-up-figures.md)
 - [A snapshot of the store passed behind a proxy, or if it lacked only a checkpoint](r4-30-store-restart-went-unseen.md)
 - [A snapshot of the store passed if the last swap had brought in an older object](r4-30-store-snapshot-behind-a-late-swap.md)
 - [A snapshot of the store from the last moment took writes](r4-30-store-snapshot-of-the-last-moment.md)
 - [A snapshot of the store was accepted once its last epoch had closed](r4-30-store-snapshot-outwaited-its-refusal.md)
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
+- [A swap that was held up across a restart of the store landed without its pack](r4-30-swap-across-a-store-restart.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
 - [`verify` passed a catalog that the nodes refused as old](r4-30-verify-passed-an-old-catalog.md)
@@ -240,6 +245,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [An alteration that had landed was told that it had failed](r4-31-repeated-alteration.md)
 - [An engine was told that it had dropped a column which was still there](r4-31-stale-alteration-of-a-reused-name.md)
+- [An engine was told that it had dropped a column which was still there in another case](r4-31-stale-drop-of-a-name-in-another-case.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
 - [A slow holder's clock stopped retention, and the other suspicions](r4-31-suspicions.md)
@@ -298,6 +304,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
 - [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
+- [Retention stood still while the nodes kept restarting](r4-34-retention-waited-for-a-long-life.md)
 - [A second attack on the fixes for stalls and for the Kafka door](r4-34-second-attack-on-stalls.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What a storm of PUTs reported ahead excused a later overspend](r4-34-storm-excused-a-later-overspend.md)
