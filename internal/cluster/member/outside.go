@@ -143,7 +143,8 @@ func (m *Machine) lookAround() {
 func (m *Machine) record() *HeartbeatRecord {
 	r := &HeartbeatRecord{Count: m.catalog.count}
 	if m.me.Incarnation == 0 {
-		r.Address, r.NoStore = m.me.Address, m.age(m.hasStore) < storeProvenAfter
+		// One whose heartbeats land but are never answered in time cannot join, and must count for no side either.
+		r.Address, r.NoStore = m.me.Address, m.age(m.hasStore) < storeProvenAfter || m.now-m.catalog.answered > noCatalogAfter
 		for _, c := range m.census.contacts {
 			if m.linked(c) {
 				r.Hears = append(r.Hears, c.id)
