@@ -44,18 +44,20 @@ func (s *Scanner) Replaced(ctx context.Context, id table.ID, name string, gone t
 			return false, err
 		}
 		var failed error
-		goneAt := func(version uint64) int64 {
+		removedAt := func(version uint64) table.RowSet {
 			removed, err := s.Removed(ctx, &src.Snapshot, src.manifest, version)
 			if err != nil {
 				failed = err
 			}
-			return gone.And(removed.Within(gone.Bounds())).Len()
+			return gone.And(removed.Within(gone.Bounds()))
 		}
+		goneAt := func(version uint64) int64 { return removedAt(version).Len() }
 		// The history is read from the first version that is known to have removed any of them.
 		hidden, erased := goneAt(0), src.manifest.Removed.Erased
 		after := uint64(sort.Search(int(src.Head.Version), func(i int) bool { return goneAt(uint64(i)+1) > hidden }))
-		if erased > src.manifest.Trimmed && goneAt(src.Head.Version)-hidden < gone.Len() {
-			// The sets no longer say who removed the others. That matters only if rows are erased sooner than views lapse.
+		unexplained := gone.Without(removedAt(src.Head.Version).Without(removedAt(0)))
+		if erased > src.manifest.Trimmed && !unexplained.IsEmpty() {
+			// The sets no longer say who removed those. That matters only if rows are erased sooner than views lapse.
 			for r, err := range s.archive.History(ctx, src.Snapshot, erased-1) {
 				if err != nil {
 					return false, unavailable(err)
@@ -66,11 +68,16 @@ func (s *Scanner) Replaced(ctx context.Context, id table.ID, name string, gone t
 				break
 			}
 		}
+		// The ids of a large update go when it is erased. But no row is in two removals, so it took none that another names.
+		var erasedUpdate bool
 		for r, err := range s.archive.History(ctx, src.Snapshot, max(after, src.manifest.Trimmed)) {
 			if err != nil {
 				return false, unavailable(err)
 			}
 			if r.Kind != table.Update {
+				if r.Removed() > 0 && !r.Change.Removal.Large {
+					unexplained = unexplained.Without(r.Change.Removal.Rows)
+				}
 				continue
 			}
 			took := !gone.And(r.Change.Removal.Rows).IsEmpty()
@@ -79,13 +86,13 @@ func (s *Scanner) Replaced(ctx context.Context, id table.ID, name string, gone t
 			case r.Version > erased:
 				took = goneAt(r.Version) > goneAt(r.Version-1)
 			default:
-				took = mayBeAfterAView(&r, src.Epoch)
+				erasedUpdate = erasedUpdate || mayBeAfterAView(&r, src.Epoch)
 			}
 			if took {
 				return true, failed
 			}
 		}
-		return false, failed
+		return erasedUpdate && !unexplained.IsEmpty(), failed
 	})
 }
 
