@@ -13,6 +13,14 @@ so some looks and checkpoints may be made twice. That was not measured.
 
 **The test.** `TestRetentionIsAppliedByANodeThatKeepsRestarting`.
 
-**Still open.** The same runs showed that no epoch ends while no node lives for a whole one, so erasure and garbage collection wait. Retention no longer depends on that, since each start looks anew.
-An epoch must never be short, because keys and readers' files last for a number of them, and a new node has no safe way to know how old the current one is. No fix was tried.
-The case is `epochs-stand-still-while-all-nodes-keep-restarting`.
+**The attack on that fix** found three faults, each shown in virtual time by a test that fails on it.
+
+- **A starting cluster checkpointed its tables several times over.** The first nodes to join noted the tails of tables that they owned only for a moment, and a node makes such a checkpoint even after it has lost the table.
+  With 48 nodes that joined 200 ms apart and 400 busy tables, maintenance made 3,328 PUTs in 200 s, where it had made 754. In the worst minute that was half of a `--put-budget` of 60. (`TestTheFirstNodeToJoinCheckpointsNoTableOfThoseThatFollow`)
+- **A young node passed over the tables that it inherited** when a peer left, as in a rolling restart. (`TestAYoungNodeAppliesTheRetentionOfTablesThatItInherits`)
+- **A poll that failed was not repeated.** (`TestAYoungNodeTriesAgainToApplyRetention`)
+
+So for its first epoch as a member, a node now tends only its own tables' retention and erasure, once in each view and at most once a second. That run again makes 754 PUTs.
+It looks for expired rows 3,042 times, where it looked 1,137 times before either fix. No row had expired in it: a node that does find some still checkpoints that table. None of this was measured on real processes.
+
+The same runs showed that [no epoch ended](r4-34-epochs-stood-still.md) while no node lived for a whole one.

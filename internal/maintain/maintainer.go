@@ -186,7 +186,7 @@ func New(c Config) *Maintainer {
 func (m *Maintainer) Run(ctx context.Context) {
 	defer m.jobs.Wait()
 	m.jobs.Go(func() { m.everyEpoch(ctx, "poll", m.poll) })
-	m.jobs.Go(func() { m.pollOnJoining(ctx) })
+	m.jobs.Go(func() { m.tendRemovalsOnJoining(ctx) })
 	m.jobs.Go(func() { m.everyEpoch(ctx, "mark", newCollector(m).step) })
 	if m.LongTails != nil {
 		m.jobs.Go(func() { m.watchLongTails(ctx) })
@@ -202,17 +202,6 @@ func (m *Maintainer) Run(ctx context.Context) {
 }
 
 func (m *Maintainer) tick() time.Duration { return max(m.EpochLength/ticksPerEpoch, minTick) }
-
-// pollOnJoining polls as soon as the node is active. The first regular poll is up to an epoch
-// away, and a node that keeps restarting would never get there.
-func (m *Maintainer) pollOnJoining(ctx context.Context) {
-	for sleep(ctx, m.tick()) {
-		if _, _, active := m.Node.Standing(); active {
-			m.note("poll", 0, m.poll(ctx))
-			return
-		}
-	}
-}
 
 // everyEpoch runs a task at a moment in each epoch that differs from node to node.
 func (m *Maintainer) everyEpoch(ctx context.Context, task string, run func(context.Context) error) {

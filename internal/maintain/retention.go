@@ -3,9 +3,12 @@ package maintain
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -18,6 +21,8 @@ const (
 	maxExpiriesAtOnce = 8
 	// standbyExpiries is how many of an owner's looks there are for each of a standby's.
 	standbyExpiries = 8
+	// joiningPolls bounds how often a node that has just joined reads its tables' heads, however often the view changes.
+	joiningPolls = 30
 )
 
 // expiry is what a node remembers of a table's retention. Maintainer.mu guards it.
@@ -29,6 +34,52 @@ type expiry struct {
 
 func (m *Maintainer) expiryEpochs(rule table.Retention) table.Epoch {
 	return table.Epoch(min(max(min(rule.Keep, m.EraseWithin)/expiriesPerKeep/m.EpochLength, 1), maxExpiryEpochs))
+}
+
+// tendRemovalsOnJoining stands in for the poll in a node's first epoch as a member, which is all that
+// one that keeps restarting has. It looks again in each new view, since that may give the node more tables.
+//
+// It leaves tails alone. While a cluster starts, its first nodes own most tables for a moment, and would checkpoint them all.
+func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
+	var (
+		joined time.Time
+		tended *member.View
+	)
+	for wait := m.tick(); sleep(ctx, wait) && (joined.IsZero() || time.Since(joined) < m.EpochLength); {
+		view, self, active := m.Node.Standing()
+		if !active || tended != nil && tended.ID == view.ID {
+			continue
+		}
+		if joined.IsZero() {
+			joined, wait = time.Now(), max(wait, m.EpochLength/joiningPolls)
+		}
+		if !m.note("poll", 0, m.tendOwnRemovals(ctx, view, self)) {
+			tended = view
+		}
+	}
+}
+
+func (m *Maintainer) tendOwnRemovals(ctx context.Context, view *member.View, self table.Incarnation) error {
+	last, _, err := m.Catalog.LastID(ctx)
+	if err != nil {
+		return err
+	}
+	var ids []table.ID
+	for id, hot := table.ID(1), m.Hot(); id <= last; id++ {
+		if owns(view, self, id, hot...) {
+			ids = append(ids, id)
+		}
+	}
+	snaps, err := m.Catalog.Heads(ctx, ids)
+	if err != nil && !errors.Is(err, catalog.ErrUnreadable) { // The poll reports that one.
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range snaps {
+		m.tendRemovals(ctx, &snaps[i], true)
+	}
+	return nil
 }
 
 // tendRemovals starts what a table's retention and erasure are due for. A standby cannot tell

@@ -44,3 +44,85 @@ func TestRetentionIsAppliedByANodeThatKeepsRestarting(t *testing.T) {
 		}
 	})
 }
+
+// changing is incarnation 1. Its view has the first members for two seconds, and then the others.
+type changing struct {
+	*instant
+	first, then int
+}
+
+func (n changing) Standing() (*member.View, table.Incarnation, bool) {
+	view, members := &member.View{ID: 1}, n.first
+	if time.Since(n.start) >= 2*time.Second {
+		view.ID, members = 2, n.then
+	}
+	for i := range table.Incarnation(members) {
+		view.Members = append(view.Members, member.Member{Incarnation: i + 1})
+	}
+	return view, 1, true
+}
+
+// expiresIn runs m as node-1 for less time than its regular poll needs, and returns how often it looked for expired rows.
+func expiresIn(t *testing.T, c *instant, m *Maintainer) int {
+	for i := range c.tables {
+		c.tables[i].Root.Retention = table.Retention{Field: 1, Keep: time.Minute}
+	}
+	var looks atomic.Int32
+	m.Name, m.Expire = "node-1", func(context.Context, string, time.Time) (bool, error) {
+		looks.Add(1)
+		return false, nil
+	}
+	ctx, kill := context.WithTimeout(t.Context(), 12*time.Second)
+	defer kill()
+	m.Run(ctx)
+	return int(looks.Load())
+}
+
+func TestAYoungNodeAppliesTheRetentionOfTablesThatItInherits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(20)
+		m := c.maintainer()
+		m.Node = changing{c, 2, 1}
+		if looks := expiresIn(t, c, m); looks != 20 {
+			t.Errorf("it looked %d times at 20 tables", looks)
+		}
+	})
+}
+
+// stumbling is a catalog that does not answer in its first second.
+type stumbling struct{ *instant }
+
+func (c stumbling) LastID(ctx context.Context) (table.ID, table.Epoch, error) {
+	if time.Since(c.start) < time.Second {
+		return 0, 0, table.ErrUnavailable
+	}
+	return c.instant.LastID(ctx)
+}
+
+func TestAYoungNodeTriesAgainToApplyRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(1)
+		m := c.maintainer()
+		m.Catalog = stumbling{c}
+		if looks := expiresIn(t, c, m); looks != 1 {
+			t.Errorf("it looked %d times", looks)
+		}
+	})
+}
+
+// Of 48 members, the oldest owns no table.
+func TestTheFirstNodeToJoinCheckpointsNoTableOfThoseThatFollow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(20)
+		for id := range table.ID(20) {
+			c.write(id+1, "key", table.PackPrefixOf(c.Epoch())+"a")
+		}
+		m := c.maintainer()
+		m.Name, m.Node = "node-1", changing{c, 1, 48}
+		ctx, stop := context.WithTimeout(t.Context(), time.Duration(2*DefaultLimits.TailEpochs)*table.EpochLength)
+		defer stop()
+		if m.Run(ctx); c.puts.Load() != 0 {
+			t.Errorf("it made %d PUTs", c.puts.Load())
+		}
+	})
+}
