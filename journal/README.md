@@ -292,6 +292,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Under classic turns, a node that could commit nothing said that it was ready](r4-34-classic-node-without-its-reads.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [A crowded catalog refused all writes for 40 s after the fault had ended](r4-34-crowded-catalog-was-slow-to-recover.md)
+- [Epochs stood still while the nodes kept restarting](r4-34-epochs-stood-still.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
@@ -314,6 +315,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [CI ran out of disk, and then out of time](r4-35-ci-filled-the-disk.md)
 - [What the fixes cost](r4-35-costs.md)
 - [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
+- [An erased update was blamed for rows that a delete had taken](r4-35-erased-update-got-the-blame.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)

@@ -133,7 +133,7 @@ The test of Spark's TRUNCATE now demands a conflict, the test of known stalls is
 
 ## Check 4: `dfb8b49c`, and `a074e891` with one fix
 
-All scenarios and the first histories ran on `dfb8b49c`. Histories marked ¹ also had [the fix for retention](r4-34-retention-waited-for-a-long-life.md), which the checker wrote and no one has attacked.
+All scenarios and the first histories ran on `dfb8b49c`. Histories marked ¹ also had [the fix for retention](r4-34-retention-waited-for-a-long-life.md), which the checker wrote and no one had yet attacked.
 Those marked ² had that fix on `a074e891`. Load averages were between 14 and 238, and the check had a share of 12 cores, later 22. No run used `IGNORE`, and no failure was played again.
 
 **No acknowledged write was lost or doubled, no chain forked, and no read was stale. Of all 59 scenarios, 58 passed.** The longest delay was 9.2 s, in `classic-links`.
@@ -141,9 +141,9 @@ Those marked ² had that fix on `a074e891`. Load averages were between 14 and 23
 | promise | what happened, and why | found by | its test |
 | --- | --- | --- | --- |
 | P44 | Rows outlived their retention by over a minute. No node lived until its first poll, which came 20 to 26 s after its start. That also fits check 3's finding. | `default-settings`, seed 1 | **Fixed.** `TestRetentionIsAppliedByANodeThatKeepsRestarting` |
-| P46 | While no node lives for an epoch, no epoch ends, so erasure waits. | tracing P44 | **Open.** `epochs-stand-still-while-all-nodes-keep-restarting` |
-| P7 | An engine's delete got 409, though no update had landed since its load. One of 5,018 rows had, 65 epochs before. Once such ids are erased, `Scanner.Replaced` assumes the worst for 68 epochs. That needs an `--erase-within` of a few hours or less. | 44006 | **Open.** `engine-delete-after-a-large-update-is-erased-gets-a-conflict` |
-| P24 | One of 14 nodes refused two new writes as `not_written`, and blamed the upload. Probably it was two epochs of 500 ms behind its uploader, and `Epoch.Covers` refused the pack. With epochs of 100 ms, pauses of 0.45 s gave that answer to 4 of 1,644 writes, and with 30 s to none. The rule guards P1, and `08d015a` has it too. | `uploader-and-next`, at a load of 93 | **Open,** and not proven from the record. The script `bug-a-slow-upload-outlives-its-name` demands that refusal. |
+| P46 | While no node lives for an epoch, no epoch ends, so erasure waits. | tracing P44 | **[Fixed since](r4-34-epochs-stood-still.md),** but garbage collection still needs a long life. `epochs-stand-still-while-all-nodes-keep-restarting` |
+| P7 | An engine's delete got 409, though no update had landed since its load. One of 5,018 rows had, 65 epochs before. Once such ids are erased, `Scanner.Replaced` assumes the worst for 68 epochs. That needs an `--erase-within` of a few hours or less. | 44006 | **[Fixed in part since](r4-35-erased-update-got-the-blame.md).** `engine-delete-after-a-large-update-is-erased-gets-a-conflict` |
+| P24 | One of 14 nodes refused two new writes as `not_written`, and blamed the upload. Probably it was two epochs of 500 ms behind its uploader, and `Epoch.Covers` refused the pack. With epochs of 100 ms, pauses of 0.45 s gave that answer to 4 of 1,644 writes, and with 30 s to none. The rule guards P1, and `08d015a` has it too. | `uploader-and-next`, at a load of 93 | **Open,** and not proven from the record. The script `bug-a-slow-upload-outlives-its-name` demands that refusal. It [now has a test](r4-34-epochs-stood-still.md#an-origin-that-is-two-epochs-behind). |
 | P7 | An engine's delete got 409 because one of its rows had been updated. | many runs | **Open,** as in check 2. |
 | P7 | An engine's delete got 409 across a restore. | 44102, 44104 | **Open,** as in check 3. |
 | P5 | kafka-python waited over 15 s. It was matched by what the client saw. | 44004, 44016, 44018 | **Open,** as in check 2. |

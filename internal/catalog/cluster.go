@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -160,6 +161,28 @@ func (c *Client) AdvanceEpoch(ctx context.Context, from table.Epoch) error {
 	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
 		Compare: append(c.sameTiming(), is(epochKey, number(uint64(from)))),
 		Success: []*pb.RequestOp{put(epochKey, number(uint64(from+1)))},
+	})
+	return err
+}
+
+// EpochAge returns how old some node has found epoch e to be at least, or 0.
+func (c *Client) EpochAge(ctx context.Context, e table.Epoch) (time.Duration, error) {
+	resp, err := c.do(ctx, get(epochAgeKey))
+	if err != nil {
+		return 0, err
+	}
+	if age, ok := bytes.CutPrefix(valueOf(resp, 0), number(uint64(e))); ok {
+		return time.Duration(numberAtEnd(age)), nil
+	}
+	return 0, nil
+}
+
+// NoteEpochAge records that epoch e is at least so old, if it is still the current one.
+// That stays true however late it lands.
+func (c *Client) NoteEpochAge(ctx context.Context, e table.Epoch, age time.Duration) error {
+	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
+		Compare: []*pb.Compare{is(epochKey, number(uint64(e)))},
+		Success: []*pb.RequestOp{put(epochAgeKey, append(number(uint64(e)), number(uint64(age))...))},
 	})
 	return err
 }

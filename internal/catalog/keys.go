@@ -26,6 +26,7 @@ const (
 	// groupsKey holds the number of groups of tables.
 	groupsKey       = Prefix + "groups"
 	epochKey        = Prefix + "epoch"
+	epochAgeKey     = Prefix + "epoch-age" // see EpochAge
 	heartbeatPrefix = Prefix + "heartbeat/"
 	// requestKey is written by whoever wants fresh heartbeat records. Only its revision matters.
 	requestKey  = Prefix + "heartbeat-request"

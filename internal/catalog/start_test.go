@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -43,4 +44,25 @@ func TestAChangeOutsideTablesIsRefusedIfItBeganTooLongAgo(t *testing.T) {
 		}
 		must(t, change(inTime))
 	}
+}
+
+func TestAnEpochsAgeIsNeverTakenForAnothers(t *testing.T) {
+	c, ctx := open(t), t.Context()
+	expect := func(e table.Epoch, want time.Duration) {
+		t.Helper()
+		if age, err := c.EpochAge(ctx, e); err != nil || age != want {
+			t.Errorf("epoch %d is %v old, want %v: %v", e, age, want, err)
+		}
+	}
+	_, _, err := c.Propose(ctx, member.Propose{Next: member.View{ID: 1}})
+	must(t, err)
+	expect(1, 0)
+	must(t, c.NoteEpochAge(ctx, 1, 20*time.Second))
+	must(t, c.NoteEpochAge(ctx, 2, time.Minute)) // It has not begun.
+	expect(1, 20*time.Second)
+	must(t, c.AdvanceEpoch(ctx, 1))
+	expect(2, 0)
+	must(t, c.NoteEpochAge(ctx, 2, time.Second))
+	must(t, c.NoteEpochAge(ctx, 1, 29*time.Second)) // It comes late.
+	expect(2, time.Second)
 }

@@ -215,6 +215,7 @@ func (n *Node) start() {
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
+	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
 	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
 	n.background.Go(func() { n.vendor.Run(n.ctx) })

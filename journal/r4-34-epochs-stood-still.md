@@ -1,0 +1,26 @@
+# Epochs stood still while the nodes kept restarting
+
+**How it showed.** [Check 4](r4-35-checks.md) found that no epoch ends while no node lives for a whole one (P46).
+
+**The cause.** A node ends an epoch once it has itself watched it for 30 s, and each start began that count anew.
+
+**The fix.** In its first two epochs, the node that has the cluster's jobs notes in the catalog how old the epoch is at least, about once a second. A node that starts reads the note, and counts on from it.
+
+**Why no epoch becomes shorter.** Suppose that every note so far was true before it was sent. A reader adds only what its own monotonic clock has counted since the answer came, so its sum is at most the epoch's age, and its own notes are true too.
+A true note stays true, however late it lands. It names its epoch, and lands only in that one. No wall clock is read, and no two clocks are compared.
+As before, the monotonic clock of the node that has the cluster's jobs must not run fast. Time in which no node runs is not counted.
+
+**The cost.** One new key, `epoch-age`, which older builds ignore and backups leave out. Each start reads it up to three times. A young node with the cluster's jobs writes it up to 60 times, unless no node has ever left the cluster.
+
+**The tests.** The case `epochs-stand-still-while-all-nodes-keep-restarting`, `TestEpochsEndWhileTheOnlyNodeKeepsRestarting`, `TestNoEpochIsShortHoweverLivesOverlapAndCallsAreDelayed` and `TestAnEpochsAgeIsNeverTakenForAnothers`.
+
+**Still open.** That does not yet keep P46. Garbage collection keeps its marks in memory, and acts on one only after 42 epochs. So unless a node that takes a mark lives for 21 minutes more, no replaced file is deleted.
+The marks would have to be stored, and be void after a restore, since a wrong one deletes live files. That was not tried. `TestGarbageIsExpectedToStayWhileNoNodeOutlivesTheGracePeriod` shows it.
+
+## An origin that is two epochs behind
+
+Check 4 also saw writes refused with an upload's error (P24). `TestAWriteIsExpectedToBeRefusedIfItsOriginIsTwoEpochsBehind` gets that very error from a pack that is named two epochs after the one that its origin knew.
+
+It stays open, because no small fix is safe. The origin can't tell whether its epoch was stale or the upload took that long, and in the second case the write's name may have been forgotten.
+To upload it again under the new epoch is the same as to drop `Epoch.Covers`, which the script `bug-a-slow-upload-outlives-its-name` shows to double a write. To widen the rule, names would have to be kept for longer, by older builds too.
+The refusal is true, since nothing is written. With epochs of 30 s it needs a node that is at least 30 s behind.
