@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
-	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
@@ -158,12 +157,8 @@ func TestARestoreKnowsOfDropsAndRenames(t *testing.T) {
 	s.rowsAre("other/rows", `{"id":"x","n":1}`+"\n")
 }
 
-// loseCatalog stops the cluster, and removes its catalog and the version log.
+// loseCatalog stops the cluster, and removes its catalog.
 func (s *site) loseCatalog() {
-	for _, node := range s.Info().Role(up.RoleNode) {
-		s.Terminate(node.Name)
-	}
-	s.LoseVersionLog()
 	s.Stop()
 	must(0, os.RemoveAll(s.Part("catalog-1").Dir))
 }

@@ -318,7 +318,6 @@ func (n *Node) connect() (err error) {
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
-		SaveTails: !c.TrustCatalog,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
