@@ -195,7 +195,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
 - [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
 - [Deletes on a slow store got 504 for minutes after it had restarted](r4-30-looks-outlasted-a-store-restart.md)
-- [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
+- [A lost catalog still costs the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [The repeat of a delete was told that its key had been reused, after the store had lost its marker](r4-30-lost-marker-refused-a-repeat.md)
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)

@@ -169,3 +169,8 @@ But they skipped any error, even a lost write, and now skip only their own.
 
 - Any commit after `a074e891`, and the scenarios on any after `dfb8b49c`.
 - A wrong clock, `errands-of-engines` under classic turns, and all that check 3 left out but its scenarios.
+
+## Fuzzers and foreign parts
+
+On `dfb8b49c`, each of the 32 fuzzers ran for 75 s on four cores and found nothing, and `make test-foreign` passed.
+On `60a96042`, which has [the version log that was undone](r4-30-lost-catalog-costs-the-last-writes.md), that test passed six times of eight. Once another test had taken its port. The output of the other failure was not kept, so its cause is not known.
