@@ -10,8 +10,8 @@ Guessing from those would double repeats, bring failed writes in, and give versi
 **What was built, and undone.** In `60a96042`, each pack with a stamp ended in the records that were not yet in the store, which its uploader took from a watch of the catalog, and `restore` replayed them.
 The case held, also under load, for no more requests and about 0.8 KB more for each write. But every acknowledgment then needed that log to be whole:
 
-- With one long tail and a busy catalog, no stamp came for minutes. Writes to all tables landed and got 504 (`TestAStuckTableIsBoundedAndTakesNoOtherDown`). The catch-up seems to begin anew whenever one of its calls times out.
-- Ten other fault tests failed in the same run, nearly all on their deadlines. The machine was overloaded, so it is not known whether the log was to blame.
+- With one long tail and a busy catalog, no stamp came for minutes. Writes to all tables landed and got 504 (`TestAStuckTableIsBoundedAndTakesNoOtherDown`). That test failed again under a lighter load. The catch-up seems to begin anew whenever one of its calls times out.
+- Ten other fault tests failed in the same run, nearly all on their deadlines. The machine was overloaded, and the five that were played again under a lighter load passed.
 - An attack found five more faults: another way to get no stamp, and four in which a restore failed, gave up writes or took a wrong root.
 
 One stuck table that stops all others is worse than this bug, which needs every member of the catalog to lose its disk.
