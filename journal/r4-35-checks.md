@@ -170,6 +170,49 @@ But they skipped any error, even a lost write, and now skip only their own.
 - Any commit after `a074e891`, and the scenarios on any after `dfb8b49c`.
 - A wrong clock, `errands-of-engines` under classic turns, and all that check 3 left out but its scenarios.
 
+## Check 5: `60a96042` and `920af72b`, with the version log
+
+Both commits have [the version log, which has since been undone](r4-30-lost-catalog-costs-the-last-writes.md). This check did not meet its stall. Histories marked ¹ ran on `920af72b`, and all else on `60a96042`.
+Load averages were between 27 and 169, and the check had a share of 22 cores. No run used `IGNORE`, and no failure was played again.
+
+**No acknowledged write was lost, no chain forked, and no read was stale. All 18 scenarios that were played passed.** One write landed in two tables, through a known bug.
+
+| promise | what happened, and why | seeds | its case |
+| --- | --- | --- | --- |
+| P7 | Two HTTP deletes with `Turntable-Generation` were repeated across a move, and got 409 though no one had altered their table. The restore had named two unfinished deletes there as losses, and so gave it a new generation. | 45103 | **Open, and new at this door.** `engine-delete-across-a-move-gets-a-conflict` shows the cause. No case sends this request. |
+| P1 | A keyed write without a generation landed, its table was dropped, and its repeat landed in the next of that name. | 45003 | **Open,** as in check 2. |
+| P7 | An engine's delete got 409 because one of its rows had been updated. | all 11 that failed | **Open,** as in check 2. |
+| P7 | An engine's delete got 409 across a restore. | 45103 | **Open,** as in check 3. |
+| P5 | kafka-python waited 15.3 s for a paused node. It was matched by what the client saw. | 45004 | **Open,** as in check 2. |
+
+| history | held | seeds, with those that held in bold |
+| --- | --- | --- |
+| `mixed-history-shared-turns` | 0 of 2 | 45001, 45006¹ |
+| `mixed-history-classic-turns` | 1 of 1 | **45002** |
+| `mixed-history-default-settings` | 0 of 1 | 45003 |
+| `mixed-history-long-faults` | 0 of 2 | 45004 (classic), 45005 |
+| `mixed-history-disks` | 1 of 4 | **45101**, 45102 (classic), 45103¹ (default epochs), 45104¹ (classic) |
+| `mixed-history-pack-stores` | 2 of 2 | **45201**, **45202** (classic) |
+| `mixed-history-rollbacks`, with 120 s of load | 4 of 7 | **43511**, **45501** (classic), **45502**, **45503** (classic), 45504¹ (default epochs), 45505¹, 45506¹ (classic) |
+
+All 35 rollbacks of the catalog were refused, and 31 of the store's 35. The other four were of 100 ms or less, and the judge found nothing lost by them.
+
+**Delays and 504s.** The longest delay was 5.3 s, in `sluggish-catalog`. Check 4 kept no counts of 504, so three scenarios were also played, once each, with a build from just before the log was merged.
+
+| scenario | longest delay without and with the log | 504s without and with it |
+| --- | --- | --- |
+| `stuttering-catalog` | 4.6 s, 4.3 s | 51, 51 |
+| `outages` | 1.9 s, 1.8 s | 145, 152 |
+| `chaos` | 0.5 s, 0.1 s | 0, 2 |
+
+The other scenarios, with their 504s, were `sluggish-catalog` (77), `packs-chaos` (31), `hung-swaps` (26), `old-catalog` (23), `classic-outages` (17), `classic-chaos` (12), `uploader-lost-store` (9), `long-outages` (6) and `storeless-roles` (2).
+`catalog-members`, `lost-store`, `storeless`, `unreliable-store`, `uploader-kills` and `uploader-bad-store` had none.
+
+**Not checked.**
+
+- Any commit after `920af72b`, and so the system as it is with the log undone.
+- The other 41 scenarios, the errands, the changed tests that await a check, a long tail beside a busy catalog, and all that check 4 left out.
+
 ## Fuzzers and foreign parts
 
 On `dfb8b49c`, each of the 32 fuzzers ran for 75 s on four cores and found nothing, and `make test-foreign` passed.
