@@ -500,7 +500,7 @@ An engineer who made none of them read each one.
 | The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. |
 | The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. |
 | `TestLargeDeletesThatOverlapCountEachRowOnce`, and one test in `mistakes_test.go` | They no longer wait for a checkpoint at the head to be archived. Every earlier version must be, within the same limit. | If the checkpoint had landed before they looked, they waited for what never happens on an idle table. One failed so on a busy machine ("archived through version 42 of 43"). Checked independently: the tests were wrong, and are as strict. A checkpoint adds and removes no row, only one at the very head is spared, and every delete and expiry must still be archived before the same checks. |
-| Five planted bugs in `member`, and `member-successor-counts-as-its-predecessor` | Nothing. The five follow lines that [have changed](r4-34-fresh-seeds.md). The last is now played with CI's 50 seeds and not three. | Only seed 20 catches it, and that was so before those changes. |
+| Five planted bugs in `member`, and `member-successor-counts-as-its-predecessor` | Nothing. The five follow lines that [have changed](r4-34-fresh-seeds.md). The last is now played with CI's 50 seeds and not three. | Only seed 20 catches it, and that was so before those changes. Checked independently, by reading, and as strict: the five take out the same rules, and the sixth must still be caught. |
 | `TestStrangersWithLargeHeadersPushOutOnlyEachOther` | It looks whether a connection is closed after every 50 strangers, where it looked after every 10. Its limit and what it demands are the same. | Its own looks of 100 ms took 7 s of the 15 that it allows, and on a busy machine its TLS handshakes took the rest. Checked: its limit and its assertions are the same, but it was weaker in one way. Its looks had left time for at most 1,500 strangers for each connection, and now for 7,500, so a budget five times too large could pass. It now stops sending at 1,500, and is as strict as before. |
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. Stricter, by an independent check: the scripts and seeds are the same, the first script has only one expectation, and all three runs are skipped for the very bug that they name. One looseness is left: a skip at seed 1 leaves seeds 2 to 10 unplayed, as before. |
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |

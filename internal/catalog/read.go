@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -22,6 +23,8 @@ const (
 	// pageRecords bounds one request for a tail. etcd applies no swap while it copies a range,
 	// so a very long tail is read in pages.
 	pageRecords = 2048
+	// pagesDecodedAtOnce bounds the cores that one read of a tail takes.
+	pagesDecodedAtOnce = 8
 	// pageRoots bounds the keys in one request for roots. The root of a wide table takes up to 280 KB.
 	pageRoots = 64
 	// maxOperations is within etcd's default limit on one transaction.
@@ -154,18 +157,25 @@ func decodeSnapshot(id table.ID, epoch []byte, root, records []*mvccpb.KeyValue,
 	last := max(after, s.Root.Through)
 	for i, kv := range records {
 		if i > 0 && versionOf(kv) <= last {
-			break // archived, and not trimmed yet
+			records = records[:i] // The others are archived, and not trimmed yet.
+			break
 		}
-		r, err := table.Unmarshal(kv.Value, table.RecordFromProto)
-		if err != nil {
-			return s, damaged(fmt.Sprintf("version %d of table %s", versionOf(kv), s.Root.Name), err)
-		}
+	}
+	decoded, err := decodeRecords(s.Root.Name, records)
+	if err != nil {
+		return s, err
+	}
+	s.Tail = decoded[:0]
+	for i, r := range decoded {
 		if i == 0 {
 			s.Head = r.Head()
 		}
 		if r.Version > last && r.Version == s.Head.Version-uint64(i) {
 			s.Tail = append(s.Tail, r)
 		}
+	}
+	if len(s.Tail) == 0 {
+		s.Tail = nil
 	}
 	slices.Reverse(s.Tail)
 	switch oldest := s.Head.Version + 1 - uint64(len(s.Tail)); {
@@ -175,6 +185,29 @@ func decodeSnapshot(id table.ID, epoch []byte, root, records []*mvccpb.KeyValue,
 		return s, damaged("table "+s.Root.Name, fmt.Errorf("version %d is missing", oldest-1))
 	}
 	return s, nil
+}
+
+// decodeRecords decodes the pages of a long tail side by side. Writes wait for a new holder
+// to do this, and are refused if their packs' epochs close meanwhile.
+func decodeRecords(tableName string, records []*mvccpb.KeyValue) ([]table.Record, error) {
+	decoded := make([]table.Record, len(records))
+	decodePage := func(first int) (err error) {
+		for i := first; i < min(first+pageRecords, len(records)); i++ {
+			if decoded[i], err = table.Unmarshal(records[i].Value, table.RecordFromProto); err != nil {
+				return damaged(fmt.Sprintf("version %d of table %s", versionOf(records[i]), tableName), err)
+			}
+		}
+		return nil
+	}
+	if len(records) <= pageRecords {
+		return decoded, decodePage(0)
+	}
+	var pages errgroup.Group
+	pages.SetLimit(pagesDecodedAtOnce)
+	for first := 0; first < len(records); first += pageRecords {
+		pages.Go(func() error { return decodePage(first) })
+	}
+	return decoded, pages.Wait()
 }
 
 // Roots returns every table with its id, its root and the epoch alone, in order of id, from
