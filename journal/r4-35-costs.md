@@ -32,6 +32,18 @@ Just before the stamps, at `cced6ee`, three runs of 55 s with S3 latency gave th
 | calls to the catalog for a write, and its CPU | 0.18; 0.72 ms | 0.24; 0.83 ms |
 | PUTs for a write | 0.084 | 0.084 |
 
+Later, `2ad277b8` was timed in the same way, with cloud latency only:
+
+| | `08d015a` | `2ad277b8` |
+| --- | --- | --- |
+| median | 40, 40, 40 | 65, 65, 67 |
+| p99 on the hottest table | 65, 62, 63 | 94, 91, 94 |
+| p99 over all tables | 65, 62, 62 | 96, 93, 96 |
+| calls to the catalog for a write | 0.20 | 0.28 |
+| PUTs for a write | 0.086 | 0.086 |
+
+It took 12% more CPU.
+
 The highest load, the stall at a failure, pack stores and budgets were not measured again. Nor was the wait that later fixes added to [reads of fresh rows](r4-30-readers-saw-unstamped-versions.md), which is one more pack,
 or to [uploads to a store that is neither the bundled one nor Amazon's](r4-30-store-restart-went-unseen.md).
 
