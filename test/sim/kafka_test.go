@@ -43,3 +43,11 @@ func TestPlantedBugsAtTheKafkaDoorAreCaught(t *testing.T) {
 		})
 	}
 }
+
+// In this run, reads of two nodes fail 2 s after the faults have ended, and a client keeps choosing those nodes.
+func TestAClassicNodeTakesWritesInTimeAfterALateFailure(t *testing.T) {
+	const seed = 72005491
+	if _, err := Run(drawWithProducers(seed), options(seed)); err != nil {
+		t.Error(err)
+	}
+}

@@ -41,8 +41,8 @@ func readOf(session table.Incarnation, request commit.Effect) read {
 type namesReads struct {
 	flying map[read]flight
 	unfit  time.Duration // for how much longer
-	// refusing is the same, but counts from when a read was first found wanting. One that hangs through a
-	// short outage ends only at its timeout, and a node must take writes within 15 s of a fault's end.
+	// refusing is the same, but counts from when the read was sent. Its fault may have ended right
+	// then, and a client that backs off must still get its write in within 15 s of that.
 	refusing time.Duration
 }
 
@@ -90,7 +90,7 @@ func (n *namesReads) findWanting(f flight) {
 		return
 	}
 	if n.unfit = stalledFor; !f.spent {
-		n.refusing = stalledFor
+		n.refusing = max(n.refusing, stalledFor-f.waited)
 	}
 }
 

@@ -118,3 +118,28 @@ func TestARefusalEndsWhenItsReadIsDeliveredAfterAll(t *testing.T) {
 	l.wait(member.TickInterval)
 	check(t, l.Ready() == nil, "it refuses writes although it has loaded its long tail")
 }
+
+func TestARefusalCountsFromWhenItsReadWasSent(t *testing.T) {
+	for name, c := range map[string]struct {
+		takes   time.Duration
+		failure commit.Event
+	}{
+		"a read that fails late": {stalledAfter / 2, commit.NamesLoaded{Undelivered: true}},
+		"a read that hangs":      {stalledFor / 2, commit.NamesLoaded{Undelivered: true}},
+		"a load that times out":  {stalledAfter, commit.Loaded{Load: commit.Load{Whole: true}, Failed: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newPair()
+			l.config.Commit.Mode = commit.Classic
+			if _, ok := c.failure.(commit.NamesLoaded); ok {
+				l.Machine.reads.began(read{})
+			}
+			l.wait(c.takes)
+			l.step(Returned{Event: c.failure})
+			l.wait(stalledFor - c.takes - 2*member.TickInterval)
+			check(t, l.Ready() != nil, "it takes writes too soon")
+			l.wait(4 * member.TickInterval)
+			check(t, l.Ready() == nil && l.fitness.own == Unfit, "it still refuses writes, or has its roles back")
+		})
+	}
+}

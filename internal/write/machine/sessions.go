@@ -112,7 +112,8 @@ func (m *Machine) onReturned(e Returned) {
 	case commit.Loaded:
 		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
 		if answer.Load.Whole && answer.Failed {
-			m.reads.unfit, m.reads.refusing = stalledFor, stalledFor
+			// It fails with the first request that does, which the catalog's client gives as long as the store's.
+			m.reads.findWanting(flight{waited: stalledAfter})
 		} else if answer.Load.Whole {
 			m.reads.deliveredAfterAll()
 		}
