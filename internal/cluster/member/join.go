@@ -83,7 +83,8 @@ func (m *Machine) tryJoin() {
 		reachable = reachable && !m.cannotHear(p)
 		allHeard = allHeard && m.hears(p)
 	}
-	if takeOver {
+	// The side is as of the last records. A member of it that has since fallen silent puts the takeover off.
+	if takeOver && reachable {
 		m.proposeToJoin(dead)
 		return
 	}

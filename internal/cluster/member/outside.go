@@ -33,6 +33,8 @@ const (
 	storeProvenAfter = 3 * time.Second
 
 	maxContacts = 1024
+	// maxAskedAbout bounds the pings that one node outside can cause.
+	maxAskedAbout = 8
 )
 
 // NodeID stands for a peer address in heartbeat records. It stays the same as a node joins and leaves.
@@ -103,6 +105,23 @@ func (m *Machine) runsOutside(c *contact) bool {
 }
 
 func (m *Machine) isLockedOut() bool { return m.age(m.census.lockedOut) >= unheardAfter }
+
+// lockedOutBy returns the members that keep this node out, if they are few. Its pings ask about them, so that the others
+// try their own links to them. A broken link that nothing uses would otherwise count for the view for ever.
+func (m *Machine) lockedOutBy() (list []table.Incarnation) {
+	if m.age(m.census.lockedOut) < probeAfter {
+		return nil
+	}
+	for _, p := range m.peers {
+		if !m.inTime(m.census.byAddr[p.Address]) {
+			list = append(list, p.Incarnation)
+		}
+	}
+	if len(list) > maxAskedAbout {
+		return nil
+	}
+	return list
+}
 
 // onContactsPong does not count a node outside that is stuck, since it could not follow us into the view.
 func (m *Machine) onContactsPong(address string, pong Probe) {

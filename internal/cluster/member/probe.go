@@ -117,6 +117,9 @@ func (m *Machine) send(address string, probe Probe) {
 // doubted returns the peers that a probe asks about. Every ping must carry them, since each pong
 // replaces the last one's testimony. Half a tick of slack keeps the first from asking about no one.
 func (m *Machine) doubted() (list []table.Incarnation) {
+	if m.role == joining {
+		return m.lockedOutBy()
+	}
 	if !m.probing() {
 		return nil
 	}
@@ -178,7 +181,8 @@ func (m *Machine) answer(address string, ping Probe) {
 			pong.Unheard = append(pong.Unheard, inc)
 		}
 		// A node that misses many members may well be the one that is cut off, so we don't rely on it.
-		if len(ping.Unheard) <= table.DefaultGroups {
+		// Nor on one outside, which evicts no one.
+		if len(ping.Unheard) <= table.DefaultGroups && m.byAddr[address] != nil {
 			p.accused = m.now
 		}
 	}
