@@ -124,7 +124,8 @@ func (m *Machine) waitedOutUnsteadyMembers() bool {
 		if m.hears(p) && !m.cannotHear(p) {
 			heard++
 		}
-		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor)
+		// One that has never come back from a silence may be gone for good.
+		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor) && (!m.cannotHear(p) || p.missed != never)
 	}
 	j, enough := &m.join, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= noCatalogAfter
 	// A silence that ended with an eviction was the members' fault, and the count goes on.

@@ -249,7 +249,13 @@ func (m *Machine) adopt(v View) {
 		m.census, m.join.joined = newCensus(), m.now
 		// Our proposal may have landed late, long after a cut that we have been watching.
 		m.considerIndirectProbe()
-		m.mark(&m.isolated, m.probing() && m.outnumbered())
+		if tookOver { // We were cut off until now, and still are unless our side answers afresh.
+			m.isolated = m.now
+			for _, p := range m.peers {
+				m.ping(p, m.doubted())
+			}
+		}
+		m.mark(&m.isolated, (tookOver || m.probing()) && m.outnumbered())
 	}
 }
 

@@ -98,7 +98,11 @@ func (m *Machine) answeredWithin(p *peer, d time.Duration) bool {
 
 // allowance is how long a peer may take to answer, even while writes wait for it.
 func (m *Machine) allowance(p *peer) time.Duration {
-	return max(answerWithin, slowestFactor*m.slowest(p)) + m.starvation(p)
+	slowest := m.slowest(p)
+	if p.heard == never { // It has pinged the members in order to join, and says how far the nearest is.
+		slowest = min(p.pace.Peer, freshFor)
+	}
+	return max(answerWithin, slowestFactor*slowest) + m.starvation(p)
 }
 
 // catalogAllowance is how long its heartbeats may take. A peer that is short of CPU is slow with

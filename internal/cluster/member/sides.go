@@ -45,10 +45,10 @@ func (m *Machine) compareSides() (displaced []*peer) {
 	side := links.largestSide(ours)
 	side.add(self)
 	// A few nodes that are cut off from most others stay out, even if no one else has the store.
-	// One outside that answers us, but has no store or keeps restarting, counts for neither.
+	// One that answers us, but has no store or keeps failing, counts for neither.
 	running := len(nodes) + 1
-	for i, c := range nodes[len(members):] {
-		if !side.has(len(members)+i) && m.now-c.heard <= unsteadyFor {
+	for i, c := range nodes {
+		if !side.has(i) && m.now-c.heard <= unsteadyFor && (!inView.has(i) || m.recordOf(c).NoStore) {
 			running--
 		}
 	}

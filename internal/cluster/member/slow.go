@@ -42,7 +42,7 @@ func (m *Machine) measure(late time.Duration) {
 	m.pace.Lag += (min(late, longGap) - m.pace.Lag) / 4
 	var nearest time.Duration
 	for _, p := range m.peers {
-		if took := min(p.took, p.tookBefore); m.hears(p) && (nearest == 0 || took < nearest) {
+		if took := min(p.took, p.tookBefore); m.answeredWithin(p, freshFor) && (nearest == 0 || took < nearest) {
 			nearest = took
 		}
 	}
