@@ -31,6 +31,7 @@ type admission struct {
 	joined    time.Duration // when we last did, after that
 	viewSeen  time.Duration // when the view last changed
 	hungAlone bool          // a swap or load is still unanswered that was stuck while our heartbeats got through
+	mayHang   bool          // the probation is for commits that hung
 }
 
 // noteHanging keeps the evidence for onFenced, which a stutter of the catalog just before the eviction would hide.
@@ -49,8 +50,9 @@ func (m *Machine) onFenced() {
 		j.probation = 0
 	}
 	hung := m.tick.CatalogWait >= StuckAfter || m.tick.HungFor-m.age(m.catalog.unanswered) > slowHeartbeat
+	j.mayHang = j.hungAlone || hung && m.age(m.catalog.flowing) >= stuckAfter
 	switch {
-	case j.hungAlone || hung && m.age(m.catalog.flowing) >= stuckAfter:
+	case j.mayHang:
 		j.probation = maxProbation
 	case j.fenced != never && m.now-j.joined < flapsWithin+flapRoundTrips*m.catalog.usual:
 		j.probation = min(max(2*j.probation, flappingProbation), maxProbation)
@@ -124,8 +126,7 @@ func (m *Machine) waitedOutUnsteadyMembers() bool {
 		if m.hears(p) && !m.cannotHear(p) {
 			heard++
 		}
-		// One that has never come back from a silence may be gone for good.
-		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor) && (!m.cannotHear(p) || p.missed != never)
+		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor)
 	}
 	j, enough := &m.join, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= noCatalogAfter
 	// A silence that ended with an eviction was the members' fault, and the count goes on.
