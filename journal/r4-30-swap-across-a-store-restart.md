@@ -20,10 +20,9 @@ Having the origin look before it acknowledges would have been less code. But the
 
 **What is left.** Another store does not tell of its restarts. There such a swap lands, is not acknowledged, and has the store refused at the next upload.
 So it does on the bundled store if it comes before the note. That breaks no promise: the store is then a snapshot that lacks a landed write, and is refused like any other until the right disk is back.
-The specification does not model this condition.
 
 **The tests.** `TestASwapThatIsHeldUpAcrossARestartOfTheStoreLandsOnlyWithItsObjects`, `TestOnlyTheEntriesWhoseObjectsAreMissingAreGivenUp`, `TestARestartOfTheStoreCastsDoubtOnAManifestThatIsNamedAhead`,
-and the case `swap-after-a-store-snapshot-lands-without-its-pack`.
+and the case `swap-after-a-store-snapshot-lands-without-its-pack`. `spec/restart.pml` models the condition.
 It was also played on real processes with a paused holder, which depends too much on timing for CI. Four times of four, the write got 504 and its repeat landed.
 
 **The attack** found [needless looks](r4-30-looks-outlasted-a-store-restart.md), and no lost or doubled write. A refusal for a restart is given only if the group's head has not moved, and the count never falls, so no copy of that swap has landed or can.

@@ -6,8 +6,8 @@
 | --- | --- | --- | --- |
 | `DrawTangle` | 8,000 | 5 | 0 |
 | `DrawPoorLinks` | 8,000 | 3 | 0 |
-| `DrawLasting` | 100,000 | 5 | 3 |
-| `DrawLockout` | 100,000 | 3 | 2 |
+| `DrawLasting` | 100,000 | 5 | 2 |
+| `DrawLockout` | 100,000 | 3 | 1 |
 | `DrawFlapping`, `DrawFlappingLockout` | 20,000 and 8,000 | 0 | |
 
 The last column counts those same seeds. The 16,000 tangles and poor links were all played again with the first five fixes below. One failed, 71003664, which had passed before: the seventh fix is for that.
@@ -27,6 +27,9 @@ No format changes. Each script fails without its fix under some of CI's 50 seeds
 | 71079910 | Both ends of a broken link were a second or more from the third member. Each was isolated and alone, so neither acted, and the third waited for both until the fault ended. | Such a node resigns if a slow peer's record has a larger reach. It was refusing writes already, and must now join again. | `bug-slow-members-never-settle-a-broken-link` |
 | 71003664 | A node took over on records from before it lost its side, and then took writes. The earlier fixes made that likelier in this script: 41 seeds of 200 against 1, and 2 with this fix. | It waits while a member that it would keep is silent. | `bug-a-node-takes-over-after-it-has-lost-its-side` |
 
+The first and the last of these were undone for a while, because of [a bug that lay elsewhere](r4-34-refusal-after-a-late-failure.md).
+[The attack on these fixes](r4-34-joins-and-takeovers.md) led to four more, among them those for 71011339 and 71093035.
+
 ## Still open
 
 The scripts are in `test/sim/testdata/open`.
@@ -34,7 +37,4 @@ The scripts are in `test/sim/testdata/open`.
 | seeds | what happens | what we learnt | script |
 | --- | --- | --- | --- |
 | 71017323, 71089883 | Three or four nodes lose only their real swaps. | It is [the known stall](r4-34-majority-locked-out.md). On a catalog that stutters, three are enough. | `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` |
-| 71011339 | Two nodes end a probation of 8 s just after they are cut from a member. They join, since it has answered in the last 4 s, are evicted, and serve another. | Holding that join back while the node's side is the larger did not cure it, and was undone. A shorter limit on that silence was not tried. | `a-node-joins-beside-a-member-that-it-has-just-lost` |
 | 71031760 | With 560 ms to the catalog, six nodes need 7 s to take over from a slow member, 4 s to join one by one, and as long again for their classic turns. | Nothing is stuck. A node admits only itself, so joins can't be merged without a new rule. Not tried. | `six-nodes-take-over-and-join-one-by-one-on-a-slow-catalog` |
-| 71093035 | A lone member that is 680 ms from its peers evicts a joiner three times, which puts off the takeover. | A new peer gets 500 ms, since nothing is known of its pongs. Not tried. | `a-slow-lone-member-evicts-each-joiner` |
-| a variant of 71003664 | The node is cut off less than 0.7 s before its takeover. | No node can know of so new a cut, but a joiner could refuse writes until it has heard the members afresh. Not tried. The fixed script fails so too, under seed 78. | `a-node-is-cut-off-just-as-it-takes-over` |
