@@ -298,6 +298,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Fresh seeds found sixteen stalls](r4-34-fresh-seeds.md)
 - [Writes got 503 while their holder loaded a full tail](r4-34-full-tail-outlasted-its-writes-epoch.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
+- [The attack on the fixes from fresh seeds, and five more stalls](r4-34-joins-and-takeovers.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
 - [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
 - [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
@@ -306,7 +307,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [librdkafka failed records while a table was rotated](r4-34-librdkafka-failed-during-rotation.md)
 - [A long tail could never be read from a slow catalog](r4-34-long-tail-on-a-slow-catalog.md)
 - [A healthy majority was locked out of the view without end](r4-34-majority-locked-out.md)
-- [A classic node refuses writes for 10 s after a read that fails late](r4-34-refusal-after-a-late-failure.md)
+- [A classic node refused writes for 10 s after a read that failed late](r4-34-refusal-after-a-late-failure.md)
 - [Retention stood still while the nodes kept restarting](r4-34-retention-waited-for-a-long-life.md)
 - [A second attack on the fixes for stalls and for the Kafka door](r4-34-second-attack-on-stalls.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)

@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | `DrawTangle` | 8,000 | 5 | 0 |
 | `DrawPoorLinks` | 8,000 | 3 | 0 |
-| `DrawLasting` | 100,000 | 5 | 2 |
+| `DrawLasting` | 100,000 | 5 | 1 |
 | `DrawLockout` | 100,000 | 3 | 1 |
 | `DrawFlapping`, `DrawFlappingLockout` | 20,000 and 8,000 | 0 | |
 
@@ -28,7 +28,7 @@ No format changes. Each script fails without its fix under some of CI's 50 seeds
 | 71003664 | A node took over on records from before it lost its side, and then took writes. The earlier fixes made that likelier in this script: 41 seeds of 200 against 1, and 2 with this fix. | It waits while a member that it would keep is silent. | `bug-a-node-takes-over-after-it-has-lost-its-side` |
 
 The first and the last of these were undone for a while, because of [a bug that lay elsewhere](r4-34-refusal-after-a-late-failure.md).
-[The attack on these fixes](r4-34-joins-and-takeovers.md) led to four more, among them those for 71011339 and 71093035.
+[The attack on these fixes](r4-34-joins-and-takeovers.md) led to five more, among them those for 71011339, 71017323 and 71093035.
 
 ## Still open
 
@@ -36,5 +36,5 @@ The scripts are in `test/sim/testdata/open`.
 
 | seeds | what happens | what we learnt | script |
 | --- | --- | --- | --- |
-| 71017323, 71089883 | Three or four nodes lose only their real swaps. | It is [the known stall](r4-34-majority-locked-out.md). On a catalog that stutters, three are enough. | `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` |
+| 71089883 | Four nodes lose only their real swaps. | It is [the known stall](r4-34-majority-locked-out.md). | `many-nodes-lose-only-their-full-swaps` |
 | 71031760 | With 560 ms to the catalog, six nodes need 7 s to take over from a slow member, 4 s to join one by one, and as long again for their classic turns. | Nothing is stuck. A node admits only itself, so joins can't be merged without a new rule. Not tried. | `six-nodes-take-over-and-join-one-by-one-on-a-slow-catalog` |

@@ -96,6 +96,9 @@ type Status struct {
 	Isolated, NoCatalog bool
 	// Slow means that it is clearly slower than its peers, and should leave every role to them.
 	Slow bool
+	// MayHang means that it was lately evicted because its commits hung, and should have no role either.
+	// Only a real swap would show that it is cured, and a few such nodes could pass a turn round for ever.
+	MayHang bool
 }
 
 // HasQuorum reports whether the node is a member that reaches most of its peers and the catalog.

@@ -288,8 +288,9 @@ func (m *Machine) report() {
 		Isolated: m.isolated != never, NoCatalog: m.now-m.catalog.answered > noCatalogAfter+m.ownStarvation(),
 		Slow: m.isSlow(),
 	}
+	s.MayHang = m.join.mayHang && m.now-m.join.fenced < forgiveAfter
 	old := m.status
-	if s.View.ID != old.View.ID || s.Isolated != old.Isolated || s.NoCatalog != old.NoCatalog || s.Slow != old.Slow {
+	if s.View.ID != old.View.ID || s.Isolated != old.Isolated || s.NoCatalog != old.NoCatalog || s.Slow != old.Slow || s.MayHang != old.MayHang {
 		m.status = s
 		m.effects = append(m.effects, Changed{Status: s})
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// A role belongs to whoever does it well. A node that is leaving, slow, or in trouble with the store
+// A role belongs to whoever does it well. A node that is leaving, slow, or in trouble with the store or its swaps
 // keeps telling its peers so, and they take its turns and send their uploads and producers elsewhere.
 //
 // The store usually fails for everyone at once, and moving a role then only adds to the wait. So a

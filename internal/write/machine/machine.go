@@ -174,7 +174,7 @@ func (m *Machine) settle() {
 	own := Fit
 	if m.refusal != nil {
 		own = Refusing
-	} else if state == late || m.status.Slow {
+	} else if state == late || m.status.Slow || m.status.MayHang {
 		own = Unfit
 	}
 	if m.reads.unfit > 0 {
