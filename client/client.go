@@ -48,7 +48,7 @@ type Client struct {
 	// See start.go.
 	epoch       uint64
 	heard       time.Time
-	generations map[string]tie // by table
+	generations map[string]string // by table
 }
 
 // New checks the configuration. It sends nothing.
@@ -69,7 +69,7 @@ func New(c Config) (*Client, error) {
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: 90 * time.Second,
 		}}
 	}
-	client := &Client{config: c, next: rand.IntN(len(c.URLs)), generations: map[string]tie{}}
+	client := &Client{config: c, next: rand.IntN(len(c.URLs)), generations: map[string]string{}}
 	for _, raw := range c.URLs {
 		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not a URL like http://127.0.0.1:7400", raw)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -46,29 +45,6 @@ func (c *Client) restarts(yield func() bool) {
 	}
 }
 
-// tie is the generation that a write is sent to. One that was kept may have been over before the call began, and its
-// table may know the write's name from an earlier call. It does if that landed in version seen or before.
-type tie struct {
-	generation string
-	seen       uint64 // the newest version in the receipts from before the call
-}
-
-// seenMark comes before seen in a Write's Generation.
-const seenMark = "@"
-
-func (t tie) String() string {
-	if t.seen == 0 {
-		return t.generation
-	}
-	return t.generation + seenMark + strconv.FormatUint(t.seen, 10)
-}
-
-func parseTie(text string) tie {
-	generation, version, _ := strings.Cut(text, seenMark)
-	seen, _ := strconv.ParseUint(version, 10, 64) // which is 0 if there is none
-	return tie{generation, seen}
-}
-
 // hear takes the headers of any answer.
 func (c *Client) hear(header http.Header) {
 	c.mu.Lock()
@@ -87,19 +63,21 @@ func (c *Client) stamp(attempt *http.Request) {
 	}
 }
 
-// generationToWrite returns a table's generation, and whether the cluster was asked for it just now. It is empty
-// if the node is of an older release, or a proxy does not pass the question on.
-func (c *Client) generationToWrite(ctx context.Context, table string) (_ tie, fresh bool, err error) {
+// generationToWrite returns a table's generation. It is empty if the node is of an older release, or a proxy does not pass the question on.
+//
+// One that was kept may have been over before the call began. Its table may then know a name that the caller chose from an earlier
+// call, which after a lost answer can't be told from this one. So a kept one serves only the names that the client makes up.
+func (c *Client) generationToWrite(ctx context.Context, table string, callersName bool) (string, error) {
 	c.mu.Lock()
 	last, kept := c.generations[table]
 	kept = kept && elapsed(c.heard) < quietFor
 	c.mu.Unlock()
-	if kept {
-		return last, false, nil
+	if kept && !callersName {
+		return last, nil
 	}
 	t, err := c.Columns(ctx, table)
 	if err != nil && !unsupported(err) {
-		return tie{}, false, err
+		return "", err
 	}
 	if t.Generation != "" {
 		c.mu.Lock()
@@ -107,20 +85,9 @@ func (c *Client) generationToWrite(ctx context.Context, table string) (_ tie, fr
 		if len(c.generations) >= maxGenerations {
 			clear(c.generations)
 		}
-		if c.generations[table].generation != t.Generation {
-			c.generations[table] = tie{generation: t.Generation}
-		}
+		c.generations[table] = t.Generation
 	}
-	return tie{generation: t.Generation}, true, nil
-}
-
-// noteLanding takes the version in the receipt of a write that was sent to a generation.
-func (c *Client) noteLanding(table, generation string, version uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if last, kept := c.generations[table]; kept && last.generation == generation {
-		c.generations[table] = tie{generation, max(last.seen, version)}
-	}
+	return t.Generation, nil
 }
 
 func (c *Client) forgetGeneration(table string) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -133,45 +132,31 @@ func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, err
 	return Receipt{}, errKeptChanging
 }
 
-var errWhichTable = errors.New("its name is known to the table that had this table's name before, which may be from an earlier call")
-
 // writeToOneTable ties all its attempts to one generation of one table. If that is over, and
 // the write is sure not to have landed, it reports that the write may be sent to the present one.
 func (c *Client) writeToOneTable(ctx context.Context, table string, header http.Header, w Write, callersName bool) (receipt Receipt, again bool, err error) {
-	repeat, meant, to := w.Generation != "", true, parseTie(w.Generation)
+	repeat := w.Generation != ""
 	if !repeat {
-		if to, meant, err = c.generationToWrite(ctx, table); err != nil {
+		if w.Generation, err = c.generationToWrite(ctx, table, callersName); err != nil {
 			return receipt, false, err
 		}
-		w.Generation = to.String()
 	}
 	r := &request{method: http.MethodPost, path: tablePath(table) + "/rows", header: header.Clone(), body: w.Body, into: &receipt}
 	if w.Generation != "" {
-		r.header.Set(generationHeader, to.generation)
+		r.header.Set(generationHeader, w.Generation)
 	}
 	if w.Divert {
 		r.path += "?bad_rows=divert"
 	}
 	err = c.do(ctx, r)
 	receipt.Retried = receipt.Duplicate && r.mayLand
-	// A generation that was kept may have been over before this call began. A producer that has started
-	// again in the new table must not be told that its rows are duplicates of those in the old one.
-	switch {
-	case err != nil:
-	case !receipt.Former:
-		c.noteLanding(table, to.generation, receipt.Version)
-	case receipt.Version <= to.seen:
-		return Receipt{}, true, errWhichTable // No attempt of this call's can have landed there, whatever became of their answers.
-	case !meant && callersName:
-		receipt, err = Receipt{}, errWhichTable
-	}
 	switch {
 	case Code(err) == "table_altered":
 		return receipt, true, err
 	case err != nil && r.mayLand:
 		return receipt, false, &UnknownOutcomeError{Write: w, Err: err}
 	}
-	return receipt, errors.Is(err, errWhichTable) || Code(err) == "table_erased" && !repeat, err
+	return receipt, Code(err) == "table_erased" && !repeat, err
 }
 
 // LastSequence returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones

@@ -5,11 +5,11 @@ The call's outcome was unknown, its repeat was told "duplicate", and the new tab
 
 **The cause.** The client had kept the old table's generation, and put it into the error. The repeat trusted it, and the old table knew that name and body from the first run.
 
-**The fix.** With a generation, both clients keep the newest version in their receipts. A landing in that version or before is from an earlier call, so the write goes on to the new table.
-The error's generation carries that version, as in `5.0@17`. It costs no request.
+**The fix.** Before each write whose name the caller chose, both clients ask for the generation anew. So that table had the name during the call, and a duplicate there is a true one.
+A kept generation serves only the names that a client makes up, which no earlier call can have used.
 
-If the earlier call was another client's, and later than this one's last receipt, the two still cannot be told apart. The call's outcome is then unknown, and its repeat says `Former`.
+A first fix cost no request: a client kept the newest version in its receipts, and took a landing up to there for an earlier call's. But another client's later landing could not be told from its own, so it was replaced.
 
-**The tests.** `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, `TestARepeatWithAKeptGenerationIsFoundInTheFormerTable`, and their twins in python/tests/test_repeats.py.
+**The cost.** One more round trip, with a read of the catalog, for each write with a `Key`, a `Producer` or a `Series`, and for each piece of a load or a large frame.
 
-`test_the_repeat_of_that_unknown_outcome_lands_in_the_new_table` shows what is left, and is expected to fail.
+**The tests.** `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, `TestARepeatWithAKeptGenerationIsFoundInTheFormerTable`, `TestAWriteIsNewAlthoughAnotherClientMadeTheSameInTheFormerTable`, and their twins in python/tests/test_repeats.py.

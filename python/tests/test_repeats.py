@@ -107,7 +107,7 @@ def test_a_producer_that_starts_again_is_never_told_of_a_duplicate(db, link, t):
         assert db.describe(t)["rows"] == 1
         pass_on(db, t)
     link.instead = lambda deliver: deliver()
-    assert not link.append(t, {"id": 1}, producer="depot", sequence=1).duplicate
+    assert not link.append(t, {"id": 1}, producer="depot", sequence=1).former
     assert db.describe(t)["rows"] == 1
 
 
@@ -122,19 +122,18 @@ def test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call(db, link,
     if former:
         replace(db, t)
     receipt = db.append(t, {"id": 1}, **unknown.value.name)
-    assert (receipt.duplicate, receipt.former, db.describe(t)["rows"]) == (former, former, 0 if former else 1)
+    assert (receipt.duplicate, receipt.former, db.describe(t)["rows"]) == (True, former, 0 if former else 1)
 
 
-def test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call(db, link, t):
+def test_a_write_is_new_although_another_client_made_the_same_in_the_former_table(db, link, t):
     link.append(t, {"id": 1}, producer="depot", sequence=1)
     db.append(t, {"id": 1}, producer="depot", sequence=2)
     replace(db, t)
     link.instead = lambda deliver: deliver()
-    with pytest.raises(turntable.OutcomeUnknown):
-        link.append(t, {"id": 1}, producer="depot", sequence=2)
+    receipt = link.append(t, {"id": 1}, producer="depot", sequence=2)
+    assert (receipt.former, db.describe(t)["rows"]) == (False, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/r4-29-former-table-swallowed-a-new-write.md")
 def test_the_repeat_of_that_unknown_outcome_lands_in_the_new_table(db, link, t):
     link.append(t, {"id": 1}, producer="depot", sequence=1)
     db.append(t, {"id": 1}, producer="depot", sequence=2)

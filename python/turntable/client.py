@@ -20,8 +20,6 @@ from .nodes import Nodes
 # After so many seconds without an answer, a write first asks for its table's generation again, and so learns the epoch.
 _QUIET_FOR = 120
 _MAX_GENERATIONS = 4096
-# In an error's name, this comes between a generation and the newest version in the receipts from before the call.
-_SEEN_MARK = "@"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,7 +40,7 @@ class Client:
     def __init__(self, urls, token, *, try_timeout=10.0, retry_for=60.0, ca_file=None):
         """A node may be silent for try_timeout seconds, and a call keeps trying for retry_for."""
         self._nodes = Nodes([urls] if isinstance(urls, str) else list(urls), token, try_timeout, retry_for, ca_file)
-        self._generations = {}  # by table: a generation, and the newest version in its receipts
+        self._generations = {}  # by table
 
     @classmethod
     def local(cls, directory="turntable-data", **options):
@@ -259,12 +257,12 @@ class Client:
         All attempts are tied to one generation of one table. The write goes on to the next only if it is sure not to have landed.
         """
         for restarts in self._nodes.restarts():
-            tie = name.pop("generation", None)
-            repeat = tie is not None and not restarts
-            tie, meant = (tie, True) if repeat else self._generation_to_write(table)
-            generation, _, seen = (tie or "").partition(_SEEN_MARK)
-            headers = {"Content-Type": content_type, **_headers_of(_with_generation(name, generation))}
-            name.update(_with_generation({}, tie))
+            generation = name.pop("generation", None)
+            repeat = generation is not None and not restarts
+            if not repeat:
+                generation = self._generation_to_write(table, made_up)
+            name.update(_with_generation({}, generation))
+            headers = {"Content-Type": content_type, **_headers_of(name)}
             try:
                 response = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, name)
             except TurntableError as error:
@@ -274,27 +272,17 @@ class Client:
                     continue
                 raise
             answer = response.json()
-            former = answer.get("former", False)
-            if not former and (kept := self._generations.get(table)) and kept[0] == generation:
-                self._generations[table] = generation, max(kept[1], answer["version"])
-            earlier_call = former and answer["version"] <= int(seen or 0)
-            if not earlier_call and (meant or made_up or not former):
-                counts = answer.get("rows"), answer["duplicate"], answer.get("rejected", 0)
-                return Receipt(answer["table"], answer["version"], *counts, former)
-            # A generation that was kept may have been over before this call began. A producer that has started
-            # again in the new table must not be told that its rows are duplicates of those in the old one.
-            self._generations.pop(table, None)
-            if response.may_land and not earlier_call:
-                raise OutcomeUnknown(name, f"its name is known to {answer['table']}, which had this name before, perhaps from an earlier call")
+            counts = answer.get("rows"), answer["duplicate"], answer.get("rejected", 0)
+            return Receipt(answer["table"], answer["version"], *counts, answer.get("former", False))
 
-    def _generation_to_write(self, table):
-        """Returns a table's generation, and whether the cluster was asked for it just now.
+    def _generation_to_write(self, table, made_up):
+        """Returns a table's generation, or None if the node is of an older release, or a proxy does not pass the question on.
 
-        It is None if the node is of an older release, or a proxy does not pass the question on.
+        One that was kept may have been over before the call began. Its table may then know a name that the caller chose from an earlier
+        call, which after a lost answer can't be told from this one. So a kept one serves only the names that the client makes up.
         """
-        kept, seen = self._generations.get(table, (None, 0))
-        if kept and self._nodes.quiet_for() < _QUIET_FOR:
-            return f"{kept}{_SEEN_MARK}{seen}" if seen else kept, False
+        if made_up and (kept := self._generations.get(table)) and self._nodes.quiet_for() < _QUIET_FOR:
+            return kept
         try:
             generation = self._nodes.request("OPTIONS", _path(table) + "/rows").headers.get("Turntable-Generation")
         except Refused as refusal:
@@ -303,8 +291,8 @@ class Client:
             generation = None
         if len(self._generations) >= _MAX_GENERATIONS:
             self._generations.clear()
-        self._generations[table] = generation, seen if generation == kept else 0
-        return generation, True
+        self._generations[table] = generation
+        return generation
 
     def rejects(self, table, *, where=(), after=None, limit=None):
         """Returns a dict for each reject, oldest first. Its record is the bytes as sent, or None for a Kafka tombstone."""

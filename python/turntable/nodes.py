@@ -65,7 +65,7 @@ class Nodes:
     def request(self, method, path, headers=None, body=None, name=None):
         """Returns a whole response. A request with a name is a write.
 
-        The response, or else the Refused, says in may_land whether an earlier attempt may have landed.
+        A Refused says in may_land whether an earlier attempt may have landed.
         """
         headers = {**(headers or {}), "Authorization": f"Bearer {self._token}"}
         started = time.monotonic(), time.time()
@@ -79,9 +79,7 @@ class Nodes:
             if last and _elapsed(started) > MAX_RETRY_FOR:
                 break
             try:
-                response = self._try(method, url + path, headers, body, timeout)
-                response.may_land = may_land
-                return response
+                return self._try(method, url + path, headers, body, timeout)
             except Refused as refusal:
                 refusal.may_land = may_land or refusal.may_land
                 if name and refusal.may_land:

@@ -157,7 +157,7 @@ func TestAProducerThatStartsAgainLosesNoRowsToALostAnswer(t *testing.T) {
 	must(l.Write(t.Context(), "t", first))
 	s.replace("t")
 	l.loseNext(func(deliver func()) { deliver() })
-	if got, err := l.Write(t.Context(), "t", first); err != nil || got.Duplicate || s.rows("t") != 1 {
+	if got, err := l.Write(t.Context(), "t", first); err != nil || got.Former || got.Duplicate != got.Retried || s.rows("t") != 1 {
 		t.Errorf("one call got %+v and %v", got, err)
 	}
 
@@ -192,5 +192,19 @@ func TestARepeatWithAKeptGenerationIsFoundInTheFormerTable(t *testing.T) {
 	s.rotate("t")
 	if got, err := s.admin.Write(t.Context(), "t", unknown.Write); err != nil || !got.Former || s.rows("t") != 0 {
 		t.Errorf("its repeat got %+v and %v", got, err)
+	}
+}
+
+// The client has kept the generation of the table before, and has no receipt that is as new as the other client's write.
+func TestAWriteIsNewAlthoughAnotherClientMadeTheSameInTheFormerTable(t *testing.T) {
+	s := start(t)
+	l, second := s.link(), client.Write{Body: []byte(row), Producer: "depot", Sequence: 2}
+	s.create("t")
+	must(l.Write(t.Context(), "t", client.Write{Body: []byte(row), Producer: "depot", Sequence: 1}))
+	must(s.admin.Write(t.Context(), "t", second))
+	s.replace("t")
+	l.loseNext(func(deliver func()) { deliver() })
+	if got, err := l.Write(t.Context(), "t", second); err != nil || got.Former || s.rows("t") != 1 {
+		t.Errorf("got %+v and %v, and the table has %d rows", got, err, s.rows("t"))
 	}
 }
