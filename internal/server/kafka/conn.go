@@ -59,6 +59,7 @@ type conn struct {
 	streams     map[streamKey]*stream
 	keptStreams int         // the last time that some were forgotten
 	share       *limit.Hold // see memory.go
+	turnedAway  []uint32    // see contested.go
 
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
 	habits
@@ -82,9 +83,10 @@ type reply struct {
 	items       int64
 
 	// For Produce.
-	batches  []*batch
-	deadline time.Time
-	silent   bool // acks=0
+	batches     []*batch
+	deadline    time.Time
+	silent      bool // acks=0
+	contestable bool // see contested.go
 }
 
 func (s *Server) newConn(wire *door.Conn) *conn {

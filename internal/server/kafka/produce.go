@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -45,13 +47,17 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 	r.deadline = time.Now().Add(max(time.Duration(q.TimeoutMillis)*time.Millisecond, time.Second))
 	c.unanswered.CompareAndSwap(false, r.silent)
 	c.dated.CompareAndSwap(false, version <= kafkajsProduce)
+	var refusal error
+	r.contestable, refusal = c.survey(q)
 	for _, asked := range q.Topics {
 		topic := kmsg.NewProduceResponseTopic()
 		topic.Topic = strings.Clone(asked.Topic) // so that the frame can be freed
 		for _, p := range asked.Partitions {
 			b := &batch{mu: &c.ordering, came: time.Now(), done: make(chan struct{})}
 			err := errAcks
-			if q.Acks >= -1 && q.Acks <= 1 {
+			if refusal != nil {
+				err = refusal
+			} else if q.Acks >= -1 && q.Acks <= 1 {
 				err = c.start(b, topic.Topic, p.Partition, p.Records)
 			}
 			if err != nil {
@@ -179,12 +185,16 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission
 		defer done()
 		return rows.FromRecords(root.Schema, eachValue(body), divert, rows.WithIntake(root.Intake))
 	})
-	// Not of the batch's bytes, since a producer may compress it differently when it sends it again.
-	w.Digest = table.Digest(body)
-	if c.Writes.Status().View.Format.Allows(table.FormatGuarded) {
-		w.Digest = table.StampedDigest(w.Digest, records.FirstTimestamp, c.librdkafka.Load())
-	}
+	w.Digest = c.digestOf(body, records)
 	return w, err
+}
+
+// digestOf does not go by the batch's bytes, since a producer may compress it differently when it sends it again.
+func (c *conn) digestOf(values []byte, records *kmsg.RecordBatch) uint64 {
+	if c.Writes.Status().View.Format.Allows(table.FormatGuarded) {
+		return table.StampedDigest(table.Digest(values), records.FirstTimestamp, c.librdkafka.Load())
+	}
+	return table.Digest(values)
 }
 
 // expand admits a batch's records, and returns them uncompressed.
@@ -226,6 +236,9 @@ func (c *conn) settle(r *reply) (failure *kerr.Error) {
 				p.BaseOffset = int64(version)<<OffsetBits | int64(b.First.Row())%(1<<(OffsetBits-1))
 				c.batches.WithLabelValues("NONE").Inc()
 				continue
+			}
+			if r.contestable && errors.Is(err, table.ErrNameReused) && c.awaitsRetry(b.contest, b.First) {
+				err = order.ErrSendAgain
 			}
 			code := codeOf(err)
 			c.batches.WithLabelValues(code.Message).Inc()

@@ -159,6 +159,20 @@ func toValues(records []byte, count int32) ([]byte, error) {
 	return values, nil
 }
 
+// allKeyed reports whether each of the records has a key.
+func allKeyed(records []byte) bool {
+	for all := (kbin.Reader{Src: records}); len(all.Src) > 0; {
+		r := kbin.Reader{Src: all.Span(int(all.Varint()))}
+		r.Int8()
+		r.Varlong()
+		r.Varint()
+		if r.Varint() < 0 || !r.Ok() {
+			return false
+		}
+	}
+	return true
+}
+
 // eachValue yields what toValues has kept. A tombstone's value is nil.
 func eachValue(values []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

@@ -27,17 +27,18 @@ type streamKey struct {
 
 type stream struct {
 	order.Stream
-	name string
+	name    string
+	contest contest
 }
 
 // batch is one record batch on its way through this node.
 type batch struct {
 	order.Batch
-	mu   *sync.Mutex // its connection's, which guards all of that one's streams and batches
-	came time.Time
-	done chan struct{} // closed once it has ended
-	gap  string        // the place from which earlier batches are missing, if it resumes its stream past them
-
+	mu      *sync.Mutex // its connection's, which guards all of that one's streams and batches
+	came    time.Time
+	done    chan struct{} // closed once it has ended
+	gap     string        // the place from which earlier batches are missing, if it resumes its stream past them
+	contest *contest      // its stream's
 }
 
 // join puts a batch into its stream, and returns the name for its write.
@@ -48,20 +49,30 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	s := c.streamOf(key)
+	b.contest = &s.contest
+	if key.producer >= 0 {
+		err = s.Join(&b.Batch, placeOf(records), int64(records.NumRecords))
+	} else if s.Number(&b.Batch, int64(records.NumRecords)) {
+		s.name = c.owner.stream(-rand.Int64(), topic, partition)
+	}
+	return table.StreamName(s.name, b.First), err
+}
+
+func placeOf(records *kmsg.RecordBatch) table.Place {
+	return table.PlaceOf(int32(records.ProducerEpoch), records.FirstSequence)
+}
+
+func (c *conn) streamOf(key streamKey) *stream {
 	s := c.streams[key]
 	if s == nil {
 		if c.remembered.Add(1) > maxStreams && len(c.streams) >= 2*c.keptStreams+ownStreams {
 			c.forgetIdleStreams()
 		}
-		s = &stream{name: c.owner.stream(key.producer, topic, partition)}
+		s = &stream{name: c.owner.stream(key.producer, key.topic, key.partition)}
 		c.streams[key] = s
 	}
-	if key.producer >= 0 {
-		err = s.Join(&b.Batch, table.PlaceOf(int32(records.ProducerEpoch), records.FirstSequence), int64(records.NumRecords))
-	} else if s.Number(&b.Batch, int64(records.NumRecords)) {
-		s.name = c.owner.stream(-rand.Int64(), topic, partition)
-	}
-	return table.StreamName(s.name, b.First), err
+	return s
 }
 
 func (c *conn) forgetIdleStreams() {
@@ -109,7 +120,7 @@ func (c *conn) route(b *batch, records *kmsg.RecordBatch, w *write.Write) bool {
 
 // madeAt returns when a batch was first made, or the zero time if it may be of any age: kafkajs stamps each try anew.
 func (c *conn) madeAt(records *kmsg.RecordBatch) time.Time {
-	if c.dated.Load() && !c.librdkafka.Load() {
+	if c.mayBeKafkajs() {
 		return time.Time{}
 	}
 	return time.UnixMilli(records.FirstTimestamp)

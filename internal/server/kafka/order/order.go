@@ -68,6 +68,11 @@ type Stream struct {
 // Idle reports whether all of the stream's batches have been told. Forgetting it then costs only a retry.
 func (s *Stream) Idle() bool { return s.last == nil || s.last.state >= acknowledged }
 
+// EndsAt reports whether the stream's last batch ends at a place, and has not failed.
+func (s *Stream) EndsAt(place table.Place) bool {
+	return s.last != nil && s.last.next == place && !s.last.failed()
+}
+
 type state uint8
 
 const (

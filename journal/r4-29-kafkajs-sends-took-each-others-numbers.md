@@ -1,0 +1,18 @@
+# kafkajs's sends took each other's numbers, and failed
+
+**How it showed.** Four sends ran at once, and the first one's answer was lost. The others failed with `INVALID_RECORD`. Without keys, every later send that came to that partition failed.
+
+**The cause.** kafkajs [takes a failed send's numbers back](r4-29-kafkajs-retries-differ.md), and gives them to the next. The node refused other records under used numbers for good.
+
+**The fix.** It asks for them again (`kafka/contested.go`). With keys, the first send's retry then gets its turn and frees the numbers. Without, kafkajs deals the records out anew until they fit.
+No batch of such a request may land meanwhile, so the node looks all of them up before it starts any. It fails them after 40 s, or, without keys, once they come back as they have been before.
+
+**The cost.** A request that does not follow the last on its connection waits for a read of the catalog and a question to the holder for each batch. That is so for each partition's first batch, and only for clients as old as kafkajs.
+A send that can never fit now fails after 40 s or more, or without keys after up to five minutes.
+
+**What stays open.** A retry of 17 records without keys fits only at its 16th try, and kafkajs pauses for up to 30 s between tries, which no node can shorten (`kafkajs-fails-for-good-after-a-lost-answer`).
+A small send's retry fits on free partitions, and so lands twice. The numbers that it leaves taken then fail every send that has all partitions.
+With keys, a lost request may still be landing while the next is looked up. If each lands in part, they block each other. Only one write for a whole request would end that, and a write has one name.
+
+**The tests.** `TestASendThatHasTakenAnothersNumbersWaitsForItsRetry`, `TestASendWithoutKeysMovesOnFromNumbersThatAreTaken`, `TestTheWaitForARetryEnds`, and the case `kafkajs-sends-at-once-swap-their-numbers`.
+By hand, kafkajs made six to ten sends at once, of 1 to 20 keyed records, through lost answers and kills. In 18 runs no send failed, and every record landed once.
