@@ -35,6 +35,14 @@ func (c *Client) SetLoadNote(ctx context.Context, table, name string, value any)
 	return orUnsupported(err)
 }
 
+// SeriesHasBegun reports whether a series' first write has landed. A node of an earlier release always says no.
+func (c *Client) SeriesHasBegun(ctx context.Context, table, series string) (bool, error) {
+	var answer struct{ Landed bool }
+	header := http.Header{"Turntable-Series": {series}, "Turntable-Sequence": {"1"}}
+	err := c.do(ctx, &request{method: http.MethodOptions, path: tablePath(table) + "/rows", header: header, into: &answer})
+	return answer.Landed, err
+}
+
 func notePath(table, name string) string {
 	return tablePath(table) + "/load-notes/" + url.PathEscape(name)
 }

@@ -12,5 +12,7 @@
 
 **What stays open.** Both cases are expected to fail.
 - `load-doubles-a-file-whose-every-row-was-corrected`. A file in which a value of every row has changed is also what the next day's stock count looks like. Only refusing every file that is overwritten would catch it,
-  and that would stop each job that exports to one path. Finding a file that has lost a column needs hashes of single values, from which deleted values could be guessed.
-- `load-has-no-notes-of-the-last-releases-loads`. Of a load, 08d015a kept only a hash of the file's name and its first row's bytes, and it made tables as any user does. Neither the file nor the inference can be found from that.
+  and that would stop each job that exports to one path, which docs/cli.md has always allowed. Comparing some of the columns does not help: yesterday's counts under a new date are also a file whose dates were corrected.
+  A file that has lost a column [is now refused](r4-32-load-doubled-narrowed-and-requoted-files.md).
+- `load-has-no-notes-of-the-last-releases-loads`. Of a load, 08d015a kept only a hash of the file's name and its first row's bytes, and it made tables as any user does. A hash can only confirm a guess, so the usual quotes are now tried, but not every spelling of a number or a time.
+  A table that it inferred is the same as one that a user made and then loaded, where `007` must go on landing as 7.

@@ -42,6 +42,17 @@ func testLoadOfAFileThatWasSavedAnew(t *testing.T, s site) {
 	}
 }
 
+func testLoadOfAFileThatHasLostAColumn(t *testing.T, s site) {
+	sh := s.shell()
+	sh.write("narrowed.csv", "parcel,grams,depot\nP1,8,York\nP2,9,York\n")
+	sh.prints("load narrowed.csv", "loaded 2 rows")
+	sh.write("narrowed.csv", "parcel\nP2\nP1\n")
+	sh.fails("load narrowed.csv", "a column that it now lacks")
+	sh.prints("load --as narrow narrowed.csv", "loaded 2 rows")
+	sh.write("narrowed.csv", "parcel\nP3\n")
+	sh.prints("load narrowed.csv", "loaded 1 row")
+}
+
 func testLoadOfACopy(t *testing.T, s site) {
 	sh, rows := s.shell(), "n,s\n"+strings.Join(paddedRows(0, 25), "")
 	write := func(path, content string, age time.Duration) {

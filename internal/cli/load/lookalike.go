@@ -30,6 +30,8 @@ type visit struct {
 	Finished bool   `json:"finished,omitempty"`
 	// Columns is how many the table had. Those that were added since are not in the samples.
 	Columns int `json:"columns,omitempty"`
+	// Has is the columns that the input itself had.
+	Has columnSet `json:"has,omitempty"`
 	// Damaged is all that a node gives of a note that it cannot read.
 	Damaged bool `json:"damaged,omitempty"`
 }
@@ -39,6 +41,8 @@ type watch struct {
 	*run
 	in  *input
 	now visit
+	// fields is the names in its first batch.
+	fields []string
 
 	// These have the last load from this path on any host, and on this one; the last unfinished one of this name; the one
 	// whose first row had the same values; and the one that owns the producer. A pipe has only name and start.
@@ -59,6 +63,7 @@ const asAdvice = "Nothing was loaded now, since rows could land twice. To carry 
 func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error) {
 	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: in.location, Columns: len(r.table.Columns)}}
 	w.now.Host, _ = os.Hostname() // Machines without one pass for the same.
+	w.now.Has, w.fields = in.columnsOf(b)
 	w.name.key = fmt.Sprintf("name %q %q", filepath.Base(in.name), partitionsOf(in.location))
 	for hash := range in.rowHashes(b, r.table) {
 		if w.now.First.add(hash); w.start.key == "" {
@@ -112,12 +117,15 @@ func (w *watch) checkNotChanged(ctx context.Context) error {
 		} else if shares {
 			return errors.New("it was loaded before, when it started differently but had some of the same rows. " + asAdvice)
 		}
+		if !f.Has.within(w.fields, w.table) {
+			return errors.New("it was loaded before, when it had a column that it now lacks, so its rows can't be compared. " + asAdvice)
+		}
 	}
 	// Whoever names two files in one command means both.
 	if mayRepeat(w.start) && withoutPlace(w.start.Producer) != withoutPlace(w.now.Producer) && !w.names.has(w.start.Location, w.in) {
 		return errors.New("an input of this name was loaded before, whose first row had the same values in another spelling. " + asAdvice)
 	}
-	return nil
+	return w.checkNotRequoted(ctx)
 }
 
 // hasAny looks for the sampled rows of an earlier visit. It reads the whole file, since its rows may have been sorted anew.

@@ -24,12 +24,7 @@ type producers struct {
 // the load stops there. Naming them by their directories would not be safe: a file's name would
 // then depend on what else is in the command, and under a new name its rows land twice.
 func (p producers) of(in *input) string {
-	look := fmt.Sprintf("%q %q %q", p.as, filepath.Base(in.name), in.firstRow)
-	for _, part := range partitionsOf(in.location) {
-		look += fmt.Sprintf(" %q=%q", part.column, part.value)
-	}
-	sum := sha256.Sum256([]byte(look))
-	name := fmt.Sprintf("load-%x", sum[:16])
+	name := p.nameOf(in, in.firstRow)
 	if !slices.Contains(p.paths[name], in.location) {
 		p.paths[name] = append(p.paths[name], in.location)
 	}
@@ -37,6 +32,16 @@ func (p producers) of(in *input) string {
 		return fmt.Sprintf("%s-%d", name, place)
 	}
 	return name
+}
+
+// nameOf is the name of the first input that looks like in, and has that first row.
+func (p producers) nameOf(in *input, firstRow []byte) string {
+	look := fmt.Sprintf("%q %q %q", p.as, filepath.Base(in.name), firstRow)
+	for _, part := range partitionsOf(in.location) {
+		look += fmt.Sprintf(" %q=%q", part.column, part.value)
+	}
+	sum := sha256.Sum256([]byte(look))
+	return fmt.Sprintf("load-%x", sum[:16])
 }
 
 // withoutPlace returns what a producer shares with its look-alikes.
