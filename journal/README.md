@@ -164,7 +164,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A Kafka record was dropped when its producer's epoch came round](r4-29-kafka-epoch-wrap.md)
 - [Hanging up after a join doubled a plain Kafka producer's records](r4-29-kafka-hang-up-doubled-records.md)
 - [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
-- [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
+- [Open: an idempotent kafkajs producer doubles a record without a key, or stalls, after a lost answer](r4-29-kafkajs-retries-differ.md)
+- [kafkajs's sends took each other's numbers, and failed](r4-29-kafkajs-sends-took-each-others-numbers.md)
 - [A late first attempt undid a later change](r4-29-late-attempt-undid-a-change.md)
 - [Open: librdkafka doubles a record after its own timeout](r4-29-librdkafka-doubles-after-a-timeout.md)
 - [One wrong clock expired young rows for good](r4-29-one-clock-expired-young-rows.md)
@@ -260,6 +261,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
 - [`load` was right only on the machine that had its notes](r4-32-load-depended-on-its-machine.md)
 - [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
+- [`load` doubled a file that had lost a column, and an earlier release's with other quotes](r4-32-load-doubled-narrowed-and-requoted-files.md)
 - [`load` doubled a corrected file, and skipped a look-alike](r4-32-load-mistook-one-file-for-another.md)
 - [`load` stored a line that a pipe had cut off](r4-32-load-stored-a-cut-line.md)
 - [More values were changed on their way in](r4-32-more-values-changed-on-the-way.md)

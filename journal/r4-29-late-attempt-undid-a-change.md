@@ -17,3 +17,5 @@ A request without these headers, which includes an Iceberg engine's drop or rena
 Their transactions, and a namespace's, now compare the epoch. `TestBareChangesThatLayInAFrozenNodeAreRefused` and `TestAChangeOutsideTablesIsRefusedIfItBeganTooLongAgo` show it.
 
 The case `late-bare-change-undoes-a-later-one` shows what is left for requests without these headers, and is expected to fail.
+No fix exists for it. A request that was held up on its way, and a new one on a connection that lay idle meanwhile, reach the node as the same bytes at the same time, and the second must be taken.
+Refusing every change on a connection that is older than the table's last change would refuse that one, with a conflict. Demanding the header would refuse every earlier client.

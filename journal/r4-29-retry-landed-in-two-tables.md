@@ -16,4 +16,7 @@ which also check that a new write is never called a duplicate.
 
 **The attack.** It found [a false duplicate](r4-29-former-table-swallowed-a-new-write.md) and [conflicts that reached the caller](r4-29-clients-saw-conflicts.md). Both are fixed.
 
-The case `bare-repeat-lands-in-the-next-table` shows what is left for requests without a generation, and is expected to fail.
+**What stays open.** The cases `bare-repeat-lands-in-the-next-table` and `bare-retry-after-a-drop-lands-in-two-tables` are expected to fail.
+Refusing a bare write that a former table knows was built, and both held. But a sender that drops its table and sends its rows again was then refused too, and an earlier release's client can't add the header.
+That breaks the promise that a new table knows none of the old one's names (`TestABareWriteIsNeverCalledADuplicateWrongly`), with no fault at all, so it was undone.
+The two senders' bytes are the same, and no node knows whether the first answer arrived. So no answer keeps both promises.
