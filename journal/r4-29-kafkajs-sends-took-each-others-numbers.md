@@ -8,9 +8,9 @@
 No batch of such a request may land meanwhile, so the node looks all of them up before it starts any. It fails them after 40 s, or, without keys, once they come back as they have been before.
 
 **The cost.** A request that does not follow the last on its connection waits for a read of the catalog and a question to the holder for each batch. That is so for each partition's first batch, and only for clients as old as kafkajs.
-A send that can never fit now fails after 40 s or more, or without keys after up to five minutes.
+A send that can never fit no longer fails at once, but after its retries, which take about 9 s by default.
 
-**What stays open.** A retry of 17 records without keys fits only at its 16th try, and kafkajs pauses for up to 30 s between tries, which no node can shorten (`kafkajs-fails-for-good-after-a-lost-answer`).
+**What stays open.** A retry of 17 records without keys fits only at its 16th try, and by default kafkajs gives up after five retries (`kafkajs-fails-for-good-after-a-lost-answer`). With 100, that case held.
 A small send's retry fits on free partitions, and so lands twice. The numbers that it leaves taken then fail every send that has all partitions.
 With keys, a lost request may still be landing while the next is looked up. If each lands in part, they block each other. Only one write for a whole request would end that, and a write has one name.
 

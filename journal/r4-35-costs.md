@@ -44,6 +44,8 @@ Later, `2ad277b8` was timed in the same way, with cloud latency only:
 
 It took 12% more CPU.
 
+A client's write under a name that its caller chose now takes [one more round trip](r4-29-former-table-swallowed-a-new-write.md), which `turntable bench` does not make.
+
 The highest load, the stall at a failure, pack stores and budgets were not measured again. Nor was the wait that later fixes added to [reads of fresh rows](r4-30-readers-saw-unstamped-versions.md), which is one more pack,
 or to [uploads to a store that is neither the bundled one nor Amazon's](r4-30-store-restart-went-unseen.md).
 
