@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -113,6 +114,7 @@ type Maintainer struct {
 	expiries                                                   *semaphore.Weighted
 	indexSlots                                                 *semaphore.Weighted
 	jobs                                                       sync.WaitGroup
+	expiryFailed                                               atomic.Bool // see tendRemovalsOnJoining
 
 	// mu is taken on the write path, by Notice. No call leaves this package while it is held.
 	mu          sync.Mutex

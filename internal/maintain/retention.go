@@ -37,7 +37,7 @@ func (m *Maintainer) expiryEpochs(rule table.Retention) table.Epoch {
 }
 
 // tendRemovalsOnJoining stands in for the poll in a node's first epoch as a member, which is all that
-// one that keeps restarting has. It looks again in each new view, since that may give the node more tables.
+// one that keeps restarting has. It looks again in each new view, since that may give the node more tables, and after an expiry has failed.
 //
 // It leaves tails alone. While a cluster starts, its first nodes own most tables for a moment, and would checkpoint them all.
 func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
@@ -47,7 +47,13 @@ func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
 	)
 	for wait := m.tick(); sleep(ctx, wait) && (joined.IsZero() || time.Since(joined) < m.EpochLength); {
 		view, self, active := m.Node.Standing()
-		if !active || tended != nil && tended.ID == view.ID {
+		if !active || joined.IsZero() && awaitsPeers(view, m.Name) {
+			continue
+		}
+		if m.expiryFailed.Swap(false) {
+			tended = nil
+		}
+		if tended != nil && tended.ID == view.ID {
 			continue
 		}
 		if joined.IsZero() {
@@ -57,6 +63,12 @@ func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
 			tended = view
 		}
 	}
+}
+
+// awaitsPeers reports whether a node is alone in a cluster that has had others. When all start, the first
+// would otherwise expire the rows of every table before any peer could outvote its clock.
+func awaitsPeers(view *member.View, name string) bool {
+	return len(view.Members) == 1 && slices.ContainsFunc(view.Departures, func(d member.Departure) bool { return d.Name != name })
 }
 
 func (m *Maintainer) tendOwnRemovals(ctx context.Context, view *member.View, self table.Incarnation) error {
@@ -114,6 +126,8 @@ func (m *Maintainer) tendRemovals(ctx context.Context, snap *table.Snapshot, own
 		defer m.mu.Unlock()
 		if t.expiry.running = false; err == nil {
 			t.expiry.rule, t.expiry.last = root.Retention, snap.Epoch
+		} else {
+			m.expiryFailed.Store(true)
 		}
 		if expired && owner {
 			t.backlog.start(t.id, time.Now())

@@ -126,3 +126,55 @@ func TestTheFirstNodeToJoinCheckpointsNoTableOfThoseThatFollow(t *testing.T) {
 		}
 	})
 }
+
+// returning is the first node to start again. Its view names those that have left.
+type returning struct {
+	changing
+	left string
+}
+
+func (n returning) Standing() (*member.View, table.Incarnation, bool) {
+	view, self, active := n.changing.Standing()
+	view.Departures = []member.Departure{{Name: "node-1"}, {Name: n.left}}
+	return view, self, active
+}
+
+// Alone, it would go by its own clock and the store's, which may be one machine's.
+func TestTheFirstNodeToReturnExpiresNothingBeforeItsPeersCanOutvoteItsClock(t *testing.T) {
+	for _, each := range []struct {
+		left                 string
+		members, least, most int
+	}{{"node-2", 1, 0, 0}, {"node-2", 2, 1, 19}, {"node-1", 1, 20, 20}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newInstant(20)
+			m := c.maintainer()
+			m.Node = returning{changing{c, 1, each.members}, each.left}
+			if looks := expiresIn(t, c, m); looks < each.least || looks > each.most {
+				t.Errorf("with %d members after %s had left, it looked at %d of 20 tables", each.members, each.left, looks)
+			}
+		})
+	}
+}
+
+// After a crash of all nodes, a look waits for the clocks of the dead, and fails once the view has settled.
+func TestAYoungNodeRepeatsALookForExpiredRowsThatFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(1)
+		c.tables[0].Root.Retention = table.Retention{Field: 1, Keep: time.Minute}
+		var looks atomic.Int32
+		m := c.maintainer()
+		m.Name, m.Node = "node-1", changing{c, 1, 1}
+		m.Expire = func(context.Context, string, time.Time) (bool, error) {
+			if looks.Add(1) > 1 {
+				return false, nil
+			}
+			time.Sleep(4 * time.Second)
+			return false, table.ErrUnavailable
+		}
+		ctx, kill := context.WithTimeout(t.Context(), 12*time.Second)
+		defer kill()
+		if m.Run(ctx); looks.Load() != 2 {
+			t.Errorf("it looked %d times", looks.Load())
+		}
+	})
+}

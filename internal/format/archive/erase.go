@@ -175,7 +175,8 @@ func (a *Archive) BeginErasure(ctx context.Context, m *Manifest, h *Hidden, p Pe
 		if err != nil {
 			return err
 		}
-		h.Erasing, r.Erased = h.Erasing.Or(deleted.all), r.Deleted[0].Last
+		// If Erased is already past this list, it must still rise, or MayLack would miss the round.
+		h.Erasing, r.Erased = h.Erasing.Or(deleted.all), max(r.Deleted[0].Last, min(r.Erased+1, m.Head.Version))
 	}
 	h.Erasing, h.Expired = h.Erasing.Or(h.Expired), table.RowSet{}
 	r.Expired.Since = 0

@@ -27,6 +27,7 @@ type Removed struct {
 	// Erased is the newest delete whose rows no version shows any more. ExpiredAt is the newest
 	// expiry, and ExpiredBelow is above the id of every row that has been in Expired. They tell a long
 	// read whether the files that it goes on in may lack rows that it should show.
+	// Erased never falls. Once lost rows have been given up, it can be above deletes that are still in Deleted.
 	Erased, ExpiredAt uint64
 	ExpiredBelow      table.RowID
 

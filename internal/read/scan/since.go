@@ -81,12 +81,9 @@ func (s *Scanner) Replaced(ctx context.Context, id table.ID, name string, gone t
 				continue
 			}
 			took := !gone.And(r.Change.Removal.Rows).IsEmpty()
-			switch {
-			case !r.Change.Removal.Large:
-			case r.Version > erased:
-				took = goneAt(r.Version) > goneAt(r.Version-1)
-			default:
-				erasedUpdate = erasedUpdate || mayBeAfterAView(&r, src.Epoch)
+			if r.Change.Removal.Large {
+				took = goneAt(r.Version) > goneAt(r.Version-1) // The lists can have versions below erased too.
+				erasedUpdate = erasedUpdate || r.Version <= erased && mayBeAfterAView(&r, src.Epoch)
 			}
 			if took {
 				return true, failed
