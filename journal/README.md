@@ -294,6 +294,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [A crowded catalog refused all writes for 40 s after the fault had ended](r4-34-crowded-catalog-was-slow-to-recover.md)
 - [Epochs stood still while the nodes kept restarting](r4-34-epochs-stood-still.md)
+- [The first node to return expired young rows by one machine's clock](r4-34-first-node-to-return-expired-young-rows.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [Fresh seeds found sixteen stalls](r4-34-fresh-seeds.md)
 - [Writes got 503 while their holder loaded a full tail](r4-34-full-tail-outlasted-its-writes-epoch.md)
@@ -321,6 +322,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
 - [An erased update was blamed for rows that a delete had taken](r4-35-erased-update-got-the-blame.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
+- [A lost write that was given up hid an update from an engine's delete](r4-35-lost-write-hid-an-update.md)
 - [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)

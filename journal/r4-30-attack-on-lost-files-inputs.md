@@ -11,3 +11,5 @@ A second restore took its rows from that compaction, and named no loss. It had c
 
 **The tests.** `TestNoFileOfAnAbandonedHistoryStandsInForALostOne` and `TestAnInputMakesUpForItsRowsThoughAnotherWithHolesIsLost`.
 `TestWhatStandsInForLostFilesHasNoOtherRows` mixes deletes, expiries, rejects, live copies and compactions that never land, loses up to three files, and restores, three times over. In 400 seeds no row came back, doubled, changed its id or version, or went missing unnamed. It keeps 24.
+
+**The attack on these fixes** was by reading, for manifests on either side of two restores, and for a count that is below the rows that a lost input can have had. It showed no fault.

@@ -10,3 +10,5 @@ Another store than the bundled one was refused for good, since it then took no r
 **The cost.** A snapshot that lacks only such a delete's objects is not told by them. It lacks the recorded rollback marker too, unless none could be recorded for 17 minutes.
 
 **The test.** `TestADeleteThatHasOutlastedItsMarkerDoesNotMakeTheStoreOld`.
+
+**The attack** was by reading, for a marker that is collected while it is listed, and for other objects that the rule might leave out. It found nothing.

@@ -30,3 +30,5 @@ It was also played on real processes with a paused holder, which depends too muc
 A restore clears the count, but every node then starts afresh. The simulator now has the condition (`TestSeedsWithRestartsOfTheStore`), and 6,000 seeds held. It fails if the refusal is left out, or if no entry is given up.
 Sixteen kills of the store under load, half of them with pack stores, cost none of 13,942 writes its 200, and the longest waited 0.8 s.
 `TestASwapAcrossARestartOfAnotherStoreGetsNoStampUntilTheRightDiskIsBack` shows what happens on another store.
+
+A second attack, by reading, went through crossed notes, restores, and the lead with which each kind of object is named. It found nothing.

@@ -7,3 +7,5 @@
 **The fix and its cost.** It ignores their case, as adding a column does. A true repeat then gets 504 too.
 
 **The test.** `TestWhetherAnAlterationStillHoldsAfterALaterOne`, which also has changes of several steps.
+
+**The attack** was by reading, for a rename that changes only the case, and for a drop and an addition in one request. It found nothing.

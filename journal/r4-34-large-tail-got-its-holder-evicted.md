@@ -16,3 +16,5 @@ A fix must bound the bytes that are asked for, and the loads of long tails that 
 
 At a load average near 200, `TestAStuckTableIsBoundedAndTakesNoOtherDown` once saw a change of holder let 7 writes into the full table. They landed rightly, and a tail has a quarter more room for such writes.
 Nodes stop refusing if the new holder fails to load the table, or if nobody has announced the backlog for 3 s. Which of the two it was is not known, and no test shows it at will. It was seen once more, with 9 writes.
+
+A second attack read this fix and the decoding of a tail's pages side by side (`catalog.decodeRecords`), for shared state, gaps and damaged records. It found nothing new.

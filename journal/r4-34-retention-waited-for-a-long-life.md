@@ -24,3 +24,6 @@ So for its first epoch as a member, a node now tends only its own tables' retent
 It looks for expired rows 3,042 times, where it looked 1,137 times before either fix. No row had expired in it: a node that does find some still checkpoints that table. None of this was measured on real processes.
 
 The same runs showed that [no epoch ended](r4-34-epochs-stood-still.md) while no node lived for a whole one.
+
+**A second attack** found that [the first node to return could expire young rows](r4-34-first-node-to-return-expired-young-rows.md). Also, an expiry that failed was not repeated in its view, as when it had waited for the clocks of dead members.
+It is now, for one more read of the heads, at most once a second in that first epoch (`TestAYoungNodeRepeatsALookForExpiredRowsThatFailed`).

@@ -12,3 +12,5 @@
 
 **Still open.** If a large delete or expiry took the row and is erased too, nothing says which of the two it was, and the node refuses. `TestAnErasedUpdateIsExpectedToBeBlamedForTheRowsOfALargeErasedDelete` shows it.
 Passing over the updates from before the engine's view would narrow that. It was not done, because a commit that was tried again may name a later view than its statement read, and a wrong guess would leave a row that should have gone.
+
+**The attack** read it against all that sets `Erased` or trims the history, and found that [a lost write could hide an update](r4-35-lost-write-hid-an-update.md).

@@ -47,7 +47,7 @@ func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
 	)
 	for wait := m.tick(); sleep(ctx, wait) && (joined.IsZero() || time.Since(joined) < m.EpochLength); {
 		view, self, active := m.Node.Standing()
-		if !active || joined.IsZero() && awaitsPeers(view, m.Name) {
+		if !active || awaitsPeers(view, m.Name) {
 			continue
 		}
 		if m.expiryFailed.Swap(false) {
@@ -65,8 +65,8 @@ func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
 	}
 }
 
-// awaitsPeers reports whether a node is alone in a cluster that has had others. When all start, the first
-// would otherwise expire the rows of every table before any peer could outvote its clock.
+// awaitsPeers reports whether a node is alone in a cluster that has had others. That happens for a moment
+// whenever they start or stop in turn. It then owns every table, and no peer can outvote its clock.
 func awaitsPeers(view *member.View, name string) bool {
 	return len(view.Members) == 1 && slices.ContainsFunc(view.Departures, func(d member.Departure) bool { return d.Name != name })
 }

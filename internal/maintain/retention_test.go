@@ -127,7 +127,7 @@ func TestTheFirstNodeToJoinCheckpointsNoTableOfThoseThatFollow(t *testing.T) {
 	})
 }
 
-// returning is the first node to start again. Its view names those that have left.
+// returning has started again. Its view names those that have left.
 type returning struct {
 	changing
 	left string
@@ -140,17 +140,17 @@ func (n returning) Standing() (*member.View, table.Incarnation, bool) {
 }
 
 // Alone, it would go by its own clock and the store's, which may be one machine's.
-func TestTheFirstNodeToReturnExpiresNothingBeforeItsPeersCanOutvoteItsClock(t *testing.T) {
+func TestAYoungNodeThatIsAloneForAMomentExpiresNothing(t *testing.T) {
 	for _, each := range []struct {
-		left                 string
-		members, least, most int
-	}{{"node-2", 1, 0, 0}, {"node-2", 2, 1, 19}, {"node-1", 1, 20, 20}} {
+		left                     string
+		first, then, least, most int
+	}{{"node-2", 1, 1, 0, 0}, {"node-2", 1, 2, 1, 19}, {"node-2", 2, 1, 1, 19}, {"node-1", 1, 1, 20, 20}} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newInstant(20)
 			m := c.maintainer()
-			m.Node = returning{changing{c, 1, each.members}, each.left}
+			m.Node = returning{changing{c, each.first, each.then}, each.left}
 			if looks := expiresIn(t, c, m); looks < each.least || looks > each.most {
-				t.Errorf("with %d members after %s had left, it looked at %d of 20 tables", each.members, each.left, looks)
+				t.Errorf("with %d and then %d members, after %s had left, it looked at %d of 20 tables", each.first, each.then, each.left, looks)
 			}
 		})
 	}
