@@ -164,7 +164,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A Kafka record was dropped when its producer's epoch came round](r4-29-kafka-epoch-wrap.md)
 - [Hanging up after a join doubled a plain Kafka producer's records](r4-29-kafka-hang-up-doubled-records.md)
 - [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
-- [Open: an idempotent kafkajs producer doubles a record, or fails for good, after a lost answer](r4-29-kafkajs-retries-differ.md)
+- [Open: an idempotent kafkajs producer doubles a record without a key, or stalls, after a lost answer](r4-29-kafkajs-retries-differ.md)
+- [kafkajs's sends took each other's numbers, and failed](r4-29-kafkajs-sends-took-each-others-numbers.md)
 - [A late first attempt undid a later change](r4-29-late-attempt-undid-a-change.md)
 - [Open: librdkafka doubles a record after its own timeout](r4-29-librdkafka-doubles-after-a-timeout.md)
 - [One wrong clock expired young rows for good](r4-29-one-clock-expired-young-rows.md)
@@ -260,6 +261,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
 - [`load` was right only on the machine that had its notes](r4-32-load-depended-on-its-machine.md)
 - [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
+- [`load` doubled a file that had lost a column, and an earlier release's with other quotes](r4-32-load-doubled-narrowed-and-requoted-files.md)
 - [`load` doubled a corrected file, and skipped a look-alike](r4-32-load-mistook-one-file-for-another.md)
 - [`load` stored a line that a pipe had cut off](r4-32-load-stored-a-cut-line.md)
 - [More values were changed on their way in](r4-32-more-values-changed-on-the-way.md)
@@ -294,6 +296,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [A crowded catalog refused all writes for 40 s after the fault had ended](r4-34-crowded-catalog-was-slow-to-recover.md)
 - [Epochs stood still while the nodes kept restarting](r4-34-epochs-stood-still.md)
+- [The first node to return expired young rows by one machine's clock](r4-34-first-node-to-return-expired-young-rows.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [Fresh seeds found sixteen stalls](r4-34-fresh-seeds.md)
 - [Writes got 503 while their holder loaded a full tail](r4-34-full-tail-outlasted-its-writes-epoch.md)
@@ -322,6 +325,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
 - [An erased update was blamed for rows that a delete had taken](r4-35-erased-update-got-the-blame.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
+- [A lost write that was given up hid an update from an engine's delete](r4-35-lost-write-hid-an-update.md)
 - [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)
