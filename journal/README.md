@@ -296,6 +296,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Epochs stood still while the nodes kept restarting](r4-34-epochs-stood-still.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [Fresh seeds found sixteen stalls](r4-34-fresh-seeds.md)
+- [A full table took a few writes when its holder changed](r4-34-full-table-took-writes.md)
 - [Writes got 503 while their holder loaded a full tail](r4-34-full-tail-outlasted-its-writes-epoch.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)

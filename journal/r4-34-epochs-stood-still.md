@@ -19,8 +19,5 @@ The marks would have to be stored, and be void after a restore, since a wrong on
 
 ## An origin that is two epochs behind
 
-Check 4 also saw writes refused with an upload's error (P24). `TestAWriteIsExpectedToBeRefusedIfItsOriginIsTwoEpochsBehind` gets that very error from a pack that is named two epochs after the one that its origin knew.
-
-It stays open, because no small fix is safe. The origin can't tell whether its epoch was stale or the upload took that long, and in the second case the write's name may have been forgotten.
-To upload it again under the new epoch is the same as to drop `Epoch.Covers`, which the script `bug-a-slow-upload-outlives-its-name` shows to double a write. To widen the rule, names would have to be kept for longer, by older builds too.
-The refusal is true, since nothing is written. With epochs of 30 s it needs a node that is at least 30 s behind.
+Check 4 also saw writes refused with an upload's error (P24). Their pack was named two epochs after the one that their origin knew, which `Epoch.Covers` forbids, lest the write's name be forgotten meanwhile.
+Format 4 keeps names for longer, so [it now allows 24 epochs](r4-34-full-tail-outlasted-its-writes-epoch.md). Format 3 keeps the refusal, which is true, since nothing is written.

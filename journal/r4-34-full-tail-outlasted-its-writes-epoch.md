@@ -2,10 +2,18 @@
 
 **How it showed.** `TestAStuckTableIsBoundedAndTakesNoOtherDown` failed in CI, with the race detector and at a load average of 75 on 32 cores. Each of its 24 writers got one 503, after up to 11 s. Nothing was lost.
 
-**The cause,** as far as it is known. The writes wait for a new holder to load 32,000 versions, and are refused if their packs' epoch closes meanwhile. With the test's epochs of 3 s that takes 6 to 9 s,
-and with the default a minute or more. The run that failed did not time the load. In two others it took 4.2 and 6.5 s, and in the first, half of that went to decoding the records on one core.
+**The cause.** The writes wait for a new holder to load 32,000 versions, and were refused if their packs' epoch closed meanwhile. With the test's epochs of 3 s that takes 6 to 9 s,
+and with the default a minute or more. A full table can't answer 429 sooner: a write that has been forwarded may be in the part of the tail that has not come yet.
 
-**The fix and its cost.** The pages of a long tail are decoded side by side, on up to eight cores (`catalog.decodeRecords`). That shortens the wait, but does not bound it, so the bug stays among the known issues.
-Running the test apart from the others was also considered. An independent check called that a weaker test, so it runs as before.
+**The fix.** The origin starts such a write anew (`machine.uploadAgain`), with the deadline that it had. So it lands from a new pack, or gets 429 if the tail is full.
+The holder's refusal says that the first attempt never lands, so this is no different from a request that was held up before it reached the machine.
+From format 4 on, names are kept for `RequestEpochs` longer for just such requests, and the machine allows itself half of those. At format 3 nothing changes.
+The same allowance lets a write be committed whose origin was [some epochs behind its uploader](r4-34-epochs-stood-still.md).
+The pages of a long tail are also decoded side by side, on up to eight cores (`catalog.decodeRecords`).
 
-**The test.** That one. It fails without the fix only now and then, on a starved machine, and no test shows the bug at will.
+**The cost.** One more upload of such a write, for each epoch at most. With epochs of seconds, a write that waits for its own table may now get 504 after 10 s, as it does with the default, where it got 503 sooner.
+
+**The tests.** `TestAWriteThatOutlastsItsPackStartsAnew` and `TestAWriteIsCommittedThoughItsOriginIsEpochsBehind`.
+
+**Still open.** The load itself has no bound, and a write's deadline is 20 s (`TestAWriteIsExpectedToWaitForItsTablesWholeTail`). Under the race detector one read of that tail takes 4.6 s of CPU, and
+the holder, its successor, the owner and the standby each make one. With two such clusters on three cores of a busy machine, the load took over 20 s, and nodes were also evicted while the tail was archived.

@@ -11,7 +11,7 @@ import (
 func TestATailIsLongByItsBytesToo(t *testing.T) {
 	record := []*mvccpb.KeyValue{{Value: make([]byte, 16<<10)}}
 	for versions, want := range map[int]bool{1: false, 100: false, pageRecords / 2: true} {
-		if got := isLong(&pb.RangeResponse{Kvs: slices.Repeat(record, versions)}); got != want {
+		if got := isLong(&pb.RangeResponse{Kvs: slices.Repeat(record, versions)}, longBytes); got != want {
 			t.Errorf("a tail of %d large versions: long is %v", versions, got)
 		}
 	}

@@ -188,7 +188,7 @@ func decodeSnapshot(id table.ID, epoch []byte, root, records []*mvccpb.KeyValue,
 }
 
 // decodeRecords decodes the pages of a long tail side by side. Writes wait for a new holder
-// to do this, and are refused if their packs' epochs close meanwhile.
+// to do this.
 func decodeRecords(tableName string, records []*mvccpb.KeyValue) ([]table.Record, error) {
 	decoded := make([]table.Record, len(records))
 	decodePage := func(first int) (err error) {

@@ -146,12 +146,14 @@ func (c *Client) TrialSwap(ctx context.Context) error {
 
 // Load reads a group's head and up to 60 of its tables, atomically. No table may be asked for
 // after a version that it has not reached. Unless whole is set, it leaves long tails out.
+//
+// A node that waits long for such a load is evicted. So its tables share one page of records, and longBytes of decoding.
 func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAfter, whole bool) (loaded table.GroupSnapshot, err error) {
 	// Each range starts one record early, which is the head if the table has not moved.
 	below := func(t table.TailAfter) uint64 { return max(t.Version, 1) - 1 }
 	operations := []*pb.RequestOp{get(groupKey(g)), get(epochKey)}
 	for _, t := range tables {
-		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t), pageRecords))
+		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t), int64(pageRecords/len(tables))))
 	}
 	resp, err := c.do(ctx, operations...)
 	if err != nil {
@@ -161,11 +163,14 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 	if loaded.Head, err = decodeGroupHead(g, valueOf(resp, 0)); err != nil {
 		return loaded, err
 	}
+	room := longBytes
 	for i, t := range tables {
-		if !whole && isLong(resp.Responses[3+2*i].GetResponseRange()) {
+		tail := resp.Responses[3+2*i].GetResponseRange()
+		if !whole && isLong(tail, room) {
 			loaded.TooLong = append(loaded.TooLong, t.Table)
 			continue
 		}
+		room -= bytesOf(tail)
 		var s table.Snapshot
 		records, err := c.allPages(ctx, resp, 3+2*i, found(resp, 2+2*i), t.Table, below(t))
 		if err != nil && !errors.Is(err, errOvertaken) {
@@ -185,12 +190,15 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 	return loaded, nil
 }
 
-// isLong reports whether a tail takes several pages, or so long to decode that the node would seem to be stuck on the catalog.
-func isLong(tail *pb.RangeResponse) bool {
-	const longBytes = 4 << 20
-	size := 0
+// longBytes of records take so long to decode that the node could seem to be stuck on the catalog.
+const longBytes = 4 << 20
+
+// isLong reports whether a tail has more records than were asked for, or more bytes than there is room for.
+func isLong(tail *pb.RangeResponse, room int) bool { return tail.GetMore() || bytesOf(tail) > room }
+
+func bytesOf(tail *pb.RangeResponse) (size int) {
 	for _, kv := range tail.GetKvs() {
 		size += len(kv.Value)
 	}
-	return tail.GetMore() || size > longBytes
+	return size
 }

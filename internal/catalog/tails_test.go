@@ -9,15 +9,23 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// A node is evicted if a load takes too long. Each tail is judged by itself, and only once it has been fetched.
-func TestManyLargeTailsAreExpectedToComeInOneTimedLoad(t *testing.T) {
+// A node is evicted if a load takes too long.
+func TestTheTailsOfOneTimedLoadAreBoundedTogether(t *testing.T) {
+	for _, c := range []struct{ versions, writesEach, fit int }{{100, 256, 1}, {1000, 1, 0}, {100, 1, 3}} { // The first take 3 MiB each.
+		if loaded := loadThreeTails(t, c.versions, c.writesEach); len(loaded.Tables) != c.fit || len(loaded.TooLong) != 3-c.fit {
+			t.Errorf("%+v: %d tails came, and %d were left out", c, len(loaded.Tables), len(loaded.TooLong))
+		}
+	}
+}
+
+func loadThreeTails(t *testing.T, versions, writesEach int) table.GroupSnapshot {
 	c, write := open(t), table.Write{Rows: 1, Name: table.Name{Kind: table.ByKey, Key: strings.Repeat("k", 100)}}
 	var tables []table.Snapshot
 	var asked []table.TailAfter
 	for i, name := range []string{"a", "b", "c"} {
 		s := table.Snapshot{ID: table.ID(i+1) * table.DefaultGroups, Root: table.NewRoot(name, schema)}
-		for range 100 { // which take about 3 MiB
-			r := table.Record{Kind: table.Append, Change: table.Change{Kind: table.Append}, Writes: slices.Repeat([]table.Write{write}, 256)}
+		for range versions {
+			r := table.Record{Kind: table.Append, Change: table.Change{Kind: table.Append}, Writes: slices.Repeat([]table.Write{write}, writesEach)}
 			r.Follow(s.Head)
 			s.Head, s.Tail = r.Head(), append(s.Tail, r)
 		}
@@ -25,7 +33,6 @@ func TestManyLargeTailsAreExpectedToComeInOneTimedLoad(t *testing.T) {
 	}
 	must(t, c.Overwrite(t.Context(), catalog.Contents{Tables: tables}))
 	loaded, err := c.Load(t.Context(), 0, asked, false)
-	if must(t, err); len(loaded.Tables) == len(asked) {
-		t.Skip("a load brings twice the bytes for which one tail is loaded apart")
-	}
+	must(t, err)
+	return loaded
 }

@@ -342,6 +342,10 @@ func (t *attempt) noteStall(now time.Duration) {
 
 func (c *clients) onCommitting(a *machine.Attempt) {
 	t := a.Caller.(*attempt)
+	if c.attempts[t.id] == t { // It has been uploaded again, so its earlier entry must never land.
+		earlier := *t
+		earlier.outcome, c.attempts[t.id] = commit.NotWritten, &earlier
+	}
 	if t.rows != nil {
 		t.object = c.store.objects[a.Write.File.Object]
 	}

@@ -15,6 +15,8 @@ import (
 //
 // Every node remembers what it was last told. So a new holder goes on announcing its
 // predecessor's backlog, until it has loaded those tables and can see for itself.
+//
+// A node that has just joined has been told nothing. So the older members brief it, and its writes wait for that.
 
 // TailSize is the length of a table's tail.
 type TailSize struct{ Writes, Versions int }
@@ -22,8 +24,9 @@ type TailSize struct{ Writes, Versions int }
 // DefaultMaxTail is a few seconds of the busiest table that one holder can serve.
 var DefaultMaxTail = TailSize{Writes: 1 << 18, Versions: 1 << 15}
 
-// backlogLasts outlasts the eviction of a holder that has gone silent.
-const backlogLasts = 3 * time.Second
+// backlogLasts outlasts the replacement of a holder that has gone silent, on a starved machine too.
+// It also bounds how long a node refuses writes if it has missed the end of a backlog.
+const backlogLasts = 10 * time.Second
 
 func (t *tableCopy) tailReaches(s TailSize) bool {
 	return t.head.Version-t.root.Through >= uint64(s.Versions) || t.index.newerThan(t.root.Through, s.Writes)
@@ -57,6 +60,43 @@ func (b *backlog) set(id table.ID, long bool) bool {
 func (b *backlog) lapse(now time.Duration) {
 	if now >= b.announced+backlogLasts {
 		b.tables = nil
+	}
+}
+
+// briefing is how a node learns of the backlogs that began before it joined.
+type briefing struct {
+	joined  time.Duration
+	heard   [table.MaxGroups]bool
+	done    bool              // this is final
+	held    []Entry           // submitted before it was done
+	briefed table.Incarnation // the youngest peer that this node has briefed in turn
+}
+
+// awaitsBriefing reports whether an older member should still speak. The release before briefs no one.
+func (m *Machine) awaitsBriefing() bool {
+	b := &m.briefing
+	return m.view.ID == 0 || m.membership == active && m.view.Format.Allows(table.FormatGuarded) &&
+		m.view.Members[0] != m.Self && slices.Contains(b.heard[:m.Groups], false) && m.since(b.joined) < patience
+}
+
+// brief lets this node's writes go once it knows the backlogs, and passes those on to younger members.
+func (m *Machine) brief() {
+	b := &m.briefing
+	if !b.done {
+		if m.awaitsBriefing() {
+			return
+		}
+		m.submit(b.held)
+		b.done, b.held = true, nil
+	}
+	youngest := len(m.peers) - 1
+	for i := youngest; i >= 0 && m.peers[i] > max(m.Self, b.briefed); i-- {
+		if m.membership == active && m.view.Format.Allows(table.FormatGuarded) {
+			m.each(func(g *group) { g.send(m.peers[i], Message{Kind: Backlog, Tables: g.backlog.tables}) })
+		}
+	}
+	if youngest >= 0 {
+		b.briefed = max(b.briefed, m.peers[youngest])
 	}
 }
 

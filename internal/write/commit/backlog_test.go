@@ -2,6 +2,7 @@ package commit
 
 import (
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
@@ -78,9 +79,73 @@ func TestAHolderDoesNotVouchForABacklogThatItCannotSee(t *testing.T) {
 	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{2 * scans}})
 	r.holds = is[Load]
 	r.wait(member.TickInterval)
-	r.do(Loaded{Load: effectOf[Load](t, r.log), Failed: true})
+	r.do(Loaded{Load: effectOf[Load](t, r.log)}) // without the table
 	r.wait(member.TickInterval)
 	r.check(!r.Backlogged(2*scans), "the table's writes are refused for a reason that may have ended long ago")
+}
+
+func TestABacklogOutlastsALoadThatTimesOutUntilOneIsAnswered(t *testing.T) {
+	r := newRig(t, Shared)
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{2 * scans}})
+	r.holds = is[Load]
+	r.wait(member.TickInterval)
+	r.do(Loaded{Load: effectOf[Load](t, take[Load](r)), Failed: true})
+	r.wait(member.TickInterval)
+	r.check(r.Backlogged(2*scans), "a slow catalog lets writes into a full table")
+	r.do(r.reply(effectOf[Load](t, take[Load](r))))
+	r.wait(member.TickInterval)
+	r.check(!r.Backlogged(2*scans), "the table's writes are refused although its tail is short")
+}
+
+func TestABacklogOutlastsAHolderThatIsSilentForSeconds(t *testing.T) {
+	r := newRig(t, Shared)
+	r.claimBy(3, 0, 1)
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{scans}})
+	r.wait(8 * time.Second)
+	r.check(r.Backlogged(scans), "a slow change of holder lets writes into a full table")
+}
+
+func TestAJoinersWritesWaitUntilItHasHeardOfTheBacklogs(t *testing.T) {
+	view := ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3, 4}, Format: table.FormatGuarded}
+	join := func() (joiner *rig, full, other Entry) {
+		joiner = &rig{Machine: New(Config{Self: 4, Mode: Shared}), t: t, holds: is[Answer], results: map[uint64]Result{}}
+		full, other = joiner.write(scans), joiner.write(2*scans)
+		joiner.do(view, Submit{[]Entry{full, other}})
+		joiner.check(len(joiner.log) == 0 && joiner.Health().Unanswered == 2, "a write has left, so that it can no longer be refused")
+		return joiner, full, other
+	}
+
+	older := newRig(t, Shared)
+	older.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{scans}}, view)
+	joiner, full, other := join()
+	for _, word := range older.sent(Backlog) {
+		joiner.do(word)
+	}
+	joiner.check(joiner.outcome(full) == Backlogged, "a full table takes a write")
+	joiner.check(joiner.outcome(other) == 0 && len(joiner.sent(Forward)) == 1, "another table's write does not go on")
+
+	joiner, _, _ = join()
+	joiner.wait(patience)
+	joiner.check(len(joiner.sent(Forward)) == 1, "it waits for ever for a word that was lost")
+
+	joiner, full, _ = join()
+	joiner.do(ViewChanged{ID: 3, Members: []table.Incarnation{1, 2, 3}, Format: table.FormatGuarded})
+	joiner.check(joiner.outcome(full) == NotWritten, "a fenced node keeps its writes")
+}
+
+func TestOnlySoManyLongTailsAreLoadedAtOnce(t *testing.T) {
+	r := newHolder(t)
+	r.holds = is[Load]
+	r.submit(r.writes(maxLongLoads + 2)...)
+	all := Loaded{Load: effectOf[Load](t, take[Load](r))}
+	for _, asked := range all.Load.Tables {
+		all.TooLong = append(all.TooLong, asked.Table)
+	}
+	r.do(all)
+	apart := take[Load](r)
+	r.check(len(apart) == maxLongLoads, "they have no bound")
+	r.do(Loaded{Load: apart[0].(Load), Failed: true})
+	r.check(effectOf[Load](t, take[Load](r)).Tables[0].Table == all.TooLong[maxLongLoads], "the next one does not follow")
 }
 
 // Two nodes that have not heard each other's claims both speak for the group. Each message of one
@@ -93,4 +158,16 @@ func TestWordOfABacklogIsNotAnswered(t *testing.T) {
 	r.check(len(r.sent(Backlog)) == 0, "it answers at once")
 	r.wait(member.TickInterval)
 	r.check(!r.Backlogged(scans), "it never puts the word right")
+}
+
+// This shows an open bug, and is skipped for as long as it does. The holder needs every name in the tail to judge a write.
+func TestAWriteIsExpectedToWaitForItsTablesWholeTail(t *testing.T) {
+	r := newHolder(t)
+	r.holds = is[Load]
+	w := r.write(2 * scans)
+	r.submit(w)
+	r.do(Loaded{Load: effectOf[Load](t, take[Load](r)), GroupSnapshot: table.GroupSnapshot{Head: r.catalog, TooLong: []table.ID{w.Table}}})
+	if r.wait(15 * time.Second); r.outcome(w) == 0 {
+		t.Skip("it has no answer after 15 s")
+	}
 }

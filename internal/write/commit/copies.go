@@ -21,6 +21,7 @@ import (
 const (
 	maxLoadTables = 60 // what one catalog transaction can read
 	maxLoads      = 4  // in flight for one group, not counting those of long tails
+	maxLongLoads  = 8  // more would keep the catalog from answering swaps
 
 	// A copy is kept for so long after its last use: briefly, unless this node has the turn.
 	copyKept, holdersCopyKept = 30 * time.Second, 10 * time.Minute
@@ -52,8 +53,8 @@ type copies struct {
 	// moment at which that request was sent. No copy is current until that is at least needed.
 	stamp, checked, needed uint64
 
-	batch []table.TailAfter // for the next load
-	loads int
+	batch            []table.TailAfter // for the next load
+	loads, longLoads int
 	// loadsAsked is since when loads have gone unanswered, or 0.
 	loadsAsked time.Duration
 	restUntil  time.Duration // holds back checks after a load has failed
@@ -74,6 +75,7 @@ type tableCopy struct {
 
 	loading, loadingNames bool // exactly one answer is on its way
 	long                  bool // its tail must be loaded apart
+	unreadable            bool // the last load was answered without it
 	// restUntil holds back requests for this table after one has failed. It is 0 after a success.
 	restUntil time.Duration
 }
@@ -122,10 +124,14 @@ func (c *copies) want(t *tableCopy) {
 	if t.loading || c.current(t) || c.swapping && c.follows(t) || !t.long && c.loads >= maxLoads {
 		return
 	}
+	if t.long && c.longLoads >= maxLongLoads {
+		return
+	}
 	t.loading = true
 	asked := table.TailAfter{Table: t.id, Version: t.head.Version}
 	if t.long { // It goes apart, so that no other table waits for it.
 		c.emit(Load{Group: c.group, Stamp: c.nextStamp(), Tables: []table.TailAfter{asked}, Whole: true})
+		c.longLoads++
 		return
 	}
 	c.batch = append(c.batch, asked)
@@ -153,7 +159,9 @@ func (c *copies) nextStamp() uint64 {
 }
 
 func (c *copies) onLoaded(e *Loaded) {
-	if !e.Load.Whole {
+	if e.Load.Whole {
+		c.longLoads--
+	} else {
 		c.onLoadEnded(e.Failed)
 	}
 	if e.Failed {
@@ -166,11 +174,12 @@ func (c *copies) onLoaded(e *Loaded) {
 		assert(t.loading, "a load is answered once")
 		t.loading = false
 		i := slices.IndexFunc(e.Tables, func(s table.Snapshot) bool { return s.ID == t.id })
+		t.unreadable = !e.Failed && i < 0 && !slices.Contains(e.TooLong, t.id)
 		switch {
-		case e.Failed || i < 0 && !slices.Contains(e.TooLong, t.id):
+		case e.Failed || t.unreadable:
 			t.restUntil = c.now + member.TickInterval
 		case i < 0:
-			t.long = true
+			t.long, t.restUntil = true, 0
 		default:
 			t.adopt(&e.Tables[i], e.indexes[t.id])
 			t.valid, t.asOf, t.long, t.restUntil = true, e.Head.Sequence, false, 0

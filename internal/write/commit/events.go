@@ -162,6 +162,8 @@ type Entry struct {
 	SearchedBelow table.RowID
 	// Hold, unless it is 0, is how long a removal's origin may need to bring it up to date. See holds.go.
 	Hold time.Duration
+	// Waited is how much of its deadline the write has spent in earlier packs. It stays on its origin.
+	Waited time.Duration
 }
 
 // LengthensTail reports whether a table whose tail is too long must do without the entry.

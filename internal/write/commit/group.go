@@ -288,10 +288,11 @@ func (g *group) announce() {
 	}
 }
 
-// checkBacklog says at once when a table's backlog has begun or ended. A table that cannot be loaded has none that anyone knows of.
+// checkBacklog says at once when a table's backlog has begun or ended. An unreadable table has none that anyone
+// knows of. A load that fails as a whole says nothing about the table, and no write could land without it.
 func (g *group) checkBacklog(t *tableCopy) {
 	current := g.copies.current(t)
-	if g.announces() && (current || t.restUntil != 0) && g.backlog.set(t.id, current && t.tailReaches(g.MaxTail)) {
+	if g.announces() && (current || t.unreadable) && g.backlog.set(t.id, current && t.tailReaches(g.MaxTail)) {
 		g.announce()
 	}
 	if current && g.Mode == Shared {

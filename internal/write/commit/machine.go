@@ -104,6 +104,8 @@ type Machine struct {
 	roles  roles
 	trial  trial
 	groups []group
+
+	briefing briefing
 }
 
 // New returns a machine that is active, and needs a ViewChanged first.
@@ -125,10 +127,15 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	m.now, m.wall, m.effects, m.answers = now.Monotonic, now.Wall, m.effects[:0], m.answers[:0]
 	switch e := event.(type) {
 	case Submit:
-		m.submit(e.Entries)
+		if !m.briefing.done {
+			m.briefing.held = append(m.briefing.held, e.Entries...)
+		} else {
+			m.submit(e.Entries)
+		}
 	case Message:
 		if int(e.Group) < m.Groups && m.membership != fenced && e.From != m.Self && m.alive(e.From) {
 			m.groups[e.Group].receive(e.From, &e)
+			m.briefing.heard[e.Group] = m.briefing.heard[e.Group] || e.Kind == Backlog
 		}
 	case Swapped:
 		m.groups[e.Swap.Group].onSwapped(e)
@@ -161,6 +168,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	case EpochSeen:
 		m.epoch = max(m.epoch, e.Epoch)
 	}
+	m.brief()
 	if len(m.answers) > 0 {
 		m.emit(Answer{m.answers})
 	}
@@ -217,6 +225,9 @@ func (m *Machine) onQuorum(has bool) {
 func (m *Machine) adopt(v ViewChanged) {
 	if v.ID <= m.view.ID || m.membership == fenced {
 		return
+	}
+	if m.view.ID == 0 {
+		m.briefing.joined = m.now
 	}
 	old := m.peers
 	m.view, m.peers = v, difference(v.Members, []table.Incarnation{m.Self})

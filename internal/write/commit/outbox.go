@@ -58,6 +58,9 @@ type attempt struct {
 	blocked bool
 }
 
+// HasTimeLeft reports whether an entry is still worth submitting.
+func (e *Entry) HasTimeLeft() bool { return e.Waited < writeDeadline-patience }
+
 func (o *outbox) add(e *Entry) *attempt {
 	n := len(o.attempts)
 	assert(n == 0 || o.attempts[n-1].Write.Attempt.Serial < e.Write.Attempt.Serial, "serial numbers rise")
@@ -158,7 +161,7 @@ func (o *outbox) giveUp() (ended []table.Attempt) {
 		if a.state == unexposed {
 			outcome = NotWritten
 		}
-		if a.state != answered && (all || o.since(a.began) >= deadline || o.membership == fenced && a.state == unexposed) {
+		if a.state != answered && (all || o.since(a.began)+a.Waited >= deadline || o.membership == fenced && a.state == unexposed) {
 			ended = append(ended, a.Write.Attempt)
 			o.answer(a, Result{Attempt: a.Write.Attempt, Outcome: outcome})
 		}

@@ -21,6 +21,7 @@ type Health struct {
 // Health reports as of the last Step. A peer that has kept this node waiting for a tick is worth a ping.
 func (m *Machine) Health() Health {
 	h := Health{Tick: member.Tick{CatalogWait: m.age(m.trial.asked), HungFor: m.age(m.trial.asked)}}
+	h.Unanswered = len(m.briefing.held)
 	m.each(func(g *group) {
 		h.OpenClaims += len(g.turns.Deferred()) + min(len(g.turns.Missing()), 1)
 		h.Unanswered += g.outbox.open

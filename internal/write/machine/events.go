@@ -24,6 +24,8 @@ type Attempt struct {
 	// Err, unless it is nil, says why the attempt never got that far. Otherwise Result is its answer.
 	Err    error
 	Result commit.Result
+
+	taken, sent table.Epoch // in which its first upload began, and its last
 }
 
 // Event is one of the types below, or else an *Attempt, a peer's message (commit.Message, upload.Received,

@@ -52,6 +52,7 @@ type Machine struct {
 	uploads   *upload.Machine
 	uploading map[uint64]*Attempt
 	lastID    uint64
+	outlasted []*Attempt // those that have outlasted their packs in this step
 
 	current *Session   // nil while the node is no member
 	fenced  []*Session // those that are still settling their writes
@@ -107,6 +108,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.observe(event)
 		m.settle()
 	}
+	m.uploadAgain()
 	m.askForStamp()
 	return m.effects
 }
@@ -237,7 +239,8 @@ func (m *Machine) submit(a *Attempt) {
 		m.emit(a)
 	default:
 		m.lastID++
-		m.uploading[m.lastID], a.Epoch = a, m.epoch
+		a.taken, a.sent = cmp.Or(a.taken, m.epoch), m.epoch
+		m.uploading[m.lastID] = a
 		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows})
 	}
 }
@@ -273,7 +276,7 @@ func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
 		delete(m.uploading, r.ID)
 		// The epoch is the pack's, which another node may have named: garbage collection goes by that.
 		switch epoch, ok := table.EpochOf(r.Object); {
-		case ok && a.Epoch.Covers(epoch):
+		case ok && m.covers(a, epoch):
 			a.Write.File.Object, a.Write.File.Offset, a.Epoch = r.Object, r.Offset, epoch
 			durable = append(durable, a)
 		case m.store.state(m.now.Monotonic) == throttled:
@@ -283,6 +286,32 @@ func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
 		}
 	}
 	return durable
+}
+
+// covers reports whether an attempt may be committed from a pack of an epoch. From FormatGuarded on, a table
+// keeps a name for table.RequestEpochs longer than a repeat may begin, so a write can spend some of those here.
+func (m *Machine) covers(a *Attempt, pack table.Epoch) bool {
+	return a.taken.Covers(pack) || m.guarded() && pack <= a.taken+table.RequestEpochs/2
+}
+
+// outlastedItsPack reports whether a write that is certain never to land could do so from a new pack.
+// The holder may have seen one more epoch than this node. A write gets one pack for each epoch at most.
+func (m *Machine) outlastedItsPack(a *Attempt) bool {
+	return a.Result.Outcome == commit.NotWritten && a.Change.Kind == table.Append && a.Rows != nil && len(a.Parts) == 0 &&
+		a.Epoch.ClosedAt(m.epoch+1) && a.sent < m.epoch && m.covers(a, m.epoch) && a.HasTimeLeft()
+}
+
+// uploadAgain starts those writes anew, but with the deadlines that they had. How long a write
+// may wait for a holder, as for one that loads a long tail, then does not depend on the length of an epoch.
+func (m *Machine) uploadAgain() {
+	for len(m.outlasted) > 0 {
+		a := m.outlasted[0]
+		m.outlasted[0], m.outlasted, a.Result = nil, m.outlasted[1:], commit.Result{}
+		if a.Write.Name == a.Write.Attempt.Name() {
+			a.Write.Name = table.Name{}
+		}
+		m.submit(a)
+	}
 }
 
 func (m *Machine) fail(a *Attempt, err error) {

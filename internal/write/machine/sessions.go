@@ -144,8 +144,12 @@ func (m *Machine) stepSession(s *Session, event commit.Event) {
 			for _, r := range e.Results {
 				a := s.waiting[r.Attempt.Serial]
 				delete(s.waiting, r.Attempt.Serial)
-				a.Result = r
-				m.answer(a)
+				a.Result, a.Waited = r, a.Waited+m.now.Monotonic-a.Uploaded
+				if m.outlastedItsPack(a) {
+					m.outlasted = append(m.outlasted, a)
+				} else {
+					m.answer(a)
+				}
 			}
 		case commit.LoadNames, commit.Lookup:
 			m.store.reads.began()
