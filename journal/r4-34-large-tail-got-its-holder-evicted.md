@@ -15,5 +15,6 @@ With 30 full tails, on an overloaded machine, the view changed four times after 
 
 **The second fix.** The tables of a timed load now share one page of records and 4 MiB of decoding, so it is no larger than one table's could be. The others are loaded apart, at most eight at a time in a group.
 The tests are `TestTheTailsOfOneTimedLoadAreBoundedTogether` and `TestOnlySoManyLongTailsAreLoadedAtOnce`.
+In one run each with 30 tails of 600 versions of 256 writes, on a busy machine, a third of the writes got 503 and the view changed before the fix. After it all landed, the slowest in 10.5 s, and the view stayed.
 
 **Its cost.** In a load of 60 tables, a tail of over 33 versions now goes apart. So a handover can take up to eight more round trips to the catalog for such tables, and one of them waits if eight longer tails are being loaded.
