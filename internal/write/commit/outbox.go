@@ -59,7 +59,7 @@ type attempt struct {
 }
 
 // HasTimeLeft reports whether an entry is still worth submitting.
-func (e *Entry) HasTimeLeft() bool { return e.Waited < writeDeadline-patience }
+func (e *Entry) HasTimeLeft() bool { return e.Waited < writeDeadline-resendAfter }
 
 func (o *outbox) add(e *Entry) *attempt {
 	n := len(o.attempts)
