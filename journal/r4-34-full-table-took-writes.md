@@ -12,7 +12,7 @@
 
 1. From format 4 on, older members tell a joiner each group's backlog. Its writes wait until one has, for 2.5 s at most.
 2. The word lasts for 10 s.
-3. Only a load that is answered ends a backlog: with a short tail, or without the table, which is then unreadable. Until one is, no write could land anyway.
+3. Under shared turns, only a load that is answered ends a backlog: with a short tail, or without the table, which is then unreadable. Until one is, no write could land anyway.
 
 **The cost.** A join takes one more small message from each member for each group, of a kind that exists already. A joiner's first writes wait until a member has seen the new view.
 A node that misses the end of a backlog answers 429 for up to 10 s, where it was 3 s. Under classic turns a full table is looked at again that much less often.

@@ -290,9 +290,11 @@ func (g *group) announce() {
 
 // checkBacklog says at once when a table's backlog has begun or ended. An unreadable table has none that anyone
 // knows of. A load that fails as a whole says nothing about the table, and no write could land without it.
+// But under classic turns other nodes' writes could, so there it counts too.
 func (g *group) checkBacklog(t *tableCopy) {
 	current := g.copies.current(t)
-	if g.announces() && (current || t.unreadable) && g.backlog.set(t.id, current && t.tailReaches(g.MaxTail)) {
+	unknown := t.unreadable || g.Mode == Classic && t.restUntil != 0
+	if g.announces() && (current || unknown) && g.backlog.set(t.id, current && t.tailReaches(g.MaxTail)) {
 		g.announce()
 	}
 	if current && g.Mode == Shared {
