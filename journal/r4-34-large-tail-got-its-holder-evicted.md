@@ -18,3 +18,5 @@ The tests are `TestTheTailsOfOneTimedLoadAreBoundedTogether` and `TestOnlySoMany
 In one run each with 30 tails of 600 versions of 256 writes, on a busy machine, a third of the writes got 503 and the view changed before the fix. After it all landed, the slowest in 10.5 s, and the view stayed.
 
 **Its cost.** In a load of 60 tables, a tail of over 33 versions now goes apart. So a handover can take up to eight more round trips to the catalog for such tables, and one of them waits if eight longer tails are being loaded.
+
+A second attack read the first fix and the decoding of a tail's pages side by side (`catalog.decodeRecords`), for shared state, gaps and damaged records. It found nothing new.
