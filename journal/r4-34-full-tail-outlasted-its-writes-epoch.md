@@ -17,3 +17,4 @@ The pages of a long tail are also decoded side by side, on up to eight cores (`c
 
 **Still open.** The load itself has no bound, and a write's deadline is 20 s (`TestAWriteIsExpectedToWaitForItsTablesWholeTail`). Under the race detector one read of that tail takes 4.6 s of CPU, and
 the holder, its successor, the owner and the standby each make one. With two such clusters on three cores of a busy machine, the load took over 20 s, and nodes were also evicted while the tail was archived.
+On all 32 cores, at load averages of 80 to 140, the test passed eleven runs of twelve. In the other, the writes had waited 19 s.
