@@ -299,6 +299,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The first node to return expired young rows by one machine's clock](r4-34-first-node-to-return-expired-young-rows.md)
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [Fresh seeds found sixteen stalls](r4-34-fresh-seeds.md)
+- [A full table took a few writes when its holder changed](r4-34-full-table-took-writes.md)
 - [Writes got 503 while their holder loaded a full tail](r4-34-full-tail-outlasted-its-writes-epoch.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [The attack on the fixes from fresh seeds, and five more stalls](r4-34-joins-and-takeovers.md)
