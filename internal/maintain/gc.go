@@ -40,6 +40,8 @@ const (
 type collector struct {
 	*Maintainer
 	epoch table.Epoch // the catalog's, at the last look
+	// tookOver is set once it has the marks that earlier nodes have saved. See saved.go.
+	tookOver bool
 	// roots holds each table's manifest key.
 	roots marks[map[table.ID]string]
 	// pending become packs, which holds the packs of closed epochs that some tail still referred to.
@@ -64,6 +66,9 @@ func (c *collector) listingEpochs() table.Epoch { return max(c.Limits.GraceEpoch
 // step takes this epoch's marks, and acts on those that are ripe.
 func (c *collector) step(ctx context.Context) (err error) {
 	owner := OwnsClusterJobs(c.Node)
+	if owner {
+		c.note("mark", 0, c.takeOver(ctx))
+	}
 	if owner || len(c.pending) > 0 {
 		err = c.mark(ctx, owner)
 	}
@@ -116,6 +121,7 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 			roots[snaps[i].ID] = snaps[i].Root.Manifest
 		}
 		c.roots = append(c.roots, mark[map[table.ID]string]{began, ended + c.Limits.GraceEpochs, roots})
+		c.note("mark", 0, c.saveRoots(ctx, c.roots[len(c.roots)-1]))
 	}
 
 	for i := range c.pending {

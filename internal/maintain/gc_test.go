@@ -119,26 +119,3 @@ func TestAnUnreadableTableKeepsItsObjectsAndNoOtherGarbage(t *testing.T) {
 		})
 	}
 }
-
-// This shows an open bug, and is skipped for as long as it does. Marks are kept only in memory.
-func TestGarbageIsExpectedToStayWhileNoNodeOutlivesTheGracePeriod(t *testing.T) {
-	var stays bool
-	synctest.Test(t, func(t *testing.T) {
-		c, orphan := newInstant(1), table.NewPartKey(1, 1)
-		_ = c.Put(t.Context(), orphan, nil)
-		for range 10 {
-			gc := newCollector(c.maintainer())
-			for range DefaultLimits.GraceEpochs - 1 {
-				if err := gc.step(t.Context()); err != nil {
-					t.Fatal(err)
-				}
-				time.Sleep(table.EpochLength)
-			}
-		}
-		_, err := c.Get(t.Context(), orphan, 0, 0)
-		stays = err == nil
-	})
-	if stays {
-		t.Skip("after ten lives of 20 minutes, the garbage is still there")
-	}
-}

@@ -89,6 +89,8 @@ type Config struct {
 	Deletable func(ctx context.Context, keys []string) ([]string, error)
 	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.
 	LookAgain bool
+	// Marks, if set, lets the marks of garbage collection outlive this node.
+	Marks MarkCatalog
 	// Hot, if set, returns the tables that placement.Owner keeps apart.
 	Hot func() []table.ID
 	// LongTails, if set, returns the tables whose tails this node sees filling as their holder, and those whose writes are refused for it.
@@ -187,7 +189,7 @@ func (m *Maintainer) Run(ctx context.Context) {
 	defer m.jobs.Wait()
 	m.jobs.Go(func() { m.everyEpoch(ctx, "poll", m.poll) })
 	m.jobs.Go(func() { m.tendRemovalsOnJoining(ctx) })
-	m.jobs.Go(func() { m.everyEpoch(ctx, "mark", newCollector(m).step) })
+	m.jobs.Go(func() { newCollector(m).run(ctx) })
 	if m.LongTails != nil {
 		m.jobs.Go(func() { m.watchLongTails(ctx) })
 	}
@@ -205,8 +207,15 @@ func (m *Maintainer) tick() time.Duration { return max(m.EpochLength/ticksPerEpo
 
 // everyEpoch runs a task at a moment in each epoch that differs from node to node.
 func (m *Maintainer) everyEpoch(ctx context.Context, task string, run func(context.Context) error) {
-	offset := time.Duration(fraction([]byte(task+m.Name)) * float64(m.EpochLength))
-	for wait := offset; sleep(ctx, wait); {
+	m.everyEpochFrom(ctx, task, m.offset(task), run)
+}
+
+func (m *Maintainer) offset(task string) time.Duration {
+	return time.Duration(fraction([]byte(task+m.Name)) * float64(m.EpochLength))
+}
+
+func (m *Maintainer) everyEpochFrom(ctx context.Context, task string, wait time.Duration, run func(context.Context) error) {
+	for sleep(ctx, wait) {
 		began := time.Now()
 		m.note(task, 0, run(ctx))
 		wait = m.EpochLength - time.Since(began)
