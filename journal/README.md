@@ -214,6 +214,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
 - [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
 - [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
+- [A restore overlooked the pack stores, and lost writes silently](r4-30-restore-overlooked-the-pack-stores.md)
 - [A restore gave up rows that were in a lost file's inputs, if any row had been erased](r4-30-restore-passed-over-inputs-with-erased-rows.md)
 - [A revocation was acknowledged that only the catalog knew of](r4-30-revocation-was-not-noted.md)
 - [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)
@@ -286,6 +287,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
 - [A write under a delete's key left the delete's outcome unknown](r4-33-write-took-a-deletes-key.md)
+- [A pause hid an overspend of the budget](r4-34-a-pause-hid-an-overspend.md)
 - [The limits that had been written into promise 4](r4-34-admitted-limits.md)
 - [An attack on the new membership rules found eight more faults](r4-34-attack-on-membership.md)
 - [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
@@ -297,6 +299,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [Fresh seeds found sixteen stalls](r4-34-fresh-seeds.md)
 - [Writes got 503 while their holder loaded a full tail](r4-34-full-tail-outlasted-its-writes-epoch.md)
+- [Garbage stayed while no node lived for half an hour](r4-34-garbage-outlived-short-lives.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
 - [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
@@ -322,5 +325,6 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An erased update was blamed for rows that a delete had taken](r4-35-erased-update-got-the-blame.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
+- [A stuck table keeps other tables' deleted values](r4-35-stuck-table-keeps-values.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)

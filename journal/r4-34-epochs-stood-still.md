@@ -14,8 +14,7 @@ As before, the monotonic clock of the node that has the cluster's jobs must not 
 
 **The tests.** The case `epochs-stand-still-while-all-nodes-keep-restarting`, `TestEpochsEndWhileTheOnlyNodeKeepsRestarting`, `TestNoEpochIsShortHoweverLivesOverlapAndCallsAreDelayed` and `TestAnEpochsAgeIsNeverTakenForAnothers`.
 
-**Still open.** That does not yet keep P46. Garbage collection keeps its marks in memory, and acts on one only after 42 epochs. So unless a node that takes a mark lives for 21 minutes more, no replaced file is deleted.
-The marks would have to be stored, and be void after a restore, since a wrong one deletes live files. That was not tried. `TestGarbageIsExpectedToStayWhileNoNodeOutlivesTheGracePeriod` shows it.
+Garbage collection needed a long life too, which [is fixed since](r4-34-garbage-outlived-short-lives.md).
 
 ## An origin that is two epochs behind
 

@@ -65,7 +65,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K57 | fixed | [The entry](r4-34-tails-filled-the-catalog.md), and [that for admins' share of the room](r4-33-catalog-room.md). |
 | K58 | open | `make neighbours`. The flooded table's 7 s were not looked into. |
 | K59 | undecided | 19 runs with cuts did not show it again. One way to exit 1 wrongly is [fixed](r4-34-bench-blamed-the-next-fault.md), but the three runs' records are gone. |
-| K60 | open | `TestTheBudgetIsExpectedToBeOverspentUnreported`: one request in 3,037, under one seed of 150. |
+| K60 | fixed | [A pause hid an overspend.](r4-34-a-pause-hid-an-overspend.md) |
 | K61 | fixed | [The entry](r4-33-scattered-deletes.md). Ids still take a bit for each row of a table, so a removal that would not fit into memory is refused. |
 | K62 | no bug | The bounds on a commit hold it. The worst that we could make, 1,020 rows of 8 MiB in 1,000 columns, took a node to 859 MiB, and three such commits together to 902. Gigabytes of rejects were not tried. |
 | K63 | fixed | [The entry](r4-33-catalog-memory.md). |
@@ -80,7 +80,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K72 | no bug | The store listens on loopback unless told otherwise, has TLS, and takes only signed requests (P98). `--debug-listen` is off by default. No promise covers a network that is overheard. |
 | K73 | no bug | `--producer` and `--tables` are what limit a token to its own numbers and names (P92, P93). |
 | K74 | fixed | [The entry](r4-33-connections.md). |
-| K75 | open | `a-stuck-table-keeps-anothers-deleted-values`. A pack is shared and never overwritten, so it stays until the operator gives up the lost write. No fix was tried. No one can erase from a pack store that is away. A [full store](r4-30-full-store.md), an [unreadable root](r4-30-unreadable-root.md) and [long names](r4-33-staged-names-block-erasure.md) no longer stop erasure. |
+| K75 | open | `a-stuck-table-keeps-anothers-deleted-values`. A pack is shared and never overwritten, so it stays until the operator gives up the lost write. [Three fixes were weighed, and none was built.](r4-35-stuck-table-keeps-values.md) No one can erase from a pack store that is away. A [full store](r4-30-full-store.md), an [unreadable root](r4-30-unreadable-root.md) and [long names](r4-33-staged-names-block-erasure.md) no longer stop erasure. |
 | K76 | no bug | Rejects and rescued fields are other values than those removed, each with a delete of its own, and a delete's answer counts the table's rejects. A digest is no value, though it can confirm a guess at a whole body. |
 | K77 | no bug | That is the stated rule, and no single clock deletes a token (P96). |
 | K78 | fixed | The mixed history covers those, but for power cuts and full disks. [Its runs](r4-35-checks.md) say what is still unchecked. |

@@ -31,7 +31,7 @@ func restoreCommand() *cobra.Command {
 			"If that would lose or undo anything, it names each loss, changes nothing, and fails. With --accept-loss it\n" +
 			"goes on: it keeps every row that still has a copy and a known place, and copies what it leaves out to the\n" +
 			"store's set-aside/ folder. That is also how to give up a lost object, so that its table works again.\n\n" +
-			"Pack stores must all answer. Give --pack-stores if there is no FILE, or if one has been replaced or lost since.\n\n" +
+			"Pack stores must all answer. Give --pack-stores if one is lost, or has another address.\n\n" +
 			"It names each retention rule, and turns it off until you confirm it with `turntable retain`.",
 		Example: "  turntable restore catalog.backup --dir ./turntable-data\n" +
 			"  turntable restore catalog.backup --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
@@ -61,20 +61,7 @@ func restoreCommand() *cobra.Command {
 				return err
 			}
 			defer at.close()
-			options.PackStores = func(ctx context.Context, cluster, setting string) ([]byte, error) {
-				known, err := packs.ParseList(setting)
-				if err != nil {
-					return nil, err
-				}
-				if at.packStores == nil {
-					at.packStores = known.URLs()
-				}
-				list, err := at.packs.Enlist(ctx, cluster, at.packStores)
-				if err != nil {
-					err = fmt.Errorf("%w (if a pack store is lost for good, give --pack-stores with an empty store in its place)", err)
-				}
-				return list, err
-			}
+			options.PackStores, options.EmptyPackStores = at.enlistPackStores, at.countEmptyPackStores
 			report, err := backup.Restore(cmd.Context(), at.catalog, at.store, saved, options)
 			if err != nil {
 				return err
@@ -93,6 +80,35 @@ func restoreCommand() *cobra.Command {
 	options.Groups, cmd.Flag("groups").Usage = 0, "how many turns the tables are divided among, the same as on all nodes (default: as before)"
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// packStoreURLs returns those that were given, or else those of the cluster's setting.
+func (at *backends) packStoreURLs(setting string) ([]string, error) {
+	known, err := packs.ParseList(setting)
+	if at.packStores != nil {
+		return at.packStores, err
+	}
+	return known.URLs(), err
+}
+
+func (at *backends) enlistPackStores(ctx context.Context, cluster, setting string) ([]byte, error) {
+	urls, err := at.packStoreURLs(setting)
+	if err != nil {
+		return nil, err
+	}
+	list, err := at.packs.Enlist(ctx, cluster, urls)
+	if err != nil {
+		err = fmt.Errorf("%w (if a pack store is lost for good, give --pack-stores with an empty store in its place)", err)
+	}
+	return list, err
+}
+
+func (at *backends) countEmptyPackStores(ctx context.Context, cluster, setting string) (int, error) {
+	urls, err := at.packStoreURLs(setting)
+	if err != nil {
+		return 0, err
+	}
+	return at.packs.CountEmpty(ctx, cluster, urls)
 }
 
 // startWithoutNodes runs a stopped local cluster's catalog and store, on any free ports.

@@ -106,8 +106,8 @@ func ErasedKey(id ID) string { return fmt.Sprintf("%s%d.erased", DroppedPrefix, 
 // that no restore brings the token back.
 const RevokedPrefix = "revoked-tokens/"
 
-// PackMovesPrefix holds the PackStoresSetting that each move of the packs has led to, named after the catalog's
-// Position, so that a restore from an earlier backup looks for them in the right place.
+// PackMovesPrefix holds the PackStoresSetting that each move or replacement has led to, and the first, named after the
+// catalog's Position. So a restore from an earlier backup, or from none, looks for the packs in the right place.
 const PackMovesPrefix = "pack-moves/"
 
 // SetAsidePrefix holds copies of what a restore has left out. Nothing reads them, and only an operator deletes them.

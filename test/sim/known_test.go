@@ -33,11 +33,6 @@ func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 	}
 }
 
-func TestTheBudgetIsExpectedToBeOverspentUnreported(t *testing.T) {
-	const script = "turns shared 10s; budget 20; nodes 3; tables 2; edits 12; load 20; wait 2s; pause n1; wait 20s; resume n1; wait 50s"
-	skipIfBroken(t, WithinBudget, 93, script)
-}
-
 func TestAClassicNodeIsExpectedToRefuseForTooLongAfterALateFailure(t *testing.T) {
 	const seed = 72005491
 	skipIfBroken(t, Recovers, seed, drawWithProducers(seed))

@@ -17,6 +17,8 @@ type Report struct {
 	FormatRaised bool `json:"format_raised,omitempty"`
 	// LostPacks counts the packs that are newer than the backup, if some of their rows are in no checkpoint.
 	LostPacks int `json:"lost_packs,omitempty"`
+	// EmptyPackStores counts those that are empty, if they are enough to have had all copies of writes after the backup.
+	EmptyPackStores int `json:"empty_pack_stores,omitempty"`
 	// SetAside is the folder of the store that has copies of what was left out.
 	SetAside string `json:"set_aside,omitempty"`
 	// Revoked names the tokens of the backup that have been revoked since, and are not restored.
@@ -74,6 +76,10 @@ func (r *Report) Losses() (losses []string) {
 		if !t.Already {
 			losses = append(losses, t.String())
 		}
+	}
+	if r.EmptyPackStores > 0 {
+		losses = append(losses, fmt.Sprintf("%d pack stores are empty, and nodes have run since the backup. "+
+			"Writes that no checkpoint has, from before or after it, may have had all their copies there.", r.EmptyPackStores))
 	}
 	if r.LostPacks > 0 {
 		losses = append(losses, fmt.Sprintf("the store has %d packs that may be newer than the backup, with rows that no checkpoint accounts for. "+

@@ -39,6 +39,8 @@ type Options struct {
 	// PackStores, if set, makes the store lead to the cluster's packs. It is given the last known
 	// table.PackStoresSetting, and returns the one that the catalog is to have.
 	PackStores func(ctx context.Context, cluster, known string) ([]byte, error)
+	// EmptyPackStores, if set, comes before PackStores, and counts the empty ones among those that it would use.
+	EmptyPackStores func(ctx context.Context, cluster, known string) (int, error)
 }
 
 // Restore fills the catalog from the store, from b unless that is nil, and from what the catalog holds now.
@@ -116,7 +118,8 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			return nil, fmt.Errorf("setting aside what is left out: %w", err)
 		}
 	}
-	if err := eachTable(ctx, all, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, len(packs) > 0) }); err != nil {
+	lostWrites := len(packs) > 0 || report.EmptyPackStores > 0
+	if err := eachTable(ctx, all, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err
 	}
 	report.describe(all)

@@ -186,6 +186,9 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		moved, _ := table.ParsePosition(strings.TrimPrefix(move.Key, table.PackMovesPrefix))
 		all.Epoch = max(all.Epoch, moved.Epoch)
 	}
+	if err := s.checkPackStores(ctx, o, string(all.Settings[table.PackStoresSetting]), report); err != nil {
+		return all, err
+	}
 	if o.PackStores != nil {
 		if all.Settings[table.PackStoresSetting], err = o.PackStores(ctx, all.Cluster, string(all.Settings[table.PackStoresSetting])); err != nil {
 			return all, err
@@ -198,6 +201,22 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	first := table.Incarnation(all.Epoch) * incarnationsPerEpoch
 	all.View = member.View{ID: uint64(first), Issued: first, Format: report.Format}
 	return all, err
+}
+
+// checkPackStores names the loss of writes that have left no trace, because both stores of their packs are empty.
+// It refuses at once: PackStores would make those stores the cluster's, and a second run would find nothing wrong.
+func (s *sources) checkPackStores(ctx context.Context, o Options, known string, report *Report) error {
+	if o.EmptyPackStores == nil || !s.wentOn() {
+		return nil
+	}
+	empty, err := o.EmptyPackStores(ctx, s.newest().Cluster, known)
+	if err != nil || empty < 2 {
+		return err
+	}
+	if report.EmptyPackStores = empty; !o.AcceptLoss {
+		return &LossError{report.Losses()}
+	}
+	return nil
 }
 
 // replace fills the catalog, unless a node has started since the sources were gathered.

@@ -55,6 +55,17 @@ func (s *Stores) Enlist(ctx context.Context, cluster string, urls []string) ([]b
 	return l.Setting(), s.allThere()
 }
 
+// CountEmpty returns how many of these stores answer, and do not belong to the cluster yet. It changes nothing.
+func (s *Stores) CountEmpty(ctx context.Context, cluster string, urls []string) (n int, _ error) {
+	l, err := s.identify(ctx, cluster, urls)
+	for _, m := range l {
+		if m.blank {
+			n++
+		}
+	}
+	return n, err
+}
+
 func (s *Stores) allThere() error {
 	if away := s.Away(); away != nil {
 		return fmt.Errorf("this needs all three pack stores, and %v cannot be used", away)

@@ -38,6 +38,7 @@ type Member struct {
 	Suspect bool `json:"suspect,omitempty"`
 
 	silent bool // it did not answer identify
+	blank  bool // it did, and has no id object
 }
 
 // List is the cluster's pack stores as the catalog has them: three, or none.
@@ -120,7 +121,7 @@ func (s *Stores) identify(ctx context.Context, cluster string, urls []string) (L
 			}
 			defer bucket.Close()
 			name, err := nameIn(ctx, bucket, url, cluster)
-			if l[i].silent = err != nil; name != "" {
+			if l[i].silent, l[i].blank = err != nil, err == nil && name == ""; name != "" {
 				l[i].Name = name
 			}
 			if errors.Is(err, rollback.ErrMismatch) {

@@ -251,6 +251,17 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 		}
 		return s.catchUp(ctx, v, n)
 	})
+	var noted []string
+	repeat(func(v *view) error {
+		if slices.Equal(noted, v.list.URLs()) || !n.Keeps() {
+			return nil
+		}
+		err := s.noteList(ctx, v)
+		if err == nil {
+			noted = v.list.URLs()
+		}
+		return err
+	})
 	if len(s.view.Load().zones) > 0 && s.config.Needed != nil {
 		m := mender{startLooks: looksToNote}
 		repeat(func(v *view) error { return m.step(ctx, s, v, n) })
@@ -272,6 +283,25 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 			return err
 		})
 	}
+}
+
+// noteList leaves the list in the main store, as a move does, unless that is the last one there. A restore
+// that has no backup, or one from before a replacement, would otherwise overlook the newest packs.
+func (s *Stores) noteList(ctx context.Context, v *view) error {
+	var last string
+	for o, err := range s.config.Main.List(ctx, table.PackMovesPrefix, "") {
+		if err != nil {
+			return err
+		}
+		last = o.Key
+	}
+	if last != "" {
+		setting, _ := s.config.Main.Get(ctx, last, 0, -1) // If that fails, one more note does no harm.
+		if l, err := ParseList(string(setting)); err == nil && slices.Equal(l.URLs(), v.list.URLs()) {
+			return nil
+		}
+	}
+	return s.config.Main.Put(ctx, table.PackMovesPrefix+v.Position.String(), v.list.Setting())
 }
 
 // catchUp counts the stores as whole again once the packs that they may lack are needed no more.

@@ -25,6 +25,7 @@ type budget struct {
 	m        *Machine
 	balance  float64          // at most 0 after a tick: what is not spent in time is not saved up
 	reported float64          // the part of it that OverBudget has told of
+	unheard  float64          // what has gone beyond the overdraft since the node that reports was last heard from
 	counts   map[string]count // the newest that has been charged, by address
 	told     count            // this node's, as last sent
 	ticked   time.Duration
@@ -60,13 +61,18 @@ func (b *budget) onTick(requests uint64) {
 	m := b.m
 	// What is held back here covers an overdraft that is run up within the minute over which the budget is averaged.
 	b.balance += m.Budget * (1 - overdraft.Minutes()) * (m.now - b.ticked).Seconds()
+	before := b.ticked
 	b.ticked = m.now
 	b.charge(m.Self, requests)
 	uploaders := m.members[:min(1<<m.origin.splits+maxAsks-2, len(m.members))] // and those that would step in
 	if requests != b.told.requests || m.now-b.told.at >= recent {
-		b.told = count{requests, m.now}
+		// The others take the first count after a pause for old. So what was requested on waking goes with the second.
+		if before == 0 || m.now-before <= overdraft {
+			b.told.requests = requests
+		}
+		b.told.at = m.now
 		for _, to := range uploaders {
-			m.send(to, &Message{Requests: requests})
+			m.send(to, &Message{Requests: b.told.requests})
 		}
 	}
 	limit := max(m.Budget*overdraft.Seconds(), float64(m.RequestsPerPack))
@@ -75,7 +81,17 @@ func (b *budget) onTick(requests uint64) {
 	}
 	// Only the first of them that is still heard from reports, or each request would be reported several times.
 	heard := func(address string) bool { return m.now-b.counts[address].at < overdraft }
-	if b.balance < -limit && m.rank < len(uploaders) && !slices.ContainsFunc(m.members[:max(m.rank, 0)], heard) {
+	reporter := slices.IndexFunc(m.members[:max(m.rank, 0)], heard)
+	if reporter >= 0 { // It may have stopped, and then the next has to report for the time until that shows.
+		if b.counts[m.members[reporter]].at > before {
+			b.unheard = 0
+		}
+		b.unheard += max(-limit-b.balance, 0)
+	} else if b.unheard > 0 && m.rank < len(uploaders) {
+		m.emit(OverBudget{Requests: b.unheard})
+		b.unheard = 0
+	}
+	if b.balance < -limit && m.rank < len(uploaders) && reporter < 0 {
 		// The overdraft is reported too, which covers requests whose counts have yet to come. In a storm they are more than that.
 		ahead := max(lateTicks*min(b.spent, b.spentBefore)-limit, 0)
 		if untold := b.reported - b.balance + ahead; untold > 0 {
