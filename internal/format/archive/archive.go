@@ -144,6 +144,17 @@ func (a *Archive) Manifest(ctx context.Context, root table.Root) (*Manifest, err
 	return m, nil
 }
 
+// listsAnothers reports whether m has files of another table than the one under whose key it was found, as when the
+// wrong object has been put back. Its checksum does not show that, and garbage collection would delete the table's own files.
+func listsAnothers(m *Manifest, key string) bool {
+	object := m.chunk
+	if len(m.Files) > 0 {
+		object = m.Files[0].Object
+	}
+	folder := func(key string) string { return path.Dir(path.Dir(key)) }
+	return strings.HasPrefix(key, table.TablesPrefix) && strings.HasPrefix(object, table.TablesPrefix) && folder(object) != folder(key)
+}
+
 func (a *Archive) manifest(ctx context.Context, key string, mayHaveChunk bool) (*Manifest, error) {
 	kept := a.manifests
 	if !mayHaveChunk {
@@ -161,6 +172,9 @@ func (a *Archive) manifest(ctx context.Context, key string, mayHaveChunk bool) (
 		m, err := table.Unmarshal(blocks[0], manifestFromProto)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", key, err)
+		}
+		if listsAnothers(m, key) {
+			return nil, fmt.Errorf("%s: %w: it is another table's manifest", key, ErrDamaged)
 		}
 		m.storedAt(key)
 		if m.chunk == "" {
