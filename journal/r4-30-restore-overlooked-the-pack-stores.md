@@ -5,7 +5,7 @@ With a backup and emptied pack stores it exited 0 with none of 12.
 
 **The cause.** Only packs show the writes that came after a backup. Nothing in the main store said that the packs were elsewhere, and empty stores passed for ones without later packs.
 
-**The fix.** The node that has the cluster's jobs notes each new list of pack stores under `pack-moves/`, where a restore already looks. That covers replacements since the backup too.
+**The fix.** Nodes note each new list of pack stores under `pack-moves/`, where a restore already looks. That covers replacements since the backup too.
 If two of them are empty and nodes have run since the backup, the restore names that as a loss. It stops before it makes those stores the cluster's, so a second run is refused too.
 
 It costs a LIST and a GET in each node's life, and a PUT for each list. That refusal does not list the other losses, which are printed with `--accept-loss`.

@@ -251,17 +251,6 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 		}
 		return s.catchUp(ctx, v, n)
 	})
-	var noted []string
-	repeat(func(v *view) error {
-		if slices.Equal(noted, v.list.URLs()) || !n.Keeps() {
-			return nil
-		}
-		err := s.noteList(ctx, v)
-		if err == nil {
-			noted = v.list.URLs()
-		}
-		return err
-	})
 	if len(s.view.Load().zones) > 0 && s.config.Needed != nil {
 		m := mender{startLooks: looksToNote}
 		repeat(func(v *view) error { return m.step(ctx, s, v, n) })
@@ -285,8 +274,22 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 	}
 }
 
-// noteList leaves the list in the main store, as a move does, unless that is the last one there. A restore
-// that has no backup, or one from before a replacement, would otherwise overlook the newest packs.
+// NoteLists leaves each new list in the main store, as a move does, until ctx ends. A restore that
+// has no backup, or one from before a replacement, would otherwise overlook the newest packs.
+func (s *Stores) NoteLists(ctx context.Context) {
+	var noted []string
+	for ctx.Err() == nil {
+		if v := s.view.Load(); !slices.Equal(noted, v.list.URLs()) && s.noteList(ctx, v) == nil {
+			noted = v.list.URLs()
+		}
+		select {
+		case <-time.After(lookEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// noteList does nothing if the last note has the same stores.
 func (s *Stores) noteList(ctx context.Context, v *view) error {
 	var last string
 	for o, err := range s.config.Main.List(ctx, table.PackMovesPrefix, "") {

@@ -59,39 +59,31 @@ func (b *budget) spend() { b.charge(b.m.Self, b.counts[b.m.Self].requests+uint64
 
 func (b *budget) onTick(requests uint64) {
 	m := b.m
+	before := b.ticked
+	if before > 0 && m.now-before > overdraft {
+		requests = b.told.requests // The first count after a pause is taken for old, so what was requested on waking goes with the second.
+	}
 	// What is held back here covers an overdraft that is run up within the minute over which the budget is averaged.
 	b.balance += m.Budget * (1 - overdraft.Minutes()) * (m.now - b.ticked).Seconds()
-	before := b.ticked
 	b.ticked = m.now
 	b.charge(m.Self, requests)
 	uploaders := m.members[:min(1<<m.origin.splits+maxAsks-2, len(m.members))] // and those that would step in
 	if requests != b.told.requests || m.now-b.told.at >= recent {
-		// The others take the first count after a pause for old. So what was requested on waking goes with the second.
-		if before == 0 || m.now-before <= overdraft {
-			b.told.requests = requests
-		}
-		b.told.at = m.now
+		b.told = count{requests, m.now}
 		for _, to := range uploaders {
-			m.send(to, &Message{Requests: b.told.requests})
+			m.send(to, &Message{Requests: requests})
 		}
 	}
 	limit := max(m.Budget*overdraft.Seconds(), float64(m.RequestsPerPack))
+	if m.rank < len(uploaders) {
+		b.standBy(max(-limit-b.balance, 0), before)
+	}
 	if m.now-b.warned > time.Minute { // What was reported ahead must not excuse the overspend of a later minute.
 		b.reported = max(b.reported, -limit)
 	}
 	// Only the first of them that is still heard from reports, or each request would be reported several times.
 	heard := func(address string) bool { return m.now-b.counts[address].at < overdraft }
-	reporter := slices.IndexFunc(m.members[:max(m.rank, 0)], heard)
-	if reporter >= 0 { // It may have stopped, and then the next has to report for the time until that shows.
-		if b.counts[m.members[reporter]].at > before {
-			b.unheard = 0
-		}
-		b.unheard += max(-limit-b.balance, 0)
-	} else if b.unheard > 0 && m.rank < len(uploaders) {
-		m.emit(OverBudget{Requests: b.unheard})
-		b.unheard = 0
-	}
-	if b.balance < -limit && m.rank < len(uploaders) && reporter < 0 {
+	if b.balance < -limit && m.rank < len(uploaders) && !slices.ContainsFunc(m.members[:max(m.rank, 0)], heard) {
 		// The overdraft is reported too, which covers requests whose counts have yet to come. In a storm they are more than that.
 		ahead := max(lateTicks*min(b.spent, b.spentBefore)-limit, 0)
 		if untold := b.reported - b.balance + ahead; untold > 0 {
@@ -106,6 +98,23 @@ func (b *budget) onTick(requests uint64) {
 	}
 	b.balance = min(max(b.balance, -limit), 0)
 	b.spent, b.spentBefore = 0, b.spent
+}
+
+// standBy keeps count of the overspend while another node should report it. If that one turns out to have stopped, this one does.
+func (b *budget) standBy(overspent float64, lastTick time.Duration) {
+	for _, address := range b.m.members[:max(b.m.rank, 0)] {
+		if heard := b.counts[address].at; b.m.now-heard < overdraft {
+			if heard > lastTick {
+				b.unheard = 0
+			}
+			b.unheard += overspent
+			return
+		}
+	}
+	if b.unheard > 0 {
+		b.m.emit(OverBudget{Requests: b.unheard})
+		b.unheard = 0
+	}
 }
 
 // gap returns the time between packs that a balance allows each of so many uploaders.
