@@ -14,6 +14,8 @@ As before, the monotonic clock of the node that has the cluster's jobs must not 
 
 **The tests.** The case `epochs-stand-still-while-all-nodes-keep-restarting`, `TestEpochsEndWhileTheOnlyNodeKeepsRestarting`, `TestNoEpochIsShortHoweverLivesOverlapAndCallsAreDelayed` and `TestAnEpochsAgeIsNeverTakenForAnothers`.
 
+**The attack** was by reading, for late notes, two nodes on duty, restores, moves of packs and changed settings. It found no way to shorten an epoch.
+
 Garbage collection needed a long life too, which [is fixed since](r4-34-garbage-outlived-short-lives.md).
 
 ## An origin that is two epochs behind
