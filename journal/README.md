@@ -188,6 +188,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A checkpoint brought in a file that a snapshot of the store had replaced](r4-30-checkpoint-across-a-store-snapshot.md)
 - [One damaged record kept the bundled store from starting](r4-30-damaged-log-record.md)
 - [A damaged metadata file failed every load of its table](r4-30-damaged-metadata.md)
+- [An empty pack store was taken for another, and stopped a restore](r4-30-empty-pack-store-took-anothers-name.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
 - [A flipped bit in the log's last batch dropped acknowledged objects](r4-30-flipped-bit-in-the-last-batch.md)
 - [A full store kept its garbage for good](r4-30-full-store-kept-its-garbage.md)

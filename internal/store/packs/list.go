@@ -113,7 +113,7 @@ func (s *Stores) identify(ctx context.Context, cluster string, urls []string) (L
 	l := make(List, len(urls))
 	var group errgroup.Group
 	for i, url := range urls {
-		l[i] = Member{Name: fmt.Sprintf("%.6x", sha256.Sum256([]byte(url))), URL: url}
+		l[i] = Member{Name: nameFrom(url), URL: url}
 		group.Go(func() error {
 			bucket, err := s.config.Open(url)
 			if err != nil {
@@ -133,6 +133,11 @@ func (s *Stores) identify(ctx context.Context, cluster string, urls []string) (L
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	for i := range l { // An empty store may have the address that another first had.
+		for l[i].blank && slices.ContainsFunc(l, func(m Member) bool { return !m.blank && !m.silent && m.Name == l[i].Name }) {
+			l[i].Name = nameFrom(l[i].Name)
+		}
+	}
 	for i, m := range l {
 		if first := l.index(m.Name); first != i {
 			return nil, sameStore(l[first].URL, m.URL)
@@ -140,6 +145,8 @@ func (s *Stores) identify(ctx context.Context, cluster string, urls []string) (L
 	}
 	return l, nil
 }
+
+func nameFrom(s string) string { return fmt.Sprintf("%.6x", sha256.Sum256([]byte(s))) }
 
 func sameStore(a, b string) error { return mismatch("%s and %s are the same store", a, b) }
 
