@@ -189,6 +189,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A checkpoint brought in a file that a snapshot of the store had replaced](r4-30-checkpoint-across-a-store-snapshot.md)
 - [One damaged record kept the bundled store from starting](r4-30-damaged-log-record.md)
 - [A damaged metadata file failed every load of its table](r4-30-damaged-metadata.md)
+- [An empty pack store was taken for another, and stopped a restore](r4-30-empty-pack-store-took-anothers-name.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
 - [A flipped bit in the log's last batch dropped acknowledged objects](r4-30-flipped-bit-in-the-last-batch.md)
 - [A full store kept its garbage for good](r4-30-full-store-kept-its-garbage.md)
@@ -201,6 +202,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The repeat of a delete was told that its key had been reused, after the store had lost its marker](r4-30-lost-marker-refused-a-repeat.md)
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)
 - [A lost run of the dedup index stayed lost if no write needed it](r4-30-lost-run-stayed-lost.md)
+- [Another table's object passed for the one whose place it took](r4-30-misplaced-objects.md)
 - [A node that slept through a restore went on with its old memory](r4-30-node-sleeps-through-restore.md)
 - [A node that slept, or a raised revision, got past the guard against an old catalog](r4-30-old-catalog-outruns-guard.md)
 - [A commit that was refused on an old store landed later](r4-30-old-store-refused-a-commit.md)
@@ -215,6 +217,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
 - [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
 - [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
+- [A restore overlooked the pack stores, and lost writes silently](r4-30-restore-overlooked-the-pack-stores.md)
 - [A restore gave up rows that were in a lost file's inputs, if any row had been erased](r4-30-restore-passed-over-inputs-with-erased-rows.md)
 - [A revocation was acknowledged that only the catalog knew of](r4-30-revocation-was-not-noted.md)
 - [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)
@@ -288,6 +291,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Long names of staged files kept another table's deleted values in the store](r4-33-staged-names-block-erasure.md)
 - [A read token, or a stranger, killed the bundled store](r4-33-store-memory.md)
 - [A write under a delete's key left the delete's outcome unknown](r4-33-write-took-a-deletes-key.md)
+- [A pause hid an overspend of the budget](r4-34-a-pause-hid-an-overspend.md)
 - [The limits that had been written into promise 4](r4-34-admitted-limits.md)
 - [An attack on the new membership rules found eight more faults](r4-34-attack-on-membership.md)
 - [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
@@ -300,6 +304,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Nodes that flapped stopped all writes, or kept a healthy node out](r4-34-flapping-nodes.md)
 - [Fresh seeds found sixteen stalls](r4-34-fresh-seeds.md)
 - [Writes got 503 while their holder loaded a full tail](r4-34-full-tail-outlasted-its-writes-epoch.md)
+- [Garbage stayed while no node lived for half an hour](r4-34-garbage-outlived-short-lives.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [The attack on the fixes from fresh seeds, and five more stalls](r4-34-joins-and-takeovers.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
@@ -327,5 +332,6 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [A lost write that was given up hid an update from an engine's delete](r4-35-lost-write-hid-an-update.md)
 - [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
+- [A stuck table keeps other tables' deleted values](r4-35-stuck-table-keeps-values.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)
