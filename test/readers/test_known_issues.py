@@ -5,12 +5,10 @@ import contextlib
 import json
 import random
 import re
-import time
 
 import pytest
 from pyiceberg.types import LongType
 
-import engines
 import writers
 from proxy import Proxy
 from test_overwrites import SELF_MERGE, Busy, insert_from_a_thread
@@ -119,16 +117,6 @@ def test_a_duckdb_transaction_that_creates_a_table_lands_whole_or_not_at_all(sit
 
 
 @known
-def test_of_two_overwrites_of_an_empty_table_by_pyiceberg_one_stays(site):
-    table, node = new_table(site, None)
-    engine = writers.PyIceberg(site, site.urls[0])
-    for loaded in [engine.load(table), engine.load(table)]:
-        with contextlib.suppress(Exception):
-            loaded.overwrite(engine.arrow(TEN))
-    assert rows_in(node, table) == TEN
-
-
-@known
 @pytest.mark.parametrize("kind", ["spark", "pyiceberg"])
 def test_a_delete_from_a_kept_table_takes_every_row_from_before_it(site, kind):
     table, node = new_table(site)
@@ -149,7 +137,7 @@ def test_a_subquery_of_sparks_reads_the_version_that_its_statement_changes(site,
 
 
 @known
-def test_an_overwrite_that_is_run_again_from_the_same_dataframe_loses_no_row(site):
+def test_an_overwrite_from_a_refused_dataframe_loses_no_row_after_another_read(site):
     table, node = new_table(site)
     spark = writers.Spark(site, site.urls[0])
     kept = spark.spark.table(spark.name(table)).localCheckpoint()
@@ -157,6 +145,7 @@ def test_an_overwrite_that_is_run_again_from_the_same_dataframe_loses_no_row(sit
     for _ in range(2):
         with contextlib.suppress(Exception):
             kept.writeTo(spark.name(table)).overwritePartitions()
+        spark.select(table)
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
@@ -198,22 +187,6 @@ def test_pyiceberg_filters_a_large_table_after_an_alteration(site):
     wait_until(lambda: kinds(node, table)[-1] == "checkpoint", "the rows were in data files", 300)
     node.call("POST", f"/v1/tables/{table}/columns", json.dumps({"name": "s", "type": "string"}))
     assert len(writers.PyIceberg(site, site.urls[0]).load(table).scan("s != 'a'").to_arrow()) == 0
-
-
-@mostly
-def test_duckdb_with_a_slow_clock_reads_the_newest_rows(site, proxy):
-    table, node = new_table(site)
-    first = node.load(table)["metadata"]["snapshot-log"][-1]["timestamp-ms"]
-    time.sleep(0.1)
-    append(node, table, [(10, 0, 10)])
-    time.sleep(21)
-
-    def as_if_slow(_, answer):
-        """Puts all that came after the first load into DuckDB's future."""
-        return re.sub(rb'(?<="timestamp-ms":)\d+', lambda t: b"%d" % (int(t[0]) + 3_600_000 * (int(t[0]) > first)), answer)
-
-    proxy.rewrite = as_if_slow
-    assert len(engines.DuckDB(site.token_only(), proxy.url).read(table)) == 11
 
 
 @pytest.fixture(scope="module")

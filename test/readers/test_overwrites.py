@@ -8,6 +8,7 @@ import random
 import re
 import threading
 
+import polars
 import pytest
 from pyspark.sql import functions
 
@@ -97,6 +98,42 @@ def test_rows_from_another_engine_with_the_same_token_are_not_a_sessions_own(sit
     with pytest.raises(Exception, match=REFUSED):
         kept.writeTo(spark.name(table)).overwritePartitions()
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
+
+
+def until_reported(proxy, read):
+    """Java's client reports its scans in the background."""
+    reported = threading.Event()
+    proxy.rewrite = lambda path, answer: path.endswith("/metrics") and reported.set() or answer
+    result = read()
+    assert reported.wait(60)
+    return result
+
+
+@pytest.mark.parametrize("cached", [False, True])
+def test_an_overwrite_that_is_run_again_from_the_same_dataframe_loses_no_row(site, proxy, cached):
+    table, node = new_table(site)
+    spark = writers.Spark(site, proxy.url, cached=cached)
+    kept = until_reported(proxy, spark.spark.table(spark.name(table)).localCheckpoint)
+    append(node, table, [(10, 0, 10)])
+    spark.run(f"REFRESH TABLE {spark.name(table)}")
+    for _ in range(3):
+        with pytest.raises(Exception, match="first SELECT a row"):
+            kept.writeTo(spark.name(table)).overwritePartitions()
+    assert rows_in(node, table) == [*TEN, (10, 0, 10)]
+    until_reported(proxy, lambda: spark.run(f"SELECT * FROM {spark.name(table)} LIMIT 1"))
+    spark.run(f"INSERT OVERWRITE {spark.name(table)} VALUES (1, 0, 1)")
+    assert rows_in(node, table) == [(1, 0, 1)]
+
+
+def test_a_session_that_has_never_read_the_table_is_refused_only_once(site):
+    table, node = new_table(site)
+    spark = writers.Spark(site, site.urls[0])
+    spark.insert(table, [(10, 0, 10)])
+    append(node, table, [(11, 0, 11)])
+    with pytest.raises(Exception, match=REFUSED):
+        spark.run(f"INSERT OVERWRITE {spark.name(table)} VALUES (1, 0, 1)")
+    spark.run(f"INSERT OVERWRITE {spark.name(table)} VALUES (1, 0, 1)")
+    assert rows_in(node, table) == [(1, 0, 1)]
 
 
 def test_statements_land_though_their_files_and_snapshots_go_between_loads(site, proxy):
@@ -229,6 +266,51 @@ def test_of_two_overwrites_of_an_empty_table_one_lands(site):
         concurrent.futures.wait([pool.submit(s.run, f"INSERT OVERWRITE {s.name(table)} VALUES (1, 0, 1)") for s in sessions])
         assert sorted(a.statuses + b.statuses) == [200, 409]
     assert rows_in(node, table) == [(1, 0, 1)]
+
+
+@pytest.mark.parametrize("table_is", ["new", "emptied", "altered between the loads"])
+def test_of_two_overwrites_of_an_empty_table_by_pyiceberg_one_stays(site, table_is):
+    table, node = new_table(site, TEN if table_is == "emptied" else None)
+    engine = writers.PyIceberg(site, site.urls[0])
+    engine.delete(table, "true")
+    first = engine.load(table)
+    if table_is.startswith("altered"):
+        engine.load(table).transaction().set_properties(a="b").commit_transaction()
+    second = engine.load(table)
+    first.overwrite(engine.arrow(TEN))
+    with pytest.raises(Exception, match="a mixture of the two"):
+        second.overwrite(engine.arrow(TEN[:1]))
+    assert rows_in(node, table) == TEN
+    engine.load(table).overwrite(engine.arrow(TEN[:1]))
+    assert rows_in(node, table) == TEN[:1]
+
+
+def test_of_two_overwrites_of_an_empty_table_by_pyiceberg_at_once_one_lands(site):
+    table, node = new_table(site, None)
+    both = threading.Barrier(2, timeout=120)
+    with Proxy(site.urls[0], both.wait) as a, Proxy(site.urls[1], both.wait) as b, concurrent.futures.ThreadPoolExecutor() as pool:
+        loads = [writers.PyIceberg(site, proxy.url).load(table) for proxy in (a, b)]
+        concurrent.futures.wait([pool.submit(loaded.overwrite, writers.PyIceberg.arrow(TEN)) for loaded in loads])
+        assert sorted(a.statuses + b.statuses) == [200, 409]
+    assert rows_in(node, table) == TEN
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_an_empty_tables_placeholder_gets_in_no_other_statements_way(site, emptied):
+    table, node = new_table(site, TEN if emptied else None)
+    engine = writers.PyIceberg(site, site.urls[0])
+    engine.delete(table, "true")
+    commits = writers.commits_in(node, table)
+    loaded, *others = (engine.load(table) for _ in range(3))
+    assert engine.scan(loaded, "true") == [] and loaded.scan().count() == 0 and polars.scan_iceberg(loaded).collect().is_empty()
+    loaded.delete("n = 1")
+    loaded.overwrite(engine.arrow([]))
+    assert [c for c in writers.commits_in(node, table) if c != ("append", 0, 0)] == commits
+    append(node, table, TEN[:1])
+    loaded.overwrite(engine.arrow(TEN[1:2]))
+    others[0].append(engine.arrow(TEN[2:3]))
+    others[1].upsert(engine.arrow(TEN[3:4]), ["n"])
+    assert rows_in(node, table) == TEN[:4]
 
 
 def test_a_transaction_that_deletes_from_its_own_overwrite_is_still_an_update(site):

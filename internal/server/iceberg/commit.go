@@ -64,6 +64,8 @@ type statement struct {
 	Snapshots []snapshotMetadata
 	// ontoNothing says that the engine found no snapshot. Without it, a commit that has no parent replaces the table.
 	ontoNothing bool
+	// droppedPlaceholder says that it began by deleting from an empty table. See empty.go.
+	droppedPlaceholder bool
 }
 
 const (
@@ -139,6 +141,9 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	rows, err := c.statement()
 	if err != nil {
 		return nil, err
+	}
+	if fromPyIceberg(r) {
+		rows.removePlaceholder()
 	}
 	if c.requires(assertCreate) {
 		return s.commitCreation(r, c, rows)

@@ -35,6 +35,7 @@ const (
 
 const (
 	adviceOnOverwrites = "If the statement reads this table, do not let it reuse a DataFrame that was cached before now. " +
+		"If it does not, but this session has read the table before, first SELECT a row from it. " +
 		"Where rows keep arriving, use UPDATE, or DELETE and INSERT, or a MERGE that only updates and one that only inserts"
 	adviceOnDrops = "A TRUNCATE or a DELETE of whole files looks like an overwrite that has found no rows. " +
 		"To have it land at once, set Spark's spark.sql.iceberg.snapshot-property." + writeKey + " to true, and its catalog's cache-enabled and header." + cacheHeader + " to false, " +
@@ -122,7 +123,7 @@ func (y *try) mayHaveReadEarlier(ctx context.Context, t *table.Snapshot, target 
 	if changed, err := y.changedBetween(ctx, t, notes.earliestLoad(target.Version), target.Version, notes.isOthers); changed || err != nil {
 		return changed, err
 	}
-	if changed, err := y.clientMayHaveReadEarlier(ctx, t, target.Version); changed || err != nil {
+	if changed, err := y.clientMayHaveReadEarlier(ctx, t, target.Version, true); changed || err != nil {
 		return changed, err
 	}
 	// With its cache on, Spark's threads share one loaded table. Another's commit then moves a statement's target after it has read.
@@ -161,7 +162,7 @@ func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publica
 	found, err := y.hasRowOf(ctx, t, removed, from, head.Version, func(_ table.Kind, name table.Name) bool { return counts(name) })
 	if !found && err == nil && y.last().count("total-records") == 0 {
 		// It may also be an overwrite from a kept DataFrame that has no rows.
-		found, err = y.clientMayHaveReadEarlier(ctx, t, head.Version)
+		found, err = y.clientMayHaveReadEarlier(ctx, t, head.Version, false)
 	}
 	if found {
 		err = y.refuseForSource(ctx, t, head, adviceOnDrops)

@@ -59,6 +59,7 @@ func (s *Server) endpoints(base string) []endpoint {
 		{http.MethodPost, "/tables/rename", s.renameTable},
 		{http.MethodDelete, TablePath, s.dropTable},
 		{http.MethodPost, TablePath, s.commitTable},
+		{http.MethodPost, TablePath + metricsPath, s.noteScan},
 		{http.MethodPost, "/transactions/commit", s.commitTransaction},
 	}...)
 }
@@ -72,9 +73,11 @@ func (s *Server) routes() *http.ServeMux {
 		// Some clients ask for these without looking at the list.
 		unlisted := []endpoint{
 			{http.MethodGet, "/config", func(r *http.Request) (any, error) { return s.config(r, base), nil }},
-			{http.MethodPost, TablePath + "/metrics", func(*http.Request) (any, error) { return nil, nil }},
 			{http.MethodGet, namespacePath + "/views", s.listViews},
 			{http.MethodGet, namespacePath + "/views/{view}", loadView},
+		}
+		if base == readersBase {
+			unlisted = append(unlisted, endpoint{http.MethodPost, TablePath + metricsPath, func(*http.Request) (any, error) { return nil, nil }})
 		}
 		for _, e := range append(s.endpoints(base), unlisted...) {
 			mux.HandleFunc(e.method+" "+base+"/v1"+e.path, func(w http.ResponseWriter, r *http.Request) { s.serve(w, r, e.answer) })
@@ -203,6 +206,9 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	} else if loads && fromJava(r) {
 		err = s.noteLoad(r, p, now)
 	}
+	if err == nil && fromPyIceberg(r) && mayPin(r, name) && t.Root.Name == name { // A staged table has another name so far.
+		err = s.addPlaceholder(r.Context(), &result.Metadata, p, now)
+	}
 	if err != nil {
 		return loadResult{}, err
 	}
@@ -213,11 +219,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	}
 	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {
-		pastUntil := time.Now().Add(-duckDBLead)
-		if forWriter(r) {
-			pastUntil = time.Time{} // A statement reads the snapshot that it commits onto, whatever the clocks say.
-		}
-		result.Metadata.logForDuckDB(p, pastUntil)
+		result.Metadata.logForDuckDB(p)
 	}
 	if !pinned && mayPin(r, name) {
 		result.Config["token"] = newPin(r, p, now)

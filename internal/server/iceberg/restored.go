@@ -12,15 +12,23 @@ import (
 // that was made for a view from before a restore may land only if the ids that it uses still mean the same.
 
 // checkNotRestored fails with errLapsed if a restore may have lost anything of a view. The last one is noted as the former table 0.
+// Versions that it may have lost after the view's are no reason: without them the commit means just what it meant.
 func (s *Server) checkNotRestored(ctx context.Context, t *table.Snapshot, view string) error {
 	former, err := s.cfg.Statements.FormerTables(ctx, t.Root.Name)
-	switch viewed, _ := epochOfView(view); {
-	case err != nil || horizon(former[0]).admits(viewed):
+	viewed, _ := epochOfView(view)
+	if err != nil || horizon(former[0]).admits(viewed) {
 		return err
-	case t.Root.HasLostSince(viewed):
-		return errLapsed
 	}
-	return s.checkVersionKept(ctx, t, view) // A restore cannot notice every loss.
+	if t.Root.HasLostSince(viewed) {
+		// A restore that gives up a lost object leaves the table as if all its versions until then had been erased.
+		m, err := s.cfg.Archive.Manifest(ctx, t.Root)
+		if err != nil {
+			return err
+		} else if version, _ := versionOf(view); m.Removed.Erased >= max(version, 1) {
+			return errLapsed
+		}
+	}
+	return s.checkVersionKept(ctx, t, view)
 }
 
 // checkVersionKept fails with errLapsed unless the table's version with the view's number is the one that it showed.

@@ -70,6 +70,9 @@ func (st *statement) write(ctx context.Context, t *table.Snapshot) write.Write {
 }
 
 func (st *statement) fills() bool {
+	if st.droppedPlaceholder {
+		return st.last().count("total-records") > 0
+	}
 	v := &st.Snapshots[0]
 	return v.overwrites() && v.count("deleted-records") == 0 && v.count("total-records") == v.count("added-records")
 }
@@ -166,6 +169,9 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	}
 	authorize := func() error { return caller.Authorize(right, TableName(y.request)) }
 	if err := authorize(); err != nil {
+		return err
+	}
+	if err := y.checkStillEmpty(ctx, t); err != nil {
 		return err
 	}
 	spareFrom := table.RowID(math.MaxInt64)
