@@ -88,6 +88,11 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	}
 	soon := time.Now().Add(time.Duration(m.Limits.GraceEpochs) * m.EpochLength)
 	small = slices.DeleteFunc(small, func(c *compaction) bool { return m.Limits.wasted(c, done.snap.Root.Retention, soon) })
+	if large == nil && t.large.state == idle && !t.renewalAsked.IsZero() {
+		if large = m.Limits.renewals(done.manifest, &done.hidden[table.OfRows], done.snap.Root.Schema, small); large == nil {
+			t.renewalAsked = time.Time{}
+		}
+	}
 	// Copies go last. The checkpoint that brings in the others plans them again.
 	slots := m.largeCompactions
 	if large == nil && t.large.state == idle {

@@ -136,6 +136,8 @@ type tableState struct {
 	// Rebuilding its dedup index has a third. See repair.go.
 	repairs lane
 	damaged bool
+	// renewalAsked is zero unless it may have files to renew. See renew.go.
+	renewalAsked time.Time
 
 	expiry expiry
 	// Its lookup indexes have a fourth. See lookup.go.
@@ -277,11 +279,14 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 		for _, l := range t.lanes() {
 			results = append(results, l.offer(epoch, m.Limits.LeadEpochs)...)
 		}
-		taken, extraLead := t.backlog, t.lead.extra
+		taken, extraLead, renews := t.backlog, t.lead.extra, !t.renewalAsked.IsZero()
 		t.backlog, t.checkpointing, t.lead.began = backlog{}, true, epoch
 		m.checkpoints++
 		m.jobs.Go(func() {
 			done, err := m.checkpoint(ctx, t.id, results, extraLead)
+			if renews && done == nil && err == nil {
+				done, err = m.asItIs(ctx, t.id)
+			}
 			m.note("checkpoint", t.id, err)
 			m.finish(ctx, t, taken, done, err)
 		})

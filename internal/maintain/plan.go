@@ -182,6 +182,7 @@ type compaction struct {
 	without   table.RowSet
 	erases    bool
 	live      bool // its result does not replace its one input, but is that file's live copy
+	renews    bool // its one input is outdated
 	extraLead table.Epoch
 
 	// Its result, once uploaded. The file has no Object if no row was left.
@@ -251,7 +252,7 @@ func (m *compaction) apply(next *archive.Manifest) (ok bool) {
 		if m.live {
 			return m.applyLive(next, chunked)
 		}
-		if m.erases || !m.without.IsEmpty() {
+		if m.erases || m.renews || !m.without.IsEmpty() {
 			return m.applyRewrite(next, chunked)
 		}
 		next.Files, ok = replace(next.Files, chunked, m.files(), m.file, func(f table.DataFile) string { return f.Object })

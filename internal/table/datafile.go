@@ -1,5 +1,7 @@
 package table
 
+import "slices"
+
 // DataFile is a Parquet object of its own that holds every row of the versions First
 // to Last that has not been erased, in order, with each row's version and id beside the table's columns.
 type DataFile struct {
@@ -40,6 +42,19 @@ func (f *DataFile) Weight() int64 { return max(f.Size, 32*f.Footer.Length) }
 // That comes to about a kilobyte for each entry that it adds to a footer.
 func (w *Write) Weight(columns int) int64 {
 	return max(w.File.Length, (int64(columns)*(w.Rows+w.DataSize/3000)+int64(len(RejectSchema))*w.Rejects)/2)
+}
+
+// IsOutdated reports whether f's statistics show that it lacks one of these columns, or has a narrower number for one.
+func (f *DataFile) IsOutdated(columns Schema) bool {
+	rest := f.Columns
+	for _, c := range columns {
+		i := slices.IndexFunc(rest, func(s ColumnStats) bool { return s.Field == c.ID }) // Both are in the table's order.
+		if i < 0 || len(rest[i].Lower) == 4 && (c.Type.Primitive == Long || c.Type.Primitive == Double) {
+			return true
+		}
+		rest = rest[i+1:]
+	}
+	return false
 }
 
 // EndRow returns the id after that of f's last row.

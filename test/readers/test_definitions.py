@@ -1,8 +1,10 @@
 """DuckDB, Spark and PyIceberg create, alter, rename and drop tables and namespaces through /iceberg/rw, with only a token."""
 
+import base64
 import functools
 import itertools
 import json
+import random
 import re
 import subprocess
 
@@ -337,6 +339,38 @@ def test_the_repeat_of_an_alteration_that_reuses_a_name_is_not_refused_after_a_l
         loaded.update_schema().delete_column("v").add_column("v", LongType()).commit()
         node.call("POST", f"/v1/tables/{name}/columns", json.dumps({"name": "later", "type": "long"}))
     assert [c.name for c in repeat.schema().fields] == ["n", "lane", "v", "later"]
+
+
+def test_engines_filter_a_large_table_after_an_alteration(site):
+    """A load copies 32 MiB. Beyond that, a read must fail until the files have been renewed, though no one writes to the table."""
+    node, name, dice = site.node(1), next(names), random.Random(0)
+    node.create(name, [{"name": "n", "type": "long"}, {"name": "x", "type": "float"}, {"name": "noise", "type": "binary"}])
+    for _ in range(40):  # MiB
+        node.append(name, "".join(json.dumps({"n": n, "x": 1, "noise": base64.b64encode(dice.randbytes(1 << 15)).decode()}) + "\n" for n in range(32)))
+    node.call("DELETE", f"/v1/tables/{name}/rows?where=n.eq.0")
+    wait_until(lambda: get(node, f"/v1/tables/{name}/versions")[-1]["kind"] == "checkpoint", "the rows were in data files", 300)
+    pyiceberg, duckdb = PyIceberg(site, site.urls[0]), writers.DuckDB(site, site.urls[1])
+
+    def by_duckdb(where):
+        return duckdb.run(f"SELECT n FROM turntable.default.{name} WHERE {where}")
+
+    def is_read(read, want):
+        try:
+            rows = read()
+        except Exception as error:
+            assert "load-the-table-again-later" in str(error)
+            return False
+        assert len(rows) == want
+        return True
+
+    node.call("PATCH", f"/v1/tables/{name}/columns/x", json.dumps({"type": "double"}))
+    wait_until(lambda: is_read(lambda: by_duckdb("x > 0.999999999"), 40 * 31), "DuckDB could read the table", 300)
+    altered = pyiceberg.load(name)
+    altered.update_schema().add_column("s", StringType()).commit()
+    assert by_duckdb("s != 'a'") == []
+    is_read(altered.scan("s != 'a'").to_arrow, 0)
+    wait_until(lambda: is_read(pyiceberg.load(name).scan("s != 'a'").to_arrow, 0), "PyIceberg could read the table", 300)
+    assert is_read(pyiceberg.load(name).scan("x > 0.999999999", ("n",)).to_arrow, 40 * 31)
 
 
 def test_pyiceberg_filters_rows_from_before_an_alteration(site):

@@ -1,9 +1,7 @@
 """What engines can still run into. Each test demands what is promised, and is expected to fail. journal/r4-31-what-is-left.md says why."""
 
-import base64
 import contextlib
 import json
-import random
 import re
 
 import pytest
@@ -13,7 +11,7 @@ import writers
 from proxy import Proxy
 from test_overwrites import SELF_MERGE, Busy, insert_from_a_thread
 from test_readers import wait_until
-from test_statements import TEN, VIEW_EPOCHS, cluster_with, kinds, new_table
+from test_statements import TEN, VIEW_EPOCHS, cluster_with, new_table
 from writers import append, rows_in
 
 pytestmark = [pytest.mark.xdist_group("known issues"), pytest.mark.filterwarnings("ignore:Merge on read", "ignore:Delete operation did not match")]
@@ -179,14 +177,14 @@ def test_a_cached_merge_from_the_table_itself_doubles_no_row_of_another_thread(s
 
 
 @mostly
-def test_pyiceberg_filters_a_large_table_after_an_alteration(site):
-    table, node = new_table(site, None, [{"name": "n", "type": "long"}, {"name": "noise", "type": "binary"}])
-    dice = random.Random(0)
-    for _ in range(48):  # MiB, of which a load copies 32
-        node.append(table, "".join(json.dumps({"n": n, "noise": base64.b64encode(dice.randbytes(1 << 15)).decode()}) + "\n" for n in range(32)))
-    wait_until(lambda: kinds(node, table)[-1] == "checkpoint", "the rows were in data files", 300)
+def test_pyiceberg_filters_an_incremental_read_from_before_an_alteration(site):
+    table, node = new_table(site)
+    engine = writers.PyIceberg(site, site.urls[0])
+    first = engine.load(table).current_snapshot().snapshot_id
+    append(node, table, [(10, 0, 10)])
+    engine.load(table)
     node.call("POST", f"/v1/tables/{table}/columns", json.dumps({"name": "s", "type": "string"}))
-    assert len(writers.PyIceberg(site, site.urls[0]).load(table).scan("s != 'a'").to_arrow()) == 0
+    assert len(engine.load(table).incremental_append_scan(from_snapshot_id_exclusive=first, row_filter="s != 'a'").to_arrow()) == 0
 
 
 @pytest.fixture(scope="module")

@@ -145,7 +145,7 @@ func (d *draft) baseIsDue(c copies) bool {
 	}
 	return since[0].Generation != d.Generation || since[0].Columns != len(d.Schema) ||
 		len(d.Appended)+len(c.rest)+len(c.whole)+len(c.newer) > slack*maxAppendedFiles || len(since) > slack*maxAppendedSnapshots ||
-		!young(d.snap.Epoch).admits(since[0].Base.Epoch) || compacted
+		!young(d.snap.Epoch).admits(since[0].Base.Epoch) || compacted || since[0].Base.Outdated && d.BaseManifest != d.snap.Root.Manifest
 }
 
 func (d *draft) next(id int64, files []table.DataFile) (snapshot, []file) {
@@ -160,7 +160,7 @@ func (d *draft) next(id int64, files []table.DataFile) (snapshot, []file) {
 }
 
 func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, files []table.DataFile) error {
-	files, err := d.inTodaysColumns(ctx, files)
+	files, outdated, err := d.inTodaysColumns(ctx, files)
 	if err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 		return err
 	}
 	s, entries := d.next(id, files)
-	s.Base = &base{Epoch: d.snap.Epoch, Removes: d.removing > 0}
+	s.Base = &base{Epoch: d.snap.Epoch, Removes: d.removing > 0, Outdated: outdated, Floats: outdated && slices.ContainsFunc(files, d.hasFloats)}
 	if err := d.addDeletes(ctx, &s, holed); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package iceberg
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -14,9 +15,31 @@ import (
 // A data file is *outdated* if a column has been added or widened since it was written. PyIceberg applies a filter to each file's own
 // columns, so in such a file it rounds a constant to the old type, or takes a missing value for one that differs. No metadata can
 // prevent that, so a base lists copies in today's columns instead. They last no longer than the base, and the next one makes them again.
+// DuckDB rounds a constant to a file's float too. If there are too many to copy, an engine that they would
+// mislead cannot read the table until maintenance has renewed them.
 
-// maxOutdated bounds the weight of the files that one base copies. If a table has more, all are listed as they are.
-const maxOutdated = 32 << 20
+const (
+	// maxOutdated bounds the weight of the files that one base copies. If a table has more, all are listed as they are.
+	maxOutdated = 32 << 20
+	// renewingList is the name that the user finds in the engine's error.
+	renewingList = "iceberg/files-from-before-an-alteration-are-being-rewritten-so-load-the-table-again-later.avro"
+)
+
+// withholdOutdated makes those of m's snapshots unreadable whose outdated files would mislead r's client. m shows p.
+func (s *Server) withholdOutdated(r *http.Request, m *tableMetadata, p *publication) {
+	var outdated bool
+	for _, v := range p.Snapshots {
+		if v.Base != nil {
+			outdated = v.Base.Outdated && fromPyIceberg(r) || v.Base.Floats && fromDuckDB(r)
+		}
+		if outdated {
+			m.Snapshots[slices.IndexFunc(m.Snapshots, func(l snapshotMetadata) bool { return l.ID == v.ID })].ManifestList = s.location(p.Table) + "/" + renewingList
+		}
+	}
+	if outdated && s.cfg.Renew != nil {
+		s.cfg.Renew(p.Table)
+	}
+}
 
 // mayBeOutdated goes by f's statistics, which show a number's width only if it has bounds, and never a decimal's.
 func (d *draft) mayBeOutdated(f *table.DataFile) bool {
@@ -29,18 +52,24 @@ func (d *draft) mayBeOutdated(f *table.DataFile) bool {
 	})
 }
 
+// hasFloats reports whether f has floats for a double.
+func (d *draft) hasFloats(f table.DataFile) bool {
+	return slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool {
+		i := d.snap.Root.Schema.Field(c.Field)
+		return i >= 0 && len(c.Lower) == 4 && d.Schema[i].Type.Primitive == table.Double
+	})
+}
+
 // inTodaysColumns returns files with a copy in place of each outdated one that engines would read. The copies are in the store.
-func (d *draft) inTodaysColumns(ctx context.Context, files []table.DataFile) ([]table.DataFile, error) {
+// If they are too many, it returns files as they are.
+func (d *draft) inTodaysColumns(ctx context.Context, files []table.DataFile) (_ []table.DataFile, tooMany bool, _ error) {
 	cfg := &d.server.cfg
-	var suspects []int
-	var weight int64
-	for i := range files {
-		if shown := cmp.Or(files[i].Live, &files[i]); d.mayBeOutdated(shown) {
-			suspects, weight = append(suspects, i), weight+shown.Weight()
-		}
+	suspects, weight := shownFiles(files, d.mayBeOutdated)
+	if weight > maxOutdated { // Maintenance renews only those that are sure to be.
+		suspects, weight = shownFiles(files, func(f *table.DataFile) bool { return f.IsOutdated(d.snap.Root.Schema) })
 	}
 	if weight > maxOutdated || cfg.HasColumns == nil {
-		return files, nil
+		return files, weight > maxOutdated, nil
 	}
 	files = slices.Clone(files)
 	g, ctx := errgroup.WithContext(ctx)
@@ -63,5 +92,15 @@ func (d *draft) inTodaysColumns(ctx context.Context, files []table.DataFile) ([]
 			return uploaded()
 		})
 	}
-	return files, g.Wait()
+	return files, false, g.Wait()
+}
+
+// shownFiles returns the positions of those files for which engines would read one that is wanted, and the weight of those.
+func shownFiles(files []table.DataFile, wanted func(*table.DataFile) bool) (positions []int, weight int64) {
+	for i := range files {
+		if shown := cmp.Or(files[i].Live, &files[i]); wanted(shown) {
+			positions, weight = append(positions, i), weight+shown.Weight()
+		}
+	}
+	return positions, weight
 }

@@ -137,6 +137,9 @@ type base struct {
 	WritersManifestSize int64 `json:"writers_manifest_size,omitempty"`
 	// Removes says that it lacks rows which its parent has.
 	Removes bool `json:"removes,omitempty"`
+	// Outdated says that it has too many outdated files to copy, and Floats that some of those have floats for a double.
+	Outdated bool `json:"outdated,omitempty"`
+	Floats   bool `json:"floats,omitempty"`
 	// Deletes counts its position delete files, and the positions in them.
 	Deletes            count `json:"deletes,omitzero"`
 	DeleteManifestSize int64 `json:"delete_manifest_size,omitempty"`

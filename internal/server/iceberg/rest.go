@@ -217,6 +217,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		result.Metadata.keepOnlyCurrentSchema()
 		maps.Copy(result.Metadata.Properties, writersProperties)
 	}
+	s.withholdOutdated(r, &result.Metadata, p)
 	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {
 		result.Metadata.logForDuckDB(p)

@@ -30,7 +30,8 @@ func TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse(t *testing.T) {
 		anAppendIs, aDeleteIs string
 	}{
 		"a move":                    {nothing, write, false, passes, passes},
-		"a loss of unknown rows":    {nothing, write, true, passes, lapses},
+		"a loss of unknown rows":    {nothing, write, true, passes, passes},
+		"a lost object":             {nothing, func(e *engine) { e.erased = e.snap.Head.Version }, true, passes, lapses},
 		"a lost write":              {write, nothing, true, passes, lapses},
 		"an unnoticed loss":         {write, nothing, false, passes, lapses},
 		"a version's number reused": {write, write, false, passes, lapses},

@@ -32,7 +32,8 @@ const (
 // world is a cluster with one table, "scans". A data file's content is the list of the
 // versions whose rows it holds, one row each.
 type world struct {
-	Catalog // for what only writers call
+	erased  uint64 // the version up to which removed rows are
+	Catalog        // for what only writers call
 	store   store.Memory
 
 	mu           sync.Mutex
@@ -70,7 +71,7 @@ func (w *world) node() *Server {
 func (w *world) Manifest(_ context.Context, root table.Root) (*archive.Manifest, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return &archive.Manifest{Files: w.manifests[root.Manifest]}, nil
+	return &archive.Manifest{Files: w.manifests[root.Manifest], Removed: archive.Removed{Erased: w.erased}}, nil
 }
 
 func (w *world) History(_ context.Context, snap table.Snapshot, after uint64) iter.Seq2[table.Record, error] {

@@ -331,7 +331,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
 		Format:     func() table.Format { return n.writes.Status().View.Format },
-		HasColumns: scanner.HasColumns, StoreClock: n.bucket.Clock,
+		HasColumns: scanner.HasColumns, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
 			t, err := n.catalog.Tenures(ctx, name)
 			return !t.Forgotten.At.IsZero(), err
