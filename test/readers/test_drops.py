@@ -6,7 +6,7 @@ from pyspark.sql import functions
 
 import engines
 import writers
-from test_overwrites import REFUSED, Busy, proxy, site  # noqa: F401
+from test_overwrites import REFUSED, Busy, proxy, site, until_reported  # noqa: F401
 from test_statements import TEN, new_table
 from writers import append, rows_in
 
@@ -58,14 +58,21 @@ def test_a_kept_table_of_javas_library_leaves_no_row_from_before_its_delete(site
         kept.newDelete().deleteFromRowFilter(spark.spark._jvm.org.apache.iceberg.expressions.Expressions.alwaysTrue()).commit()
 
 
-@pytest.mark.parametrize("tells, replaces", [
-    (True, "true"), (True, "n >= 10"), (False, "true"),
-    pytest.param(False, "n >= 10", marks=pytest.mark.xfail(strict=False, reason="it looks like a SELECT and then a DELETE")),
-])
-def test_an_overwrite_from_a_kept_dataframe_with_no_rows_takes_none_that_it_never_read(site, tells, replaces):  # noqa: F811
+def test_a_delete_of_whole_files_takes_rows_that_an_earlier_select_has_not_seen(site, proxy):  # noqa: F811
     table, node = new_table(site)
-    spark = writers.Spark(site, site.urls[0], tells=tells)
-    kept = spark.spark.table(spark.name(table)).where("n >= 10").localCheckpoint()
+    spark = writers.Spark(site, proxy.url)
+    until_reported(proxy, lambda: spark.select(table))
+    append(node, table, [(10, 0, 10)])
+    spark.delete(table, "n >= 10")
+    assert rows_in(node, table) == TEN
+
+
+@pytest.mark.parametrize("tells", [True, False])
+@pytest.mark.parametrize("replaces", ["true", "n >= 10"])
+def test_an_overwrite_from_a_kept_dataframe_with_no_rows_takes_none_that_it_never_read(site, proxy, tells, replaces):  # noqa: F811
+    table, node = new_table(site)
+    spark = writers.Spark(site, proxy.url, tells=tells)
+    kept = until_reported(proxy, spark.spark.table(spark.name(table)).where("n >= 10").localCheckpoint)
     append(node, table, [(10, 0, 10)])
     with pytest.raises(Exception, match=f"{REFUSED}|some, but not all, rows match"):
         kept.writeTo(spark.name(table)).overwrite(functions.expr(replaces))

@@ -156,16 +156,6 @@ def test_an_overwrite_from_another_engines_read_loses_no_row(site):
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
-@mostly
-def test_a_cached_replace_where_that_finds_no_rows_spares_another_threads(site, proxy):
-    table, node = new_table(site)
-    spark = writers.Spark(site, proxy.url, cached=True)
-    insert_from_a_thread(spark, table, proxy, (10, 0, 10))
-    with contextlib.suppress(Exception):
-        spark.run(f"INSERT INTO {spark.name(table)} REPLACE WHERE n >= 10 SELECT * FROM {spark.name(table)} WHERE n >= 10")
-    assert rows_in(node, table) == [*TEN, (10, 0, 10)]
-
-
 @known
 def test_a_cached_merge_from_the_table_itself_doubles_no_row_of_another_thread(site, proxy):
     (table, node), (other, _) = new_table(site), new_table(site, TEN[:1])

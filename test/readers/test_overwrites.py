@@ -247,6 +247,16 @@ def test_an_overwrite_that_finds_no_rows_spares_another_threads(site, proxy):
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
+def test_a_cached_replace_where_that_finds_no_rows_spares_another_threads(site, proxy):
+    table, node = new_table(site)
+    spark = writers.Spark(site, proxy.url, cached=True)
+    until_reported(proxy, lambda: spark.select(table))
+    insert_from_a_thread(spark, table, proxy, (10, 0, 10))
+    with contextlib.suppress(Exception):
+        spark.run(f"INSERT INTO {spark.name(table)} REPLACE WHERE n >= 10 SELECT * FROM {spark.name(table)} WHERE n >= 10")
+    assert rows_in(node, table) == [*TEN, (10, 0, 10)]
+
+
 @pytest.mark.xfail(strict=True, reason="no request says what a statement has read")
 def test_a_merge_from_a_kept_dataframe_brings_no_deleted_row_back(site):
     table, node = new_table(site)

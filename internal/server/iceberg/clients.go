@@ -134,17 +134,17 @@ func (y *try) clientMayHaveReadEarlier(ctx context.Context, t *table.Snapshot, t
 	return y.changedBetween(ctx, t, earliest, target, own.isOthers)
 }
 
-// lastScan returns the newest version that the client has scanned, if there is one and it is before refused. Otherwise it returns refused.
-func (y *try) lastScan(ctx context.Context, t *table.Snapshot, refused uint64) (uint64, error) {
+// lastScan returns the newest version that the client has scanned, if there is one and it is before limit. Otherwise it returns limit.
+func (y *try) lastScan(ctx context.Context, t *table.Snapshot, limit uint64) (uint64, error) {
 	var last uint64
 	var found bool
-	for _, from := range []uint64{refused, 0} { // A listing is bounded, and must not end before a new scan.
+	for _, from := range []uint64{limit, 0} { // A listing is bounded, and must not end before a new scan.
 		if err := y.eachOfClient(ctx, t, clientScan, from, func(version, _ uint64) bool {
 			last, found = max(last, version), true
-			return version < refused
+			return version < limit
 		}); err != nil || found {
-			return min(last, refused), err
+			return min(last, limit), err
 		}
 	}
-	return refused, nil
+	return limit, nil
 }

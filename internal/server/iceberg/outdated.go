@@ -22,18 +22,22 @@ const (
 	// maxOutdated bounds the weight of the files that one base copies. If a table has more, all are listed as they are.
 	maxOutdated = 32 << 20
 	// renewingList is the name that the user finds in the engine's error.
-	renewingList = "iceberg/files-from-before-an-alteration-are-being-rewritten-so-load-the-table-again-later.avro"
+	renewingList = "files-from-before-an-alteration-are-being-rewritten-so-load-the-table-again-later.avro"
 )
 
 // withholdOutdated makes those of m's snapshots unreadable whose outdated files would mislead r's client. m shows p.
 func (s *Server) withholdOutdated(r *http.Request, m *tableMetadata, p *publication) {
+	list := s.url(table.IcebergPrefix(p.Table) + renewingList)
+	if fromDuckDB(r) { // It takes a file that the store lacks for a lack of rights, and does not name it.
+		list = "/" + renewingList
+	}
 	var outdated bool
 	for _, v := range p.Snapshots {
 		if v.Base != nil {
 			outdated = v.Base.Outdated && fromPyIceberg(r) || v.Base.Floats && fromDuckDB(r)
 		}
 		if outdated {
-			m.Snapshots[slices.IndexFunc(m.Snapshots, func(l snapshotMetadata) bool { return l.ID == v.ID })].ManifestList = s.location(p.Table) + "/" + renewingList
+			m.Snapshots[slices.IndexFunc(m.Snapshots, func(l snapshotMetadata) bool { return l.ID == v.ID })].ManifestList = list
 		}
 	}
 	if outdated && s.cfg.Renew != nil {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
 	"github.com/turntable-db/turntable/internal/table"
@@ -163,11 +164,34 @@ func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publica
 	if !found && err == nil && y.last().count("total-records") == 0 {
 		// It may also be an overwrite from a kept DataFrame that has no rows.
 		found, err = y.clientMayHaveReadEarlier(ctx, t, head.Version, false)
+	} else if !found && err == nil && y.last().isSparks() {
+		found, err = y.hasUnscanned(ctx, t, removed, head.Version)
 	}
 	if found {
 		err = y.refuseForSource(ctx, t, head, adviceOnDrops)
 	}
 	return removed, err
+}
+
+// hasUnscanned reports whether any of rows has arrived since the client's last scan, if it has made one. Spark's DELETE with a condition
+// begins with a scan, so such rows are being dropped by an overwrite that has found none in an earlier read. The report may be on its way.
+func (y *try) hasUnscanned(ctx context.Context, t *table.Snapshot, rows table.RowSet, head uint64) (bool, error) {
+	const looks, pause = 8, 250 * time.Millisecond
+	for look := 1; ; look++ {
+		scanned, err := y.lastScan(ctx, t, head)
+		if err != nil {
+			return false, err
+		}
+		found, err := y.hasRowOf(ctx, t, rows, scanned, head, func(table.Kind, table.Name) bool { return true })
+		if !found || err != nil || look == looks {
+			return found, err
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
 }
 
 // loadedByStatement returns the view that the request's pin names, if that was loaded after the statement began. Otherwise it is nil.
