@@ -237,11 +237,13 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One fast clock stopped Spark's commits](r4-31-fast-clock-stopped-spark.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
 - [Incremental reads skipped rows after a delete, or went on in another table](r4-31-incremental-reads.md)
+- [Two overwrites of an empty table by PyIceberg both stayed](r4-31-overwrites-of-an-empty-table.md)
 - [Overwrites lost and doubled rows](r4-31-overwrites.md)
 - [A pin hid acknowledged writes from later statements](r4-31-pins.md)
 - [PyIceberg's filters were wrong after an alteration](r4-31-pyiceberg-filters.md)
 - [A resumed read skipped live rows](r4-31-reads-resumed-by-count.md)
 - [A refused commit landed later, and one that had landed was refused](r4-31-refusals.md)
+- [An overwrite that was refused lost rows when it was run again](r4-31-refused-dataframe.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [An alteration that had landed was told that it had failed](r4-31-repeated-alteration.md)
 - [An engine was told that it had dropped a column which was still there](r4-31-stale-alteration-of-a-reused-name.md)

@@ -4,12 +4,17 @@
 
 **The cause.** A restore may give the ids of lost rows to new ones, so every view from before any restore was taken to have lapsed.
 
-**The fix.** A commit is refused only if the ids that it uses may now mean something else (`iceberg/restored.go`). One that removes rows needs a table for which no later restore has found a loss, and whose history
+**The fix.** A commit is refused only if the ids that it uses may now mean something else (`iceberg/restored.go`). One that removes rows needs a table of which no later restore has given up an object, and whose history
 still has the view's very version, which the incarnation in its ticket shows. A plain append needs only that version, or else the view's columns under the same ids, names and types.
 
 A repeat of a commit that the restore has kept finds its name, as before. If a try had been sent before a restore that lost something, and its name is not found, the repeat gets 504, since its rows may have been kept without it.
 
-It costs a read of one record of the history for a commit that spans a restore, and no format. What is left is the 409 for a removal across a restore that lost something, or whose view's version has expired from the history,
+At first any loss that a restore named ended a view, even a delete that had never landed. But versions that were lost after the view's change none of its ids.
+
+It costs a read of one record of the history for a commit that spans a restore, and no format. What is left is the 409 for a removal whose view's version or whose table's object was lost, or whose view's version has expired from the history,
 and for an append whose column was lost. Those change nothing.
 
-**The tests.** `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse`, `TestATryFromBeforeALossIsNotSentAgain`, and the cases `append-across-a-restore-gets-a-conflict` and `commits-across-a-restore-land-once`.
+**HTTP's twin is open** (`http-delete-across-a-move-gets-a-conflict`). A delete that lands after the backup leaves the same marker in the store as one that never landed, so a restore must take both for a lost version, and readers must then be stopped by a new generation.
+Writes and deletes could still be let in under the former one. That needs the root to store it and the holder to judge by it, which is a change of format and has not been tried.
+
+**The tests.** `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse`, `TestATryFromBeforeALossIsNotSentAgain`, and the cases `append-across-a-restore-gets-a-conflict`, `engine-delete-across-a-move-gets-a-conflict` and `commits-across-a-restore-land-once`.

@@ -13,10 +13,11 @@ that does not exist, which a plain read takes, and at which time travel fails. F
 It costs availability: DuckDB can hardly travel by timestamp on a busy table, where it used to get rows that were up to 60 s off. A publication reads one more
 record of the history, and stores its time in a new member, `changed`, which earlier releases ignore.
 
-What is left: through `/iceberg`, a client whose clock is over 20 s slow reads the table as it was at the time that its clock shows, if a snapshot has exactly that.
-Nothing in a request tells that from time travel, and closing it would end DuckDB's travel by timestamp altogether.
+**A slow clock.** That left one wrong answer: through `/iceberg`, a client whose clock was over 20 s slow read the table as it was at the time that its clock showed.
+Nothing in a request tells that from time travel. So the log now leads to the newest rows for all time, through either base URI.
+**It costs DuckDB its travel by timestamp** to any time before the table's last version. It still travels by `VERSION`.
 
-**The tests.** `TestTimeTravelShowsAMomentCloseByOrFails`, `test_a_transaction_that_touches_a_table_late_gets_its_newest_rows`, and the cases
+**The tests.** `test_duckdb_with_a_slow_clock_reads_the_newest_rows`, `TestTimeTravelShowsAMomentCloseByOrFails`, `test_a_transaction_that_touches_a_table_late_gets_its_newest_rows`, and the cases
 `duckdb-select-is-stale-after-a-pause`, `duckdb-transaction-is-stale`, `duckdb-insert-conflicts-with-a-depot` and `time-travel-shows-another-moment`.
 
 **The attack.** With a row arriving at each load, a TRUNCATE, a MERGE from the table itself, a subquery and two transactions of several statements were all right.

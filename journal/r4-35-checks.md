@@ -98,7 +98,7 @@ A new history, `mixed-history-rollbacks`, puts the whole catalog or the store ba
 | P12, P84 | With pack stores, a snapshot of the main store was accepted at once. It lacked checkpoints, so tables could not be read. | 43504, `46575bf5` | `store-snapshot-beside-pack-stores-loses-a-table`. Fixed: it holds. |
 | P12, P84 | With pack stores, a snapshot of 30 ms before was accepted without one manifest, so one table's history could not be read. Probably a later swap had brought in an older object. This was not traced. | 43511, `4082ea43` | [That cause is fixed](r4-30-store-snapshot-behind-a-late-swap.md), and so is [a twin](r4-30-checkpoint-across-a-store-snapshot.md). |
 | P40 | With pack stores, a snapshot that lacked only a delete's marker was accepted, and the delete's repeat got 422. | 43504, `1fb5c4dd` | `store-snapshot-without-a-deletes-marker-is-accepted`. The answer is fixed: the case holds on `5049d15a`. The seed was not played again. |
-| P7 | An engine's update and a delete got 409 across a move that lost nothing. The restore took requests that never landed for losses. | 43104, `46575bf5` | **Open.** `engine-delete-across-a-move-gets-a-conflict` |
+| P7 | An engine's update and a delete got 409 across a move that lost nothing. The restore took requests that never landed for losses. | 43104, `46575bf5` | [Fixed.](r4-31-commits-across-a-restore.md) `engine-delete-across-a-move-gets-a-conflict` |
 | P7 | An engine's delete got 409 because one of its rows had been updated. | 13 runs | **Open,** as in check 2. |
 | P5 | kafka-python waited 15.2 s for a paused node. It was matched by what the client saw. | 41006, `1fb5c4dd` | **Open.** `kafka-python-keeps-asking-a-paused-node-for-leaders` |
 | P44 | With default epochs, and all nodes restarted every 12 s or so, rows outlived their retention by two minutes. Probably no node lived for the epoch after which it first looks. This was not traced. | 43505, `46575bf5` | None. Restarts may cost time. |
@@ -179,7 +179,7 @@ Load averages were between 27 and 169, and the check had a share of 22 cores. No
 
 | promise | what happened, and why | seeds | its case |
 | --- | --- | --- | --- |
-| P7 | Two HTTP deletes with `Turntable-Generation` were repeated across a move, and got 409 though no one had altered their table. The restore had named two unfinished deletes there as losses, and so gave it a new generation. | 45103 | **Open, and new at this door.** `engine-delete-across-a-move-gets-a-conflict` shows the cause. No case sends this request. |
+| P7 | Two HTTP deletes with `Turntable-Generation` were repeated across a move, and got 409 though no one had altered their table. The restore had named two unfinished deletes there as losses, and so gave it a new generation. | 45103 | **Open, and new at this door.** `http-delete-across-a-move-gets-a-conflict` |
 | P1 | A keyed write without a generation landed, its table was dropped, and its repeat landed in the next of that name. | 45003 | **Open,** as in check 2. |
 | P7 | An engine's delete got 409 because one of its rows had been updated. | all 11 that failed | **Open,** as in check 2. |
 | P7 | An engine's delete got 409 across a restore. | 45103 | **Open,** as in check 3. |

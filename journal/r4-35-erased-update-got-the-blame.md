@@ -12,3 +12,4 @@
 
 **Still open.** If a large delete or expiry took the row and is erased too, nothing says which of the two it was, and the node refuses. `TestAnErasedUpdateIsExpectedToBeBlamedForTheRowsOfALargeErasedDelete` shows it.
 Passing over the updates from before the engine's view would narrow that. It was not done, because a commit that was tried again may name a later view than its statement read, and a wrong guess would leave a row that should have gone.
+Nor would it help with an update after the view. Keeping a large update's ids for as long as a view lasts would end it, since ids are no values. That needs a new list in the manifest, and has not been tried.
