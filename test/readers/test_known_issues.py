@@ -6,6 +6,7 @@ import re
 
 import pytest
 from pyiceberg.types import LongType
+from pyspark.sql import functions
 
 import writers
 from proxy import Proxy
@@ -145,6 +146,18 @@ def test_an_overwrite_from_a_refused_dataframe_loses_no_row_after_another_read(s
             kept.writeTo(spark.name(table)).overwritePartitions()
         spark.select(table)
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
+
+
+@known
+def test_a_refused_overwrite_with_no_rows_loses_none_when_it_is_run_again(site):
+    table, node = new_table(site)
+    spark = writers.Spark(site, site.urls[0])
+    kept = spark.spark.table(spark.name(table)).where("n >= 10").localCheckpoint()
+    append(node, table, [(10, 0, 10)])
+    for _ in range(2):
+        with contextlib.suppress(Exception):
+            kept.writeTo(spark.name(table)).overwrite(functions.lit(True))
+    assert (10, 0, 10) in rows_in(node, table)
 
 
 @known
