@@ -15,11 +15,10 @@ import (
 // Versions that it may have lost after the view's are no reason: without them the commit means just what it meant.
 func (s *Server) checkNotRestored(ctx context.Context, t *table.Snapshot, view string) error {
 	former, err := s.cfg.Statements.FormerTables(ctx, t.Root.Name)
-	viewed, _ := epochOfView(view)
-	if err != nil || horizon(former[0]).admits(viewed) {
+	switch viewed, _ := epochOfView(view); {
+	case err != nil || horizon(former[0]).admits(viewed):
 		return err
-	}
-	if t.Root.HasLostSince(viewed) {
+	case t.Root.HasLostSince(viewed):
 		// A restore that gives up a lost object leaves the table as if all its versions until then had been erased.
 		m, err := s.cfg.Archive.Manifest(ctx, t.Root)
 		if err != nil {
