@@ -507,4 +507,4 @@ An engineer who made none of them read each one.
 | `test_time_travel_shows_a_moment_close_by_or_fails` | DuckDB may fail where a snapshot stands for the time. The other engines must still answer. | **Weaker** in that: [the fix for a slow clock](r4-31-duckdb.md) costs it that answer. It must still give no wrong one. Not yet checked independently. |
 | `TestDuckDBIsToldThatTheHeadPrecedesItsQuery`, `TestTimeTravelShowsAMomentCloseByOrFails` | DuckDB's log must have no earlier snapshot, through either base URI. | The same fix. They now demand the newest rows for every time. Not yet checked independently. |
 | `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` | A delete passes after a loss of unknown rows, and a new row has it lapse after a lost object. | That refusal [was the bug](r4-31-commits-across-a-restore.md). Not yet checked independently. |
-| Six of the engines' expected failures, and the case `engine-delete-across-a-move-gets-a-conflict` | They must now pass, and those of `test_known_issues.py` have moved out of it. Those with a kept DataFrame wait for the report of its scan. The one for a large table allows an error until its files are renewed, and has 40 MiB for 48 and DuckDB too. The slow clock's no longer waits for 21 s. | Their bugs are fixed. Three new expected failures show what is left. Not yet checked independently. |
+| Six of the engines' expected failures, and the case `engine-delete-across-a-move-gets-a-conflict` | They must now pass, and those of `test_known_issues.py` have moved out of it. Those with a kept DataFrame wait for the report of its scan. The one for a large table allows an error until its files are renewed, and has 40 MiB for 48 and DuckDB too. | Their bugs are fixed. Three new expected failures show what is left. Not yet checked independently. |

@@ -210,6 +210,7 @@ def test_duckdb_with_a_slow_clock_reads_the_newest_rows(site):
     first = node.load(table)["metadata"]["snapshot-log"][-1]["timestamp-ms"]
     time.sleep(0.1)
     append(node, table, [(10, 0, 10)])
+    time.sleep(21)
 
     def as_if_slow(_, answer):
         """Puts all that came after the first load into DuckDB's future."""
