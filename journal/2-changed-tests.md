@@ -496,3 +496,4 @@ An engineer who made none of them read each one.
 | The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | Checked, and as strict: the bug and the test that must catch it are the same. |
 | The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Checked. Stricter: its code is the same, and it must now pass. |
 | The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. Checked, and as strict: all 18 copied definitions are identical, and signals, cuts and waits do the same. The cases now also know a part by its start time. |
+| The four mixed histories in `test/cases/promises`, and their judge | They are no longer expected to fail, and [may meet only named known issues](r4-35-mixed-histories-could-not-fail.md). A keyed write that lands again after a drop is reported under a name of its own. | CI used to accept any finding, even lost data. The workload, the faults, the seed and every condition are the same. Its author also made the fourth check, and it awaits another's. |

@@ -142,7 +142,8 @@ class Judge:
             if door == "http" and acks:
                 self.check("P16", "two-originals", sum(not ack["answer"]["duplicate"] for ack in acks) <= max(1, len(homes)), told)
             if write["name"] not in FIXED and homes:
-                self.check({"kafka": "P59"}.get(door, "P1" if write["key"] else "P18"), f"{door}-write-in-two-tables", len(homes) == 1, told)
+                why = "-after-a-drop" * (door == "http" and bool(write["key"]) and len(homes) > 1 and sum(not self.dropped_since(table, w) for table in homes) <= 1)
+                self.check({"kafka": "P59"}.get(door, "P1" if write["key"] else "P18"), f"{door}-write-in-two-tables{why}", len(homes) == 1, told)
             for table in homes:
                 version, tries = table.landed[w], [attempt for attempt in attempts if may_have_landed(attempt)] or [write] * (door == "kafka")
                 if not self.check({"engine": "P62", "python": "P101"}.get(door, "P19"), "refused-and-landed", any(version > table.floor(one["begin"]) for one in tries)
@@ -154,6 +155,11 @@ class Judge:
                 self.check("P50", "landed-in-the-wrong-table", table.shapes[version].name and any(shape.name == write["name"] for shape in shapes), told)
                 if table.id == STRICT and not write["ignore"]:
                     self.check("P49", "unknown-field-taken", any(self.fits(write, shape) for shape in shapes), told)
+
+    def dropped_since(self, table, w):
+        """Whether a table was dropped between a write's landing and the end of its last attempt."""
+        last = table.ceiling(max(attempt["end"] for attempt in self.attempts[w]))
+        return any(shape.name is None for shape in table.shapes_between(table.landed[w], last))
 
     @staticmethod
     def fits(write, shape):
