@@ -11,7 +11,7 @@ These tests still demand less than they once did. Every other that is called wea
 | The independent check's `storeless` | That a node which alone has lost the store refuses its very next write. | A peer uploads it, so a 200 is true. It must be answered in 5 s, and survive the death of all nodes. From 5 s on only 503 will do. |
 | Recovery at the model's slack pace | That the 15 s include the model's own waits. | No cluster can pass hundreds of writes through a tail of nine in that time. All other time counts. |
 | `TestGateTakesABurstButNoStandingQueue` | A refusal after 250 ms from a gate that has seen no write land, or that has seen thousands land at once. | The first may be a slow store, and gets 2.75 s. The second is a fast node. One landed write gives the first figures. |
-| Expiry before format 4 | That rows expire while the holder's clock is behind. | Its test went with [a retry](r4-31-suspicions.md) that helped only until an upgrade was finished. |
+| Expiry before format 4 | That rows expire while the clock of a holder that still runs 08d015a is behind. | Its test went with [a retry](r4-31-suspicions.md). `TestAtFormat3AHoldersSlowClockHoldsUpOnlyAnOlderNodesExpiry` has since taken its place, for upgraded nodes. |
 | Half a TLS record | That it costs nothing. | Its memory had no bound. 2,500 clients may be in the middle of a full one. |
 | `TestAnAbandonedFileIsNotSent` | That one write can be withdrawn from its upload. | The feature is gone. Rows that are uploaded in vain are never committed. |
 | `TestOverloadEvictsNoOne` | That `/metrics` answers within 2 s under overload. | It did so only by chance, and no promise needs it. |
@@ -450,6 +450,7 @@ An engineer who made none of them read each one.
 | `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. Checked independently: only the flag was added. |
 | `TestARevokedTokenStaysRevoked`, and the simulator | The first checks the error that `Notes.Revoked` now returns. The simulator has an option for stamps, which its existing runs leave off. | [Stamps](r4-30-catalog-rolled-back-by-a-moment.md). Checked. Stricter: one more error is checked. Without the option, the simulator's gate, packs and random draws are as before. Its new poor links excuse a side only in the new scripts that have them. |
 | `internal/table/batch_test.go` | `StampedDigest` has one more argument, which its calls give as false. Rows were added for true. | The pinned digest and the earlier rows demand what they did. Checked, and as strict: the pinned digest and every earlier row are unchanged. |
+| `commit-rows-expire-by-senders-clock-alone.patch` | It follows its line again, which now [spares an upgraded sender](r4-31-suspicions.md). | It takes out the same rule, and the same test must catch it. Checked independently, and as strict: the planted line is unchanged, and `TestRulings` still fails with it. |
 | `commit-rows-expire-by-senders-clock-alone.patch`, `commit-equal-values-a-lap-later-are-a-repeat.patch` | They follow their lines. The first [now applies only before format 4](r4-29-suspicions.md). | They take out the same rules, and the same tests must catch them. Checked, and as strict: each takes out its whole rule, and its test still catches it. From format 4 on the first rule no longer exists, and `TestAHoldersSlowClockHoldsNoExpiryUp` demands that. |
 | `test_a_truncate_takes_every_row_from_before_it` | It demanded that a TRUNCATE lands while rows arrive at each load. It now demands a refusal that changes nothing, and then an empty table once they stop. | [Its requests are those of an overwrite that must spare those rows](r4-31-overwrites.md). That overwrite's test is no longer expected to fail. Checked. Stricter on rows, and **weaker on conflicts**: it now demands a 409 where it demanded a landing, which breaks P7. That demand lives on only as the expected failure `test_spark_replaces_rows_beside_a_depot[truncate]`, and only with Spark's cache off. |
 | `TestTimeTravelShowsAMomentCloseByOrFails`, `test_time_travel_shows_a_moment_close_by_or_fails` | They allow no other moment. The second no longer demands an answer for a time at which a busy table had no snapshot. | [Those answers were wrong](r4-31-time-travel.md). Checked. Stricter on answers, and it asks three engines for two answers fewer, which had been out of date. P67 allows those failures. The idle table must still answer four times, and `TestAnIdleStretchIsNoGap` is unchanged. |
@@ -492,6 +493,16 @@ An engineer who made none of them read each one.
 | `test_the_readme_works` | Its steps keep Go's caches, which they lost with their own `HOME`. Their limit of 120 s is the same. | They spent most of it on compiling what the first terminal had just built, and on a busy machine ran out of it. Checked: the steps, their limit and what they must print are the same. They are no longer tried with empty caches, which a reader who has run the first terminal does not have. |
 | The case `readers-of-every-kind-see-an-unstamped-version` | It looks for a second append in the history, where it looked for version 2, which may be a checkpoint. This change had no row. | As strict, by an independent check: the write is seen whatever its version. |
 | `awaitGone` in `test/removal` | If an encoded copy outlasts the last plain one, it looks again until the same limit. | It failed at 26 s of the promised 36, since it demanded that encoded copies go no later than plain ones, which nothing promises. Checked independently, and as strict on the promise: the limit, the workload and both searches are the same. |
+| The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. As strict, by an independent check: it is the same step of one revision, in the same search for a stamp, and the unchanged test still catches it. |
+| The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. Stricter, by an independent check: only the comment differs, and a failure now fails CI. |
+| The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. As strict, by an independent check: every tool of the nine cases is the same line for line, and both harnesses keep their limits, their steps of polling and their checks. The independent check now heals with `nft flush ruleset`, so a heal without a cut is no longer an error; a cut that fails still is. Its parts get a session of their own where they had a group, and the cases now know a part by its start time too. |
+| The case `swap-after-a-store-snapshot-lands-without-its-pack` | It is no longer expected to fail. It sets its client up with `rollback.GuardRestarts`, as a node now does, where it had a copy of the node's earlier lines. | [The fix](r4-30-swap-across-a-store-restart.md) needs the start's id, which the copy did not pass on. Its steps and its verdict are the same, and it fails without the note. It awaits its check. |
+| The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. |
+| The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. |
+| The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. It awaits its check. |
+| `TestLargeDeletesThatOverlapCountEachRowOnce`, and one test in `mistakes_test.go` | They no longer wait for a checkpoint at the head to be archived. Every earlier version must be, within the same limit. | If the checkpoint had landed before they looked, they waited for what never happens on an idle table. One failed so on a busy machine ("archived through version 42 of 43"). Checked independently: the tests were wrong, and are as strict. A checkpoint adds and removes no row, only one at the very head is spared, and every delete and expiry must still be archived before the same checks. |
+| `TestLargeDeletesThatOverlapCountEachRowOnce`, and one test in `mistakes_test.go` | They no longer wait for a checkpoint at the head to be archived. Every earlier version must be, within the same limit. | If the checkpoint had landed before they looked, they waited for what never happens on an idle table. One failed so on a busy machine ("archived through version 42 of 43"). It awaits its check. |
+| `TestStrangersWithLargeHeadersPushOutOnlyEachOther` | It looks whether a connection is closed after every 50 strangers, where it looked after every 10. Its limit and what it demands are the same. | Its own looks of 100 ms took 7 s of the 15 that it allows, and on a busy machine its TLS handshakes took the rest. Checked: its limit and its assertions are the same, but it was weaker in one way. Its looks had left time for at most 1,500 strangers for each connection, and now for 7,500, so a budget five times too large could pass. It now stops sending at 1,500, and is as strict as before. |
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. |
 | The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | Checked, and as strict: the bug and the test that must catch it are the same. |
 | The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Checked. Stricter: its code is the same, and it must now pass. |

@@ -181,6 +181,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [Two absences were still believed from an old store](r4-30-absences-that-were-still-believed.md)
 - [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
+- [A restore took a lost file's rows from an abandoned history, and passed over a sound input](r4-30-attack-on-lost-files-inputs.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
 - [A catalog that was rolled back by a moment lost acknowledged writes](r4-30-catalog-rolled-back-by-a-moment.md)
@@ -192,6 +193,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A full store kept its garbage for good](r4-30-full-store-kept-its-garbage.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
+- [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
 - [A lost catalog still costs the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [The repeat of a delete was told that its key had been reused, after the store had lost its marker](r4-30-lost-marker-refused-a-repeat.md)
@@ -203,6 +205,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
 - [Readers saw a version that a rollback could undo unnoticed](r4-30-readers-saw-unstamped-versions.md)
+- [The repeat of a creation heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-creation.md)
 - [The repeat of a removal heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-removal.md)
 - [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
@@ -210,6 +213,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
 - [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
 - [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
+- [A restore gave up rows that were in a lost file's inputs, if any row had been erased](r4-30-restore-passed-over-inputs-with-erased-rows.md)
 - [A revocation was acknowledged that only the catalog knew of](r4-30-revocation-was-not-noted.md)
 - [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)
 - [A flipped bit in a catalog member's database was served](r4-30-rot-in-the-catalog-was-served.md)
@@ -220,6 +224,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A snapshot of the store from the last moment took writes](r4-30-store-snapshot-of-the-last-moment.md)
 - [A snapshot of the store was accepted once its last epoch had closed](r4-30-store-snapshot-outwaited-its-refusal.md)
 - [The bundled store deleted its large objects when its log was missing](r4-30-store-without-log.md)
+- [A swap that was held up across a restart of the store landed without its pack](r4-30-swap-across-a-store-restart.md)
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
 - [`verify` passed a catalog that the nodes refused as old](r4-30-verify-passed-an-old-catalog.md)
@@ -237,6 +242,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A refused commit landed later, and one that had landed was refused](r4-31-refusals.md)
 - [An earlier version showed NULL for a column that was renamed since](r4-31-renamed-column-read-as-null.md)
 - [An alteration that had landed was told that it had failed](r4-31-repeated-alteration.md)
+- [An engine was told that it had dropped a column which was still there](r4-31-stale-alteration-of-a-reused-name.md)
+- [An engine was told that it had dropped a column which was still there in another case](r4-31-stale-drop-of-a-name-in-another-case.md)
 - [A delete with `!=` removed rows that had a null](r4-31-statistics.md)
 - [A loader's note in a snapshot's summary was acknowledged and dropped](r4-31-summaries.md)
 - [A slow holder's clock stopped retention, and the other suspicions](r4-31-suspicions.md)
@@ -280,6 +287,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The limits that had been written into promise 4](r4-34-admitted-limits.md)
 - [An attack on the new membership rules found eight more faults](r4-34-attack-on-membership.md)
 - [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
+- [A paused leader of the catalog was blamed on the store](r4-34-catalog-was-blamed-on-the-store.md)
 - [Under classic turns, a node that could commit nothing said that it was ready](r4-34-classic-node-without-its-reads.md)
 - [The Go client gave up beside a frozen node, or waited on it for ever](r4-34-client-waited-on-a-frozen-node.md)
 - [A crowded catalog refused all writes for 40 s after the fault had ended](r4-34-crowded-catalog-was-slow-to-recover.md)
@@ -300,6 +308,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
 - [Tails filled the catalog for good](r4-34-tails-filled-the-catalog.md)
 - [What the project admitted (commit 08d015a)](r4-35-admitted.md)
+- [An attack on giving up losses, on upgrades, and on some late fixes](r4-35-attack-on-restores-and-upgrades.md)
 - [The checks against the promises in round 4](r4-35-checks.md)
 - [CI ran out of disk, and then out of time](r4-35-ci-filled-the-disk.md)
 - [What the fixes cost](r4-35-costs.md)

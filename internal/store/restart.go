@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -25,9 +26,14 @@ const (
 // AgeCheck fails if the store is old, and may only read. unchanged says that no node has changed the store since it started without checking it first.
 type AgeCheck func(ctx context.Context, unchanged bool) error
 
+// StartNote records the id of a start where all nodes see it.
+type StartNote func(ctx context.Context, id string) error
+
 type restarts struct {
 	check atomic.Pointer[AgeCheck]
+	note  atomic.Pointer[StartNote]
 	start atomic.Pointer[string] // nil unless the store has ids
+	old   atomic.Bool            // the last check that came to a verdict found it so
 }
 
 // CheckAfterRestarts makes uploads, deletes and Confirmed's absences fail with check's error, if the store may have restarted since check last succeeded.
@@ -36,6 +42,9 @@ func (s *S3) CheckAfterRestarts(check AgeCheck) {
 		s.restarts.check.Store(&check)
 	}
 }
+
+// NoteStarts makes note come before that check, if the store has ids. It must be called before CheckAfterRestarts.
+func (s *S3) NoteStarts(note StartNote) { s.restarts.note.Store(&note) }
 
 // header returns the value of StartHeader, or nil if there is no check.
 func (r *restarts) header() []string {
@@ -49,22 +58,37 @@ func (r *restarts) header() []string {
 
 // follow makes the check after an answer whose CheckedHeader told of a restart.
 func (r *restarts) follow(ctx context.Context, checked string) (err error) {
-	if check := r.check.Load(); check != nil {
+	id := strings.TrimPrefix(checked, Restarted)
+	if note := r.note.Load(); note != nil {
+		err = (*note)(ctx, id)
+	}
+	if check := r.check.Load(); check != nil && err == nil {
 		err = (*check)(ctx, true)
 	}
 	if err == nil {
-		r.start.Store(new(strings.TrimPrefix(checked, Restarted)))
+		r.start.Store(&id)
 	}
 	return err
 }
 
 // suspect makes the check of a store that does not tell of its restarts.
 func (r *restarts) suspect(ctx context.Context) error {
-	if check := r.check.Load(); check != nil {
-		return (*check)(ctx, false)
+	check := r.check.Load()
+	if check == nil || ctx.Value(probingKey{}) != nil && !r.old.Load() {
+		return nil
 	}
-	return nil
+	err := (*check)(ctx, false)
+	if err == nil || errors.Is(err, ErrWrongStore) {
+		r.old.Store(err != nil)
+	}
+	return err
 }
+
+type probingKey struct{}
+
+// Probing says that an upload with ctx only asks whether the store takes any, and that nothing relies on its object.
+// Unless the store has been found old, it is then spared the check, which needs the catalog and would blame the store if that were silent.
+func Probing(ctx context.Context) context.Context { return context.WithValue(ctx, probingKey{}, true) }
 
 // StillHas fails unless s has objects that were stored a while ago, and have yet to land. No check of its age looks for those, so it
 // may have restarted on a snapshot that lacks them. The error is never ErrNotFound, since nothing that a table refers to is lost.

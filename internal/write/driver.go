@@ -10,6 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
@@ -112,7 +113,11 @@ func (s *Service) carryOut(effect machine.Effect) {
 	case machine.Probe:
 		go s.probe(e)
 	case machine.Call:
-		go func() { s.post(machine.Returned{Session: e.Session, Event: s.call(e.Effect)}) }()
+		call := func() commit.Event { return s.call(e.Effect) }
+		if swap, ok := e.Effect.(commit.Swap); ok {
+			call = s.swap(swap.Swap)
+		}
+		go func() { s.post(machine.Returned{Session: e.Session, Event: call()}) }()
 	}
 }
 
@@ -164,20 +169,15 @@ func (s *Service) packKey(epoch table.Epoch, stamp int64, empty bool) string {
 
 func (s *Service) probe(p machine.Probe) {
 	if p.Write {
-		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(s.ctx, s.packKey(p.Epoch, 0, true), nil)})
+		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(store.Probing(s.ctx), s.packKey(p.Epoch, 0, true), nil)})
 	} else {
 		s.post(machine.Probed{Probe: p, Err: s.config.Look(s.ctx)})
 	}
 }
 
-// call makes a commit machine's request, and returns the answer.
+// call makes any other request of a commit machine than a swap, and returns the answer.
 func (s *Service) call(request commit.Effect) commit.Event {
 	switch e := request.(type) {
-	case commit.Swap:
-		began := time.Now()
-		refusal, head, err := s.config.Catalog.Swap(s.ctx, e.Swap)
-		s.metrics.swapped(e.Swap, refusal, err, began)
-		return commit.Swapped{Swap: e.Swap, Refusal: refusal, Head: head, Unknown: err != nil, LastSwap: s.config.Catalog.SwapSeen()}
 	case commit.TrialSwap:
 		return commit.TrialDone{TrialSwap: e, Failed: s.config.Catalog.TrialSwap(s.ctx) != nil}
 	case commit.Load:
