@@ -314,6 +314,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [What the fixes cost](r4-35-costs.md)
 - [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
+- [CI accepted whatever the mixed histories found](r4-35-mixed-histories-could-not-fail.md)
 - [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)
