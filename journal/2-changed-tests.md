@@ -497,12 +497,10 @@ An engineer who made none of them read each one.
 | The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. Stricter, by an independent check: only the comment differs, and a failure now fails CI. |
 | The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. As strict, by an independent check: every tool of the nine cases is the same line for line, and both harnesses keep their limits, their steps of polling and their checks. The independent check now heals with `nft flush ruleset`, so a heal without a cut is no longer an error; a cut that fails still is. Its parts get a session of their own where they had a group, and the cases now know a part by its start time too. |
 | The case `swap-after-a-store-snapshot-lands-without-its-pack` | It is no longer expected to fail. It sets its client up with `rollback.GuardRestarts`, as a node now does, where it had a copy of the node's earlier lines. | [The fix](r4-30-swap-across-a-store-restart.md) needs the start's id, which the copy did not pass on. Its steps and its verdict are the same, and it fails without the note. As strict, by an independent check: only the set-up differs, it is the node's own, and with the note taken out the case fails as before. It shows only that the catalog refuses the swap, since it has no holder; the holder's look has tests of its own. |
-| The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. |
-| The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. |
 | `TestLargeDeletesThatOverlapCountEachRowOnce`, and one test in `mistakes_test.go` | They no longer wait for a checkpoint at the head to be archived. Every earlier version must be, within the same limit. | If the checkpoint had landed before they looked, they waited for what never happens on an idle table. One failed so on a busy machine ("archived through version 42 of 43"). Checked independently: the tests were wrong, and are as strict. A checkpoint adds and removes no row, only one at the very head is spared, and every delete and expiry must still be archived before the same checks. |
 | Five planted bugs in `member`, and `member-successor-counts-as-its-predecessor` | Nothing. The five follow lines that [have changed](r4-34-fresh-seeds.md). The last is now played with CI's 50 seeds and not three. | Only seed 20 catches it, and that was so before those changes. Checked independently, by reading, and as strict: the five take out the same rules, and the sixth must still be caught. |
 | `TestStrangersWithLargeHeadersPushOutOnlyEachOther` | It looks whether a connection is closed after every 50 strangers, where it looked after every 10. Its limit and what it demands are the same. | Its own looks of 100 ms took 7 s of the 15 that it allows, and on a busy machine its TLS handshakes took the rest. Checked: its limit and its assertions are the same, but it was weaker in one way. Its looks had left time for at most 1,500 strangers for each connection, and now for 7,500, so a budget five times too large could pass. It now stops sending at 1,500, and is as strict as before. |
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. Stricter, by an independent check: the scripts and seeds are the same, the first script has only one expectation, and all three runs are skipped for the very bug that they name. One looseness is left: a skip at seed 1 leaves seeds 2 to 10 unplayed, as before. |
-| The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |
-| The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. |
-| The four mixed histories in `test/cases/promises`, and their judge | They are no longer expected to fail, and [may meet only named known issues](r4-35-mixed-histories-could-not-fail.md). A keyed write that lands again after a drop is reported under a name of its own. | CI used to accept any finding, even lost data. The workload, the faults, the seed and every condition are the same. Its author also made the fourth check, and it awaits another's. |
+| The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. Stricter, by the sixth check: neither file has changed since it first showed its bug, both hold, and a failure now fails CI. The second bug is fixed only in part, and what is left has a test of its own. |
+| The four mixed histories in `test/cases/promises`, and their judge | They are no longer expected to fail, and [may meet only named known issues](r4-35-mixed-histories-could-not-fail.md). A keyed write that lands again after a drop is reported under a name of its own. | CI used to accept any finding, even lost data. The workload, the faults, the seed and every condition are the same. Stricter, by the sixth check: every condition is the same, and only names were added. But three excuses were **wider than their bugs**, and that check narrowed them, which only adds ways to fail. |
+| The case `an-early-cluster-without-data-files-is-admitted` | It is no longer expected to fail. This change had no row. | Stricter, by the sixth check: its code is the same, and it holds. |

@@ -3,7 +3,7 @@
 **The gap.** All four were expected failures, mostly for one known conflict. So one that lost data would have passed CI.
 
 **The change.** They are off the list. `KNOWN` in `test/cases/parts/_mixed_run.py` names the findings that they may still meet, each with its case, and excuses one only while that case is listed.
-Those are an engine's conflict with an update or across a restore, a bare keyed write that lands again after a drop, and kafka-python's waits, whatever their cause. Anything else fails.
+Those are an engine's delete that conflicts with an update, a bare keyed write that lands again after a drop, and kafka-python's waits beside a paused node. [Check 6](r4-35-checks.md) narrowed them to that, after the evidence below was taken. Anything else fails.
 The test of the judge demands that none of its 22 forgeries passes for a known issue. No run met the write after a drop, so that excuse is untried.
 
 **The evidence.** The records of [check 4](r4-35-checks.md) were judged again by this rule, at load averages up to 238.

@@ -6,6 +6,7 @@ from _mixed_model import ALTERATIONS, NEVER, SLACK, Table, described, seconds, t
 
 BOUND = 15
 RESTORES = "overwrite the catalog", "move the catalog"
+PAUSES = "pause", "stutter"
 WRONG_STORES = "old store", "empty store"
 
 
@@ -142,7 +143,7 @@ class Judge:
             if door == "http" and acks:
                 self.check("P16", "two-originals", sum(not ack["answer"]["duplicate"] for ack in acks) <= max(1, len(homes)), told)
             if write["name"] not in FIXED and homes:
-                why = "-after-a-drop" * (door == "http" and bool(write["key"]) and len(homes) > 1 and sum(not self.dropped_since(table, w) for table in homes) <= 1)
+                why = "-after-a-drop" * (door == "http" and bool(write["key"]) and len(homes) > 1 and self.dropped_in_between(homes, w))
                 self.check({"kafka": "P59"}.get(door, "P1" if write["key"] else "P18"), f"{door}-write-in-two-tables{why}", len(homes) == 1, told)
             for table in homes:
                 version, tries = table.landed[w], [attempt for attempt in attempts if may_have_landed(attempt)] or [write] * (door == "kafka")
@@ -156,10 +157,12 @@ class Judge:
                 if table.id == STRICT and not write["ignore"]:
                     self.check("P49", "unknown-field-taken", any(self.fits(write, shape) for shape in shapes), told)
 
-    def dropped_since(self, table, w):
-        """Whether a table was dropped between a write's landing and the end of its last attempt."""
-        last = table.ceiling(max(attempt["end"] for attempt in self.attempts[w]))
-        return any(shape.name is None for shape in table.shapes_between(table.landed[w], last))
+    @staticmethod
+    def dropped_in_between(homes, w):
+        """Whether each table in which a write landed was dropped before it landed in the next."""
+        moment = lambda table: table.times[table.landed[w]]
+        homes = sorted(homes, key=moment)
+        return all(any(shape.name is None for shape in table.shapes_between(table.landed[w], table.ceiling(moment(later)))) for table, later in zip(homes, homes[1:]))
 
     @staticmethod
     def fits(write, shape):
@@ -432,7 +435,8 @@ class Judge:
                     promise, door = "P72" if any(fault["end"] == begin for fault in faults) else "P5", wait["what"].split()[1]
                     during = [fault["kind"] for fault in faults if fault["begin"] <= end and fault["end"] >= begin]
                     self.longest[promise, door] = max(self.longest.get((promise, door), (0,)), (round(end - begin, 1), during))
-                    self.check(promise, f"{door}-waited-over-15-s", end - begin <= BOUND, lambda: f"{wait['what']} waited {end - begin:.1f} s, during {during}: {self.show(wait)}")
+                    why = "-beside-a-paused-node" * any(kind in PAUSES for kind in during)
+                    self.check(promise, f"{door}-waited-over-15-s{why}", end - begin <= BOUND, lambda: f"{wait['what']} waited {end - begin:.1f} s, during {during}: {self.show(wait)}")
         for fault in faults:
             for event in self.events["append"] + self.events["delete"] + self.events["commit"] if fault["refusing"] else []:
                 if event["node"] in fault["refusing"] and fault["in_force"] + 5 < event["begin"] and event["end"] < fault["mending"]:
