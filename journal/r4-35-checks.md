@@ -213,6 +213,53 @@ The other scenarios, with their 504s, were `sluggish-catalog` (77), `packs-chaos
 - Any commit after `920af72b`, and so the system as it is with the log undone.
 - The other 41 scenarios, the errands, the changed tests that await a check, a long tail beside a busy catalog, and all that check 4 left out.
 
+## Check 6: `2ad277b8`, with the version log undone
+
+Load averages were between 39 and 185, and four clusters ran at a time. No run used `IGNORE`. No scenario or mixed history failed and was played again.
+
+**No acknowledged write was lost or doubled, no chain forked, and no read was stale. All 59 scenarios passed.** The longest delay was 9.7 s, in `classic-kills`.
+
+| promise | what happened, and why | found by | its case |
+| --- | --- | --- | --- |
+| P13 | A repeat that needed a lost run of the dedup index got 503 while the upload of the rebuilt run was held up. New writes went on. `run.failed` in `archive/rebuild.go` fails the lookup, and the write stays parked until `maintain/repair.go` has stored and committed a new run. `docs/storage.md` admits the wait. | the first check of P13 | **Open, and new on the list.** `writes-wait-for-a-lost-index` |
+| P7 | An engine's delete got 409 because one of its rows had been updated. | 8 runs | **Open,** as in check 2. |
+| P7 | Two updates got 409 across a move. The restore had named requests in their table as losses, and `checkNotRestored` then refuses earlier views. | 46101 | **Open,** as in check 3. |
+
+| history | held | seeds, with those that broke no promise in bold |
+| --- | --- | --- |
+| `mixed-history-shared-turns` | 0 of 1 | 46001 |
+| `mixed-history-classic-turns` | 1 of 1 | **46002** |
+| `mixed-history-default-settings` | 0 of 1 | 46003 |
+| `mixed-history-long-faults` | 1 of 2 | 46004, **46005** (classic) |
+| those four, on their usual seed, with classic turns twice | 3 of 5 | 1 |
+| `mixed-history-disks` | 1 of 2 | 46101, **46102** (classic) |
+| `mixed-history-pack-stores` | 0 of 1 | 46201 |
+| `mixed-history-rollbacks`, with 120 s of load | 1 of 2 | 46501, **46502** (classic) |
+| `errands` | 2 of 2 | **46301** (a wrong clock), **46302** (classic, disks) |
+| `errands-of-engines`, `errands-in-a-full-catalog` | 2 of 2 | **46401** (classic, a wrong clock), **46303** |
+| `errands-of-details` | 1 of 2 | 46601, for a fault of its own, and **46602** (classic) |
+
+**New checks,** all in `test/cases/long`. P13 was the last promise with no outside check. `holds-what-can-be-recomputed-is-not-waited-for` shows that writes and lookups go on while no data file or index can be uploaded, and that another table gets its checkpoints (P80).
+`errands-of-details` adds missing parts of P25, P32, P40, P44, P52, P55, P82, P98, P100 and P105. None of these has been tried against a forgery.
+Its first draft demanded three quarters of a short `--erase-within` for a dropped table. That was wrong: `docs/altering.md` gave only 60 epochs for that at `08d015a` too, and it now demands those.
+
+**CI now [enforces its four mixed histories](r4-35-mixed-histories-could-not-fail.md).** That change is stricter, but three of its excuses were wider than their bugs, and were narrowed:
+
+- Any wait of kafka-python's was excused. Now a node must have been paused meanwhile.
+- A write in two tables was excused if either was dropped. Now the first must have been dropped before the second landing.
+- Any delete's or update's conflict across a restore was excused. The four have no restore, so that excuse has gone.
+
+All ten runs of the four passed by the narrower rule. With seed 1 the longest wait was 5.3 s. No run met the first two excuses.
+They can still fail by chance, on a known issue that is not named, such as another producer's wait for a paused node, or on a starved machine. Ten runs can't rule that out.
+
+**The changed tests.** The two [rows](2-changed-tests.md#round-4) that awaited a check are stricter. One change had no row, and is stricter too. Three stale copies of checked rows were removed.
+
+**Not checked.**
+
+- Any commit after `2ad277b8`. Most long histories had only one or two seeds.
+- A wrong clock in the mixed history, an upgrade beside other faults (P90), moves of pack stores under load (P87), the sharing of an overload (P79), and a level size under retention (P48).
+- Power cuts, slow links, and any store or etcd but the bundled ones.
+
 ## Fuzzers and foreign parts
 
 On `dfb8b49c`, each of the 32 fuzzers ran for 75 s on four cores and found nothing, and `make test-foreign` passed.
