@@ -20,13 +20,14 @@ Having the origin look before it acknowledges would have been less code. But the
 
 **What is left.** Another store does not tell of its restarts. There such a swap lands, is not acknowledged, and has the store refused at the next upload.
 So it does on the bundled store if it comes before the note. That breaks no promise: the store is then a snapshot that lacks a landed write, and is refused like any other until the right disk is back.
-The specification does not model this condition.
 
 **The tests.** `TestASwapThatIsHeldUpAcrossARestartOfTheStoreLandsOnlyWithItsObjects`, `TestOnlyTheEntriesWhoseObjectsAreMissingAreGivenUp`, `TestARestartOfTheStoreCastsDoubtOnAManifestThatIsNamedAhead`,
-and the case `swap-after-a-store-snapshot-lands-without-its-pack`.
+and the case `swap-after-a-store-snapshot-lands-without-its-pack`. `spec/restart.pml` models the condition.
 It was also played on real processes with a paused holder, which depends too much on timing for CI. Four times of four, the write got 504 and its repeat landed.
 
 **The attack** found [needless looks](r4-30-looks-outlasted-a-store-restart.md), and no lost or doubled write. A refusal for a restart is given only if the group's head has not moved, and the count never falls, so no copy of that swap has landed or can.
 A restore clears the count, but every node then starts afresh. The simulator now has the condition (`TestSeedsWithRestartsOfTheStore`), and 6,000 seeds held. It fails if the refusal is left out, or if no entry is given up.
 Sixteen kills of the store under load, half of them with pack stores, cost none of 13,942 writes its 200, and the longest waited 0.8 s.
 `TestASwapAcrossARestartOfAnotherStoreGetsNoStampUntilTheRightDiskIsBack` shows what happens on another store.
+
+A second attack, by reading, went through crossed notes, restores, and the lead with which each kind of object is named. It found nothing.
