@@ -253,6 +253,7 @@ All ten runs of the four passed by the narrower rule. With seed 1 the longest wa
 They can still fail by chance, on a known issue that is not named, such as another producer's wait for a paused node, or on a starved machine. Ten runs can't rule that out.
 
 **The changed tests.** The two [rows](2-changed-tests.md#round-4) that awaited a check are stricter. One change had no row, and is stricter too. Three stale copies of checked rows were removed.
+Five rows that came after `2ad277b8` were judged by reading alone. One of them is looser about a receipt, and rightly.
 
 **Not checked.**
 
