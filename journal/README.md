@@ -333,6 +333,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An erased update was blamed for rows that a delete had taken](r4-35-erased-update-got-the-blame.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [A lost write that was given up hid an update from an engine's delete](r4-35-lost-write-hid-an-update.md)
+- [CI accepted whatever the mixed histories found](r4-35-mixed-histories-could-not-fail.md)
 - [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
 - [A stuck table keeps other tables' deleted values](r4-35-stuck-table-keeps-values.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
