@@ -497,18 +497,29 @@ An engineer who made none of them read each one.
 | The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. Stricter, by an independent check: only the comment differs, and a failure now fails CI. |
 | The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. As strict, by an independent check: every tool of the nine cases is the same line for line, and both harnesses keep their limits, their steps of polling and their checks. The independent check now heals with `nft flush ruleset`, so a heal without a cut is no longer an error; a cut that fails still is. Its parts get a session of their own where they had a group, and the cases now know a part by its start time too. |
 | The case `swap-after-a-store-snapshot-lands-without-its-pack` | It is no longer expected to fail. It sets its client up with `rollback.GuardRestarts`, as a node now does, where it had a copy of the node's earlier lines. | [The fix](r4-30-swap-across-a-store-restart.md) needs the start's id, which the copy did not pass on. Its steps and its verdict are the same, and it fails without the note. As strict, by an independent check: only the set-up differs, it is the node's own, and with the note taken out the case fails as before. It shows only that the catalog refuses the swap, since it has no holder; the holder's look has tests of its own. |
-| The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. |
-| The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. |
 | `TestLargeDeletesThatOverlapCountEachRowOnce`, and one test in `mistakes_test.go` | They no longer wait for a checkpoint at the head to be archived. Every earlier version must be, within the same limit. | If the checkpoint had landed before they looked, they waited for what never happens on an idle table. One failed so on a busy machine ("archived through version 42 of 43"). Checked independently: the tests were wrong, and are as strict. A checkpoint adds and removes no row, only one at the very head is spared, and every delete and expiry must still be archived before the same checks. |
 | Five planted bugs in `member`, and `member-successor-counts-as-its-predecessor` | Nothing. The five follow lines that [have changed](r4-34-fresh-seeds.md). The last is now played with CI's 50 seeds and not three. | Only seed 20 catches it, and that was so before those changes. Checked independently, by reading, and as strict: the five take out the same rules, and the sixth must still be caught. |
 | `TestStrangersWithLargeHeadersPushOutOnlyEachOther` | It looks whether a connection is closed after every 50 strangers, where it looked after every 10. Its limit and what it demands are the same. | Its own looks of 100 ms took 7 s of the 15 that it allows, and on a busy machine its TLS handshakes took the rest. Checked: its limit and its assertions are the same, but it was weaker in one way. Its looks had left time for at most 1,500 strangers for each connection, and now for 7,500, so a budget five times too large could pass. It now stops sending at 1,500, and is as strict as before. |
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. Stricter, by an independent check: the scripts and seeds are the same, the first script has only one expectation, and all three runs are skipped for the very bug that they name. One looseness is left: a skip at seed 1 leaves seeds 2 to 10 unplayed, as before. |
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |
+| `test_time_travel_shows_a_moment_close_by_or_fails` | DuckDB may fail where a snapshot stands for the time. The other engines must still answer. | **Weaker** in that: [the fix for a slow clock](r4-31-duckdb.md) costs it that answer. It must still give no wrong one. Not yet checked independently. |
+| `TestDuckDBIsToldThatTheHeadPrecedesItsQuery`, `TestTimeTravelShowsAMomentCloseByOrFails` | DuckDB's log must have no earlier snapshot, through either base URI. | The same fix. They now demand the newest rows for every time. Not yet checked independently. |
+| `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` | A delete passes after a loss of unknown rows, and a new row has it lapse after a lost object. | That refusal [was the bug](r4-31-commits-across-a-restore.md). Not yet checked independently. |
+| Six of the engines' expected failures, and the case `engine-delete-across-a-move-gets-a-conflict` | They must now pass, and those of `test_known_issues.py` have moved out of it. Those with a kept DataFrame wait for the report of its scan. The one for a large table allows an error until its files are renewed, and has 40 MiB for 48 and DuckDB too. | Their bugs are fixed. Three new expected failures show what is left. Not yet checked independently. |
 | `TestAClassicNodeIsExpectedToRefuseForTooLongAfterALateFailure`, and the scripts `an-unused-broken-link-keeps-a-node-out`, `a-node-is-cut-off-just-as-it-takes-over`, `a-slow-lone-member-evicts-each-joiner`, `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` and `a-node-joins-beside-a-member-that-it-has-just-lost` | They must now pass. The test is called `TestAClassicNodeTakesWritesInTimeAfterALateFailure`, and the scripts' names begin with `bug-`. | Their bugs are [fixed](r4-34-joins-and-takeovers.md). The seed and the scripts are the same. |
 | The planted bugs `member-late-join`, `member-no-hung-probation`, `member-a-restarting-node-counts-against-a-side`, `member-every-node-probes`, `member-trust-any-prober`, `machine-slow-node-stays-fit` and `machine-late-store-makes-no-node-unfit` | Nothing. They follow lines that have changed. | Each takes out the same rule, and the same test catches it. |
 | `TestAHolderDoesNotVouchForABacklogThatItCannotSee` | Its load is answered without the table, where it failed as a whole. Its limit is the same. | It demanded [the bug](r4-34-full-table-took-writes.md) that one timeout opens a full table. `TestABacklogOutlastsALoadThatTimesOutUntilOneIsAnswered` has the failed load, and demands that the refusal ends with the next answer. Not yet checked independently. |
 | `TestManyLargeTailsAreExpectedToComeInOneTimedLoad` and `TestAWriteIsExpectedToBeRefusedIfItsOriginIsTwoEpochsBehind` | They became `TestTheTailsOfOneTimedLoadAreBoundedTogether` and `TestAWriteIsCommittedThoughItsOriginIsEpochsBehind`, which fail where they skipped. | Their bugs are fixed, the second from format 4 on. Not yet checked independently. |
 | `TestATailIsLongByItsBytesToo`, three planted bugs in `commit` and `machine`, and the simulator's clients | The test passes the same limit as an argument, and the planted bugs follow their lines. The simulator holds the earlier entry of a write that was uploaded again to be not written. | The code [has changed](r4-34-full-tail-outlasted-its-writes-epoch.md). Not yet checked independently. |
+| `TestGarbageIsExpectedToStayWhileNoNodeOutlivesTheGracePeriod` and `TestTheBudgetIsExpectedToBeOverspentUnreported` | Their bugs are fixed. They were skipped, and are replaced by `TestGarbageGoesAfterItsGracePeriodHoweverShortTheNodesLives`, which has the same lives and shorter ones, and `TestAnOverspendIsReportedAcrossAPause`, which has the same script and seed and one more. | Awaits a check. |
 | `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. |
 | `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. |
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. |
+| The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. Stricter, by the sixth check: neither file has changed since it first showed its bug, both hold, and a failure now fails CI. The second bug is fixed only in part, and what is left has a test of its own. |
+| The four mixed histories in `test/cases/promises`, and their judge | They are no longer expected to fail, and [may meet only named known issues](r4-35-mixed-histories-could-not-fail.md). A keyed write that lands again after a drop is reported under a name of its own. | CI used to accept any finding, even lost data. The workload, the faults, the seed and every condition are the same. Stricter, by the sixth check: every condition is the same, and only names were added. But three excuses were **wider than their bugs**, and that check narrowed them, which only adds ways to fail. |
+| The case `an-early-cluster-without-data-files-is-admitted` | It is no longer expected to fail. This change had no row. | Stricter, by the sixth check: its code is the same, and it holds. |
+| `TestAClassicNodeIsExpectedToRefuseForTooLongAfterALateFailure`, and the scripts `an-unused-broken-link-keeps-a-node-out`, `a-node-is-cut-off-just-as-it-takes-over`, `a-slow-lone-member-evicts-each-joiner`, `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` and `a-node-joins-beside-a-member-that-it-has-just-lost` | They must now pass. The test is called `TestAClassicNodeTakesWritesInTimeAfterALateFailure`, and the scripts' names begin with `bug-`. | Their bugs are [fixed](r4-34-joins-and-takeovers.md). The seed and the scripts are the same. Stricter, by the sixth check's reading: the five scripts are identical, and any error now fails the test. |
+| The planted bugs `member-late-join`, `member-no-hung-probation`, `member-a-restarting-node-counts-against-a-side`, `member-every-node-probes`, `member-trust-any-prober`, `machine-slow-node-stays-fit` and `machine-late-store-makes-no-node-unfit` | Nothing. They follow lines that have changed. | Each takes out the same rule, and the same test catches it. As strict, by the sixth check's reading: each still takes out its own rule. They were not run. |
+| `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. By the sixth check's reading, as strict on rows, and **looser** on the receipt, rightly: the retry of an attempt that landed is a duplicate (P14). Go still allows that only after a retry. The first Python test no longer looks at `duplicate`, despite its name. |
+| `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. Stricter, by the sixth check's reading: the steps are the same, and the row must now land. |
+| The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by the sixth check: the file is identical. |

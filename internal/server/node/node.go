@@ -222,6 +222,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
+	n.background.Go(func() { n.packs.NoteLists(n.ctx) })
 	n.background.Go(func() {
 		n.packs.Run(n.ctx, packs.Node{Epoch: n.writes.Epoch, Keeps: n.ownsClusterJobs, AwaitCheckpoints: n.maintainer.AwaitCheckpoints})
 	})
@@ -311,7 +312,7 @@ func (n *Node) connect() (err error) {
 	})
 	crowded := func() bool { return n.catalog.Crowded() != nil }
 	n.maintainer = maintain.New(maintain.Config{
-		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
+		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Marks: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 		LookAgain: !c.TrustCatalog,
@@ -331,7 +332,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
 		Format:     func() table.Format { return n.writes.Status().View.Format },
-		HasColumns: scanner.HasColumns, StoreClock: n.bucket.Clock,
+		HasColumns: scanner.HasColumns, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
 			t, err := n.catalog.Tenures(ctx, name)
 			return !t.Forgotten.At.IsZero(), err
