@@ -343,6 +343,7 @@ func (t *attempt) noteStall(now time.Duration) {
 func (c *clients) onCommitting(a *machine.Attempt) {
 	t := a.Caller.(*attempt)
 	if c.attempts[t.id] == t { // It has been uploaded again, so its earlier entry must never land.
+		c.watch.onAnswer(t, commit.Result{Outcome: commit.NotWritten})
 		earlier := *t
 		earlier.outcome, c.attempts[t.id] = commit.NotWritten, &earlier
 	}

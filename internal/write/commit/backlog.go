@@ -24,9 +24,14 @@ type TailSize struct{ Writes, Versions int }
 // DefaultMaxTail is a few seconds of the busiest table that one holder can serve.
 var DefaultMaxTail = TailSize{Writes: 1 << 18, Versions: 1 << 15}
 
-// backlogLasts outlasts the replacement of a holder that has gone silent, on a starved machine too.
-// It also bounds how long a node refuses writes if it has missed the end of a backlog.
-const backlogLasts = 10 * time.Second
+const (
+	// backlogLasts outlasts the replacement of a holder that has gone silent, on a starved machine too.
+	// It also bounds how long a node refuses writes if it has missed the end of a backlog.
+	backlogLasts = 10 * time.Second
+	// An announcement is fresh for so long. Only then is it passed on, or kept under
+	// classic turns, where no one may be holding the turn to say that it is over.
+	backlogFresh = 3 * time.Second
+)
 
 func (t *tableCopy) tailReaches(s TailSize) bool {
 	return t.head.Version-t.root.Through >= uint64(s.Versions) || t.index.newerThan(t.root.Through, s.Writes)
@@ -57,10 +62,14 @@ func (b *backlog) set(id table.ID, long bool) bool {
 }
 
 // lapse forgets an announcement that has not been repeated.
-func (b *backlog) lapse(now time.Duration) {
-	if now >= b.announced+backlogLasts {
+func (b *backlog) lapse(now time.Duration, mode Mode) {
+	if now >= b.announced+backlogLasts || mode == Classic && b.isOld(now) {
 		b.tables = nil
 	}
+}
+
+func (b *backlog) isOld(now time.Duration) bool {
+	return len(b.tables) > 0 && now >= b.announced+backlogFresh
 }
 
 // briefing is how a node learns of the backlogs that began before it joined.
@@ -92,7 +101,11 @@ func (m *Machine) brief() {
 	youngest := len(m.peers) - 1
 	for i := youngest; i >= 0 && m.peers[i] > max(m.Self, b.briefed); i-- {
 		if m.membership == active && m.view.Format.Allows(table.FormatGuarded) {
-			m.each(func(g *group) { g.send(m.peers[i], Message{Kind: Backlog, Tables: g.backlog.tables}) })
+			m.each(func(g *group) {
+				if !g.backlog.isOld(m.now) {
+					g.send(m.peers[i], Message{Kind: Backlog, Tables: g.backlog.tables})
+				}
+			})
 		}
 	}
 	if youngest >= 0 {

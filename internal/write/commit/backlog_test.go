@@ -171,3 +171,23 @@ func TestAWriteIsExpectedToWaitForItsTablesWholeTail(t *testing.T) {
 		t.Skip("it has no answer after 15 s")
 	}
 }
+
+// No one holds a classic turn for long enough to say that a backlog is over.
+func TestUnderClassicTurnsABacklogLapsesSoon(t *testing.T) {
+	r := newRig(t, Classic)
+	r.claimBy(3, 0, 1)
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{scans}})
+	r.wait(4 * time.Second)
+	r.check(!r.Backlogged(scans), "the table's writes are refused, and no one is looking at its tail")
+}
+
+func TestAnOldWordOfABacklogIsNotPassedOn(t *testing.T) {
+	r := newRig(t, Shared)
+	r.claimBy(3, 0, 1)
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{scans}})
+	r.wait(9 * time.Second) // It has missed the end.
+	r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3, 4}, Format: table.FormatGuarded})
+	for _, word := range r.sent(Backlog) {
+		r.check(len(word.Tables) == 0, "the joiner refuses the table's writes for 10 s more")
+	}
+}

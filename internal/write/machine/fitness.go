@@ -38,6 +38,8 @@ type fitness struct {
 	own   Fitness
 	told  time.Duration
 	peers map[table.Incarnation]heard // those that are not fit
+	// neededUntil is a little after the last time at which no peer was fit.
+	neededUntil time.Duration
 }
 
 type heard struct {
@@ -95,4 +97,20 @@ func (f *fitness) unfit(self table.Incarnation, view *member.View, now time.Dura
 
 func (f *fitness) refusing() []table.Incarnation {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(f.peers)), func(p table.Incarnation) bool { return f.peers[p].Fitness != Refusing })
+}
+
+func (m *Machine) anyPeerIsFit() bool {
+	return slices.ContainsFunc(m.status.View.Members, func(p member.Member) bool {
+		return p.Incarnation != m.status.Self && m.fitness.peers[p.Incarnation].Fitness == Fit
+	})
+}
+
+// sparedForHanging reports whether this node should leave roles to others because its commits have lately hung.
+// It may well be cured, so it stands in while no peer is fit: their trouble is certain. It goes on for a
+// moment, or two such nodes would each keep giving way to the other.
+func (m *Machine) sparedForHanging() bool {
+	if m.status.MayHang && !m.anyPeerIsFit() {
+		m.fitness.neededUntil = m.now.Monotonic + noticeLasts
+	}
+	return m.status.MayHang && m.now.Monotonic >= m.fitness.neededUntil
 }

@@ -173,10 +173,10 @@ func (m *Machine) settle() {
 	}
 	m.stepUploads(upload.HealthChanged{Fit: m.refusal == nil, Throttled: state == throttled})
 
-	own := Fit
+	own, spared := Fit, m.sparedForHanging()
 	if m.refusal != nil {
 		own = Refusing
-	} else if state == late || m.status.Slow || m.status.MayHang {
+	} else if state == late || m.status.Slow || spared {
 		own = Unfit
 	}
 	if m.reads.unfit > 0 {

@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -115,8 +114,5 @@ func (n *namesReads) tick(store *storeHealth) {
 // cannotHoldItsOwn reports whether the node should send its clients elsewhere. Under classic turns it is the holder of
 // all its own writes. If no peer is fit, the trouble may be one table's, and refusing would stop the others too.
 func (m *Machine) cannotHoldItsOwn() bool {
-	return m.config.Commit.Mode == commit.Classic && min(m.reads.unfit, m.reads.refusing) > 0 &&
-		slices.ContainsFunc(m.status.View.Members, func(p member.Member) bool {
-			return p.Incarnation != m.status.Self && m.fitness.peers[p.Incarnation].Fitness == Fit
-		})
+	return m.config.Commit.Mode == commit.Classic && min(m.reads.unfit, m.reads.refusing) > 0 && m.anyPeerIsFit()
 }
