@@ -506,7 +506,7 @@ An engineer who made none of them read each one.
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |
 | `TestAHolderDoesNotVouchForABacklogThatItCannotSee` | Its load is answered without the table, where it failed as a whole. Its limit is the same. | It demanded [the bug](r4-34-full-table-took-writes.md) that one timeout opens a full table. `TestABacklogOutlastsALoadThatTimesOutUntilOneIsAnswered` has the failed load, and demands that the refusal ends with the next answer. Not yet checked independently. |
 | `TestManyLargeTailsAreExpectedToComeInOneTimedLoad` and `TestAWriteIsExpectedToBeRefusedIfItsOriginIsTwoEpochsBehind` | They became `TestTheTailsOfOneTimedLoadAreBoundedTogether` and `TestAWriteIsCommittedThoughItsOriginIsEpochsBehind`, which fail where they skipped. | Their bugs are fixed, the second from format 4 on. Not yet checked independently. |
-| `TestATailIsLongByItsBytesToo`, three planted bugs in `commit` and `machine`, and the simulator's clients | The test passes the same limit as an argument, and the planted bugs follow their lines. The simulator holds the earlier entry of a write that was uploaded again to be not written. | The code [has changed](r4-34-full-tail-outlasted-its-writes-epoch.md). Not yet checked independently. |
+| `TestATailIsLongByItsBytesToo`, four planted bugs in `commit` and `machine`, and the simulator's clients | The test passes the same limit as an argument, and the planted bugs follow their lines. The simulator holds the earlier entry of a write that was uploaded again to be not written. | The code [has changed](r4-34-full-tail-outlasted-its-writes-epoch.md). Not yet checked independently. |
 | `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. |
 | `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. |
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. |

@@ -11,10 +11,10 @@
 **The fixes.**
 
 1. From format 4 on, older members tell a joiner each group's backlog. Its writes wait until one has, for 2.5 s at most.
-2. The word lasts for 10 s.
+2. Under shared turns the word lasts for 10 s. Classic turns keep 3 s, since with 10 s two of the simulator's runs took over 15 s to recover.
 3. Under shared turns, only a load that is answered ends a backlog: with a short tail, or without the table, which is then unreadable. Until one is, no write could land anyway.
 
 **The cost.** A join takes one more small message from each member for each group, of a kind that exists already. A joiner's first writes wait until a member has seen the new view.
-A node that misses the end of a backlog answers 429 for up to 10 s, where it was 3 s. Under classic turns a full table is looked at again that much less often.
+A node that misses the end of a backlog answers 429 for up to 10 s, where it was 3 s.
 
 **The tests.** `TestAJoinersWritesWaitUntilItHasHeardOfTheBacklogs`, `TestABacklogOutlastsAHolderThatIsSilentForSeconds` and `TestABacklogOutlastsALoadThatTimesOutUntilOneIsAnswered`.

@@ -26,7 +26,8 @@ var DefaultMaxTail = TailSize{Writes: 1 << 18, Versions: 1 << 15}
 
 // backlogLasts outlasts the replacement of a holder that has gone silent, on a starved machine too.
 // It also bounds how long a node refuses writes if it has missed the end of a backlog.
-const backlogLasts = 10 * time.Second
+// Under classic turns no one holds the turn of a refused table, so only the lapse has it looked at again.
+const backlogLasts, classicBacklogLasts = 10 * time.Second, 3 * time.Second
 
 func (t *tableCopy) tailReaches(s TailSize) bool {
 	return t.head.Version-t.root.Through >= uint64(s.Versions) || t.index.newerThan(t.root.Through, s.Writes)
@@ -57,8 +58,8 @@ func (b *backlog) set(id table.ID, long bool) bool {
 }
 
 // lapse forgets an announcement that has not been repeated.
-func (b *backlog) lapse(now time.Duration) {
-	if now >= b.announced+backlogLasts {
+func (b *backlog) lapse(now time.Duration, mode Mode) {
+	if now >= b.announced+backlogLasts || mode == Classic && now >= b.announced+classicBacklogLasts {
 		b.tables = nil
 	}
 }

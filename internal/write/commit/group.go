@@ -306,7 +306,7 @@ func (g *group) tickBacklog() {
 	if !g.announces() {
 		g.halfFull.tables = nil
 	}
-	g.backlog.lapse(g.now)
+	g.backlog.lapse(g.now, g.Mode)
 	switch {
 	case len(g.backlog.tables) == 0:
 	case g.announces():
