@@ -324,7 +324,7 @@ func (m *Maintainer) note(task string, id table.ID, err error) bool {
 	switch {
 	case err == nil:
 		return false
-	case errors.Is(err, context.Canceled):
+	case errors.Is(err, context.Canceled), errors.Is(err, ErrAlone):
 	case errors.Is(err, table.ErrSuperseded):
 		m.metrics.superseded.Inc()
 	default:

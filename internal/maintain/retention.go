@@ -25,6 +25,9 @@ const (
 	joiningPolls = 30
 )
 
+// ErrAlone is Config.Expire's answer while the node waits for other clocks than its own. The next poll tries again.
+var ErrAlone = errors.New("the node has not been alone for long enough to expire rows by its own clock")
+
 // expiry is what a node remembers of a table's retention. Maintainer.mu guards it.
 type expiry struct {
 	rule    table.Retention
@@ -47,7 +50,7 @@ func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
 	)
 	for wait := m.tick(); sleep(ctx, wait) && (joined.IsZero() || time.Since(joined) < m.EpochLength); {
 		view, self, active := m.Node.Standing()
-		if !active || awaitsPeers(view, m.Name) {
+		if !active || HasLostPeers(view, m.Name) {
 			continue
 		}
 		if m.expiryFailed.Swap(false) {
@@ -65,9 +68,9 @@ func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
 	}
 }
 
-// awaitsPeers reports whether a node is alone in a cluster that has had others. That happens for a moment
+// HasLostPeers reports whether a node is alone in a cluster that has had others. That happens for a moment
 // whenever they start or stop in turn. It then owns every table, and no peer can outvote its clock.
-func awaitsPeers(view *member.View, name string) bool {
+func HasLostPeers(view *member.View, name string) bool {
 	return len(view.Members) == 1 && slices.ContainsFunc(view.Departures, func(d member.Departure) bool { return d.Name != name })
 }
 

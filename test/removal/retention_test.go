@@ -103,3 +103,28 @@ func TestATableAtSteadyLoadStaysLevel(t *testing.T) {
 	s.expect(200, "GET", "/iceberg/v1/namespaces/default/tables/"+scans, "", "")
 	s.verify()
 }
+
+// Its clock and the store's may be one machine's. But a cluster that has shrunk to one node must not keep its rows for ever.
+func TestANodeThatHasLostItsPeersWaitsBeforeItExpiresRows(t *testing.T) {
+	const epoch, loneEpochs = 100 * time.Millisecond, 60
+	s := start(t, up.Config{Nodes: 2}, epoch, 0)
+	s.append(scan{N: 1, At: new(time.Now().Add(-2 * time.Hour))})
+	began := time.Now()
+	s.Terminate("node-2")
+	cluster.Eventually(t, patience, func() error {
+		if nodes := must(s.client.Cluster(t.Context())).Nodes; len(nodes) != 1 {
+			return fmt.Errorf("the members are %v", nodes)
+		}
+		return nil
+	})
+	must(s.client.SetRetention(t.Context(), scans, &client.Retention{Column: "at", Keep: "1h"}))
+	cluster.Eventually(t, patience, func() error {
+		if rows := s.read(client.Query{}); len(rows) > 0 {
+			return fmt.Errorf("the table has %v", rows)
+		}
+		return nil
+	})
+	if took := time.Since(began); took < loneEpochs*epoch {
+		t.Errorf("the row expired %v after the peer had left", took)
+	}
+}

@@ -1,9 +1,12 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/turntable-db/turntable/client"
@@ -48,13 +51,25 @@ func (in *input) columnsOf(first batch) (always columnSet, names []string) {
 			}
 		}
 		for name, times := range seen {
-			if names = append(names, name); times == rows && rows >= sampleSize {
+			if times == rows && rows >= sampleSize {
 				always = append(always, columnHash(name))
 			}
 		}
+		names = jsonNames(first.body)
 	}
 	slices.Sort(always)
 	return always[:min(len(always), maxNotedColumns)], names
+}
+
+// jsonNames has the fields that are only ever null or empty too, as a header of CSV would.
+func jsonNames(body []byte) []string {
+	all := map[string]json.RawMessage{}
+	for line := range bytes.Lines(body) {
+		var row map[string]json.RawMessage
+		_ = json.Unmarshal(line, &row) // The node reports a bad one.
+		maps.Copy(all, row)
+	}
+	return slices.Collect(maps.Keys(all))
 }
 
 // within reports whether each column is among names, as it was called then or at any other time.

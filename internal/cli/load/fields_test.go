@@ -28,6 +28,8 @@ func TestWhichColumnsCountAsLost(t *testing.T) {
 		"a field of all rows": {strings.Repeat(both, sampleSize), one, true},
 		"a field of most":     {strings.Repeat(both, sampleSize) + one, one, false},
 		"a field of a few":    {both + both, one, false},
+		"a field now null":    {strings.Repeat(both, sampleSize), `{"id":1,"grams":null}` + "\n", false},
+		"a field now empty":   {strings.Repeat(both, sampleSize), `{"id":1,"grams":""}` + "\n", false},
 	} {
 		had, _ := columns(c.before)
 		if _, names := columns(c.now); had.within(names, table) == c.lost {

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -30,6 +31,9 @@ import (
 
 // maxTurnedAway bounds the batches that a connection remembers having asked for again. It holds a few sends' whole rounds.
 const maxTurnedAway = 4 * Partitions * Partitions
+
+// maxLooksAtOnce is how many of a request's batches are looked up together. One by one, a wide request would outlast its producer's timeout.
+const maxLooksAtOnce = 8 * Partitions
 
 // contestWait outlasts kafkajs's longest pause between two tries. Then the batch fails, since the retry may never come.
 const contestWait = 40 * time.Second
@@ -63,19 +67,34 @@ func (c *conn) survey(q *kmsg.ProduceRequest) (contestable bool, _ error) {
 	if !c.mayBeKafkajs() || !c.breaksOff(q) {
 		return false, nil
 	}
+	type look struct {
+		w   write.Write
+		s   *stream
+		err error
+	}
+	var looks []*look
 	keyed, waits, moves := true, false, false
 	for key, records := range c.numbered(q) {
 		w, s, hasKeys := c.sketch(key, records)
 		if s == nil {
 			return false, nil
 		}
-		switch _, _, err := c.Writes.Landing(c.on(w.TableName), w, nil); {
-		case errors.Is(err, table.ErrNameReused):
-			waits, moves = c.awaitsRetry(&s.contest, w.Name.Place()) || waits, c.turnsAway(&w) || moves
-		case err != nil && !order.Fails(err):
-			return false, err
+		looks, keyed = append(looks, &look{w: w, s: s}), keyed && hasKeys
+	}
+	for some := range slices.Chunk(looks, maxLooksAtOnce) {
+		var looking sync.WaitGroup
+		for _, l := range some {
+			looking.Go(func() { _, _, l.err = c.Writes.Landing(c.on(l.w.TableName), l.w, nil) })
 		}
-		keyed = keyed && hasKeys
+		looking.Wait()
+		for _, l := range some {
+			switch {
+			case errors.Is(l.err, table.ErrNameReused):
+				waits, moves = c.awaitsRetry(&l.s.contest, l.w.Name.Place()) || waits, c.turnsAway(&l.w) || moves
+			case l.err != nil && !order.Fails(l.err):
+				return false, l.err
+			}
+		}
 	}
 	if keyed && waits || !keyed && moves {
 		return keyed, order.ErrSendAgain

@@ -55,10 +55,8 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 		for _, p := range asked.Partitions {
 			b := &batch{mu: &c.ordering, came: time.Now(), done: make(chan struct{})}
 			err := errAcks
-			if refusal != nil {
-				err = refusal
-			} else if q.Acks >= -1 && q.Acks <= 1 {
-				err = c.start(b, topic.Topic, p.Partition, p.Records)
+			if q.Acks >= -1 && q.Acks <= 1 {
+				err = c.start(b, topic.Topic, p.Partition, p.Records, refusal)
 			}
 			if err != nil {
 				b.locked(func() { b.Refuse(err) })
@@ -96,7 +94,8 @@ func countBatches(version int16, body []byte) (count int, ok bool) {
 }
 
 // start is the main path: check, admit, parse, and begin the write. Unless it fails, b ends in time.
-func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err error) {
+// A batch whose request has a refusal still joins its stream, or the next one could pass for the oldest that is unanswered.
+func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusal error) (err error) {
 	name := table.CanonicalName(topic)
 	if err := c.Auth.Authorize(c.token, right, name); err != nil {
 		return err
@@ -112,7 +111,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte) (err e
 		c.awaitHandover()
 	}
 	writeName, err := c.join(b, topic, partition, &records)
-	if err != nil {
+	if err = cmp.Or(refusal, err); err != nil {
 		return cmp.Or(c.Writes.Ready(), err) // If this node takes no writes, that matters more.
 	}
 	if err := c.Writes.Ready(); err != nil {

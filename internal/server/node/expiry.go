@@ -2,8 +2,15 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/maintain"
 )
+
+// loneEpochs is for how long a node that has had peers waits for their clocks, before it counts as a cluster of one. It is half an hour.
+const loneEpochs = 60
 
 // expire applies a table's retention rule. That cannot be undone, so no single clock may decide what is too old.
 func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (bool, error) {
@@ -11,7 +18,28 @@ func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (boo
 	if err != nil {
 		return false, err
 	}
+	if view := n.writes.Status().View; voters <= 1 && n.solitude.awaitsPeers(&view, n.me.Name, now, loneEpochs*n.maintainer.EpochLength) {
+		return false, maintain.ErrAlone
+	}
 	return n.remover.Expire(ctx, tableName, expiryTime(now, agreed, n.bucket.Clock(), voters))
+}
+
+// solitude is the last view in which only the node's own clock had a vote, and since when.
+type solitude struct {
+	mu    sync.Mutex
+	view  uint64
+	since time.Time
+}
+
+// awaitsPeers notes such a vote, and reports whether it must not count yet. The store's clock is no
+// second opinion if it runs on the same machine. The wait goes by the monotonic clock, which no step moves.
+func (s *solitude) awaitsPeers(view *member.View, name string, now time.Time, wait time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.since.IsZero() || s.view != view.ID {
+		s.view, s.since = view.ID, now
+	}
+	return len(view.Members) != 1 || maintain.HasLostPeers(view, name) && now.Sub(s.since) < wait
 }
 
 // expiryTime returns the earliest of the times that count. A node alone is its own majority, as when

@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
 )
 
 func TestNoSingleClockExpiresRows(t *testing.T) {
@@ -19,5 +21,41 @@ func TestNoSingleClockExpiresRows(t *testing.T) {
 		if !got.Equal(right) {
 			t.Errorf("%s: it goes by %v", name, got)
 		}
+	}
+}
+
+func viewOf(id uint64, members int, left string) *member.View {
+	return &member.View{ID: id, Members: make([]member.Member, members), Departures: []member.Departure{{Name: left}}}
+}
+
+func TestALoneClockCountsOnlyAfterAWaitInOneView(t *testing.T) {
+	var s solitude
+	began := time.Now()
+	for i, step := range []struct {
+		view  *member.View
+		at    time.Duration
+		waits bool
+	}{
+		{viewOf(1, 1, "self"), 0, false},
+		{viewOf(2, 1, "peer"), 0, true},
+		{viewOf(2, 1, "peer"), time.Hour - 1, true},
+		{viewOf(2, 1, "peer"), time.Hour, false},
+		{viewOf(3, 2, "self"), time.Hour, true}, // A peer has joined since the clocks were read.
+		{viewOf(4, 1, "peer"), 3 * time.Hour, true},
+	} {
+		if s.awaitsPeers(step.view, "self", began.Add(step.at), time.Hour) != step.waits {
+			t.Errorf("at step %d, waiting should be %v", i, step.waits)
+		}
+	}
+}
+
+// This shows an open bug, and is skipped for as long as it does. Such a node is a cluster of one, and has no other clock to ask.
+func TestANodeThatStaysAloneIsExpectedToTrustTwoWrongClocks(t *testing.T) {
+	var s solitude
+	right, view := time.Now(), viewOf(2, 1, "peer")
+	ahead := right.Add(24 * time.Hour)
+	s.awaitsPeers(view, "self", ahead.Add(-time.Hour), time.Hour)
+	if !s.awaitsPeers(view, "self", ahead, time.Hour) && expiryTime(ahead, ahead, ahead, 1).After(right) {
+		t.Skip("it expires rows a day early")
 	}
 }

@@ -116,6 +116,7 @@ type Node struct {
 	monitor    *console.Monitor
 	handler    http.Handler
 	stopped    kafka.Stopped
+	solitude   solitude
 
 	awaitingEvidence sync.Mutex // see evident
 }
