@@ -504,6 +504,7 @@ An engineer who made none of them read each one.
 | `TestStrangersWithLargeHeadersPushOutOnlyEachOther` | It looks whether a connection is closed after every 50 strangers, where it looked after every 10. Its limit and what it demands are the same. | Its own looks of 100 ms took 7 s of the 15 that it allows, and on a busy machine its TLS handshakes took the rest. Checked: its limit and its assertions are the same, but it was weaker in one way. Its looks had left time for at most 1,500 strangers for each connection, and now for 7,500, so a budget five times too large could pass. It now stops sending at 1,500, and is as strict as before. |
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. Stricter, by an independent check: the scripts and seeds are the same, the first script has only one expectation, and all three runs are skipped for the very bug that they name. One looseness is left: a skip at seed 1 leaves seeds 2 to 10 unplayed, as before. |
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |
-| `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. |
-| `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. |
-| The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. |
+| `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. As strict, by an independent check: a swallowed write would still fail both on `Former` and on the count of rows, a call without a lost answer must still be no duplicate, and both proxies lose the write's answer and not that to `OPTIONS`. |
+| `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. Stricter, by an independent check: the calls and the fault are the same, and it demands the row where it allowed an unknown outcome. |
+| The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by an independent check. It held in all of 17 runs, on a machine with two to four times as much work as cores. |
+| `TestWhichColumnsCountAsLost` | It has two more rows, for a field that is now null or empty. | [Such a file was refused](r4-32-load-doubled-narrowed-and-requoted-files.md). The other rows are the same. |

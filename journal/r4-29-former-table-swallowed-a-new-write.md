@@ -11,5 +11,7 @@ A kept generation serves only the names that a client makes up, which no earlier
 A first fix cost no request: a client kept the newest version in its receipts, and took a landing up to there for an earlier call's. But another client's later landing could not be told from its own, so it was replaced.
 
 **The cost.** One more round trip, with a read of the catalog, for each write with a `Key`, a `Producer` or a `Series`, and for each piece of a load or a large frame.
+The question is a read, so after a recent write it also [waits for a stamp](r4-30-readers-saw-unstamped-versions.md), which on a quiet cluster is one more PUT. [A lone writer's wait nearly doubles](r4-35-costs.md).
+Beside a frozen node the slowest named write took 10.1 s, with a token that may only append.
 
 **The tests.** `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, `TestARepeatWithAKeptGenerationIsFoundInTheFormerTable`, `TestAWriteIsNewAlthoughAnotherClientMadeTheSameInTheFormerTable`, and their twins in python/tests/test_repeats.py.

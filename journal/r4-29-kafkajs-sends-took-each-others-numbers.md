@@ -16,3 +16,12 @@ With keys, a lost request may still be landing while the next is looked up. If e
 
 **The tests.** `TestASendThatHasTakenAnothersNumbersWaitsForItsRetry`, `TestASendWithoutKeysMovesOnFromNumbersThatAreTaken`, `TestTheWaitForARetryEnds`, and the case `kafkajs-sends-at-once-swap-their-numbers`.
 By hand, kafkajs made six to ten sends at once, of 1 to 20 keyed records, through lost answers and kills. In 18 runs no send failed, and every record landed once.
+
+**The attack** found no way to drop an acknowledged record, since the lookup only ever refuses, and no state without a bound. It found two faults, which any client with a Produce request of version 7 or less could meet, except librdkafka.
+
+- **A batch overtook one that had been turned away.** That one had not joined its stream, so the next passed for the oldest unanswered one, and resumed the stream in a replaced table past the gap.
+  A refused request's batches now join their streams. (`TestABatchDoesNotOvertakeOneWhoseRequestWasTurnedAway`)
+- **A wide request was never taken.** Its batches were looked up one by one. With a catalog 150 ms away, 128 of them took 39 s, which is past a producer's timeout, and each new connection begins again.
+  They are now looked up together, and that request takes about 2 s. (`TestAWideRequestIsAnsweredInTimeFromADistantCatalog`)
+
+A lookup that fails for one table still has the whole request sent again, with its batches for other tables.

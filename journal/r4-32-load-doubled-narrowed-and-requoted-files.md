@@ -9,3 +9,6 @@
 In JSON any field may be left out, so one counts as lost only if each of 32 or more rows of the first batch had it. Once in 65,536 times for each column that is left, a hash hides the loss.
 
 [What stays open](r4-32-attack-on-the-notes.md) is a file whose every row was corrected, and an earlier release's other spellings and inferred types.
+
+**The attack** found that a new JSON file was refused if a field was null or empty in all its first rows. Such a field now counts as there, as an empty column of CSV does.
+So a file that is saved with one field emptied in every row is one whose every row was corrected.

@@ -45,6 +45,13 @@ Later, `2ad277b8` was timed in the same way, with cloud latency only:
 It took 12% more CPU.
 
 A client's write under a name that its caller chose now takes [one more round trip](r4-29-former-table-swallowed-a-new-write.md), which `turntable bench` does not make.
+`load` makes it for each piece. It reads the catalog, and mostly waits for a stamp as well, which takes another read and a pack.
+These are rough medians in ms, from two runs on a busy machine, with three nodes, one table, a store 25 ms away and a catalog 2 ms away:
+
+| writers | a name that the client makes up | a name that the caller chose |
+| --- | --- | --- |
+| 1 | 65, 65 | 114, 115 |
+| 16 | 55, 62 | 74, 81 |
 
 The highest load, the stall at a failure, pack stores and budgets were not measured again. Nor was the wait that later fixes added to [reads of fresh rows](r4-30-readers-saw-unstamped-versions.md), which is one more pack,
 or to [uploads to a store that is neither the bundled one nor Amazon's](r4-30-store-restart-went-unseen.md).
