@@ -25,6 +25,7 @@ type budget struct {
 	m        *Machine
 	balance  float64          // at most 0 after a tick: what is not spent in time is not saved up
 	reported float64          // the part of it that OverBudget has told of
+	unheard  float64          // what has gone beyond the overdraft since the node that reports was last heard from
 	counts   map[string]count // the newest that has been charged, by address
 	told     count            // this node's, as last sent
 	ticked   time.Duration
@@ -58,6 +59,10 @@ func (b *budget) spend() { b.charge(b.m.Self, b.counts[b.m.Self].requests+uint64
 
 func (b *budget) onTick(requests uint64) {
 	m := b.m
+	before := b.ticked
+	if before > 0 && m.now-before > overdraft {
+		requests = b.told.requests // The first count after a pause is taken for old, so what was requested on waking goes with the second.
+	}
 	// What is held back here covers an overdraft that is run up within the minute over which the budget is averaged.
 	b.balance += m.Budget * (1 - overdraft.Minutes()) * (m.now - b.ticked).Seconds()
 	b.ticked = m.now
@@ -70,6 +75,9 @@ func (b *budget) onTick(requests uint64) {
 		}
 	}
 	limit := max(m.Budget*overdraft.Seconds(), float64(m.RequestsPerPack))
+	if m.rank < len(uploaders) {
+		b.standBy(max(-limit-b.balance, 0), before)
+	}
 	if m.now-b.warned > time.Minute { // What was reported ahead must not excuse the overspend of a later minute.
 		b.reported = max(b.reported, -limit)
 	}
@@ -90,6 +98,23 @@ func (b *budget) onTick(requests uint64) {
 	}
 	b.balance = min(max(b.balance, -limit), 0)
 	b.spent, b.spentBefore = 0, b.spent
+}
+
+// standBy keeps count of the overspend while another node should report it. If that one turns out to have stopped, this one does.
+func (b *budget) standBy(overspent float64, lastTick time.Duration) {
+	for _, address := range b.m.members[:max(b.m.rank, 0)] {
+		if heard := b.counts[address].at; b.m.now-heard < overdraft {
+			if heard > lastTick {
+				b.unheard = 0
+			}
+			b.unheard += overspent
+			return
+		}
+	}
+	if b.unheard > 0 {
+		b.m.emit(OverBudget{Requests: b.unheard})
+		b.unheard = 0
+	}
 }
 
 // gap returns the time between packs that a balance allows each of so many uploaders.
