@@ -1,21 +1,37 @@
-# A lost catalog still costs the last writes
+# A lost catalog cost the last writes
 
-**How it shows.** Every member of the catalog loses its disk. A write that came after both the backup and its table's last checkpoint is in a pack, and `restore` can only name the loss.
+**How it showed.** Every member of the catalog lost its disk. A write that came after both the backup and its table's last checkpoint was in a pack, and `restore` could only name the loss.
 
-**Why the store can't give it back.** A pack is stored before its swap, and has only rows: no table, no name, no order, and no word of whether the write landed. A stamp adds only a revision.
-Guessing from those would double repeats, bring failed writes in, and give versions other contents than clients have read.
+**The cause.** A pack is stored before its swap, and had only rows: no table, no name, no order, and no word of whether the write landed. A stamp added only a revision.
 
-**What a fix takes.** The store needs each version's record before its acknowledgment, and those of all earlier versions of the table, since a history has no gaps.
+**The fix.** A pack that gets a [stamp](r4-30-catalog-rolled-back-by-a-moment.md) now ends in the records of all versions up to it that are not yet known to be in the store (`write/versionlog`).
+Its uploader takes them from a watch of the catalog, so they have landed, and the protocol and its messages are as they were. A log kept by the holders would have needed a handover, and would not have covered reads.
+`restore` replays this *version log* on top of the backup or a checkpoint (`backup/log.go`). It stops at a gap and names that, and does not continue a history that an earlier restore has abandoned.
+The log has records and first roots only, so no token and no value of a row. It is deleted with the packs. Garbage collection first saves the tail of a table that gets no checkpoint.
+A table without versions comes back from the note of its creation, which now has its root.
 
-**What was built, and undone.** In `60a96042`, each pack with a stamp ended in the records that were not yet in the store, which its uploader took from a watch of the catalog, and `restore` replayed them.
-The case held, also under load, for no more requests and about 0.8 KB more for each write. But every acknowledgment then needed that log to be whole:
+**The cost.** These are three runs each of `turntable bench --nodes 8 --cloud` at 3,000 writes a second. The machine was busy, so the waits say only that any difference is within its noise.
 
-- With one long tail and a busy catalog, no stamp came for minutes. Writes to all tables landed and got 504 (`TestAStuckTableIsBoundedAndTakesNoOtherDown`). That test failed again under a lighter load. The catch-up seems to begin anew whenever one of its calls times out.
-- Ten other fault tests failed in the same run, nearly all on their deadlines. The machine was overloaded, and the five that were played again under a lighter load passed.
-- An attack found five more faults: another way to get no stamp, and four in which a restore failed, gave up writes or took a wrong root.
+| for each write | before | after |
+| --- | --- | --- |
+| PUT-priced requests | 0.081 to 0.085 | 0.083 to 0.085 |
+| bytes uploaded | 4,360 to 4,590 | 5,150 to 5,360 |
+| calls to the catalog | 0.16 to 0.18 | 0.16 to 0.18 |
+| bytes to and from the catalog | 480 to 490 | 870 to 1,040 |
+| median wait, ms | 72, 86, 76 | 84, 67, 85 |
+| p99, ms | 113, 174, 236 | 146, 100, 178 |
 
-One stuck table that stops all others is worse than this bug, which needs every member of the catalog to lose its disk.
+- A stamp now needs the catalog. A pack that is asked for one waits up to 1 s for its records, and a write that has landed gets 504 if no node can read them in time.
+- A node that has stored no stamp for a minute first reads every table's head. The first stamp after a restore or an upgrade logs all tails. A restore reads the end of each pack since the backup.
+- Format 4: the log and its offset in packs' names, the catalog's key `logged`, the folders `tails/`, and the contents of `created-tables/`. `--trust-catalog` turns the log off.
 
-**What is left to try.** Bring that commit back, with a catch-up that keeps its progress and that holds up only its own table.
+**What is left.** Tokens and empty namespaces that are newer than the backup are still lost with the catalog. So are these, which `restore` names:
 
-**Meanwhile.** Run three members of the catalog. `a-lost-catalog-costs-the-last-writes` is expected to fail.
+- A table's versions from a part of the log that is lost too, and those after them.
+- The last versions before a store became so full that it took only empty objects. Stamps then go without the log, or no drop could empty it.
+- A version that was read but never acknowledged, if no stamp has followed it, and an empty table whose note could not be stored.
+
+A restore cannot tell whether the log has lost its end, so it still counts the rows in packs. After a crash under load it therefore asks for `--accept-loss` although it keeps all that was acknowledged.
+
+**The tests.** `log_test.go` in `backup`, with the seeded `TestALostCatalogCostsNoAcknowledgedVersion`, the tests of `versionlog`, `TestATailThatOutlivesItsLogIsSavedOnceAndKeptUntilACheckpoint`, the planted bugs `log-*`,
+and the cases `a-lost-catalog-costs-the-last-writes`, `a-catalog-lost-under-load-costs-acknowledged-writes` and `random-damage-costs-only-what-was-lost`. The simulator has no model of the log, which is outside the machine.

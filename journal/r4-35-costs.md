@@ -35,6 +35,8 @@ Just before the stamps, at `cced6ee`, three runs of 55 s with S3 latency gave th
 The highest load, the stall at a failure, pack stores and budgets were not measured again. Nor was the wait that later fixes added to [reads of fresh rows](r4-30-readers-saw-unstamped-versions.md), which is one more pack,
 or to [uploads to a store that is neither the bundled one nor Amazon's](r4-30-store-restart-went-unseen.md).
 
+The [version log](r4-30-lost-catalog-costs-the-last-writes.md) adds no request, but about 0.8 KB of upload and 0.5 KB from the catalog to each write.
+
 ## Availability
 
 - A write that has landed gets 504 if no stamp can be stored for 10 s. A revocation does if its note can't be.

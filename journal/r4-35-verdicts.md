@@ -12,7 +12,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K4 | fixed | [The entry](r4-30-old-catalog-outruns-guard.md), and K3 for the last seconds. |
 | K5 | fixed | [The entry](r4-30-catalog-member-rolled-back-in-place.md). A copy from the last 5 ms before a crash still passes. That has no test. |
 | K6 | open | Turntable cannot change how another etcd votes, and `--trust-disk` is the operator's own word. Nodes refuse a catalog that has gone back (`bumped-catalog-snapshot-is-not-noticed`), but for what is left of K3. |
-| K7 | open | `a-lost-catalog-costs-the-last-writes`. A restore now [names the loss](r4-30-restore-loses-silently.md) and keeps the packs. A pack does not say which of its writes landed, in which table or in what order, so putting its rows back could double them or land refused ones. A fix needs each version's record in the store before its acknowledgment, and [was not built](r4-30-lost-catalog-costs-the-last-writes.md). |
+| K7 | fixed | `a-lost-catalog-costs-the-last-writes`. Each version's record is now [in the store before its acknowledgment](r4-30-lost-catalog-costs-the-last-writes.md). |
 | K8 | fixed | [The entry](r4-30-restore-loses-silently.md). |
 | K9 | no bug | Packs have two copies, and two lost disks are beyond that. Losses one after another are [fixed](r4-30-pack-stores-lose-copies.md), and a restore names what is gone. |
 | K10 | fixed | [The entry](r4-30-pack-stores-lose-copies.md). Such packs are copied again. |

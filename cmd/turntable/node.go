@@ -125,7 +125,7 @@ func nodeCommand() *cobra.Command {
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
 	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
 	flags.BoolVar(&config.TrustCatalog, "trust-catalog", false,
-		"acknowledge without waiting for evidence in the store; quicker, but a catalog that is rolled back by a moment can then lose writes unnoticed")
+		"acknowledge without waiting for evidence in the store; quicker, but a catalog that is rolled back by a moment can then lose writes unnoticed, and a lost one costs the last writes")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,
 		"the unit of time in which garbage collection waits, the same on all nodes; below the default, keys are remembered for less than the promised 15 minutes")

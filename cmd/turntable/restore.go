@@ -27,7 +27,8 @@ func restoreCommand() *cobra.Command {
 		Short: "Bring back a lost catalog",
 		Long: "Bring back a lost catalog, from a backup and the store. Stop every node first, and a local cluster as a whole.\n\n" +
 			"Each table comes back as of the backup, the catalog that is overwritten, or its last checkpoint in the store,\n" +
-			"whichever is latest. With neither a FILE nor a catalog, the tokens must be made again.\n\n" +
+			"whichever is latest, and then gets its later versions from the log that the packs have.\n" +
+			"With neither a FILE nor a catalog, the tokens must be made again.\n\n" +
 			"If that would lose or undo anything, it names each loss, changes nothing, and fails. With --accept-loss it\n" +
 			"goes on: it keeps every row that still has a copy and a known place, and copies what it leaves out to the\n" +
 			"store's set-aside/ folder. That is also how to give up a lost object, so that its table works again.\n\n" +

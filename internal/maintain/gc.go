@@ -52,6 +52,7 @@ type collector struct {
 	nextSweep table.Epoch
 	// trimmed is up to where this node has trimmed each table that had gone quiet.
 	trimmed map[table.ID]uint64
+	saved   sync.Map // by a table's id, the version up to which this node has saved its tail
 }
 
 func newCollector(m *Maintainer) *collector {
@@ -202,6 +203,9 @@ func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Ep
 			if errors.Is(err, catalog.ErrUnreadable) {
 				snap.Tail, err = c.Catalog.Untrimmed(ctx, id)
 			}
+			if err == nil {
+				err = c.saveTail(ctx, id, &snap, p.epoch)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			ended = max(ended, snap.Epoch)
@@ -336,6 +340,11 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]string], 
 	c.probeRuns(ctx, t.id, manifest, func(object string) bool { return Garbage(object, m.epoch, nil) && t.lacks(object) })
 	reached := objectSet(manifest)
 	reached[key] = true
+	for _, key := range t.keys {
+		if version, ok := table.TailVersion(key); ok && version > manifest.Through {
+			reached[key] = true
+		}
+	}
 	if slices.ContainsFunc(t.keys, table.IsPartKey) {
 		// Only a tail refers to parts. These were closed at the mark, so one that it lacks now it lacks for good.
 		snap, err := c.Catalog.ReadID(ctx, t.id, 0)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -141,4 +143,48 @@ func TestGarbageIsExpectedToStayWhileNoNodeOutlivesTheGracePeriod(t *testing.T) 
 	if stays {
 		t.Skip("after ten lives of 20 minutes, the garbage is still there")
 	}
+}
+
+// guarded is a cluster at a format that has the version log.
+type guarded struct{ *instant }
+
+func (g guarded) Standing() (*member.View, table.Incarnation, bool) {
+	view, self, active := g.instant.Standing()
+	view.Format = table.FormatGuarded
+	return view, self, active
+}
+
+func TestATailThatOutlivesItsLogIsSavedOnceAndKeptUntilACheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(1)
+		c.tables[0].Root = table.NewRoot("t", table.Schema{{Name: "id", Type: table.Type{Primitive: table.Long}}})
+		c.write(1, "key", table.PackPrefixOf(1)+"a")
+		gc := newCollector(c.maintainer())
+		gc.Node, gc.SaveTails = guarded{c}, true
+		collect := func() (tails []string) {
+			for range 2 * DefaultLimits.GraceEpochs {
+				_ = gc.step(t.Context())
+				time.Sleep(table.EpochLength)
+			}
+			for o := range c.List(t.Context(), table.Prefix(1)+"tails/", "") {
+				tails = append(tails, o.Key)
+			}
+			return tails
+		}
+		tails := collect()
+		if len(tails) != 1 {
+			t.Fatalf("the store has %v", tails)
+		}
+		body, _ := c.Get(t.Context(), tails[0], 0, -1)
+		if log, err := table.ParseLog(body); err != nil || len(log.Entries) != 2 || log.Entries[0].FirstRoot == nil {
+			t.Errorf("it has saved %+v, %v", log, err)
+		}
+		key, err := gc.Archive.Save(t.Context(), &archive.Manifest{Through: 1, Head: c.tables[0].Head}, func() string { return table.NewObjectKey(1, "manifests", 1, "manifest") })
+		if _, refused := c.Change(t.Context(), 1, table.Change{Kind: table.Checkpoint, Manifest: key, Through: 1}, 0); err != nil || refused != nil {
+			t.Fatal(err, refused)
+		}
+		if tails := collect(); tails != nil {
+			t.Errorf("after a checkpoint the store has %v", tails)
+		}
+	})
 }

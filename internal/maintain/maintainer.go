@@ -87,6 +87,8 @@ type Config struct {
 	OnArchived func(id table.ID, records []table.Record)
 	// Deletable, if set, comes before garbage is deleted, and may delay that. It returns the keys that may go, with an error unless those are all.
 	Deletable func(ctx context.Context, keys []string) ([]string, error)
+	// SaveTails says that packs have the version log, which garbage collection must then keep whole.
+	SaveTails bool
 	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.
 	LookAgain bool
 	// Hot, if set, returns the tables that placement.Owner keeps apart.

@@ -3,8 +3,10 @@ package maintain
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -29,4 +31,40 @@ func (m *Maintainer) PacksOfTails(ctx context.Context) (map[string]bool, error) 
 		}
 	}
 	return packs, nil
+}
+
+// saveTail logs a tail again, under its table's prefix, before a mark in epoch e gives up the packs in which it was logged.
+// Keeping those instead would let one table without checkpoints hold on to the rows of all others.
+func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snapshot, e table.Epoch) error {
+	view, _, _ := c.Node.Standing()
+	if !c.SaveTails || view == nil || !view.Format.Allows(table.FormatGuarded) {
+		return nil
+	}
+	var saved, last uint64
+	if v, ok := c.saved.Load(id); ok {
+		saved = v.(uint64)
+	}
+	if !slices.ContainsFunc(snap.Tail, func(r table.Record) bool {
+		loggedAgain := r.Kind == table.Checkpoint && r.Version == snap.Root.Through+1 // with the next version
+		return r.Version > saved && !loggedAgain && r.Epoch.ClosedAt(e)
+	}) {
+		return nil
+	}
+	log := table.Log{RestoredIn: view.Issued.RestoredIn()}
+	if saved == 0 && snap.Root.Manifest == "" && snap.Root.Schema != nil {
+		log.Entries = append(log.Entries, snap.FirstRootEntry())
+	}
+	for i := range snap.Tail {
+		if r := &snap.Tail[i]; r.Version > saved {
+			log.Entries, last = append(log.Entries, table.LogEntry{Table: id, Record: table.Marshal(r.Proto())}), max(last, r.Version)
+		}
+	}
+	err := c.Store.Put(ctx, table.NewTailKey(id, e, last), log.Marshal())
+	if err == nil {
+		c.saved.Store(id, last)
+	} else if errors.Is(err, store.ErrFull) {
+		c.note("delete", id, err)
+		return nil // Only garbage collection can make room.
+	}
+	return err
 }

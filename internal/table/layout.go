@@ -41,7 +41,7 @@ func ParsePosition(s string) (p Position, ok bool) {
 	return p, err == nil
 }
 
-// StampPrefix has the packs that hold no rows, and are stored only for their stamps. They are named as the others are.
+// StampPrefix has the packs that hold no rows, and are stored only for their stamps and their Logs. They are named as the others are.
 const StampPrefix = "stamps/"
 
 // IsPack reports whether a key, or a prefix, is that of packs with or without rows.
@@ -71,8 +71,8 @@ const TablesPrefix = "tables/"
 // Prefix returns the prefix of all that is stored for one table alone.
 func Prefix(id ID) string { return TablesPrefix + strconv.FormatUint(uint64(id), 10) + "/" }
 
-// CreatedPrefix holds an empty object for each table, created-tables/ID/NAME, so that a restore
-// can name a table of which the store has nothing else.
+// CreatedPrefix holds an object for each table, created-tables/ID/NAME, so that a restore can bring back a table
+// of which the store has nothing else. It is a Log with the table's first root, or else empty.
 const CreatedPrefix = "created-tables/"
 
 // CreatedPrefixOf starts that key for one table.
@@ -246,16 +246,17 @@ var stagedKey = regexp.MustCompile(`^` + stagedFolder)
 func IsStagedKey(key string) bool { return stagedKey.MatchString(key) }
 
 // IsMaintenanceKey reports whether a key, which may begin with a cluster's prefix, is of an object
-// that deletes or checkpoints write. Those bring no new rows into the store, and no engine can write them.
+// that deletes or checkpoints write, or a stamp. Those bring no new rows into the store, and no engine can write them.
 func IsMaintenanceKey(key string) bool {
 	folder := tablesKey.FindStringSubmatch(key)
-	return folder != nil && folder[1] != icebergFolder && folder[1] != partFolder &&
+	return (stampKey.MatchString(key) || folder != nil && folder[1] != icebergFolder && folder[1] != partFolder) &&
 		!anyStagedKey.MatchString(key) && !strings.HasSuffix(key, StrayDeletesSuffix)
 }
 
 // A cluster's prefix may have any of our folders' names in it.
 var (
 	tablesKey    = regexp.MustCompile(`(?:^|/)` + TablesPrefix + `\d+/([a-z]+)/[^/]+$`)
+	stampKey     = regexp.MustCompile(`(?:^|/)` + StampPrefix + `[0-9a-f]{8}/[^/]+$`)
 	anyStagedKey = regexp.MustCompile(stagedFolder)
 )
 

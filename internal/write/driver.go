@@ -2,6 +2,8 @@ package write
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
+	"github.com/turntable-db/turntable/internal/write/versionlog"
 )
 
 // This file carries out the machine's effects, and decides nothing. One goroutine runs the machine and
@@ -27,6 +30,8 @@ const (
 	storeWait = 10 * time.Second
 	// summariesWait bounds how long a holder keeps names in memory that a checkpoint has archived.
 	summariesWait = time.Second
+	// logWait bounds how long a pack waits for its part of the version log.
+	logWait = time.Second
 )
 
 func (s *Service) post(event machine.Event) {
@@ -136,40 +141,68 @@ func (s *Service) share(attempts []*machine.Attempt) {
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// putPack gives a pack its stamp only together with the part of the version log that this needs.
+// Without that, it gets an earlier stamp, and the origins that asked for this one store their own.
 func (s *Service) putPack(p upload.Put) {
-	body := p.Parts[0]
-	if len(p.Parts) > 1 {
-		buffer := buffers.Get().(*[]byte)
-		defer buffers.Put(buffer)
-		*buffer = (*buffer)[:0]
-		for _, part := range p.Parts {
-			*buffer = append(*buffer, part...)
+	part := versionlog.Part{Stamp: min(p.Stamp, s.log.Logged())}
+	if slices.ContainsFunc(p.Parts, func(rows []byte) bool { return len(rows) == 0 }) { // which ask for a stamp
+		ctx, cancel := context.WithTimeout(s.ctx, logWait)
+		if whole, err := s.log.Part(ctx, p.Stamp); err == nil {
+			part = whole
 		}
-		body = *buffer
+		cancel()
 	}
-	s.metrics.packs.Inc()
-	key := s.packKey(p.Epoch, p.Stamp, len(body) == 0)
-	if s.config.Store.Put(s.ctx, key, body) != nil {
+	key, err := s.storePack(p.Epoch, p.Parts, part)
+	switch {
+	case err == nil:
+		s.log.Stored(part)
+	case errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil:
+		// Only a drop can empty such a store, and it takes nothing but empty objects. The next part has these versions.
+		key, err = s.storePack(p.Epoch, nil, versionlog.Part{Stamp: part.Stamp})
+	}
+	if err != nil {
 		key = ""
 	}
 	s.post(upload.Stored{Pack: p.Pack, Object: key})
 }
 
-func (s *Service) packKey(epoch table.Epoch, stamp int64, empty bool) string {
-	position := table.Position{Epoch: epoch, Revision: max(s.config.Catalog.Revision(), stamp)}
-	name := position.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36)
-	switch {
-	case stamp == 0:
-		return table.PackPrefix + name
-	case empty:
-		return table.Stamped(table.StampPrefix+name, stamp)
+func (s *Service) storePack(epoch table.Epoch, writes [][]byte, log versionlog.Part) (key string, _ error) {
+	var body []byte
+	if len(writes) == 1 && log.Bytes == nil {
+		body = writes[0]
+	} else {
+		buffer := buffers.Get().(*[]byte)
+		defer buffers.Put(buffer)
+		*buffer = (*buffer)[:0]
+		for _, rows := range writes {
+			*buffer = append(*buffer, rows...)
+		}
+		*buffer = append(*buffer, log.Bytes...)
+		body = *buffer
 	}
-	return table.Stamped(table.PackPrefix+name, stamp)
+	s.metrics.packs.Inc()
+	key = s.packKey(epoch, len(body)-len(log.Bytes), log)
+	return key, s.config.Store.Put(s.ctx, key, body)
+}
+
+func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) string {
+	position := table.Position{Epoch: max(epoch, log.Epoch), Revision: max(s.config.Catalog.Revision(), log.Stamp)}
+	name := position.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36)
+	if log.Bytes != nil {
+		name = table.WithLog(name, rowBytes)
+	}
+	switch {
+	case log.Stamp == 0:
+		return table.PackPrefix + name
+	case rowBytes == 0:
+		return table.Stamped(table.StampPrefix+name, log.Stamp)
+	}
+	return table.Stamped(table.PackPrefix+name, log.Stamp)
 }
 
 func (s *Service) probe(p machine.Probe) {
 	if p.Write {
-		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(store.Probing(s.ctx), s.packKey(p.Epoch, 0, true), nil)})
+		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(store.Probing(s.ctx), s.packKey(p.Epoch, 0, versionlog.Part{}), nil)})
 	} else {
 		s.post(machine.Probed{Probe: p, Err: s.config.Look(s.ctx)})
 	}

@@ -34,6 +34,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
+	"github.com/turntable-db/turntable/internal/write/versionlog"
 )
 
 // Config is what a Service stands on.
@@ -75,6 +76,7 @@ type Service struct {
 	awaited sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
 	formers *lru.Cache[tenure, catalog.Tenures]
 
+	log     *versionlog.Log
 	machine *machine.Machine // only Run touches it
 	events  chan machine.Event
 	process string // keeps this process's keys apart from all others
@@ -101,6 +103,10 @@ func New(ctx context.Context, c Config) *Service {
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: formerCacheBytes}),
 	}
+	s.log = versionlog.New(ctx, c.Catalog, func(part versionlog.Part) error {
+		_, err := s.storePack(s.Epoch(), nil, part)
+		return err
+	})
 	s.status.Store(new(member.Status))
 	s.refusal.Store(new(s.machine.Ready()))
 	s.report.Store(new(machine.Report))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
@@ -157,8 +158,12 @@ func TestARestoreKnowsOfDropsAndRenames(t *testing.T) {
 	s.rowsAre("other/rows", `{"id":"x","n":1}`+"\n")
 }
 
-// loseCatalog stops the cluster, and removes its catalog.
+// loseCatalog stops the cluster, and removes its catalog and the version log.
 func (s *site) loseCatalog() {
+	for _, node := range s.Info().Role(up.RoleNode) {
+		s.Terminate(node.Name)
+	}
+	s.LoseVersionLog()
 	s.Stop()
 	must(0, os.RemoveAll(s.Part("catalog-1").Dir))
 }

@@ -27,6 +27,7 @@ func TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches(t *testing.T) {
 	c.send(batch(id, 0, 1, 1)).expect(ok)
 	s.Kill("node-1")
 	s.EmptyCatalog()
+	s.LoseVersionLog()
 	command("restore", backup, "--accept-loss", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 		"--secret-file", filepath.Join(dir, "secret"))
 	s.Restart("node-1")

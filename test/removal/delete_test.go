@@ -141,6 +141,7 @@ func TestARestoreSaysWhenItBringsDeletedRowsBack(t *testing.T) {
 	s.delete("n.eq.2")
 	must(s.command("", "backup", after))
 	s.Terminate("node-1")
+	s.LoseVersionLog()
 	for _, c := range []struct {
 		file string
 		rows int64

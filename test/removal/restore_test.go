@@ -13,10 +13,11 @@ import (
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
-// restore stops the only node, loses the catalog, restores it whatever that loses, and starts the node again.
+// restore stops the only node, loses the catalog and the version log, restores it whatever that loses, and starts the node again.
 func (s *site) restore(args ...string) string {
 	s.Terminate("node-1")
 	s.EmptyCatalog()
+	s.LoseVersionLog()
 	info := s.Info()
 	out, err := s.command("", append([]string{"restore", "--accept-loss", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 		"--secret-file", filepath.Join(s.dir, "secret")}, args...)...)

@@ -171,6 +171,59 @@ func (x *Backup) GetPacks() *Backup_Packs {
 	return nil
 }
 
+// A part of the version log, which the store has so that a restore can bring back what came after the backup.
+type VersionLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoredIn    uint64                 `protobuf:"varint,1,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
+	Entries       []*VersionLog_Entry    `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionLog) Reset() {
+	*x = VersionLog{}
+	mi := &file_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionLog) ProtoMessage() {}
+
+func (x *VersionLog) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionLog.ProtoReflect.Descriptor instead.
+func (*VersionLog) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VersionLog) GetRestoredIn() uint64 {
+	if x != nil {
+		return x.RestoredIn
+	}
+	return 0
+}
+
+func (x *VersionLog) GetEntries() []*VersionLog_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type Backup_Table struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -183,7 +236,7 @@ type Backup_Table struct {
 
 func (x *Backup_Table) Reset() {
 	*x = Backup_Table{}
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +248,7 @@ func (x *Backup_Table) String() string {
 func (*Backup_Table) ProtoMessage() {}
 
 func (x *Backup_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +301,7 @@ type Backup_Packs struct {
 
 func (x *Backup_Packs) Reset() {
 	*x = Backup_Packs{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +313,7 @@ func (x *Backup_Packs) String() string {
 func (*Backup_Packs) ProtoMessage() {}
 
 func (x *Backup_Packs) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +346,7 @@ type Backup_Setting struct {
 
 func (x *Backup_Setting) Reset() {
 	*x = Backup_Setting{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +358,7 @@ func (x *Backup_Setting) String() string {
 func (*Backup_Setting) ProtoMessage() {}
 
 func (x *Backup_Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,6 +384,67 @@ func (x *Backup_Setting) GetKey() []byte {
 func (x *Backup_Setting) GetValue() []byte {
 	if x != nil {
 		return x.Value
+	}
+	return nil
+}
+
+// It has one of the two, in the bytes that the catalog has.
+type VersionLog_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	FirstRoot     []byte                 `protobuf:"bytes,3,opt,name=first_root,json=firstRoot,proto3" json:"first_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionLog_Entry) Reset() {
+	*x = VersionLog_Entry{}
+	mi := &file_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionLog_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionLog_Entry) ProtoMessage() {}
+
+func (x *VersionLog_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionLog_Entry.ProtoReflect.Descriptor instead.
+func (*VersionLog_Entry) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *VersionLog_Entry) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *VersionLog_Entry) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *VersionLog_Entry) GetFirstRoot() []byte {
+	if x != nil {
+		return x.FirstRoot
 	}
 	return nil
 }
@@ -369,7 +483,17 @@ const file_backup_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\x06R\adigests\x1a1\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05valueB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xba\x01\n" +
+	"\n" +
+	"VersionLog\x12\x1f\n" +
+	"\vrestored_in\x18\x01 \x01(\x04R\n" +
+	"restoredIn\x125\n" +
+	"\aentries\x18\x02 \x03(\v2\x1b.turntable.VersionLog.EntryR\aentries\x1aT\n" +
+	"\x05Entry\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1d\n" +
+	"\n" +
+	"first_root\x18\x03 \x01(\fR\tfirstRootB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -383,26 +507,29 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_backup_proto_goTypes = []any{
-	(*Backup)(nil),         // 0: turntable.Backup
-	(*Backup_Table)(nil),   // 1: turntable.Backup.Table
-	(*Backup_Packs)(nil),   // 2: turntable.Backup.Packs
-	(*Backup_Setting)(nil), // 3: turntable.Backup.Setting
-	(*Root)(nil),           // 4: turntable.Root
-	(*Record)(nil),         // 5: turntable.Record
+	(*Backup)(nil),           // 0: turntable.Backup
+	(*VersionLog)(nil),       // 1: turntable.VersionLog
+	(*Backup_Table)(nil),     // 2: turntable.Backup.Table
+	(*Backup_Packs)(nil),     // 3: turntable.Backup.Packs
+	(*Backup_Setting)(nil),   // 4: turntable.Backup.Setting
+	(*VersionLog_Entry)(nil), // 5: turntable.VersionLog.Entry
+	(*Root)(nil),             // 6: turntable.Root
+	(*Record)(nil),           // 7: turntable.Record
 }
 var file_backup_proto_depIdxs = []int32{
-	1, // 0: turntable.Backup.tables:type_name -> turntable.Backup.Table
-	3, // 1: turntable.Backup.settings:type_name -> turntable.Backup.Setting
-	2, // 2: turntable.Backup.packs:type_name -> turntable.Backup.Packs
-	4, // 3: turntable.Backup.Table.root:type_name -> turntable.Root
-	5, // 4: turntable.Backup.Table.tail:type_name -> turntable.Record
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: turntable.Backup.tables:type_name -> turntable.Backup.Table
+	4, // 1: turntable.Backup.settings:type_name -> turntable.Backup.Setting
+	3, // 2: turntable.Backup.packs:type_name -> turntable.Backup.Packs
+	5, // 3: turntable.VersionLog.entries:type_name -> turntable.VersionLog.Entry
+	6, // 4: turntable.Backup.Table.root:type_name -> turntable.Root
+	7, // 5: turntable.Backup.Table.tail:type_name -> turntable.Record
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -417,7 +544,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -27,14 +28,21 @@ type Notes struct {
 	Log     *slog.Logger
 }
 
-// Created notes the name of a table that has just been created. If that fails, rollback markers still have its id.
+// Created notes the name and the root of a table that has just been created. If that fails, rollback markers still have
+// its id, and the version log gets its root with its first version.
 func (n Notes) Created(ctx context.Context, name string) {
 	n.leave(ctx, name, func(ctx context.Context) error {
 		t, err := n.Catalog.Read(ctx, name, catalog.NoTail)
 		if err != nil {
 			return err
 		}
-		return n.Store.Put(ctx, table.CreatedPrefixOf(t.ID)+t.Root.Name, nil)
+		key := table.CreatedPrefixOf(t.ID) + t.Root.Name
+		if t.Head.Version == 0 {
+			if err := n.Store.Put(ctx, key, table.Log{Entries: []table.LogEntry{t.FirstRootEntry()}}.Marshal()); !errors.Is(err, store.ErrFull) {
+				return err
+			}
+		}
+		return n.Store.Put(ctx, key, nil)
 	})
 }
 
@@ -104,9 +112,9 @@ func (n Notes) leave(ctx context.Context, name string, put func(context.Context)
 	}
 }
 
-// listCreated returns the names under which tables were created.
-func listCreated(ctx context.Context, s store.Store) (map[table.ID]string, error) {
-	names := map[table.ID]string{}
+// listCreated returns the notes of the tables' creations.
+func listCreated(ctx context.Context, s store.Store) (map[table.ID][]store.Object, error) {
+	notes := map[table.ID][]store.Object{}
 	for o, err := range s.List(ctx, table.CreatedPrefix, "") {
 		if err != nil {
 			return nil, err
@@ -114,10 +122,10 @@ func listCreated(ctx context.Context, s store.Store) (map[table.ID]string, error
 		var id table.ID
 		var name string
 		if _, err := fmt.Sscanf(o.Key, table.CreatedPrefix+"%d/%s", &id, &name); err == nil {
-			names[id] = name
+			notes[id] = append(notes[id], o)
 		}
 	}
-	return names, nil
+	return notes, nil
 }
 
 // lostChanges returns the noted changes that t's history lacks, and that may have landed, oldest first.

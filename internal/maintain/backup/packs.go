@@ -17,7 +17,8 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// A write that came after both the backup and its table's last checkpoint has left nothing but its rows in a pack.
+// A write that came after both the backup and its table's last checkpoint is in the version log, unless that is off or
+// has lost its end. Then it has left nothing but its rows in a pack.
 // A pack does not say whose rows it has, and the history does not say in which pack a write was. So a restore counts: if
 // the packs from some epoch on have more rows than the restored tables got from that epoch on, the rest may have been
 // acknowledged. They may also be a repeat, or a write that failed, and then the restore is refused without cause.
@@ -154,6 +155,9 @@ func (r *roller) readPacks(ctx context.Context, packs []pack) ([][]byte, error) 
 	for i, p := range packs {
 		group.Go(func() (err error) {
 			bodies[i], err = r.store.Get(ctx, p.key, 0, -1)
+			if end, ok := table.LogOffset(p.key); ok {
+				bodies[i] = bodies[i][:min(end, int64(len(bodies[i])))]
+			}
 			return err
 		})
 	}

@@ -76,8 +76,8 @@ func (r *Report) Losses() (losses []string) {
 		}
 	}
 	if r.LostPacks > 0 {
-		losses = append(losses, fmt.Sprintf("the store has %d packs that may be newer than the backup, with rows that no checkpoint accounts for. "+
-			"Those writes may have been acknowledged, but only the lost catalog knew their tables and their order.", r.LostPacks))
+		losses = append(losses, fmt.Sprintf("the store has %d packs that may be newer than the backup, with rows that no checkpoint and no logged version accounts for. "+
+			"They may be repeats, copies or failed writes. They can have been acknowledged only if the version log was off or has lost its end.", r.LostPacks))
 	}
 	return losses
 }

@@ -203,6 +203,9 @@ func (r *roller) surveyAll(ctx context.Context, last table.ID) ([]restored, erro
 	if r.created, err = listCreated(ctx, r.store); err != nil {
 		return nil, err
 	}
+	if r.log, err = r.readLog(ctx, objects); err != nil {
+		return nil, err
+	}
 	saved := map[table.ID][]*table.Snapshot{}
 	for _, b := range r.sources.all {
 		for i, t := range b.Tables {
@@ -210,7 +213,7 @@ func (r *roller) surveyAll(ctx context.Context, last table.ID) ([]restored, erro
 		}
 	}
 	ids := slices.Clone(r.sources.newest().Unreadable)
-	for _, known := range []iter.Seq[table.ID]{maps.Keys(objects), maps.Keys(saved), maps.Keys(r.created), maps.Keys(r.drops.erased)} {
+	for _, known := range []iter.Seq[table.ID]{maps.Keys(objects), maps.Keys(saved), maps.Keys(r.created), maps.Keys(r.log), maps.Keys(r.drops.erased)} {
 		ids = slices.AppendSeq(ids, known)
 	}
 	for id := r.sources.newest().LastTable + 1; id <= last; id++ {

@@ -33,7 +33,8 @@ type roller struct {
 	incarnation table.Incarnation
 	sources     *sources
 	drops       drops
-	created     map[table.ID]string
+	created     map[table.ID][]store.Object // the notes of each table's creation
+	log         map[table.ID]logged
 
 	keepRetention bool
 }
@@ -51,6 +52,7 @@ type stock struct {
 	id      table.ID
 	saved   []*table.Snapshot // in the sources, newest source first
 	objects map[string]int64  // the sizes of those under its prefix
+	log     logged
 	// manifests are those that can be read, by key, and unreadable is the others.
 	manifests  map[string]*archive.Manifest
 	unreadable []string
@@ -61,12 +63,23 @@ func (s *stock) lacks(object string) bool {
 	return !ok
 }
 
+// hasArchive reports whether the table has had a checkpoint, or one was begun.
+func (s *stock) hasArchive() bool {
+	for key := range s.objects {
+		if strings.HasSuffix(key, manifestSuffix) || strings.HasPrefix(key, table.Prefix(s.id)+table.DataFolder+"/") {
+			return true
+		}
+	}
+	return false
+}
+
 // state is one that a table has had: a manifest, and the records that follow it.
 type state struct {
 	key      string
 	manifest *archive.Manifest
 	tail     []table.Record
 	saved    *table.Snapshot // where the tail is from, if anywhere
+	logged   run             // what the version log adds to the tail
 	// rebuilt says that the manifest stands in for a lost one. See standIn.
 	rebuilt  bool
 	progress progress
@@ -101,8 +114,10 @@ func (r *roller) measure(ctx context.Context, s *state) error {
 			note(&record)
 		}
 	}
-	for i := range s.tail {
-		note(&s.tail[i])
+	for _, records := range [][]table.Record{s.tail, s.logged.records} {
+		for i := range records {
+			note(&records[i])
+		}
 	}
 	s.progress = progress{restoredIn(head.Ticket.Incarnation), head.Version}
 	return nil
@@ -141,6 +156,7 @@ func (r *roller) roll(ctx context.Context, s *stock) (*rolled, error) {
 	if best == nil {
 		return nil, nil
 	}
+	s.log.findGap(best)
 	return best, r.findAbandoned(ctx, best)
 }
 
@@ -165,6 +181,14 @@ func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error
 	for key, m := range s.manifests {
 		states = append(states, &state{key: key, manifest: m})
 	}
+	states = append(states, s.log.replay(states)...)
+	if s.log.first != nil {
+		first := &state{manifest: &archive.Manifest{}, saved: &table.Snapshot{Root: *s.log.first}}
+		// A table that has lost its checkpoints is left out, with all its objects, rather than emptied.
+		if states = append(states, s.log.replay([]*state{first})...); !s.hasArchive() {
+			states = append(states, first)
+		}
+	}
 	for _, each := range states {
 		if err := r.measure(ctx, each); err != nil {
 			return nil, err
@@ -179,10 +203,16 @@ func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error
 		}
 		return 1
 	}
-	source := func(of *state) int { return slices.Index(append(slices.Clip(s.saved), nil), of.saved) }
+	source := func(of *state) int {
+		if i := slices.Index(s.saved, of.saved); i >= 0 && of.logged.records == nil {
+			return i
+		}
+		return len(s.saved)
+	}
 	slices.SortFunc(states, func(a, b *state) int {
 		return cmp.Or(b.progress.compare(a.progress), cmp.Compare(source(a), source(b)),
-			cmp.Compare(b.manifest.Through, a.manifest.Through), cmp.Compare(standing(a), standing(b)), strings.Compare(b.key, a.key))
+			cmp.Compare(b.logged.restoredIn, a.logged.restoredIn), cmp.Compare(b.manifest.Through, a.manifest.Through),
+			cmp.Compare(len(b.tail)+len(b.logged.records), len(a.tail)+len(a.logged.records)), cmp.Compare(standing(a), standing(b)), strings.Compare(b.key, a.key))
 	})
 	return states, nil
 }
@@ -236,31 +266,34 @@ func (r *roller) assemble(ctx context.Context, s *stock, from *state) (_ *rolled
 	t := &rolled{stock: s, manifest: from.manifest, progress: from.progress}
 	t.Snapshot = table.Snapshot{ID: s.id, Root: from.manifest.Root(from.key), Head: from.manifest.Head, Tail: from.tail}
 	if from.key == "" {
-		t.Root = firstRoot(from.saved)
+		t.Root = from.saved.FirstRoot()
 	}
-	for i := range t.Tail {
-		record := &t.Tail[i]
-		if record.Kind == table.AddColumn || record.Kind.Alters() || record.Kind == table.SetRetention {
-			t.Root.Generation = record.Change.Generation // which a restore may have raised by more than one
-			if t.Root, err = t.Root.Apply(record.Change); err != nil {
-				return nil, fmt.Errorf("version %d: %w", record.Version, err)
-			}
-		}
-		t.Head = record.Head()
+	if err := t.apply(from.tail); err != nil {
+		return nil, err
 	}
 	if from.rebuilt {
 		t.Root = from.saved.Root // Not all of it can be worked back to the manifest's version.
 	}
-	t.reached = t.Head.Version
+	if err := t.apply(from.logged.records); err != nil {
+		return nil, err
+	}
+	t.Tail, t.reached = append(slices.Clip(t.Tail), from.logged.records...), t.Head.Version
 	return t, r.findDamage(ctx, t, from.rebuilt)
 }
 
-// firstRoot returns the root at version 0 of a table that has had no checkpoint.
-func firstRoot(saved *table.Snapshot) table.Root {
-	first := saved.Root.Before(saved.Tail)
-	root := table.NewRoot(first.Name, first.Schema)
-	root.Annotations, root.Dropped = first.Annotations, first.Dropped
-	return root
+// apply brings t's root and head forward.
+func (t *rolled) apply(records []table.Record) (err error) {
+	for i := range records {
+		record := &records[i]
+		if record.Kind == table.AddColumn || record.Kind.Alters() || record.Kind == table.SetRetention {
+			t.Root.Generation = record.Change.Generation // which a restore may have raised by more than one
+			if t.Root, err = t.Root.Apply(record.Change); err != nil {
+				return fmt.Errorf("version %d: %w", record.Version, err)
+			}
+		}
+		t.Head = record.Head()
+	}
+	return nil
 }
 
 // history yields those of t's records above after that it still has.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
@@ -22,14 +23,17 @@ type restored struct {
 
 // survey finds out what one table comes back as, and what it has lost. It only reads.
 func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapshot, objects map[string]int64) (restored, error) {
-	result := restored{id: id, saved: saved, Outcome: Outcome{Table: r.created[id], Erased: r.drops.erased[id]}}
+	result := restored{id: id, saved: saved, Outcome: Outcome{Erased: r.drops.erased[id]}}
+	for _, note := range r.created[id] {
+		result.Table = strings.TrimPrefix(note.Key, table.CreatedPrefixOf(id))
+	}
 	if len(saved) > 0 {
 		result.Table, result.Saved = saved[0].Root.Name, &saved[0].Head.Version
 	}
 	if result.Erased {
 		return result, nil
 	}
-	s := &stock{id: id, saved: saved, objects: objects}
+	s := &stock{id: id, saved: saved, objects: objects, log: r.log[id]}
 	t, err := r.roll(ctx, s)
 	if err != nil {
 		return result, err

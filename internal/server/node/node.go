@@ -318,6 +318,7 @@ func (n *Node) connect() (err error) {
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
+		SaveTails: !c.TrustCatalog,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex

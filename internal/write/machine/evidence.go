@@ -17,6 +17,8 @@ import (
 // The stamp rides in the next pack. The origin asks for one by uploading no rows, so it is hedged and kept within
 // the budget like any write. Only the acknowledgment waits for that: the turn and the next swap know nothing of it.
 //
+// The driver gives a pack its stamp only together with the versions up to it, so that a restore has them too (package versionlog).
+//
 // A stamp is always the revision of a swap that has landed, so no crash can make a sound catalog look old.
 // The catalog counts some other changes as swaps, such as a new table or token. Their stamps are asked for with Attempt.Stamp.
 

@@ -1,5 +1,5 @@
 """The brief: data that was confirmed as saved is never lost. The default catalog of one member loses its disk, and the store is whole.
-A write that came after both the backup and its table's last checkpoint is in a pack, but `restore` can only name the loss."""
+A write that came after both the backup and its table's last checkpoint was in a pack, but `restore` could only name the loss."""
 from _durability_parts import *
 from harness import *
 

@@ -169,7 +169,6 @@ class History:
         if fault == "old disk":
             shutil.rmtree(c.directory / "snapshot", ignore_errors=True)
             copy_disk(c, "catalog-1", "snapshot")
-        archived = [(set(t.rows), t.next_id) for t in self.tables]
         self.start(LONG)
         self.use(3)
         stop(c)
@@ -188,7 +187,7 @@ class History:
             expect(not self.restore("last.backup"), "a move that loses nothing was refused")
             refused = ""
         else:
-            allowed = [(set(range(next_id, t.next_id)), rows) for t, (rows, next_id) in zip(self.tables, archived)]
+            allowed = [()] * len(self.tables)  # The version log has them all. A repeat may still look like a loss.
             if fault == "old disk":
                 starts = c.log("catalog-1").count("is serving")
                 shutil.rmtree(c.directory / "lost", ignore_errors=True)
@@ -200,9 +199,11 @@ class History:
                 refused = self.restore("old.backup")
         self.start(SHORT)
         for i, t in enumerate(self.tables):
+            columns = t.columns
             t.check(f"after {fault}, {'with' if refused else 'without'} --accept-loss", *(allowed[i] if refused else ()))
+            expect(fault == "objects" or t.columns == columns, f"after {fault}, {t.name} has the columns {t.columns}, and had {columns}")
             t.last_write = None if refused else t.last_write
-            t.may_forget |= bool(refused) and (fault != "objects" or f"in {t.name}," in refused)
+            t.may_forget |= fault == "objects" and f"in {t.name}," in refused
         if refused:
             self.verify(f"after {fault}")
 

@@ -1,0 +1,226 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// logged is what the version log has of one table. See package versionlog.
+type logged struct {
+	first *table.Root // at version 0, if that is known
+	// runs are its records without gaps, in order.
+	runs []run
+}
+
+type run struct {
+	restoredIn table.Epoch // as in table.Log
+	records    []table.Record
+}
+
+// logReader gathers the parts of the log, which overlap.
+type logReader struct {
+	mu      sync.Mutex
+	roots   map[table.ID][]byte
+	records map[place][]byte // empty where two parts disagree
+}
+
+type place struct {
+	table table.ID
+	progress
+}
+
+// readLog reads all of the log that may be newer than the sources. A part that is lost or damaged leaves a gap.
+func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]int64) (map[table.ID]logged, error) {
+	newest := r.sources.newest()
+	all := logReader{roots: map[table.ID][]byte{}, records: map[place][]byte{}}
+	reads, reading := errgroup.WithContext(ctx)
+	reads.SetLimit(packsAtOnce)
+	read := func(key string, offset, size int64) {
+		reads.Go(func() error {
+			log, err := r.readPart(reading, key, offset, size)
+			if log.RestoredIn >= newest.RestoredIn { // or else that restore has dealt with it
+				all.add(log)
+			}
+			return err
+		})
+	}
+	for _, prefix := range []string{table.PackPrefix, table.StampPrefix} {
+		for o, err := range r.store.List(reading, prefix, "") {
+			if err != nil {
+				return nil, cmp.Or(reads.Wait(), err)
+			}
+			// A pack is named after an epoch by which its versions had landed.
+			if offset, ok := table.LogOffset(o.Key); ok && (epochOf(o.Key) >= newest.position().Epoch || newest.Unreadable != nil) {
+				read(o.Key, offset, o.Size)
+			}
+		}
+	}
+	for _, sizes := range objects {
+		for key, size := range sizes {
+			if _, ok := table.TailVersion(key); ok {
+				read(key, 0, size)
+			}
+		}
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	if err := r.readCreated(ctx, &all); err != nil {
+		return nil, err
+	}
+	return all.byTable(), nil
+}
+
+// readCreated adds the first roots of the tables that have no version in the log, and are in no source.
+func (r *roller) readCreated(ctx context.Context, all *logReader) error {
+	known := map[table.ID]bool{}
+	for id := range all.roots {
+		known[id] = true
+	}
+	for _, t := range r.sources.newest().Tables {
+		known[t.ID] = true
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(packsAtOnce)
+	for id, notes := range r.created {
+		// Two notes mean that a rollback has undone a creation, and do not say which.
+		if known[id] || len(notes) != 1 {
+			continue
+		}
+		reads.Go(func() error {
+			log, err := r.readPart(ctx, notes[0].Key, 0, notes[0].Size)
+			all.add(log)
+			return err
+		})
+	}
+	return reads.Wait()
+}
+
+// readPart returns an empty log for one that is lost or damaged.
+func (r *roller) readPart(ctx context.Context, key string, offset, size int64) (log table.Log, _ error) {
+	if size <= offset {
+		return log, nil
+	}
+	sound := store.WithCheck(ctx, func(b []byte) error {
+		_, err := table.ParseLog(b)
+		return err
+	})
+	body, err := r.store.Get(sound, key, offset, size-offset)
+	if err == nil {
+		log, err = table.ParseLog(body)
+	}
+	if archive.IsDamage(err) {
+		return table.Log{}, nil
+	}
+	return log, err
+}
+
+func (l *logReader) add(log table.Log) {
+	for _, e := range log.Entries {
+		record, err := table.Unmarshal(e.Record, table.RecordFromProto)
+		at := place{e.Table, progress{log.RestoredIn, record.Version}}
+		l.mu.Lock()
+		switch other, again := l.records[at]; {
+		case e.FirstRoot != nil:
+			l.roots[e.Table] = e.FirstRoot
+		case err != nil:
+		case !again:
+			l.records[at] = e.Record
+		case !bytes.Equal(other, e.Record): // The history has forked, as it can with --trust-catalog.
+			l.records[at] = nil
+		}
+		l.mu.Unlock()
+	}
+}
+
+func (l *logReader) byTable() map[table.ID]logged {
+	tables := map[table.ID]logged{}
+	for id, stored := range l.roots {
+		if root, err := table.Unmarshal(stored, table.RootFromProto); err == nil {
+			tables[id] = logged{first: &root}
+		}
+	}
+	for _, at := range slices.SortedFunc(maps.Keys(l.records), func(a, b place) int { return a.compare(b.progress) }) {
+		if l.records[at] == nil {
+			continue
+		}
+		record, _ := table.Unmarshal(l.records[at], table.RecordFromProto) // as add has done before
+		t := tables[at.table]
+		if n := len(t.runs); n == 0 || t.runs[n-1].restoredIn != at.restoredIn || !follows(&record, t.runs[n-1].head()) {
+			t.runs = append(t.runs, run{restoredIn: at.restoredIn})
+		}
+		last := &t.runs[len(t.runs)-1]
+		last.records = append(last.records, record)
+		tables[at.table] = t
+	}
+	return tables
+}
+
+func (r *run) head() table.Head { return r.records[len(r.records)-1].Head() }
+
+func follows(next *table.Record, parent table.Head) bool {
+	want := *next
+	want.Follow(parent)
+	return want.Head() == next.Head() && want.FirstRow == next.FirstRow && !next.Ticket.Less(parent.Ticket)
+}
+
+// after returns the records that continue a history which ends at head, if the run is of that history.
+// The catalog has had that head in the epoch known or a later one.
+func (r *run) after(head table.Head, known table.Epoch) []table.Record {
+	first, since := r.records[0].Version, restoredIn(r.records[0].Ticket.Incarnation)
+	switch {
+	case head.Version+1 < first || head.Version >= r.head().Version:
+		return nil
+	case head.Version >= first:
+		if r.records[head.Version-first].Head() != head {
+			return nil
+		}
+	case !follows(&r.records[0], head):
+		return nil
+	// Between two restores there is only one history. But a head from before a restore may have been abandoned by it.
+	case head.Version > 0 && restoredIn(head.Ticket.Incarnation) != since && known < since:
+		return nil
+	}
+	return r.records[head.Version+1-first:]
+}
+
+// replay returns the states that the log leads to from some others.
+func (l *logged) replay(states []*state) (further []*state) {
+	for _, s := range states {
+		head, known := s.manifest.Head, epochOf(s.key)-min(epochOf(s.key), leadEpochs)
+		if n := len(s.tail); n > 0 {
+			head, known = s.tail[n-1].Head(), s.saved.Epoch
+		}
+		for _, r := range l.runs {
+			if records := r.after(head, known); records != nil {
+				next := *s
+				next.logged = run{r.restoredIn, records}
+				further = append(further, &next)
+			}
+		}
+	}
+	return further
+}
+
+// findGap notes a loss if the log has versions beyond t's, which it could not reach.
+func (l *logged) findGap(t *rolled) {
+	for _, r := range slices.Backward(l.runs) {
+		for _, record := range slices.Backward(r.records) {
+			at := progress{restoredIn(record.Ticket.Incarnation), record.Version}
+			if record.Kind != table.Checkpoint && !isRestore(record.Ticket.Incarnation) && at.compare(t.progress) > 0 {
+				t.lose("the version log goes up to version %d, but a part of it is lost or damaged, so the table ends at version %d", record.Version, t.reached)
+				return
+			}
+		}
+	}
+}

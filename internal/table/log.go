@@ -1,0 +1,85 @@
+package table
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/turntable-db/turntable/internal/format/pb"
+)
+
+// Log is a part of the version log: the store's copy of the versions that no checkpoint has yet. Only a restore reads it.
+// Package versionlog says how it is written. The parts overlap, and are in no order.
+type Log struct {
+	// RestoredIn is the epoch of the last restore before it, or 0. A restore may give a version's number to another.
+	RestoredIn Epoch
+	Entries    []LogEntry
+}
+
+// LogEntry has either a version's Record or the table's Root at version 0, in its stored form.
+type LogEntry struct {
+	Table             ID
+	Record, FirstRoot []byte
+}
+
+// FirstRoot returns the root at version 0 of a table that has had no checkpoint. Its tail must be whole.
+func (s *Snapshot) FirstRoot() Root {
+	first := s.Root.Before(s.Tail)
+	root := NewRoot(first.Name, first.Schema)
+	root.Annotations, root.Dropped = first.Annotations, first.Dropped
+	return root
+}
+
+// FirstRootEntry returns FirstRoot as the log has it.
+func (s *Snapshot) FirstRootEntry() LogEntry {
+	root := s.FirstRoot()
+	return LogEntry{Table: s.ID, FirstRoot: Marshal(root.Proto())}
+}
+
+// Marshal returns its stored form, which ends in a checksum.
+func (l Log) Marshal() []byte {
+	p := &pb.VersionLog{RestoredIn: uint64(l.RestoredIn), Entries: make([]*pb.VersionLog_Entry, len(l.Entries))}
+	for i, e := range l.Entries {
+		p.Entries[i] = &pb.VersionLog_Entry{Table: uint64(e.Table), Record: e.Record, FirstRoot: e.FirstRoot}
+	}
+	b := Marshal(p)
+	return binary.BigEndian.AppendUint32(b, Checksum(b))
+}
+
+// ParseLog is the inverse of Log.Marshal.
+func ParseLog(b []byte) (Log, error) {
+	end := len(b) - 4
+	if end < 0 || binary.BigEndian.Uint32(b[end:]) != Checksum(b[:end]) {
+		return Log{}, fmt.Errorf("%w: a part of the version log does not match its checksum", ErrMalformed)
+	}
+	return Unmarshal(b[:end], func(p *pb.VersionLog) (Log, error) {
+		l := Log{RestoredIn: Epoch(p.RestoredIn)}
+		for _, e := range p.Entries {
+			l.Entries = append(l.Entries, LogEntry{ID(e.Table), e.Record, e.FirstRoot})
+		}
+		return l, nil
+	})
+}
+
+// WithLog returns the key, still without its stamp, of a pack that has a Log from an offset to its end.
+func WithLog(key string, offset int) string { return key + "_" + strconv.FormatInt(int64(offset), 16) }
+
+// LogOffset returns where a pack's Log starts, if it has one.
+func LogOffset(key string) (offset int64, ok bool) {
+	key, _, _ = strings.Cut(key, ".")
+	_, digits, _ := strings.Cut(key, "_")
+	offset, err := strconv.ParseInt(digits, 16, 64)
+	return offset, err == nil && offset >= 0
+}
+
+// tailFolder holds the Logs of a tail that has outlived the packs in which it was logged.
+const tailFolder = "tails"
+
+// NewTailKey names one of those, which ends with a version. It is garbage once a checkpoint has that version.
+func NewTailKey(id ID, e Epoch, version uint64) string {
+	return NewObjectKey(id, tailFolder, e, strconv.FormatUint(version, 10))
+}
+
+// TailVersion returns the version in a key from NewTailKey.
+func TailVersion(key string) (version uint64, ok bool) { return versionIn(tailFolder, key) }

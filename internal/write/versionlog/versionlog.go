@@ -1,0 +1,310 @@
+// Package versionlog keeps a copy of the newest versions in the store, so that they outlive the catalog.
+//
+// Nothing is acknowledged or read until a pack is durable whose stamp is the revision of its swap, or a later one (see
+// machine/evidence.go). This package adds one rule: a pack that gets a stamp ends in the records of all versions up to that
+// revision, except for those that are known to be in the store already. So the log has no gaps, and costs no request of its own.
+//
+// Whichever node stores the pack takes the records from the catalog, which it watches for as long as it is asked for
+// stamps. They have landed, so the log has no failed write and no repeat. No node owns the log or hands it over: several
+// may store the same record, and one that knows too little only stores more.
+//
+// The log is deleted with the packs, which stay until a checkpoint has their versions. What that leaves out is logged again:
+//   - A table at rest has one version after its manifest, which is that checkpoint's own. It is logged with the next.
+//   - Likewise a table's first root is logged with its first version.
+//   - Garbage collection itself saves a tail that gets no checkpoint.
+package versionlog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// maxPartBytes is the most that goes at the end of a pack, unless one swap has more. The rest gets packs of its own first.
+	maxPartBytes = 1 << 20
+	// noteBytes is how much a node logs before it tells the others, and so about the most that they log needlessly.
+	noteBytes = 64 << 10
+	// maxWatchedBytes ends a watch that has brought so much more than has been logged.
+	maxWatchedBytes = 64 << 20
+	// unusedFor ends one too. A watch that is silent for stalledAfter although the catalog has moved is made anew.
+	unusedFor, stalledAfter = time.Minute, 500 * time.Millisecond
+	retryPause              = 50 * time.Millisecond
+)
+
+// Catalog is what a Log needs of *catalog.Client.
+type Catalog interface {
+	Follow(ctx context.Context, after int64, seen func(catalog.Changes)) error
+	Parents(ctx context.Context, versions []catalog.Landing) ([]table.LogEntry, error)
+	NoteLogged(ctx context.Context, revision int64) error
+}
+
+// Part is what a pack must end in to get a stamp.
+type Part struct {
+	Stamp int64
+	// Epoch is the least that the pack may be named after, so that garbage collection sees its versions before it takes the pack.
+	Epoch table.Epoch
+	Bytes []byte // a table.Log, or nil if there is nothing to add
+}
+
+// Log is one node's share in the log. It is safe for concurrent use.
+type Log struct {
+	ctx     context.Context
+	catalog Catalog
+	store   func(Part) error // as a pack without rows
+
+	mu      sync.Mutex
+	changed chan struct{} // is closed and replaced whenever anything below has
+	// The store has every version up to the revision logged. pending has the others up to seen, in order.
+	logged, seen      int64
+	pending           []*version
+	epoch, restoredIn table.Epoch
+	// last has each table's newest record that has been seen, but only if it is a checkpoint's, and otherwise nil.
+	last map[table.ID][]byte
+
+	watch            *watch // or nil
+	used             time.Time
+	unnoted          int // bytes
+	noting, spilling bool
+}
+
+type version struct {
+	catalog.Landing
+	// parent is logged with it. orphan says that the catalog must first be asked for that.
+	parent table.LogEntry
+	orphan bool
+}
+
+type watch struct {
+	end   context.CancelFunc
+	heard time.Time // zero until it has caught up
+	bytes int
+}
+
+// New returns a log that works until ctx ends. It makes no request until it is used.
+func New(ctx context.Context, c Catalog, store func(Part) error) *Log {
+	return &Log{ctx: ctx, catalog: c, store: store, changed: make(chan struct{}), last: map[table.ID][]byte{}}
+}
+
+// Logged returns the highest stamp that needs no Part.
+func (l *Log) Logged() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.logged
+}
+
+// Part returns the part for a stamp. It fails only when ctx ends. Stored must follow once the part is durable.
+func (l *Log) Part(ctx context.Context, stamp int64) (Part, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for began := time.Now(); stamp > l.logged; {
+		if err := ctx.Err(); err != nil {
+			return Part{}, err
+		}
+		if l.used = time.Now(); l.seen < stamp {
+			l.keepWatching(began)
+			l.wait(ctx)
+			continue
+		}
+		versions, whole := l.upTo(stamp)
+		switch {
+		case !whole:
+			if !l.spilling {
+				l.spilling = true
+				go l.spill(stamp)
+			}
+			l.wait(ctx)
+		case l.findParents(ctx, versions) != nil:
+			l.wait(ctx)
+		default:
+			return l.part(versions, stamp), nil
+		}
+	}
+	return Part{Stamp: stamp}, nil
+}
+
+// Stored says that a part is durable.
+func (l *Log) Stored(p Part) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unnoted += l.advance(p.Stamp)
+	if l.unnoted < noteBytes || l.noting {
+		return
+	}
+	l.unnoted, l.noting = 0, true
+	go func(logged int64) {
+		_ = l.catalog.NoteLogged(l.ctx, logged) // The next one makes up for it.
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.noting = false
+	}(l.logged)
+}
+
+// All methods below but spill, follow and onChanges are called with l.mu held.
+
+// advance forgets the versions up to a revision that has been logged, and returns their bytes.
+func (l *Log) advance(logged int64) (bytes int) {
+	l.logged, l.seen = max(l.logged, logged), max(l.seen, logged)
+	n := 0
+	for ; n < len(l.pending) && l.pending[n].Revision <= logged; n++ {
+		bytes += len(l.pending[n].Record)
+	}
+	l.pending = slices.Delete(l.pending, 0, n)
+	if l.watch != nil {
+		l.watch.bytes = max(l.watch.bytes-bytes, 0)
+	}
+	close(l.changed)
+	l.changed = make(chan struct{})
+	return bytes
+}
+
+// wait lets go of l.mu until something has changed, or for a moment.
+func (l *Log) wait(ctx context.Context) {
+	changed := l.changed
+	l.mu.Unlock()
+	defer l.mu.Lock()
+	select {
+	case <-changed:
+	case <-time.After(retryPause):
+	case <-ctx.Done():
+	}
+}
+
+// upTo returns the pending versions up to a stamp, or else as many of the oldest swaps as fit in a part.
+func (l *Log) upTo(stamp int64) (_ []*version, whole bool) {
+	n := 0
+	for bytes := 0; n < len(l.pending) && l.pending[n].Revision <= stamp; n++ {
+		if bytes >= maxPartBytes && l.pending[n].Revision > l.pending[n-1].Revision {
+			return slices.Clone(l.pending[:n]), false
+		}
+		bytes += len(l.pending[n].Record)
+	}
+	return slices.Clone(l.pending[:n]), true
+}
+
+// findParents lets go of l.mu while it asks the catalog.
+func (l *Log) findParents(ctx context.Context, versions []*version) error {
+	var orphans []*version
+	var asked []catalog.Landing
+	for _, v := range versions {
+		if v.orphan {
+			orphans, asked = append(orphans, v), append(asked, v.Landing)
+		}
+	}
+	if orphans == nil {
+		return nil
+	}
+	l.mu.Unlock()
+	parents, err := l.catalog.Parents(ctx, asked)
+	l.mu.Lock()
+	for i, parent := range parents {
+		parent.Record = ifCheckpoint(parent.Record)
+		orphans[i].parent, orphans[i].orphan = parent, false
+	}
+	return err
+}
+
+// ifCheckpoint returns a record if it is a checkpoint's, and otherwise nil. Most others are too long to be worth decoding.
+func ifCheckpoint(record []byte) []byte {
+	const longest = 4 << 10
+	if record == nil || len(record) > longest {
+		return nil
+	}
+	if r, err := table.Unmarshal(record, table.RecordFromProto); err != nil || r.Kind != table.Checkpoint {
+		return nil
+	}
+	return record
+}
+
+func (l *Log) part(versions []*version, stamp int64) Part {
+	log := table.Log{RestoredIn: l.restoredIn}
+	for _, v := range versions {
+		if v.parent.Record != nil || v.parent.FirstRoot != nil {
+			log.Entries = append(log.Entries, v.parent)
+		}
+		log.Entries = append(log.Entries, table.LogEntry{Table: v.Table, Record: v.Record})
+	}
+	if log.Entries == nil {
+		return Part{Stamp: stamp}
+	}
+	return Part{Stamp: stamp, Epoch: l.epoch, Bytes: log.Marshal()}
+}
+
+// spill stores the oldest versions until those up to a stamp fit in one part. That is for the first stamp after a
+// restore or an upgrade, which needs all tails. It goes on when those who wait for it give up.
+func (l *Log) spill(stamp int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer func() { l.spilling = false }()
+	for versions, whole := l.upTo(stamp); !whole; versions, whole = l.upTo(stamp) {
+		err := l.findParents(l.ctx, versions)
+		if err == nil {
+			part := l.part(versions, versions[len(versions)-1].Revision)
+			l.mu.Unlock()
+			if err = l.store(part); err == nil {
+				l.Stored(part)
+			}
+			l.mu.Lock()
+		}
+		if err != nil {
+			l.wait(l.ctx)
+			return
+		}
+	}
+}
+
+// keepWatching is for a caller that has been waiting for the watch since a time.
+func (l *Log) keepWatching(since time.Time) {
+	if w := l.watch; w == nil {
+		ctx, end := context.WithCancel(l.ctx)
+		l.watch = &watch{end: end}
+		go l.follow(ctx, l.watch, l.seen)
+	} else if !w.heard.IsZero() && min(time.Since(w.heard), time.Since(since)) > stalledAfter {
+		w.end()
+	}
+}
+
+func (l *Log) follow(ctx context.Context, w *watch, after int64) {
+	defer w.end()
+	err := l.catalog.Follow(ctx, after, func(c catalog.Changes) { l.onChanges(w, c) })
+	if !errors.Is(err, context.Canceled) {
+		time.Sleep(retryPause)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.watch = nil
+	clear(l.last) // The next watch leaves out what others have logged.
+	if l.abandoned(w) {
+		l.pending, l.seen = nil, l.logged
+	}
+}
+
+func (l *Log) abandoned(w *watch) bool {
+	return w.bytes > maxWatchedBytes || time.Since(l.used) > unusedFor
+}
+
+func (l *Log) onChanges(w *watch, c catalog.Changes) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, landing := range c.Landings {
+		parent, known := l.last[landing.Table]
+		l.last[landing.Table] = ifCheckpoint(landing.Record)
+		if landing.Revision <= l.seen {
+			continue
+		}
+		l.pending = append(l.pending, &version{landing, table.LogEntry{Table: landing.Table, Record: parent}, !known})
+		if !w.heard.IsZero() {
+			w.bytes += len(landing.Record)
+		}
+	}
+	l.seen, l.epoch, l.restoredIn, w.heard = max(l.seen, c.Through), max(l.epoch, c.Epoch), c.RestoredIn, time.Now()
+	l.advance(c.Logged)
+	if l.abandoned(w) {
+		w.end()
+	}
+}

@@ -1,0 +1,177 @@
+package versionlog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// fake is a catalog of one table, with a version at each revision. A record is its revision's lowest byte, many times over.
+type fake struct {
+	mu       sync.Mutex
+	landings []catalog.Landing
+	logged   int64
+	watches  int
+	open     int
+	deaf     int // the watch with this number hears nothing after it has caught up
+}
+
+func (f *fake) land(n, size int) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for range n {
+		at := len(f.landings) + 1
+		f.landings = append(f.landings, catalog.Landing{Revision: int64(at), Table: 1, Version: uint64(at), Record: bytes.Repeat([]byte{byte(at)}, size)})
+	}
+	return int64(len(f.landings))
+}
+
+func (f *fake) Follow(ctx context.Context, after int64, seen func(catalog.Changes)) error {
+	f.mu.Lock()
+	f.watches, f.open = f.watches+1, f.open+1
+	number := f.watches
+	for first := true; ctx.Err() == nil; first = false {
+		if after = max(after, f.logged); first || number != f.deaf && int(after) < len(f.landings) {
+			seen(catalog.Changes{Through: int64(len(f.landings)), Landings: f.landings[after:], Logged: f.logged, Epoch: 7})
+			after = int64(len(f.landings))
+		}
+		f.mu.Unlock()
+		time.Sleep(10 * time.Millisecond)
+		f.mu.Lock()
+	}
+	f.open--
+	f.mu.Unlock()
+	return ctx.Err()
+}
+
+func (f *fake) Parents(_ context.Context, versions []catalog.Landing) ([]table.LogEntry, error) {
+	return make([]table.LogEntry, len(versions)), nil
+}
+
+func (f *fake) NoteLogged(_ context.Context, revision int64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.logged = revision
+	return nil
+}
+
+func (f *fake) watching() bool {
+	time.Sleep(time.Second)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.open > 0
+}
+
+func inBubble(t *testing.T, test func(*testing.T, context.Context, *fake)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.Sleep(time.Second)
+		defer cancel()
+		test(t, ctx, &fake{})
+	})
+}
+
+func revisions(t *testing.T, p Part) (all []byte) {
+	t.Helper()
+	if p.Bytes == nil {
+		return nil
+	}
+	log, err := table.ParseLog(p.Bytes)
+	if err != nil || p.Epoch != 7 {
+		t.Fatalf("a part of epoch %d: %v", p.Epoch, err)
+	}
+	for _, e := range log.Entries {
+		all = append(all, e.Record[0])
+	}
+	return all
+}
+
+func wantPart(t *testing.T, l *Log, stamp int64, want ...byte) Part {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	p, err := l.Part(ctx, stamp)
+	if got := revisions(t, p); err != nil || p.Stamp != stamp || !slices.Equal(got, want) {
+		t.Fatalf("the part for stamp %d has %v, want %v: %v", stamp, got, want, err)
+	}
+	return p
+}
+
+func TestAPartHasAllUpToItsStampThatIsNotKnownToBeStored(t *testing.T) {
+	inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
+		l := New(ctx, f, nil)
+		f.land(4, 1)
+		first := wantPart(t, l, 2, 1, 2)
+		wantPart(t, l, 3, 1, 2, 3) // The first may yet fail.
+		l.Stored(first)
+		wantPart(t, l, 1)
+		wantPart(t, l, f.land(1, 1), 3, 4, 5)
+	})
+}
+
+func TestAnotherNodeLogsOnlyWhatCameAfterTheLastNote(t *testing.T) {
+	inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
+		l := New(ctx, f, nil)
+		l.Stored(wantPart(t, l, f.land(2, noteBytes/2), 1, 2))
+		l.Stored(wantPart(t, l, f.land(1, 1), 3))
+		synctest.Wait()
+		wantPart(t, New(ctx, f, nil), f.land(1, 1), 3, 4)
+	})
+}
+
+func TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail(t *testing.T) {
+	inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
+		var stored []byte
+		tries := 0
+		l := New(ctx, f, func(p Part) error {
+			if tries++; tries == 2 {
+				return errors.New("the store is down")
+			}
+			if stored = append(stored, revisions(t, p)...); p.Stamp != int64(len(stored)) {
+				t.Errorf("the stamp %d is on %v", p.Stamp, stored)
+			}
+			return nil
+		})
+		wantPart(t, l, f.land(7, maxPartBytes/2), 7)
+		if !slices.Equal(stored, []byte{1, 2, 3, 4, 5, 6}) {
+			t.Errorf("stored %v", stored)
+		}
+	})
+}
+
+func TestASilentWatchIsMadeAnew(t *testing.T) {
+	inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
+		f.deaf = 1
+		l := New(ctx, f, nil)
+		wantPart(t, l, f.land(1, 1), 1)
+		wantPart(t, l, f.land(1, 1), 1, 2)
+	})
+}
+
+func TestAWatchEndsWhenItIsNotUsedOrHoldsTooMuch(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
+			l, size := New(ctx, f, nil), maxWatchedBytes+1
+			l.Stored(wantPart(t, l, f.land(1, 1), 1))
+			if !f.watching() {
+				t.Error("it ends early")
+			}
+			if !full {
+				time.Sleep(unusedFor)
+				size = 1
+			}
+			if f.land(1, size); f.watching() {
+				t.Error("it goes on")
+			}
+			wantPart(t, l, 2, 2)
+		})
+	}
+}
