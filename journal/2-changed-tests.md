@@ -493,8 +493,8 @@ An engineer who made none of them read each one.
 | `test_the_readme_works` | Its steps keep Go's caches, which they lost with their own `HOME`. Their limit of 120 s is the same. | They spent most of it on compiling what the first terminal had just built, and on a busy machine ran out of it. Checked: the steps, their limit and what they must print are the same. They are no longer tried with empty caches, which a reader who has run the first terminal does not have. |
 | The case `readers-of-every-kind-see-an-unstamped-version` | It looks for a second append in the history, where it looked for version 2, which may be a checkpoint. This change had no row. | As strict, by an independent check: the write is seen whatever its version. |
 | `awaitGone` in `test/removal` | If an encoded copy outlasts the last plain one, it looks again until the same limit. | It failed at 26 s of the promised 36, since it demanded that encoded copies go no later than plain ones, which nothing promises. Checked independently, and as strict on the promise: the limit, the workload and both searches are the same. |
-| `TestRestoreBringsBackTheTail`, `TestANodeThatSleptThroughARestoreStartsAfresh`, `TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches`, `TestARestoreSaysWhenItBringsDeletedRowsBack`, `TestARestoreKeepsAnUpdateInItsTailAndWarnsOfALaterOne`, and the users of `restore` in `test/removal` and `loseCatalog` in `test/alter` | They damage the version log when they lose the catalog, and some stop their nodes first for that. No demand has changed. | They test what follows a restore that loses versions, which [now takes that second fault](r4-30-lost-catalog-costs-the-last-writes.md). Not yet checked independently. |
-| The case `random-damage-costs-only-what-was-lost` | After a lost or old catalog it demands every row, delete, column and name of a write. It used to excuse all that came after the last checkpoint. | Stricter, with the same seed and workload. Not yet checked independently. |
+| `TestRestoreBringsBackTheTail`, `TestANodeThatSleptThroughARestoreStartsAfresh`, `TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches`, `TestARestoreSaysWhenItBringsDeletedRowsBack`, `TestARestoreKeepsAnUpdateInItsTailAndWarnsOfALaterOne`, and the users of `restore` in `test/removal` and `loseCatalog` in `test/alter` | They damage the version log when they lose the catalog, and some stop their nodes first for that. No demand has changed. | They test what follows a restore that loses versions, which [now takes that second fault](r4-30-lost-catalog-costs-the-last-writes.md). Checked, and as strict: no assertion, limit or workload changed, and rows and stamps stay whole. The helper also blanks the notes of creation, which were empty before. These tests say nothing of the log, not even those that lose nothing. |
+| The case `random-damage-costs-only-what-was-lost` | After a lost or old catalog it demands every row, delete, column and name of a write. It used to excuse all that came after the last checkpoint. | Stricter, with the same seed and workload. Checked: it draws the same numbers, and excuses as much as before after a lost object, and nothing after a lost catalog. The names that it repeats at the end are producers', not keys. It still allows a needless `--accept-loss`, except in a move. |
 | The planted bug `backup-staged-table-is-restored-as-live` | It patches `table/log.go`. | The same line has moved there. |
 | The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. It awaits its check. |
 | The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. As strict, by an independent check: it is the same step of one revision, in the same search for a stamp, and the unchanged test still catches it. |

@@ -182,6 +182,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Two absences were still believed from an old store](r4-30-absences-that-were-still-believed.md)
 - [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
 - [A restore took a lost file's rows from an abandoned history, and passed over a sound input](r4-30-attack-on-lost-files-inputs.md)
+- [Five faults of the version log](r4-30-attack-on-the-version-log.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
 - [A catalog that was rolled back by a moment lost acknowledged writes](r4-30-catalog-rolled-back-by-a-moment.md)
@@ -193,9 +194,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A full store kept its garbage for good](r4-30-full-store-kept-its-garbage.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
-- [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
-- [A lost catalog still costs the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
+- [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [The repeat of a delete was told that its key had been reused, after the store had lost its marker](r4-30-lost-marker-refused-a-repeat.md)
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)

@@ -35,3 +35,4 @@ A restore cannot tell whether the log has lost its end, so it still counts the r
 
 **The tests.** `log_test.go` in `backup`, with the seeded `TestALostCatalogCostsNoAcknowledgedVersion`, the tests of `versionlog`, `TestATailThatOutlivesItsLogIsSavedOnceAndKeptUntilACheckpoint`, the planted bugs `log-*`,
 and the cases `a-lost-catalog-costs-the-last-writes`, `a-catalog-lost-under-load-costs-acknowledged-writes` and `random-damage-costs-only-what-was-lost`. The simulator has no model of the log, which is outside the machine.
+`TestALostCatalogIsExpectedToCostNewTokensAndEmptyNamespaces` and `TestAFullStoreIsExpectedToGetAStampWithoutTheLog` show what is left. [An attack](r4-30-attack-on-the-version-log.md) found five faults.

@@ -2,6 +2,7 @@ package operating
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +61,21 @@ func TestAMoveChecksTheStoreAndDeletesNoPackThatItHasNotCopied(t *testing.T) {
 	}
 	if copies < 2 {
 		t.Errorf("a pack that was left in the main store has %d copies", copies)
+	}
+}
+
+func TestAMoveOfPacksTakesTheVersionLogAlong(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, up.Config{Nodes: 1})
+	depotOf(t, c, "scans").write(5)
+	c.Terminate("node-1")
+	main := c.Info().Store.Endpoint
+	env, move := remotely(c, main, "pack-stores", "move", spareStore(t, c), spareStore(t, c), spareStore(t, c))
+	succeeds(t, env, move...)
+	c.EmptyCatalog()
+	env, restore := remotely(c, main, "restore", "--json", "--accept-loss") // A slow upload's copy may look like a loss.
+	if out := succeeds(t, env, restore...); !regexp.MustCompile(`"rows": ?5\b`).MatchString(out) {
+		t.Errorf("the table lacks some of its 5 rows: %s", out)
 	}
 }
 

@@ -30,8 +30,18 @@ type run struct {
 // logReader gathers the parts of the log, which overlap.
 type logReader struct {
 	mu      sync.Mutex
-	roots   map[table.ID][]byte
+	roots   map[table.ID]firstRoot
 	records map[place][]byte // empty where two parts disagree
+}
+
+// firstRoot is the one from after the latest restore, which may have given the id of a table that it did not know to another.
+type firstRoot struct {
+	restoredIn table.Epoch
+	stored     []byte
+}
+
+func newLogReader() *logReader {
+	return &logReader{roots: map[table.ID]firstRoot{}, records: map[place][]byte{}}
 }
 
 type place struct {
@@ -42,7 +52,7 @@ type place struct {
 // readLog reads all of the log that may be newer than the sources. A part that is lost or damaged leaves a gap.
 func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]int64) (map[table.ID]logged, error) {
 	newest := r.sources.newest()
-	all := logReader{roots: map[table.ID][]byte{}, records: map[place][]byte{}}
+	all := newLogReader()
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(packsAtOnce)
 	read := func(key string, offset, size int64) {
@@ -75,7 +85,7 @@ func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]in
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	if err := r.readCreated(ctx, &all); err != nil {
+	if err := r.readCreated(ctx, all); err != nil {
 		return nil, err
 	}
 	return all.byTable(), nil
@@ -132,7 +142,9 @@ func (l *logReader) add(log table.Log) {
 		l.mu.Lock()
 		switch other, again := l.records[at]; {
 		case e.FirstRoot != nil:
-			l.roots[e.Table] = e.FirstRoot
+			if log.RestoredIn >= l.roots[e.Table].restoredIn {
+				l.roots[e.Table] = firstRoot{log.RestoredIn, e.FirstRoot}
+			}
 		case err != nil:
 		case !again:
 			l.records[at] = e.Record
@@ -145,8 +157,8 @@ func (l *logReader) add(log table.Log) {
 
 func (l *logReader) byTable() map[table.ID]logged {
 	tables := map[table.ID]logged{}
-	for id, stored := range l.roots {
-		if root, err := table.Unmarshal(stored, table.RootFromProto); err == nil {
+	for id, first := range l.roots {
+		if root, err := table.Unmarshal(first.stored, table.RootFromProto); err == nil {
 			tables[id] = logged{first: &root}
 		}
 	}
@@ -202,6 +214,10 @@ func (l *logged) replay(states []*state) (further []*state) {
 			head, known = s.tail[n-1].Head(), s.saved.Epoch
 		}
 		for _, r := range l.runs {
+			known := known
+			if first := &r.records[0]; first.Kind == table.Checkpoint && first.Change.Manifest == s.key && s.tail == nil {
+				known = r.restoredIn // The run itself says that its history has this manifest.
+			}
 			if records := r.after(head, known); records != nil {
 				next := *s
 				next.logged = run{r.restoredIn, records}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -222,5 +223,88 @@ func TestASavedTailStandsInForTheLogInPacks(t *testing.T) {
 	r.append(0)
 	r.crash()
 	r.restore(nil, false)
+	r.hasAllBut()
+}
+
+// A node that slept through a restore logs a table of which that restore knew nothing, and whose id has gone to another.
+func TestAFirstRootFromBeforeARestoreGivesWayToALaterOne(t *testing.T) {
+	part := func(restoredIn table.Epoch, name string) table.Log {
+		s := table.Snapshot{ID: scans, Root: table.NewRoot(name, table.Schema{id})}
+		return table.Log{RestoredIn: restoredIn, Entries: []table.LogEntry{s.FirstRootEntry()}}
+	}
+	abandoned, kept := part(0, "abandoned"), part(4, "kept")
+	for _, parts := range [][]table.Log{{abandoned, kept}, {kept, abandoned}} {
+		all := newLogReader()
+		for _, each := range parts {
+			all.add(each)
+		}
+		if name := all.byTable()[scans].first.Name; name != "kept" {
+			t.Errorf("the table starts from the root of %q", name)
+		}
+	}
+}
+
+// A restore gives the older of two tables with one name another, and no version tells of that.
+func TestTheLogMayRenameOrDropATableThatARestoreHasRenamed(t *testing.T) {
+	const given = "restored.table_7"
+	for _, change := range []table.Change{
+		{Kind: table.RenameTable, Alteration: table.Alteration{OldName: given, Name: "default.kept"}},
+		{Kind: table.DropTable, Alteration: table.Alteration{OldName: given, Epoch: 1}},
+	} {
+		r := newRunning(t, openCatalog(t))
+		r.append(0)
+		r.checkpoint(0)
+		r.swap()
+		r.snap.Root.Name = given
+		r.land(change)
+		r.swap()
+		r.acknowledge(0)
+		r.crash()
+		if got := r.restore(nil, false).Tables[0]; got.Table != r.snap.Root.Name || got.Dropped != (change.Kind == table.DropTable) || got.Rows != 2 {
+			t.Errorf("after a %s it restored %+v", change.Kind, got)
+		}
+	}
+}
+
+func TestALostCatalogIsExpectedToCostNewTokensAndEmptyNamespaces(t *testing.T) {
+	r, ctx := newRunning(t, openCatalog(t)), t.Context()
+	b, err := Take(ctx, r.catalog)
+	must(t, err)
+	_, err = r.catalog.PutToken(ctx, catalog.TokenID{}, catalog.TokenID{Name: "depot", Hash: strings.Repeat("0", 64)}, []byte("{}"))
+	must(t, err)
+	must(t, r.catalog.ChangeNamespace(ctx, "empty", func(map[string]string) (map[string]string, error) { return map[string]string{}, nil }))
+	kept := func() (n int) {
+		for _, err := range r.catalog.Tokens(ctx) {
+			must(t, err)
+			n++
+		}
+		namespaces, err := r.catalog.Namespaces(ctx)
+		if must(t, err); slices.Contains(namespaces, "empty") {
+			n++
+		}
+		return n
+	}
+	if r.append(0); kept() != 2 {
+		t.Fatal("they were not made")
+	}
+	r.crash()
+	if r.restore(b, false); kept() < 2 {
+		t.Skip("the version log has neither tokens nor namespaces")
+	}
+}
+
+// No stamp follows a checkpoint for its own sake, so a restore often has to make that version anew.
+func TestTheLogContinuesAManifestThatARestoreHasLanded(t *testing.T) {
+	r := newRunning(t, openCatalog(t))
+	r.append(0)
+	r.checkpoint(0)
+	r.swap()
+	r.lose(append(r.keys(table.PackPrefix), r.parts...)...)
+	r.crash()
+	r.restore(beforeTheTable, false)
+	r.start()
+	r.append(0)
+	r.crash()
+	r.restore(beforeTheTable, false)
 	r.hasAllBut()
 }

@@ -285,6 +285,9 @@ func (r *roller) assemble(ctx context.Context, s *stock, from *state) (_ *rolled
 func (t *rolled) apply(records []table.Record) (err error) {
 	for i := range records {
 		record := &records[i]
+		if record.Kind == table.RenameTable || record.Kind == table.DropTable {
+			t.Root.Name = record.Change.OldName // which a restore may have given it without a version; see separateNames
+		}
 		if record.Kind == table.AddColumn || record.Kind.Alters() || record.Kind == table.SetRetention {
 			t.Root.Generation = record.Change.Generation // which a restore may have raised by more than one
 			if t.Root, err = t.Root.Apply(record.Change); err != nil {

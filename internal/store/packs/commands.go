@@ -21,6 +21,9 @@ import (
 
 const copiesAtOnce = 32
 
+// moving is the folders that a move takes along. The packs without rows have most of the version log of a quiet cluster.
+var moving = []string{table.PackPrefix, table.StampPrefix}
+
 // Borrow is Admit for a command that changes nothing. It goes by the catalog's list, and takes
 // from Config.URLs only other addresses for the same stores.
 func (s *Stores) Borrow(ctx context.Context) error {
@@ -140,7 +143,7 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 		return errors.New("the cluster's packs are in the main store already")
 	case len(urls) == 0:
 		// A merged listing would do without one store, which may have a pack's only copy.
-		keys, err := packsIn(ctx, v.zones...)
+		keys, err := keysIn(ctx, moving, v.zones...)
 		if err != nil {
 			return err
 		}
@@ -148,7 +151,7 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 	case len(v.list) > 0 && !slices.Equal(urls, v.list.URLs()):
 		return fmt.Errorf("the cluster has the pack stores %v already; replace them one at a time", v.list.URLs())
 	}
-	keys, err := packsIn(ctx, main)
+	keys, err := keysIn(ctx, moving, main)
 	if err != nil {
 		return err
 	}
@@ -206,13 +209,19 @@ func (s *Stores) copyPacks(ctx context.Context, from, to store.Store, keys map[s
 
 // packsIn returns the packs that any of the stores has. They must all answer.
 func packsIn[S store.Store](ctx context.Context, stores ...S) (map[string]bool, error) {
+	return keysIn(ctx, []string{table.PackPrefix}, stores...)
+}
+
+func keysIn[S store.Store](ctx context.Context, folders []string, stores ...S) (map[string]bool, error) {
 	keys := map[string]bool{}
 	for _, s := range stores {
-		for o, err := range s.List(ctx, table.PackPrefix, "") {
-			if err != nil {
-				return nil, err
+		for _, folder := range folders {
+			for o, err := range s.List(ctx, folder, "") {
+				if err != nil {
+					return nil, err
+				}
+				keys[o.Key] = true
 			}
-			keys[o.Key] = true
 		}
 	}
 	return keys, nil

@@ -75,9 +75,9 @@ type Log struct {
 
 type version struct {
 	catalog.Landing
-	// parent is logged with it. orphan says that the catalog must first be asked for that.
-	parent table.LogEntry
-	orphan bool
+	// parent is logged with it. orphan says that the catalog must first be asked for that, and asked that a request is under way.
+	parent        table.LogEntry
+	orphan, asked bool
 }
 
 type watch struct {
@@ -119,7 +119,7 @@ func (l *Log) Part(ctx context.Context, stamp int64) (Part, error) {
 				go l.spill(stamp)
 			}
 			l.wait(ctx)
-		case l.findParents(ctx, versions) != nil:
+		case !l.haveParents(versions):
 			l.wait(ctx)
 		default:
 			return l.part(versions, stamp), nil
@@ -145,7 +145,7 @@ func (l *Log) Stored(p Part) {
 	}(l.logged)
 }
 
-// All methods below but spill, follow and onChanges are called with l.mu held.
+// All methods below but findParents, spill, follow and onChanges are called with l.mu held.
 
 // advance forgets the versions up to a revision that has been logged, and returns their bytes.
 func (l *Log) advance(logged int64) (bytes int) {
@@ -158,9 +158,13 @@ func (l *Log) advance(logged int64) (bytes int) {
 	if l.watch != nil {
 		l.watch.bytes = max(l.watch.bytes-bytes, 0)
 	}
+	l.wake()
+	return bytes
+}
+
+func (l *Log) wake() {
 	close(l.changed)
 	l.changed = make(chan struct{})
-	return bytes
 }
 
 // wait lets go of l.mu until something has changed, or for a moment.
@@ -187,26 +191,39 @@ func (l *Log) upTo(stamp int64) (_ []*version, whole bool) {
 	return slices.Clone(l.pending[:n]), true
 }
 
-// findParents lets go of l.mu while it asks the catalog.
-func (l *Log) findParents(ctx context.Context, versions []*version) error {
+// haveParents reports whether none of some versions is an orphan. Otherwise it sees to it that the catalog is asked.
+func (l *Log) haveParents(versions []*version) bool {
 	var orphans []*version
-	var asked []catalog.Landing
 	for _, v := range versions {
-		if v.orphan {
-			orphans, asked = append(orphans, v), append(asked, v.Landing)
+		if v.orphan && !v.asked {
+			orphans, v.asked = append(orphans, v), true
 		}
 	}
-	if orphans == nil {
-		return nil
+	if orphans != nil {
+		go l.findParents(orphans)
 	}
-	l.mu.Unlock()
-	parents, err := l.catalog.Parents(ctx, asked)
+	return !slices.ContainsFunc(versions, func(v *version) bool { return v.orphan })
+}
+
+// findParents goes on when those who wait for it give up, since it may take longer than any of them waits.
+func (l *Log) findParents(orphans []*version) {
+	var asked []catalog.Landing
+	for _, v := range orphans {
+		asked = append(asked, v.Landing)
+	}
+	parents, err := l.catalog.Parents(l.ctx, asked)
+	if err != nil {
+		time.Sleep(retryPause)
+	}
 	l.mu.Lock()
-	for i, parent := range parents {
-		parent.Record = ifCheckpoint(parent.Record)
-		orphans[i].parent, orphans[i].orphan = parent, false
+	defer l.mu.Unlock()
+	for i, v := range orphans {
+		if v.asked = false; err == nil {
+			v.parent, v.orphan = parents[i], false
+			v.parent.Record = ifCheckpoint(v.parent.Record)
+		}
 	}
-	return err
+	l.wake()
 }
 
 // ifCheckpoint returns a record if it is a checkpoint's, and otherwise nil. Most others are too long to be worth decoding.
@@ -241,17 +258,18 @@ func (l *Log) spill(stamp int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer func() { l.spilling = false }()
-	for versions, whole := l.upTo(stamp); !whole; versions, whole = l.upTo(stamp) {
-		err := l.findParents(l.ctx, versions)
-		if err == nil {
-			part := l.part(versions, versions[len(versions)-1].Revision)
-			l.mu.Unlock()
-			if err = l.store(part); err == nil {
-				l.Stored(part)
-			}
-			l.mu.Lock()
+	for versions, whole := l.upTo(stamp); !whole && l.ctx.Err() == nil; versions, whole = l.upTo(stamp) {
+		if !l.haveParents(versions) {
+			l.wait(l.ctx)
+			continue
 		}
-		if err != nil {
+		part := l.part(versions, versions[len(versions)-1].Revision)
+		l.mu.Unlock()
+		err := l.store(part)
+		if err == nil {
+			l.Stored(part)
+		}
+		if l.mu.Lock(); err != nil {
 			l.wait(l.ctx)
 			return
 		}
@@ -297,7 +315,7 @@ func (l *Log) onChanges(w *watch, c catalog.Changes) {
 		if landing.Revision <= l.seen {
 			continue
 		}
-		l.pending = append(l.pending, &version{landing, table.LogEntry{Table: landing.Table, Record: parent}, !known})
+		l.pending = append(l.pending, &version{Landing: landing, parent: table.LogEntry{Table: landing.Table, Record: parent}, orphan: !known})
 		if !w.heard.IsZero() {
 			w.bytes += len(landing.Record)
 		}

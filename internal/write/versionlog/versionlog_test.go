@@ -21,7 +21,8 @@ type fake struct {
 	logged   int64
 	watches  int
 	open     int
-	deaf     int // the watch with this number hears nothing after it has caught up
+	deaf     int           // the watch with this number hears nothing after it has caught up
+	slowness time.Duration // of Parents
 }
 
 func (f *fake) land(n, size int) int64 {
@@ -52,8 +53,13 @@ func (f *fake) Follow(ctx context.Context, after int64, seen func(catalog.Change
 	return ctx.Err()
 }
 
-func (f *fake) Parents(_ context.Context, versions []catalog.Landing) ([]table.LogEntry, error) {
-	return make([]table.LogEntry, len(versions)), nil
+func (f *fake) Parents(ctx context.Context, versions []catalog.Landing) ([]table.LogEntry, error) {
+	select {
+	case <-time.After(f.slowness):
+		return make([]table.LogEntry, len(versions)), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (f *fake) NoteLogged(_ context.Context, revision int64) error {
@@ -174,4 +180,18 @@ func TestAWatchEndsWhenItIsNotUsedOrHoldsTooMuch(t *testing.T) {
 			wantPart(t, l, 2, 2)
 		})
 	}
+}
+
+// That is so with many tables or a distant catalog, since each table's first version in a watch needs its parent.
+func TestAPartComesAlthoughTheCatalogTakesLongerThanAnyPackWaits(t *testing.T) {
+	inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
+		f.slowness = 1500 * time.Millisecond
+		l, stamp := New(ctx, f, nil), f.land(1, 1)
+		pack, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if _, err := l.Part(pack, stamp); err == nil {
+			t.Fatal("the first pack got a part without the parent")
+		}
+		wantPart(t, l, stamp, 1)
+	})
 }

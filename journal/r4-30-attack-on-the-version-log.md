@@ -1,0 +1,22 @@
+# Five faults of the version log
+
+An attack on [the version log](r4-30-lost-catalog-costs-the-last-writes.md) found these. Each test failed before its fix.
+
+| how it showed | the cause | the fix, and its test |
+| --- | --- | --- |
+| After `pack-stores move` the catalog was lost, and `restore` gave up all five writes since the last checkpoint. | The move left `stamps/` behind, where nothing read or deleted them. | It takes them along. `TestAMoveOfPacksTakesTheVersionLogAlong`. |
+| No stamp came at all, so every write would get 504, if the catalog needed over 1 s for the versions' parents. That is one call for every 64 tables that a watch sees for the first time. | The lookup ended with the pack that waited for it, and the next pack began anew. | It goes on by itself, once for each version. `TestAPartComesAlthoughTheCatalogTakesLongerThanAnyPackWaits`. |
+| `restore` failed for all tables, also with `--accept-loss`, if a table that an earlier restore had called `restored.table_N` had just been renamed or dropped. | No version tells of that name, so the manifest had the old one. | A rename or a drop says what the table was called. `TestTheLogMayRenameOrDropATableThatARestoreHasRenamed`. |
+| A second restore from one backup named a gap in a whole log, and gave up an acknowledged write. | The first had made the version of a checkpoint anew, and a manifest from before a restore was never continued. | It is, if the log starts with the checkpoint of that very manifest. `TestTheLogContinuesAManifestThatARestoreHasLanded`. |
+| A table could start from the root of another, whose id a restore had given out again, and which a sleeping node logged afterwards. | The first root that was read last won. | That from after the latest restore wins. `TestAFirstRootFromBeforeARestoreGivesWayToALaterOne`. |
+
+**The cost.** A move also copies the stamps of the last few epochs.
+
+**What held,** by reading. A node that sleeps through a restore can't write `logged`. A watch on a lagging member only comes late, and what it misses by a trim is in a manifest.
+The log has what the history has, and no value of a row. The other readers of packs go by a write's offset and length, and the count of rows cuts the log off.
+
+**What is left,** by reading only.
+
+- On a store that takes only empty objects, a backlog of over 1 MiB, as after an upgrade, gets no stamp. A drop then lands, but gets 504.
+- Pack stores give a second copy only to the packs that tails refer to, so a part of the log can be down to one copy until its checkpoint.
+- A table that is in no backup, and has lost all its objects as well as the catalog, comes back empty from its note, since it looks like one that never had a version.
