@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,8 +21,12 @@ import (
 // loggedKey holds a revision up to which the log is known to be whole. It is no setting, so a restore removes it.
 const loggedKey = Prefix + "logged"
 
-// tailsAtOnce is how many tables' records are read in one transaction.
-const tailsAtOnce = 32
+// A catch-up takes four calls one after another, and reads and keeps only so much, however far the log is behind.
+const (
+	catchUpBytes, catchUpReadBytes = 1 << 20, 4 << 20
+	catchUpRecords                 = 128 // of one table
+	catchUpCalls                   = 8   // at once
+)
 
 var errWatchEnded = errors.New("the catalog has ended the watch")
 
@@ -42,22 +45,27 @@ func landingOf(kv *mvccpb.KeyValue) Landing {
 // Changes is what the catalog has done since the last Changes, up to the revision Through.
 type Changes struct {
 	Through int64
-	// Landings are in order. They may lack those up to Logged, and those that a checkpoint has archived.
+	// Landings are in order. They may lack those up to Logged, those that a checkpoint has archived, and those in a Gap.
 	Landings []Landing
+	// Before has, for some tables, the record that their next landing follows. Only a catch-up sets it.
+	Before []Landing
+	// Gaps says whether the log has any, and Opened whether this catch-up has added to them.
+	Gaps, Opened bool
 	// Logged is what NoteLogged was last given, and Epoch is at least the one at Through. Either may be 0 if it has not changed.
 	Logged     int64
 	Epoch      table.Epoch
 	RestoredIn table.Epoch // that of the last restore, or 0
 }
 
-// Follow calls seen with all changes after a revision, until ctx ends or something fails. The first call catches up with the present.
+// Follow calls seen with all changes after a revision, until ctx ends or the watch fails. The first call catches up with the present.
+// The log must be whole up to that revision, but for its gaps.
 func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) error {
-	ctx, cancel := context.WithCancel(ctx)
+	watching, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	silent := time.AfterFunc(callTimeout, cancel)
 	defer silent.Stop()
-	stream, err := pb.NewWatchClient(c.router.current().conn).Watch(ctx)
+	stream, err := pb.NewWatchClient(c.router.current().conn).Watch(watching)
 	if err != nil {
 		return err
 	}
@@ -73,11 +81,13 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 	}
 	// etcd soon forgets old revisions, so the watch starts at the present, and what came before it is read.
 	// Those reads also show that this is the catalog which the client knows.
-	changes, err := c.changesBetween(ctx, after, resp.Header.Revision)
+	// They go on if the watch breaks meanwhile.
+	changes, gaps, err := c.catchUp(ctx, after, resp.Header.Revision)
 	if err != nil {
 		return err
 	}
 	for {
+		changes.Gaps = len(gaps.keys) > 0
 		seen(changes)
 		if resp, err = stream.Recv(); err != nil || resp.Canceled {
 			return cmp.Or(err, errWatchEnded)
@@ -87,6 +97,8 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 			switch key := string(e.Kv.Key); {
 			case key == restoreKey:
 				return ErrRestored
+			case strings.HasPrefix(key, gapPrefix):
+				gaps.see(e)
 			case e.Type == mvccpb.DELETE:
 			case key == epochKey:
 				changes.Epoch = table.Epoch(numberAtEnd(e.Kv.Value))
@@ -100,91 +112,139 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 	}
 }
 
-// changesBetween reads the tables one after another. That misses nothing but what is archived meanwhile, since a record never changes.
-func (c *Client) changesBetween(ctx context.Context, after, through int64) (Changes, error) {
+// persist repeats a transaction until it is answered, so that a catch-up keeps what it has.
+func (c *Client) persist(ctx context.Context, operations func(timeouts int) []*pb.RequestOp) (*pb.TxnResponse, error) {
+	for timeouts := 0; ; {
+		sent := time.Now()
+		resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: operations(timeouts)})
+		if err == nil || ctx.Err() != nil || errors.Is(err, ErrRestored) {
+			return resp, err
+		}
+		if time.Since(sent) >= callTimeout {
+			timeouts++
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+// inChunks calls do for so many of some items at a time, side by side.
+func inChunks[T any](ctx context.Context, items []T, n int, do func(context.Context, []T) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(catchUpCalls)
+	for some := range slices.Chunk(items, n) {
+		calls.Go(func() error { return do(ctx, some) })
+	}
+	return calls.Wait()
+}
+
+// newest is a table's last records, newest first. They have no contents if the catalog did not deliver those in time.
+type newest struct {
+	id      table.ID
+	limit   int
+	records []*mvccpb.KeyValue
+	more    bool
+}
+
+func (c *Client) readNewest(ctx context.Context, tables []*newest) error {
+	return inChunks(ctx, tables, maxOperations/2, func(ctx context.Context, some []*newest) error {
+		resp, err := c.persist(ctx, func(timeouts int) (operations []*pb.RequestOp) {
+			for _, t := range some {
+				page := getRecords(t.id, NoTail, 0, int64(t.limit))
+				if timeouts > 1 { // The answer may be too large for the time that a call has.
+					page.GetRequestRange().Limit, page.GetRequestRange().KeysOnly = 1, true
+				}
+				operations = append(operations, page)
+			}
+			return operations
+		})
+		for i := range resp.GetResponses() {
+			some[i].records, some[i].more = found(resp, i), resp.Responses[i].GetResponseRange().GetMore()
+		}
+		return err
+	})
+}
+
+// between returns the landings between two revisions, and the record before them if there is one. ok is false if it lacks any of them.
+func (t *newest) between(after, through int64) (landings, before []Landing, bytes int, ok bool) {
+	for _, kv := range t.records {
+		switch {
+		case len(kv.Value) == 0:
+			return nil, nil, 0, kv.ModRevision <= after
+		case kv.ModRevision <= after:
+			return landings, []Landing{landingOf(kv)}, bytes, true
+		case kv.ModRevision <= through:
+			landings, bytes = append(landings, landingOf(kv)), bytes+len(kv.Value)
+		}
+	}
+	return landings, nil, bytes, !t.more
+}
+
+// catchUp reads the tables at different moments. That misses nothing but what is archived meanwhile, since a record never changes.
+// It opens a gap for each table of which the log lacks much, so that the others need not wait for it.
+func (c *Client) catchUp(ctx context.Context, after, through int64) (changes Changes, gaps gapKeys, _ error) {
 	roots := getAll(rootPrefix)
 	roots.GetRequestRange().KeysOnly = true
-	resp, err := c.do(ctx, get(loggedKey), get(epochKey), get(restoreKey), roots)
+	resp, err := c.persist(ctx, func(int) []*pb.RequestOp {
+		return []*pb.RequestOp{get(loggedKey), get(epochKey), get(restoreKey), roots, getAll(gapPrefix)}
+	})
 	if err != nil {
-		return Changes{}, err
+		return changes, gaps, err
 	}
-	changes := Changes{Through: through, Logged: int64(numberAtEnd(valueOf(resp, 0))), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
+	changes = Changes{Through: through, Logged: int64(numberAtEnd(valueOf(resp, 0))), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
 	changes.RestoredIn, after = epochOfRestore(valueOf(resp, 2)), max(after, changes.Logged)
-	var ids []table.ID
+	gaps.read(resp, 4)
+	var tables []*newest
 	for _, kv := range found(resp, 3) {
-		ids = append(ids, tableOfRoot(kv))
+		if id := tableOfRoot(kv); len(tables) == 0 || tables[len(tables)-1].id != id {
+			tables = append(tables, &newest{id: id, limit: 1})
+		}
 	}
-	var mu sync.Mutex
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(newsCalls)
-	for some := range slices.Chunk(slices.Compact(ids), maxOperations) {
-		calls.Go(func() error {
-			landings, err := c.landingsBetween(ctx, some, after, through)
-			mu.Lock()
-			defer mu.Unlock()
-			changes.Landings = append(changes.Landings, landings...)
-			return err
-		})
+	if err := c.readNewest(ctx, tables); err != nil {
+		return changes, gaps, err
 	}
-	err = calls.Wait()
+	changed := slices.DeleteFunc(slices.Clone(tables), func(t *newest) bool {
+		_, _, _, ok := t.between(after, through)
+		return ok
+	})
+	for _, t := range changed {
+		t.limit = min(max(catchUpReadBytes/len(changed)/max(len(t.records[0].Value), 1), 2), catchUpRecords)
+	}
+	if err := c.readNewest(ctx, changed); err != nil {
+		return changes, gaps, err
+	}
+	size := func(t *newest) int {
+		_, _, bytes, _ := t.between(after, through)
+		return bytes
+	}
+	slices.SortStableFunc(tables, func(a, b *newest) int { return size(a) - size(b) })
+	var behind []table.ID
+	room := catchUpBytes
+	for _, t := range tables {
+		if landings, before, bytes, ok := t.between(after, through); ok && bytes <= room {
+			changes.Landings, changes.Before, room = append(changes.Landings, landings...), append(changes.Before, before...), room-bytes
+		} else {
+			behind = append(behind, t.id)
+		}
+	}
 	slices.SortFunc(changes.Landings, func(a, b Landing) int {
 		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Version, b.Version))
 	})
-	return changes, err
-}
-
-// landingsBetween first reads the tables' heads, unless they are few, since etcd goes through a whole tail to find its newer records.
-func (c *Client) landingsBetween(ctx context.Context, ids []table.ID, after, through int64) (landings []Landing, _ error) {
-	newer := func(id table.ID, newest uint64) *pb.RequestOp {
-		page := getRecords(id, newest, 0, pageRecords)
-		page.GetRequestRange().MinModRevision, page.GetRequestRange().MaxModRevision = after+1, through
-		return page
-	}
-	var heads, pages []*pb.RequestOp
-	for _, id := range ids {
-		head := getRecords(id, NoTail, 0, 1)
-		head.GetRequestRange().KeysOnly = true
-		heads, pages = append(heads, head), append(pages, newer(id, NoTail))
-	}
-	if len(ids) > tailsAtOnce {
-		resp, err := c.do(ctx, heads...)
-		if err != nil {
-			return nil, err
-		}
-		pages = nil
-		for i, id := range ids {
-			if lastChange(resp, i) > after {
-				pages = append(pages, newer(id, NoTail))
-			}
-		}
-	}
-	for len(pages) > 0 {
-		n := min(len(pages), tailsAtOnce)
-		resp, err := c.do(ctx, pages[:n]...)
-		if err != nil {
-			return nil, err
-		}
-		pages = pages[n:]
-		for i := range n {
-			for _, kv := range found(resp, i) {
-				landings = append(landings, landingOf(kv))
-			}
-			if resp.Responses[i].GetResponseRange().GetMore() {
-				oldest := landings[len(landings)-1]
-				pages = append(pages, newer(oldest.Table, oldest.Version-1))
-			}
-		}
-	}
-	return landings, nil
+	changes.Opened = behind != nil
+	err = c.openGaps(ctx, behind, after, &gaps)
+	return changes, gaps, err
 }
 
 // Parents returns what comes before each of some versions: a record, or the table's first root.
 // The entry is zero if a checkpoint has made that needless, or if the table is damaged.
-func (c *Client) Parents(ctx context.Context, versions []Landing) (parents []table.LogEntry, _ error) {
-	for some := range slices.Chunk(versions, maxOperations/2) {
+func (c *Client) Parents(ctx context.Context, versions []Landing) ([]table.LogEntry, error) {
+	parents, places := make([]table.LogEntry, len(versions)), make([]int, len(versions))
+	for i := range places {
+		places[i] = i
+	}
+	return parents, inChunks(ctx, places, maxOperations/2, func(ctx context.Context, some []int) error {
 		var operations []*pb.RequestOp
-		for _, v := range some {
-			if v.Version == 1 {
+		for _, at := range some {
+			if v := versions[at]; v.Version == 1 {
 				operations = append(operations, getRoot(v.Table), getRecords(v.Table, NoTail, 0, pageRecords))
 			} else {
 				operations = append(operations, get(versionKey(v.Table, v.Version-1)))
@@ -192,27 +252,26 @@ func (c *Client) Parents(ctx context.Context, versions []Landing) (parents []tab
 		}
 		resp, err := c.do(ctx, operations...)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		i := 0
-		for _, v := range some {
-			parent := table.LogEntry{Table: v.Table}
-			if v.Version > 1 {
+		for _, at := range some {
+			v, parent := versions[at], &parents[at]
+			if parent.Table = v.Table; v.Version > 1 {
 				parent.Record, i = valueOf(resp, i), i+1
-			} else {
-				records, err := c.allPages(ctx, resp, i+1, found(resp, i), v.Table, 0)
-				if err != nil {
-					return nil, err
-				}
-				if s, err := decodeSnapshot(v.Table, nil, found(resp, i), records, 0); err == nil && s.Root.Manifest == "" {
-					parent = s.FirstRootEntry()
-				}
-				i += 2
+				continue
 			}
-			parents = append(parents, parent)
+			records, err := c.allPages(ctx, resp, i+1, found(resp, i), v.Table, 0)
+			if err != nil {
+				return err
+			}
+			if s, err := decodeSnapshot(v.Table, nil, found(resp, i), records, 0); err == nil && s.Root.Manifest == "" {
+				*parent = s.FirstRootEntry()
+			}
+			i += 2
 		}
-	}
-	return parents, nil
+		return nil
+	})
 }
 
 // NoteLogged tells other nodes that the log is whole up to a revision. A late note only makes them log some versions again.

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/turntable-db/turntable/internal/format/pb"
 )
 
@@ -29,6 +31,27 @@ func (s *Snapshot) FirstRoot() Root {
 	root := NewRoot(first.Name, first.Schema)
 	root.Annotations, root.Dropped = first.Annotations, first.Dropped
 	return root
+}
+
+// BeforeStored is Before for one record in its stored form, of which it decodes only the change. If that is damaged, the root is zero.
+func (r Root) BeforeStored(record []byte) Root {
+	const changeField = 10
+	var stored []byte
+	for len(record) > 0 {
+		field, _, n := protowire.ConsumeField(record)
+		if n < 0 {
+			return Root{}
+		}
+		if field == changeField {
+			stored = append(stored, record[:n]...)
+		}
+		record = record[n:]
+	}
+	change, err := Unmarshal(stored, func(p *pb.Record) (Change, error) { return ChangeFromProto(p.Change) })
+	if err != nil {
+		return Root{}
+	}
+	return r.Before([]Record{{Kind: change.Kind, Change: change}})
 }
 
 // FirstRootEntry returns FirstRoot as the log has it.
@@ -65,11 +88,19 @@ func ParseLog(b []byte) (Log, error) {
 // WithLog returns the key, still without its stamp, of a pack that has a Log from an offset to its end.
 func WithLog(key string, offset int) string { return key + "_" + strconv.FormatInt(int64(offset), 16) }
 
+const gapsSuffix = "_gaps"
+
+// WithGaps returns the key, still without its stamp, of a pack whose stamp may leave some tables' versions out of the log.
+func WithGaps(key string) string { return key + gapsSuffix }
+
+// HasGaps reports whether a stamped pack's key is from WithGaps.
+func HasGaps(key string) bool { return strings.Contains(key, gapsSuffix+".") }
+
 // LogOffset returns where a pack's Log starts, if it has one.
 func LogOffset(key string) (offset int64, ok bool) {
 	key, _, _ = strings.Cut(key, ".")
 	_, digits, _ := strings.Cut(key, "_")
-	offset, err := strconv.ParseInt(digits, 16, 64)
+	offset, err := strconv.ParseInt(strings.TrimSuffix(digits, gapsSuffix), 16, 64)
 	return offset, err == nil && offset >= 0
 }
 

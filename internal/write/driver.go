@@ -144,12 +144,10 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 // putPack gives a pack its stamp only together with the part of the version log that this needs.
 // Without that, it gets an earlier stamp, and the origins that asked for this one store their own.
 func (s *Service) putPack(p upload.Put) {
-	part := versionlog.Part{Stamp: min(p.Stamp, s.log.Logged())}
+	part := s.log.Logged(p.Stamp)
 	if slices.ContainsFunc(p.Parts, func(rows []byte) bool { return len(rows) == 0 }) { // which ask for a stamp
 		ctx, cancel := context.WithTimeout(s.ctx, logWait)
-		if whole, err := s.log.Part(ctx, p.Stamp); err == nil {
-			part = whole
-		}
+		part, _ = s.log.Part(ctx, p.Stamp)
 		cancel()
 	}
 	key, err := s.storePack(p.Epoch, p.Parts, part)
@@ -158,7 +156,7 @@ func (s *Service) putPack(p upload.Put) {
 		s.log.Stored(part)
 	case errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil:
 		// Only a drop can empty such a store, and it takes nothing but empty objects. The next part has these versions.
-		key, err = s.storePack(p.Epoch, nil, versionlog.Part{Stamp: part.Stamp})
+		key, err = s.storePack(p.Epoch, nil, versionlog.Part{Stamp: p.Stamp})
 	}
 	if err != nil {
 		key = ""
@@ -191,13 +189,16 @@ func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) 
 	if log.Bytes != nil {
 		name = table.WithLog(name, rowBytes)
 	}
-	switch {
-	case log.Stamp == 0:
-		return table.PackPrefix + name
-	case rowBytes == 0:
-		return table.Stamped(table.StampPrefix+name, log.Stamp)
+	if log.Stamp != 0 && log.Gaps {
+		name = table.WithGaps(name)
 	}
-	return table.Stamped(table.PackPrefix+name, log.Stamp)
+	if log.Stamp != 0 {
+		name = table.Stamped(name, log.Stamp)
+	}
+	if rowBytes == 0 && (log.Stamp != 0 || log.Bytes != nil) {
+		return table.StampPrefix + name
+	}
+	return table.PackPrefix + name
 }
 
 func (s *Service) probe(p machine.Probe) {

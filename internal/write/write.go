@@ -336,6 +336,14 @@ func (s *Service) AwaitStamp(ctx context.Context) error {
 	return nil
 }
 
+// AwaitLog follows AwaitStamp if the change is a table's version, and returns once the version log has no gap in that table.
+func (s *Service) AwaitLog(id table.ID) error {
+	if s.config.AwaitStamps && s.awaitLog(id, catalogWait) != nil {
+		return errUnstamped
+	}
+	return nil
+}
+
 // Stamped returns the highest stamp that this node knows to be in the store.
 func (s *Service) Stamped() int64 { return s.stamped.Load() }
 
@@ -382,7 +390,30 @@ func (s *Service) await(a *machine.Attempt) (table.Receipt, error) {
 	if a.Err != nil {
 		return table.Receipt{}, a.Err
 	}
+	if a.GapWait != 0 && s.awaitLog(a.Table, a.GapWait) != nil {
+		a.Result.Outcome = commit.Unknown // The version stays, since it has landed.
+	}
 	return Receipt(a.Result)
+}
+
+// awaitLog returns once the version log has no gap in a table. A node that is cut off gives up early, as it does for a stamp.
+func (s *Service) awaitLog(id table.ID, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(s.ctx, limit)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for ticks := time.Tick(time.Second); ; {
+			select {
+			case <-ticks:
+				if !s.Status().HasQuorum() {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return s.log.AwaitTable(ctx, id)
 }
 
 // Receipt returns what a door is told of a result.

@@ -45,7 +45,10 @@ func (r *running) start() {
 	must(r.t, err)
 	r.head, r.snap, r.origin, r.stop = loaded.Head, loaded.Tables[0], r.view.Issued+1, stop
 	for i := range r.nodes {
-		r.nodes[i] = versionlog.New(ctx, r.catalog, nil)
+		r.nodes[i] = versionlog.New(ctx, r.catalog, func(gap versionlog.Part) error {
+			name := fmt.Sprint(table.StampPrefix, table.Position{Epoch: gap.Epoch}, "-", rand.Uint64())
+			return r.store.Put(ctx, table.WithLog(name, 0), gap.Bytes)
+		})
 	}
 }
 
@@ -76,7 +79,9 @@ func (r *running) acknowledge(node int) {
 		r.parts = append(r.parts, table.Stamped(table.WithLog(name, 0), part.Stamp))
 		must(r.t, r.store.Put(r.t.Context(), r.parts[len(r.parts)-1], part.Bytes))
 	}
-	r.nodes[node].Stored(part)
+	if r.nodes[node].Stored(part); part.Gaps {
+		must(r.t, r.nodes[node].AwaitTable(r.t.Context(), scans))
+	}
 }
 
 func (r *running) append(node int) (pack string) {
@@ -89,6 +94,43 @@ func (r *running) append(node int) (pack string) {
 func (r *running) crash() {
 	r.stop()
 	r.loseCatalog()
+}
+
+// The tail has a change of columns, so that its first root is not the one that the catalog has.
+func TestALongTailThatWasNeverLoggedIsWholeOnceItsNextVersionIsAcknowledged(t *testing.T) {
+	c := openCatalog(t)
+	for _, begins := range []string{"at version 0", "at a checkpoint", "in the log"} {
+		t.Run(begins, func(t *testing.T) {
+			r := newRunning(t, c)
+			switch r.write(1); begins {
+			case "at a checkpoint":
+				r.swap()
+				r.checkpoint(0)
+				r.swap()
+			case "in the log":
+				r.swap()
+				r.acknowledge(1)
+				must(t, c.NoteLogged(t.Context(), c.SwapSeen()))
+			default:
+				r.swap()
+			}
+			r.land(table.Change{Kind: table.AddColumn, Generation: r.snap.Root.Generation, Column: table.Column{Name: "c", Type: note.Type}})
+			for r.swap(); r.snap.Head.Version < 140; r.swap() {
+				r.write(1)
+			}
+			for range 2 { // A restore leaves the tail unlogged again.
+				r.append(0)
+				want, err := c.ReadID(t.Context(), scans, 0)
+				must(t, err)
+				r.crash()
+				r.restore(beforeTheTable, false)
+				r.start()
+				if want.Epoch = r.snap.Epoch; !reflect.DeepEqual(r.snap, want) {
+					t.Fatalf("the table is at version %d, and was at %d", r.snap.Head.Version, want.Head.Version)
+				}
+			}
+		})
+	}
 }
 
 // Each seed has several nodes acknowledge versions, or die before they do, while garbage collection takes all that it may.

@@ -310,6 +310,8 @@ func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
 
 func (*fake) AwaitStamp(context.Context) error { return nil }
 
+func (*fake) AwaitLog(table.ID) error { return nil }
+
 type noNotes struct{}
 
 func (noNotes) Created(context.Context, string) {}

@@ -152,7 +152,7 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	}
 	change, err := s.plan(r, &t, c)
 	if err == nil && change.Kind == 0 {
-		if err := s.cfg.Alterer.Writes.AwaitStamp(r.Context()); err != nil {
+		if err := s.cfg.Alterer.AlreadyMade(r.Context(), t.ID); err != nil {
 			return nil, err
 		}
 		return s.describe(r, t, name)
@@ -175,7 +175,7 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 		if landed, failed := s.hasAltered(r, &t, c); failed != nil {
 			err = failed
 		} else if landed {
-			err = s.cfg.Alterer.Writes.AwaitStamp(r.Context())
+			err = s.cfg.Alterer.AlreadyMade(r.Context(), t.ID)
 		}
 	}
 	if err != nil {

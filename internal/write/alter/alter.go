@@ -26,6 +26,7 @@ var ErrColumnExists = errors.New("the table has this column already, in another 
 // Writes is what this package needs of *write.Service.
 type Writes interface {
 	AwaitStamp(ctx context.Context) error
+	AwaitLog(id table.ID) error
 	Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error)
 }
 
@@ -71,7 +72,7 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 		if err != nil {
 			return snap, err
 		} else if change.Kind == 0 {
-			return snap, a.Writes.AwaitStamp(ctx)
+			return snap, a.AlreadyMade(ctx, snap.ID)
 		}
 		change.By, change.Generation = by, snap.Root.Generation
 		// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
@@ -104,6 +105,14 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 		return snap, nil
 	}
 	return table.Snapshot{}, table.ErrStale
+}
+
+// AlreadyMade must succeed before a change is acknowledged that a table is found to have. It may be the work of an earlier try.
+func (a Alterer) AlreadyMade(ctx context.Context, id table.ID) error {
+	if err := a.Writes.AwaitStamp(ctx); err != nil {
+		return err
+	}
+	return a.Writes.AwaitLog(id)
 }
 
 // AlreadyDone returns refusal once the store has a stamp. It is for a change that finds missing what it would remove, or

@@ -24,6 +24,8 @@ type Attempt struct {
 	// Err, unless it is nil, says why the attempt never got that far. Otherwise Result is its answer.
 	Err    error
 	Result commit.Result
+	// GapWait, unless it is zero, is how long the answer may still wait for the version log, which may have a gap in the attempt's table.
+	GapWait time.Duration
 }
 
 // Event is one of the types below, or else an *Attempt, a peer's message (commit.Message, upload.Received,

@@ -37,7 +37,8 @@ type evidence struct {
 	stamp table.Position
 	// asked is the highest stamp that this node has asked for, and stored the highest that it knows to be durable.
 	asked, stored int64
-	uploads       int // that it has in flight for that
+	whole         int64 // like stored, but with no gaps in the version log
+	uploads       int   // that it has in flight for that
 	waiting       []unstamped
 }
 
@@ -59,11 +60,21 @@ func (m *Machine) answer(a *Attempt) {
 	e, kind := &m.evidence, a.Change.Kind
 	landed := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
-	if !m.config.AwaitStamps || !m.guarded() || !landed || maintenance || e.swap <= e.stored {
+	if !m.config.AwaitStamps || !m.guarded() || !landed || maintenance {
 		m.emit(a)
-		return
+	} else if e.swap <= e.stored {
+		m.release(unstamped{Attempt: a, swap: e.swap})
+	} else {
+		m.holdBack(a)
 	}
-	m.holdBack(a)
+}
+
+// release answers an attempt that has its stamp.
+func (m *Machine) release(u unstamped) {
+	if u.Stamp == 0 && u.swap > m.evidence.whole {
+		u.GapWait = max(stampWait-u.waited, shortStampWait)
+	}
+	m.emit(u.Attempt)
 }
 
 func (m *Machine) stampOnly(a *Attempt) {
@@ -117,9 +128,12 @@ func (m *Machine) takeStamp(request *upload.Message) {
 func (m *Machine) onDurable(object string) {
 	e := &m.evidence
 	e.stored = max(e.stored, table.StampOf(object))
+	if !table.HasGaps(object) {
+		e.whole = max(e.whole, table.StampOf(object))
+	}
 	n := 0
 	for ; n < len(e.waiting) && e.waiting[n].swap <= e.stored; n++ {
-		m.emit(e.waiting[n].Attempt)
+		m.release(e.waiting[n])
 	}
 	e.waiting = slices.Delete(e.waiting, 0, n)
 }

@@ -161,3 +161,18 @@ func TestMessagesTellOfTheLastSwapThatTheCatalogHasShown(t *testing.T) {
 		check(t, logged[Send](l)[0].LastSwap == 50, "they do not")
 	}
 }
+
+func TestAStampWithGapsLeavesTheAnswerToWaitForItsTablesLog(t *testing.T) {
+	for _, gaps := range []bool{false, true} {
+		l := forwarded(table.AddColumn, table.FormatGuarded)
+		l.hear(commit.Landed)
+		put, key := logged[upload.Put](l)[0], table.StampPrefix+table.Position{}.String()
+		if gaps {
+			key = table.WithGaps(key)
+		}
+		l.step(upload.Stored{Pack: put.Pack, Object: table.Stamped(key, put.Stamp)})
+		if answers := logged[*Attempt](l); len(answers) != 1 || (answers[0].GapWait != 0) != gaps {
+			t.Errorf("with gaps %t, the answers are %+v", gaps, answers)
+		}
+	}
+}

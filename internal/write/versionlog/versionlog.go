@@ -2,11 +2,13 @@
 //
 // Nothing is acknowledged or read until a pack is durable whose stamp is the revision of its swap, or a later one (see
 // machine/evidence.go). This package adds one rule: a pack that gets a stamp ends in the records of all versions up to that
-// revision, except for those that are known to be in the store already. So the log has no gaps, and costs no request of its own.
+// revision, except for those that are known to be in the store already. So the log costs no request of its own.
 //
 // Whichever node stores the pack takes the records from the catalog, which it watches for as long as it is asked for
 // stamps. They have landed, so the log has no failed write and no repeat. No node owns the log or hands it over: several
 // may store the same record, and one that knows too little only stores more.
+//
+// No stamp waits for a table of which the log lacks much, as after an upgrade or a restore. That table gets a gap (see gaps.go).
 //
 // The log is deleted with the packs, which stay until a checkpoint has their versions. What that leaves out is logged again:
 //   - A table at rest has one version after its manifest, which is that checkpoint's own. It is logged with the next.
@@ -26,13 +28,14 @@ import (
 )
 
 const (
-	// maxPartBytes is the most that goes at the end of a pack, unless one swap has more. The rest gets packs of its own first.
+	// maxPartBytes is the most that goes at the end of a pack, unless one swap has more. The pack then gets an earlier stamp.
 	maxPartBytes = 1 << 20
 	// noteBytes is how much a node logs before it tells the others, and so about the most that they log needlessly.
-	noteBytes = 64 << 10
+	// A version counts as at least leastBytes, so that a catch-up finds only few of them.
+	noteBytes, leastBytes = 64 << 10, 1 << 10
 	// maxWatchedBytes ends a watch that has brought so much more than has been logged.
-	maxWatchedBytes = 64 << 20
-	// unusedFor ends one too. A watch that is silent for stalledAfter although the catalog has moved is made anew.
+	maxWatchedBytes = 16 << 20
+	// unusedFor ends one too. A watch that is silent although the catalog has moved is made anew, after stalledAfter and as long again as it took to make.
 	unusedFor, stalledAfter = time.Minute, 500 * time.Millisecond
 	retryPause              = 50 * time.Millisecond
 )
@@ -42,11 +45,17 @@ type Catalog interface {
 	Follow(ctx context.Context, after int64, seen func(catalog.Changes)) error
 	Parents(ctx context.Context, versions []catalog.Landing) ([]table.LogEntry, error)
 	NoteLogged(ctx context.Context, revision int64) error
+
+	Gaps(ctx context.Context) (catalog.Gaps, error)
+	ClaimGap(ctx context.Context, id table.ID, claim int64, full bool) (*catalog.Gap, error)
+	Landings(ctx context.Context, id table.ID, newest, after uint64) ([]catalog.Landing, error)
+	CloseGap(ctx context.Context, id table.ID, revision int64) (bool, error)
 }
 
 // Part is what a pack must end in to get a stamp.
 type Part struct {
-	Stamp int64
+	Stamp int64 // or 0, for a part that fills a gap
+	Gaps  bool  // the log may have some up to the stamp
 	// Epoch is the least that the pack may be named after, so that garbage collection sees its versions before it takes the pack.
 	Epoch table.Epoch
 	Bytes []byte // a table.Log, or nil if there is nothing to add
@@ -56,21 +65,22 @@ type Part struct {
 type Log struct {
 	ctx     context.Context
 	catalog Catalog
-	store   func(Part) error // as a pack without rows
+	gaps    *gaps
 
 	mu      sync.Mutex
 	changed chan struct{} // is closed and replaced whenever anything below has
-	// The store has every version up to the revision logged. pending has the others up to seen, in order.
+	// The store has every version up to the revision logged, and pending has the others up to seen, in order. Both leave out the gaps.
 	logged, seen      int64
+	hasGaps           bool
 	pending           []*version
 	epoch, restoredIn table.Epoch
 	// last has each table's newest record that has been seen, but only if it is a checkpoint's, and otherwise nil.
 	last map[table.ID][]byte
 
-	watch            *watch // or nil
-	used             time.Time
-	unnoted          int // bytes
-	noting, spilling bool
+	watch   *watch // or nil
+	used    time.Time
+	unnoted int // bytes
+	noting  bool
 }
 
 type version struct {
@@ -82,50 +92,45 @@ type version struct {
 
 type watch struct {
 	end   context.CancelFunc
-	heard time.Time // zero until it has caught up
+	began time.Time
+	heard time.Time     // zero until it has caught up
+	took  time.Duration // to catch up
 	bytes int
 }
 
-// New returns a log that works until ctx ends. It makes no request until it is used.
+// New returns a log that works until ctx ends. It makes no request until it is used. store must store a part as a pack without rows.
 func New(ctx context.Context, c Catalog, store func(Part) error) *Log {
-	return &Log{ctx: ctx, catalog: c, store: store, changed: make(chan struct{}), last: map[table.ID][]byte{}}
+	return &Log{ctx: ctx, catalog: c, gaps: newGaps(ctx, c, store), changed: make(chan struct{}), last: map[table.ID][]byte{}}
 }
 
-// Logged returns the highest stamp that needs no Part.
-func (l *Log) Logged() int64 {
+// Logged returns the empty part with the highest stamp, up to a given one, that needs no more.
+func (l *Log) Logged(stamp int64) Part {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.logged
+	return l.part(nil, min(stamp, l.logged))
 }
 
-// Part returns the part for a stamp. It fails only when ctx ends. Stored must follow once the part is durable.
+// Part returns the part for a stamp, or for an earlier one if that is too large. Stored must follow once the part is durable.
+// It fails only when ctx ends, and even then returns the part for as late a stamp as it can.
 func (l *Log) Part(ctx context.Context, stamp int64) (Part, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for began := time.Now(); stamp > l.logged; {
-		if err := ctx.Err(); err != nil {
-			return Part{}, err
-		}
+	for began := time.Now(); stamp > l.logged; l.wait(ctx) {
 		if l.used = time.Now(); l.seen < stamp {
 			l.keepWatching(began)
-			l.wait(ctx)
-			continue
 		}
-		versions, whole := l.upTo(stamp)
-		switch {
-		case !whole:
-			if !l.spilling {
-				l.spilling = true
-				go l.spill(stamp)
+		versions, through := l.upTo(min(stamp, l.seen))
+		if l.haveParents(versions) && l.seen >= stamp {
+			return l.part(versions, through), nil
+		}
+		if err := ctx.Err(); err != nil {
+			if i := slices.IndexFunc(versions, isOrphan); i >= 0 {
+				versions, through = l.upTo(versions[i].Revision - 1)
 			}
-			l.wait(ctx)
-		case !l.haveParents(versions):
-			l.wait(ctx)
-		default:
-			return l.part(versions, stamp), nil
+			return l.part(versions, through), err
 		}
 	}
-	return Part{Stamp: stamp}, nil
+	return l.part(nil, stamp), nil
 }
 
 // Stored says that a part is durable.
@@ -145,14 +150,14 @@ func (l *Log) Stored(p Part) {
 	}(l.logged)
 }
 
-// All methods below but findParents, spill, follow and onChanges are called with l.mu held.
+// All methods below but findParents, follow and onChanges are called with l.mu held.
 
 // advance forgets the versions up to a revision that has been logged, and returns their bytes.
 func (l *Log) advance(logged int64) (bytes int) {
 	l.logged, l.seen = max(l.logged, logged), max(l.seen, logged)
 	n := 0
 	for ; n < len(l.pending) && l.pending[n].Revision <= logged; n++ {
-		bytes += len(l.pending[n].Record)
+		bytes += max(len(l.pending[n].Record), leastBytes)
 	}
 	l.pending = slices.Delete(l.pending, 0, n)
 	if l.watch != nil {
@@ -179,16 +184,16 @@ func (l *Log) wait(ctx context.Context) {
 	}
 }
 
-// upTo returns the pending versions up to a stamp, or else as many of the oldest swaps as fit in a part.
-func (l *Log) upTo(stamp int64) (_ []*version, whole bool) {
+// upTo returns the pending versions up to a stamp, or else as many of the oldest swaps as fit in a part, with the stamp for those.
+func (l *Log) upTo(stamp int64) (_ []*version, through int64) {
 	n := 0
 	for bytes := 0; n < len(l.pending) && l.pending[n].Revision <= stamp; n++ {
 		if bytes >= maxPartBytes && l.pending[n].Revision > l.pending[n-1].Revision {
-			return slices.Clone(l.pending[:n]), false
+			return slices.Clone(l.pending[:n]), l.pending[n-1].Revision
 		}
 		bytes += len(l.pending[n].Record)
 	}
-	return slices.Clone(l.pending[:n]), true
+	return slices.Clone(l.pending[:n]), stamp
 }
 
 // haveParents reports whether none of some versions is an orphan. Otherwise it sees to it that the catalog is asked.
@@ -202,8 +207,10 @@ func (l *Log) haveParents(versions []*version) bool {
 	if orphans != nil {
 		go l.findParents(orphans)
 	}
-	return !slices.ContainsFunc(versions, func(v *version) bool { return v.orphan })
+	return !slices.ContainsFunc(versions, isOrphan)
 }
+
+func isOrphan(v *version) bool { return v.orphan }
 
 // findParents goes on when those who wait for it give up, since it may take longer than any of them waits.
 func (l *Log) findParents(orphans []*version) {
@@ -247,42 +254,18 @@ func (l *Log) part(versions []*version, stamp int64) Part {
 		log.Entries = append(log.Entries, table.LogEntry{Table: v.Table, Record: v.Record})
 	}
 	if log.Entries == nil {
-		return Part{Stamp: stamp}
+		return Part{Stamp: stamp, Gaps: l.hasGaps}
 	}
-	return Part{Stamp: stamp, Epoch: l.epoch, Bytes: log.Marshal()}
-}
-
-// spill stores the oldest versions until those up to a stamp fit in one part. That is for the first stamp after a
-// restore or an upgrade, which needs all tails. It goes on when those who wait for it give up.
-func (l *Log) spill(stamp int64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	defer func() { l.spilling = false }()
-	for versions, whole := l.upTo(stamp); !whole && l.ctx.Err() == nil; versions, whole = l.upTo(stamp) {
-		if !l.haveParents(versions) {
-			l.wait(l.ctx)
-			continue
-		}
-		part := l.part(versions, versions[len(versions)-1].Revision)
-		l.mu.Unlock()
-		err := l.store(part)
-		if err == nil {
-			l.Stored(part)
-		}
-		if l.mu.Lock(); err != nil {
-			l.wait(l.ctx)
-			return
-		}
-	}
+	return Part{Stamp: stamp, Gaps: l.hasGaps, Epoch: l.epoch, Bytes: log.Marshal()}
 }
 
 // keepWatching is for a caller that has been waiting for the watch since a time.
 func (l *Log) keepWatching(since time.Time) {
 	if w := l.watch; w == nil {
 		ctx, end := context.WithCancel(l.ctx)
-		l.watch = &watch{end: end}
-		go l.follow(ctx, l.watch, l.seen)
-	} else if !w.heard.IsZero() && min(time.Since(w.heard), time.Since(since)) > stalledAfter {
+		l.watch = &watch{end: end, began: time.Now()}
+		go l.follow(ctx, l.watch, l.logged)
+	} else if !w.heard.IsZero() && min(time.Since(w.heard), time.Since(since)) > stalledAfter+w.took {
 		w.end()
 	}
 }
@@ -309,6 +292,18 @@ func (l *Log) abandoned(w *watch) bool {
 func (l *Log) onChanges(w *watch, c catalog.Changes) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if w.heard.IsZero() { // It has caught up from what is logged.
+		l.pending, l.seen, w.took = nil, l.logged, time.Since(w.began)
+	}
+	for _, before := range c.Before {
+		l.last[before.Table] = ifCheckpoint(before.Record)
+	}
+	if c.Opened {
+		l.unnoted = noteBytes // or the next node to catch up would open them again
+	}
+	if l.hasGaps = c.Gaps; c.Gaps {
+		l.gaps.tend()
+	}
 	for _, landing := range c.Landings {
 		parent, known := l.last[landing.Table]
 		l.last[landing.Table] = ifCheckpoint(landing.Record)
@@ -317,7 +312,7 @@ func (l *Log) onChanges(w *watch, c catalog.Changes) {
 		}
 		l.pending = append(l.pending, &version{Landing: landing, parent: table.LogEntry{Table: landing.Table, Record: parent}, orphan: !known})
 		if !w.heard.IsZero() {
-			w.bytes += len(landing.Record)
+			w.bytes += max(len(landing.Record), leastBytes)
 		}
 	}
 	l.seen, l.epoch, l.restoredIn, w.heard = max(l.seen, c.Through), max(l.epoch, c.Epoch), c.RestoredIn, time.Now()

@@ -3,7 +3,6 @@ package versionlog
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -16,6 +15,7 @@ import (
 
 // fake is a catalog of one table, with a version at each revision. A record is its revision's lowest byte, many times over.
 type fake struct {
+	Catalog  // It has no gaps.
 	mu       sync.Mutex
 	landings []catalog.Landing
 	logged   int64
@@ -133,22 +133,27 @@ func TestAnotherNodeLogsOnlyWhatCameAfterTheLastNote(t *testing.T) {
 	})
 }
 
-func TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail(t *testing.T) {
+func TestAPartThatWouldBeTooLargeGetsAnEarlierStamp(t *testing.T) {
 	inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
-		var stored []byte
-		tries := 0
-		l := New(ctx, f, func(p Part) error {
-			if tries++; tries == 2 {
-				return errors.New("the store is down")
+		l, stamp := New(ctx, f, nil), f.land(5, maxPartBytes/2)
+		for _, want := range [][]byte{{1, 2}, {3, 4}, {5}} {
+			p, err := l.Part(ctx, stamp)
+			if got := revisions(t, p); err != nil || !slices.Equal(got, want) || p.Stamp != int64(want[len(want)-1]) {
+				t.Fatalf("the stamp %d is on %v, want %v: %v", p.Stamp, got, want, err)
 			}
-			if stored = append(stored, revisions(t, p)...); p.Stamp != int64(len(stored)) {
-				t.Errorf("the stamp %d is on %v", p.Stamp, stored)
-			}
-			return nil
-		})
-		wantPart(t, l, f.land(7, maxPartBytes/2), 7)
-		if !slices.Equal(stored, []byte{1, 2, 3, 4, 5, 6}) {
-			t.Errorf("stored %v", stored)
+			l.Stored(p)
+		}
+	})
+}
+
+// Under load each pack is asked for a later stamp than the last, which a slow catalog may never reach in time.
+func TestAPackThatWaitsInVainGetsTheLatestStampThatIsReady(t *testing.T) {
+	inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
+		l := New(ctx, f, nil)
+		pack, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if p, _ := l.Part(pack, f.land(2, 1)+1); p.Stamp != 2 || !slices.Equal(revisions(t, p), []byte{1, 2}) {
+			t.Errorf("the stamp %d is on %v", p.Stamp, revisions(t, p))
 		}
 	})
 }

@@ -1,0 +1,159 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// gapPrefix is followed by a table's id. The value is a revision, after which the log may lack that table's versions.
+	gapPrefix = Prefix + "log-gap/"
+	// A key under fillingPrefix is written now and then by the node that fills that table's gap. It is empty unless the store is full.
+	fillingPrefix = Prefix + "log-filling/"
+)
+
+// AnyClaim makes ClaimGap succeed whoever has claimed the gap.
+const AnyClaim = -1
+
+func gapKey(id table.ID) string     { return gapPrefix + string(number(uint64(id))) }
+func fillingKey(id table.ID) string { return fillingPrefix + string(number(uint64(id))) }
+
+func changedAt(key string, how pb.Compare_CompareResult, revision int64) *pb.Compare {
+	return &pb.Compare{Key: []byte(key), Target: pb.Compare_MOD, Result: how, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
+}
+
+// gapKeys is the gaps that there were at a revision.
+type gapKeys struct {
+	revision int64
+	keys     map[string]bool
+}
+
+func (g *gapKeys) read(resp *pb.TxnResponse, i int) {
+	if resp.Header.Revision < g.revision {
+		return
+	}
+	g.revision, g.keys = resp.Header.Revision, map[string]bool{}
+	for _, kv := range found(resp, i) {
+		g.keys[string(kv.Key)] = true
+	}
+}
+
+func (g *gapKeys) see(e *mvccpb.Event) {
+	switch {
+	case e.Kv.ModRevision <= g.revision:
+	case e.Type == mvccpb.DELETE:
+		delete(g.keys, string(e.Kv.Key))
+	default:
+		g.keys[string(e.Kv.Key)] = true
+	}
+}
+
+// openGaps leaves the start of a gap that is open already, but writes its key, so that CloseGap fails for one who has not seen these versions.
+func (c *Client) openGaps(ctx context.Context, ids []table.ID, after int64, gaps *gapKeys) error {
+	var mu sync.Mutex
+	return inChunks(ctx, ids, maxOperations/2, func(ctx context.Context, some []table.ID) error {
+		resp, err := c.persist(ctx, func(int) (operations []*pb.RequestOp) {
+			for _, id := range some {
+				again := put(gapKey(id), nil)
+				again.GetRequestPut().IgnoreValue = true
+				operations = append(operations, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{
+					Compare: []*pb.Compare{is(gapKey(id), nil)},
+					Success: []*pb.RequestOp{put(gapKey(id), number(uint64(after)))}, Failure: []*pb.RequestOp{again},
+				}}})
+			}
+			return append(operations, getAll(gapPrefix))
+		})
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			gaps.read(resp, len(some))
+		}
+		return err
+	})
+}
+
+// Gaps is the tables of which the log lacks versions.
+type Gaps struct {
+	Claims map[table.ID]int64 // for each, the revision of the last claim to fill its gap, or 0
+	Full   bool               // a claim says that the store has no room for that
+}
+
+// Gaps reads them.
+func (c *Client) Gaps(ctx context.Context) (Gaps, error) {
+	resp, err := c.do(ctx, getAll(gapPrefix), getAll(fillingPrefix))
+	if err != nil {
+		return Gaps{}, err
+	}
+	gaps := Gaps{Claims: map[table.ID]int64{}}
+	for _, kv := range found(resp, 0) {
+		gaps.Claims[table.ID(numberAtEnd(kv.Key))] = 0
+	}
+	for _, kv := range found(resp, 1) {
+		gaps.Claims[table.ID(numberAtEnd(kv.Key))], gaps.Full = kv.ModRevision, gaps.Full || len(kv.Value) > 0
+	}
+	return gaps, nil
+}
+
+// Gap is a table whose versions the log may lack after a revision, as one atomic read found it.
+type Gap struct {
+	After, Revision   int64
+	Root              table.Root // zero if it is gone or damaged
+	Head              Landing    // zero if there is none
+	Epoch, RestoredIn table.Epoch
+}
+
+// ClaimGap tells other nodes that this one is filling a gap. It returns nil if that is closed, or has had another claim than the given one.
+func (c *Client) ClaimGap(ctx context.Context, id table.ID, claim int64, full bool) (*Gap, error) {
+	var note []byte
+	if full {
+		note = []byte("full")
+	}
+	req := &pb.TxnRequest{
+		Compare: []*pb.Compare{changedAt(gapKey(id), pb.Compare_GREATER, 0)},
+		Success: []*pb.RequestOp{put(fillingKey(id), note), get(gapKey(id)), getRoot(id), getRecords(id, NoTail, 0, 1), get(epochKey), get(restoreKey)},
+	}
+	if claim != AnyClaim {
+		req.Compare = append(req.Compare, changedAt(fillingKey(id), pb.Compare_EQUAL, claim))
+	}
+	resp, err := c.txn(ctx, callTimeout, req)
+	if err != nil || !resp.Succeeded {
+		return nil, err
+	}
+	g := &Gap{
+		After: int64(numberAtEnd(valueOf(resp, 1))), Revision: resp.Header.Revision,
+		Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), RestoredIn: epochOfRestore(valueOf(resp, 5)),
+	}
+	if root, err := decodeRoot(id, found(resp, 2)); err == nil {
+		g.Root = root
+	}
+	for _, kv := range found(resp, 3) {
+		g.Head = landingOf(kv)
+	}
+	return g, nil
+}
+
+// Landings returns a table's records above after and up to newest, newest first, except for those that are trimmed. It tries once.
+func (c *Client) Landings(ctx context.Context, id table.ID, newest, after uint64) (landings []Landing, _ error) {
+	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{getRecords(id, newest, after, 0)}})
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range found(resp, 0) {
+		landings = append(landings, landingOf(kv))
+	}
+	return landings, nil
+}
+
+// CloseGap says that the log has a table's versions up to a revision. It reports false if the gap has been opened again since then.
+func (c *Client) CloseGap(ctx context.Context, id table.ID, revision int64) (bool, error) {
+	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
+		Compare: []*pb.Compare{changedAt(gapKey(id), pb.Compare_LESS, revision+1)},
+		Success: []*pb.RequestOp{remove(gapKey(id), ""), remove(fillingKey(id), "")},
+	})
+	return err == nil && resp.Succeeded, err
+}

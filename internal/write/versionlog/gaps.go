@@ -1,0 +1,293 @@
+package versionlog
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A gap is a note in the catalog that the log lacks some of one table's versions. A catch-up opens it before it gives a stamp
+// that leaves those out, and a stamp says whether there may be any gaps. An origin that gets such a stamp acknowledges a version
+// only when it has then seen that its table has none. So a long tail holds up its own table alone.
+//
+// Any node that knows of a gap may fill it, with packs of its own. A claim only keeps the others from doing the same work.
+
+const (
+	// The gaps are read this often while an acknowledgment waits, and a claim is renewed after renewAfter.
+	pollPause, renewAfter = 50 * time.Millisecond, 500 * time.Millisecond
+	// claimLasts is how long a claim that is not renewed keeps other nodes away.
+	claimLasts = 3 * time.Second
+	storePause = time.Second // after a part could not be stored
+	// A node fills gapsAtOnce gaps, or fewer if nobody waits for them, and of each holds pagesAtOnce pages of about maxPartBytes.
+	gapsAtOnce, idleGapsAtOnce, pagesAtOnce = 16, 4, 4
+	// A page has up to firstPage records, and then four times as many as the last, up to largestPage.
+	firstPage, largestPage = 128, 2048
+)
+
+type gaps struct {
+	ctx     context.Context
+	catalog Catalog
+	store   func(Part) error
+	urged   chan struct{}
+
+	mu      sync.Mutex
+	tending bool
+	waiting map[*waiter]bool
+	filling map[table.ID]bool
+}
+
+type waiter struct {
+	table table.ID
+	done  chan struct{}
+}
+
+// claim is one that this node has seen, and since when.
+type claim struct {
+	revision int64
+	since    time.Time
+}
+
+func newGaps(ctx context.Context, c Catalog, store func(Part) error) *gaps {
+	return &gaps{
+		ctx: ctx, catalog: c, store: store, urged: make(chan struct{}, 1),
+		waiting: map[*waiter]bool{}, filling: map[table.ID]bool{},
+	}
+}
+
+// AwaitTable returns once a table has no gap, or the store is too full to fill it: only a drop or a delete could make room.
+func (l *Log) AwaitTable(ctx context.Context, id table.ID) error {
+	g, w := l.gaps, &waiter{id, make(chan struct{})}
+	g.mu.Lock()
+	g.waiting[w] = true
+	g.mu.Unlock()
+	g.tend()
+	g.urge()
+	select {
+	case <-w.done:
+		return nil
+	case <-ctx.Done():
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.waiting, w)
+		return ctx.Err()
+	}
+}
+
+func (g *gaps) urge() {
+	select {
+	case g.urged <- struct{}{}:
+	default:
+	}
+}
+
+func (g *gaps) tend() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.tending {
+		g.tending = true
+		go g.poll()
+	}
+}
+
+// poll goes on for as long as there is a gap or a waiter. One read answers all who waited before it began.
+func (g *gaps) poll() {
+	claims := map[table.ID]claim{}
+	for g.ctx.Err() == nil {
+		g.mu.Lock()
+		asked := slices.Collect(maps.Keys(g.waiting))
+		g.mu.Unlock()
+		open, err := g.catalog.Gaps(g.ctx)
+		g.mu.Lock()
+		if err == nil {
+			g.answer(asked, open)
+			g.startFilling(open.Claims, claims)
+		}
+		waited := len(g.waiting) > 0
+		g.tending = err != nil || len(open.Claims) > 0 || waited
+		over := !g.tending
+		if g.mu.Unlock(); over {
+			return
+		}
+		if time.Sleep(pollPause); !waited {
+			select {
+			case <-g.urged:
+			case <-time.After(renewAfter):
+			}
+		}
+	}
+}
+
+func (g *gaps) answer(asked []*waiter, open catalog.Gaps) {
+	for _, w := range asked {
+		if _, isOpen := open.Claims[w.table]; !isOpen || open.Full {
+			delete(g.waiting, w)
+			close(w.done)
+		}
+	}
+}
+
+// startFilling takes those gaps first that someone waits for.
+func (g *gaps) startFilling(open map[table.ID]int64, claims map[table.ID]claim) {
+	maps.DeleteFunc(claims, func(id table.ID, c claim) bool { return open[id] != c.revision })
+	var wanted []table.ID
+	for w := range g.waiting {
+		wanted = append(wanted, w.table)
+	}
+	for i, id := range slices.AppendSeq(wanted, maps.Keys(open)) {
+		revision, isOpen := open[id]
+		if _, seen := claims[id]; !seen && revision != 0 {
+			claims[id] = claim{revision, time.Now()}
+		}
+		busy := len(g.filling) >= gapsAtOnce || i >= len(wanted) && len(g.filling) >= idleGapsAtOnce
+		if !isOpen || g.filling[id] || busy || revision != 0 && time.Since(claims[id].since) < claimLasts {
+			continue
+		}
+		g.filling[id] = true
+		go func() {
+			(&filler{gaps: g, id: id}).fill(revision)
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			delete(g.filling, id)
+			g.urge()
+		}()
+	}
+}
+
+// filler is this node's work on one gap.
+type filler struct {
+	*gaps
+	id   table.ID
+	full atomic.Bool // the store had no room for the last part
+}
+
+// fill goes on through every failure, and even if another node takes the gap over, until the gap is closed.
+func (f *filler) fill(claim int64) {
+	gap, _ := f.catalog.ClaimGap(f.ctx, f.id, claim, false) // The next poll tries again.
+	if gap == nil {
+		return
+	}
+	ctx, end := context.WithCancel(f.ctx)
+	defer end()
+	go func() {
+		defer end()
+		for sleep(ctx, renewAfter) {
+			if now, err := f.catalog.ClaimGap(ctx, f.id, catalog.AnyClaim, f.full.Load()); err == nil && now == nil {
+				return
+			}
+		}
+	}()
+	for gap != nil && f.copy(ctx, gap) {
+		closed, filled := false, gap.Revision
+		if !persist(ctx, func() (err error) { closed, err = f.catalog.CloseGap(ctx, f.id, filled); return err }) || closed {
+			return
+		}
+		if !persist(ctx, func() (err error) {
+			gap, err = f.catalog.ClaimGap(ctx, f.id, catalog.AnyClaim, f.full.Load())
+			return err
+		}) || gap == nil {
+			return
+		}
+		gap.After = filled
+	}
+}
+
+// copy stores the versions in a gap, newest first, and what they follow. It reports whether it has got to the end.
+func (f *filler) copy(ctx context.Context, gap *catalog.Gap) bool {
+	root, newest := gap.Root, gap.Head.Version
+	perPage := uint64(min(max(maxPartBytes/max(len(gap.Head.Record), 1), 1), firstPage))
+	for newest > gap.Root.Through && ctx.Err() == nil {
+		pages := f.read(ctx, newest, gap.Root.Through, perPage)
+		logs, largest, done := make([]table.Log, len(pages)), 1, false
+		for i, page := range pages {
+			bytes := 0
+			for _, v := range page {
+				if done = done || v.Version != newest; done { // The rest is trimmed, and so is in a manifest.
+					break
+				}
+				logs[i].Entries, bytes = append(logs[i].Entries, table.LogEntry{Table: f.id, Record: v.Record}), bytes+len(v.Record)
+				if root.Manifest == "" && root.Schema != nil {
+					root = root.BeforeStored(v.Record)
+				}
+				if newest--; newest == 0 && root.Manifest == "" && root.Schema != nil {
+					logs[i].Entries = append(logs[i].Entries, (&table.Snapshot{ID: f.id, Root: root}).FirstRootEntry())
+				}
+				done = v.Revision <= gap.After
+			}
+			largest, done = max(largest, bytes), done || len(page) == 0
+		}
+		if stored := f.storeAll(ctx, gap, logs); !stored || done {
+			return stored
+		}
+		perPage = min(max(perPage*maxPartBytes/uint64(largest), 1), 4*perPage, largestPage)
+	}
+	return ctx.Err() == nil
+}
+
+// read returns the next pages, from the version newest down. They are whole unless ctx has ended.
+func (f *filler) read(ctx context.Context, newest, archived, perPage uint64) [][]catalog.Landing {
+	pages := make([][]catalog.Landing, min((newest-archived+perPage-1)/perPage, pagesAtOnce))
+	var reads sync.WaitGroup
+	for i := range pages {
+		reads.Go(func() {
+			from := newest - uint64(i)*perPage
+			for end, n := from-min(from-archived, perPage), perPage; from > end; {
+				n = min(n, from-end)
+				if some, err := f.catalog.Landings(ctx, f.id, from, from-n); err == nil {
+					pages[i], from = append(pages[i], some...), from-n
+				} else if n = max(n/2, 1); !sleep(ctx, retryPause) { // It may have been too large for the time that a call has.
+					return
+				}
+			}
+		})
+	}
+	reads.Wait()
+	return pages
+}
+
+func (f *filler) storeAll(ctx context.Context, gap *catalog.Gap, logs []table.Log) bool {
+	var puts sync.WaitGroup
+	for _, log := range logs {
+		if log.RestoredIn = gap.RestoredIn; log.Entries == nil {
+			continue
+		}
+		puts.Go(func() {
+			part := Part{Epoch: gap.Epoch, Bytes: log.Marshal()}
+			for ctx.Err() == nil {
+				err := f.store(part)
+				if f.full.Store(errors.Is(err, store.ErrFull)); err == nil {
+					return
+				}
+				sleep(ctx, storePause)
+			}
+		})
+	}
+	puts.Wait()
+	return ctx.Err() == nil
+}
+
+// persist reports whether try has succeeded before ctx ended.
+func persist(ctx context.Context, try func() error) bool {
+	for try() != nil {
+		if !sleep(ctx, retryPause) {
+			return false
+		}
+	}
+	return true
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
