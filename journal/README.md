@@ -196,7 +196,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
 - [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
 - [Deletes on a slow store got 504 for minutes after it had restarted](r4-30-looks-outlasted-a-store-restart.md)
-- [A lost catalog still costs the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
+- [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
 - [The repeat of a delete was told that its key had been reused, after the store had lost its marker](r4-30-lost-marker-refused-a-repeat.md)
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)
@@ -231,6 +231,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Nodes and commands deleted from a store that they had not checked](r4-30-unchecked-deletes.md)
 - [One unreadable root failed the list of tables and every backup](r4-30-unreadable-root.md)
 - [`verify` passed a catalog that the nodes refused as old](r4-30-verify-passed-an-old-catalog.md)
+- [One long tail kept the version log from giving any stamp](r4-30-version-log-held-up-all-tables.md)
 - [An engine's append got a conflict](r4-31-appends.md)
 - [Every engine's commit got 409 after a restore](r4-31-commits-across-a-restore.md)
 - [A delete was acknowledged, and left an updated row or a matching row of an earlier version](r4-31-deletes.md)

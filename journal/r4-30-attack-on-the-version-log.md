@@ -17,6 +17,5 @@ The log has what the history has, and no value of a row. The other readers of pa
 
 **What is left,** by reading only.
 
-- On a store that takes only empty objects, a backlog of over 1 MiB, as after an upgrade, gets no stamp. A drop then lands, but gets 504.
 - Pack stores give a second copy only to the packs that tails refer to, so a part of the log can be down to one copy until its checkpoint.
 - A table that is in no backup, and has lost all its objects as well as the catalog, comes back empty from its note, since it looks like one that never had a version.

@@ -22,8 +22,8 @@ A table without versions comes back from the note of its creation, which now has
 | p99, ms | 113, 174, 236 | 146, 100, 178 |
 
 - A stamp now needs the catalog. A pack that is asked for one waits up to 1 s for its records, and a write that has landed gets 504 if no node can read them in time.
-- A node that has stored no stamp for a minute first reads every table's head. The first stamp after a restore or an upgrade logs all tails. A restore reads the end of each pack since the backup.
-- Format 4: the log and its offset in packs' names, the catalog's key `logged`, the folders `tails/`, and the contents of `created-tables/`. `--trust-catalog` turns the log off.
+- A node that has stored no stamp for a minute first reads every table's head. After a restore or an upgrade, a table's first write [waits until its own tail is logged](r4-30-version-log-held-up-all-tables.md). A restore reads the end of each pack since the backup.
+- Format 4: the log and its offset in packs' names, the catalog's keys `logged`, `log-gap/` and `log-filling/`, the folders `tails/`, and the contents of `created-tables/`. `--trust-catalog` turns the log off.
 
 **What is left.** Tokens and empty namespaces that are newer than the backup are still lost with the catalog. So are these, which `restore` names:
 

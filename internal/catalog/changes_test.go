@@ -34,7 +34,12 @@ func withTails(t *testing.T, tables table.ID, versions func(table.ID) int) (c *c
 
 func catchUp(t *testing.T, c *catalog.Client, after int64) (changes catalog.Changes) {
 	ctx, cancel := context.WithCancel(t.Context())
-	_ = c.Follow(ctx, after, func(c catalog.Changes) { changes = c; cancel() })
+	_ = c.Follow(ctx, after, func(c catalog.Changes) {
+		if ctx.Err() == nil {
+			changes = c
+		}
+		cancel()
+	})
 	return changes
 }
 

@@ -241,7 +241,7 @@ func (f *filler) read(ctx context.Context, newest, archived, perPage uint64) [][
 			for end, n := from-min(from-archived, perPage), perPage; from > end; {
 				n = min(n, from-end)
 				if some, err := f.catalog.Landings(ctx, f.id, from, from-n); err == nil {
-					pages[i], from = append(pages[i], some...), from-n
+					pages[i], from, n = append(pages[i], some...), from-n, 2*n
 				} else if n = max(n/2, 1); !sleep(ctx, retryPause) { // It may have been too large for the time that a call has.
 					return
 				}
