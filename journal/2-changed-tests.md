@@ -507,4 +507,4 @@ An engineer who made none of them read each one.
 | `TestStrangersWithLargeHeadersPushOutOnlyEachOther` | It looks whether a connection is closed after every 50 strangers, where it looked after every 10. Its limit and what it demands are the same. | Its own looks of 100 ms took 7 s of the 15 that it allows, and on a busy machine its TLS handshakes took the rest. Checked: its limit and its assertions are the same, but it was weaker in one way. Its looks had left time for at most 1,500 strangers for each connection, and now for 7,500, so a budget five times too large could pass. It now stops sending at 1,500, and is as strict as before. |
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. Stricter, by an independent check: the scripts and seeds are the same, the first script has only one expectation, and all three runs are skipped for the very bug that they name. One looseness is left: a skip at seed 1 leaves seeds 2 to 10 unplayed, as before. |
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |
-| `TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail`, `TestFollowCatchesUpWithManyTablesAndLongTailsAndEndsAtARestore`, and the planted bug `log-counts-as-stored-when-sent` | The first gives way to `gaps_test.go` and `TestAPartThatWouldBeTooLargeGetsAnEarlierStamp`. The second's long tail has moved to a test of its own, which demands a gap. The planted bug follows its line. The fakes in `httpapi` and `backup` have what gaps need. | A stamp [no longer waits for a long tail](r4-30-version-log-held-up-all-tables.md), which both tests demanded. They came with the version log. Not yet checked independently. |
+| `TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail`, `TestFollowCatchesUpWithManyTablesAndLongTailsAndEndsAtARestore`, and the planted bug `log-counts-as-stored-when-sent` | The first gives way to `gaps_test.go` and `TestAPartThatWouldBeTooLargeGetsAnEarlierStamp`. The second's long tail has moved to a test of its own, which demands a gap. The planted bug follows its line. The fakes in `httpapi` and `backup` have what gaps need. `TestATableWithoutVersionsComesBackFromItsNote` now demands a refusal first, and then no rows where it demanded no version, since a restore that accepts a loss adds one. | A stamp [no longer waits for a long tail](r4-30-version-log-held-up-all-tables.md), which both tests demanded. They came with the version log. Not yet checked independently. |

@@ -15,7 +15,7 @@ An attack on [the version log](r4-30-lost-catalog-costs-the-last-writes.md) foun
 **What held,** by reading. A node that sleeps through a restore can't write `logged`. A watch on a lagging member only comes late, and what it misses by a trim is in a manifest.
 The log has what the history has, and no value of a row. The other readers of packs go by a write's offset and length, and the count of rows cuts the log off.
 
-**What is left,** by reading only.
+**A sixth, found by reading.** A table that was in no backup, and had lost all its objects as well as the catalog, came back empty from its note without a word. It looks like one that never had a version.
+A restore now names both, and so needs `--accept-loss` for an empty table that is newer than the backup, as it did before there was a log (`TestATableWithoutVersionsComesBackFromItsNote`).
 
-- Pack stores give a second copy only to the packs that tails refer to, so a part of the log can be down to one copy until its checkpoint.
-- A table that is in no backup, and has lost all its objects as well as the catalog, comes back empty from its note, since it looks like one that never had a version.
+**What is left.** Pack stores give a second copy only to the packs that tails refer to, so a part of the log can be down to one copy until its checkpoint (`TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy`).

@@ -8,7 +8,7 @@
 Its uploader takes them from a watch of the catalog, so they have landed, and the protocol and its messages are as they were. A log kept by the holders would have needed a handover, and would not have covered reads.
 `restore` replays this *version log* on top of the backup or a checkpoint (`backup/log.go`). It stops at a gap and names that, and does not continue a history that an earlier restore has abandoned.
 The log has records and first roots only, so no token and no value of a row. It is deleted with the packs. Garbage collection first saves the tail of a table that gets no checkpoint.
-A table without versions comes back from the note of its creation, which now has its root.
+A table without versions comes back from the note of its creation, which now has its root, once the operator accepts that it is empty.
 
 **The cost.** These are three runs each of `turntable bench --nodes 8 --cloud` at 3,000 writes a second. The machine was busy, so the waits say only that any difference is within its noise.
 

@@ -249,8 +249,9 @@ func TestATableWithoutVersionsComesBackFromItsNote(t *testing.T) {
 	Notes{Catalog: r.catalog, Store: r.store, Log: slog.Default()}.Created(t.Context(), "scans")
 	want := r.snap.Root
 	r.crash()
-	r.restore(nil, false)
-	if r.start(); !reflect.DeepEqual(r.snap.Root.Schema, want.Schema) || r.snap.Head.Version != 0 {
+	r.refuses(nil, "only its creation is known") // It looks just like one that has lost all its objects.
+	r.restore(nil, true)
+	if r.start(); !reflect.DeepEqual(r.snap.Root.Schema, want.Schema) || r.snap.Head.Rows != 0 {
 		t.Errorf("restored %+v", r.snap)
 	}
 }

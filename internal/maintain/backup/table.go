@@ -44,6 +44,9 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	if slices.Contains(r.sources.newest().Unreadable, id) {
 		t.lose("the catalog's copy of the table is damaged, so any version after %d is lost", t.reached)
 	}
+	if len(saved) == 0 && t.reached == 0 {
+		t.lose("only its creation is known, so it comes back empty. That is right unless it had versions, and the store has lost all of its objects")
+	}
 	if err := r.findLostParts(ctx, t); err != nil {
 		return result, err
 	}

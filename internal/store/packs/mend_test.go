@@ -242,3 +242,18 @@ func TestAWriteToSuspectStoresWaitsForAllButNeedsTwo(t *testing.T) {
 		t.Errorf("it ends with %v, %v", answer, decided)
 	}
 }
+
+func TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	part := table.Stamped(table.WithLog(table.StampPrefix+table.Position{Epoch: 1}.String()+"-a", 0), 1)
+	check(t, c.disk(1).Put(t.Context(), part, []byte("log")))
+	check(t, c.disk(0).Delete(t.Context(), []string{key(0)}))
+	s := c.admit()
+	c.run(s)
+	c.awaitTwoCopies(s)
+	_, first := c.disk(0).Get(t.Context(), part, 0, -1)
+	if _, second := c.disk(2).Get(t.Context(), part, 0, -1); first != nil && second != nil {
+		t.Skip("only the packs that tails refer to are copied again")
+	}
+}
