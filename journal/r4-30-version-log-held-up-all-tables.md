@@ -12,11 +12,12 @@
 - An origin that gets such a stamp reads the gaps, and acknowledges once its table has none. So does a change of columns that is found to be made already. Readers and the rollback guard need only the stamp.
 - Any node fills a gap, page by page, in packs of its own under `stamps/` (`versionlog/gaps.go`). It renews a claim meanwhile, and another takes over after 3 s without one.
 - A pack whose part is too large, or not ready within 1 s, gets the latest stamp that it can have. On a full store a gap holds nothing up, so that a drop is acknowledged.
+- Each pack in flight repeats what is not yet stored, which could choke a narrow store for good. The parts in flight now have a window, which halves with each that fails or takes 2 s, and a gap's parts that fail go again in pieces.
 
 **The cost.** While any table has a gap, each acknowledgment waits for one more read of the catalog, which a node shares among its writes and makes at most every 50 ms.
 A write to that table waits for its tail to be copied, and gets 504 after 10 s. The copy goes on, and starts anew only if its node dies. A node holds about 4 MiB of records for each of at most 16 gaps.
 It notes how far it has logged after 64 versions, as well as after 64 KiB.
 
-**The tests.** `gaps_test.go` in `versionlog`, with a slow and a stuttering catalog, 48 nodes with 400 tables, a death and a full store. `changes_test.go` in `catalog`,
+**The tests.** `gaps_test.go` in `versionlog`, with a slow and a stuttering catalog, 48 nodes with 400 tables, a death and a full store. `TestANarrowStoreIsNotChokedByPacksThatAllRepeatTheLog`, `changes_test.go` in `catalog`,
 `TestALongTailThatWasNeverLoggedIsWholeOnceItsNextVersionIsAcknowledged`, `TestAStampWithGapsLeavesTheAnswerToWaitForItsTablesLog`, the planted bug `log-gap-is-not-awaited`,
 and the case `holds-long-tails-of-08d015a-outlive-the-catalog`.

@@ -151,10 +151,12 @@ func (s *Service) putPack(p upload.Put) {
 		cancel()
 	}
 	key, err := s.storePack(p.Epoch, p.Parts, part)
-	switch {
-	case err == nil:
+	if err == nil {
 		s.log.Stored(part)
-	case errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil:
+	} else {
+		s.log.Failed(part)
+	}
+	if errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil {
 		// Only a drop can empty such a store, and it takes nothing but empty objects. The next part has these versions.
 		key, err = s.storePack(p.Epoch, nil, versionlog.Part{Stamp: p.Stamp})
 	}

@@ -37,6 +37,9 @@ type gaps struct {
 	catalog Catalog
 	store   func(Part) error
 	urged   chan struct{}
+	// retrying has the parts that have failed go one at a time, and in pieces, since the store may be too narrow for more.
+	retrying chan struct{}
+	full     atomic.Bool // the store had no room for the last part
 
 	mu      sync.Mutex
 	tending bool
@@ -57,7 +60,7 @@ type claim struct {
 
 func newGaps(ctx context.Context, c Catalog, store func(Part) error) *gaps {
 	return &gaps{
-		ctx: ctx, catalog: c, store: store, urged: make(chan struct{}, 1),
+		ctx: ctx, catalog: c, store: store, urged: make(chan struct{}, 1), retrying: make(chan struct{}, 1),
 		waiting: map[*waiter]bool{}, filling: map[table.ID]bool{},
 	}
 }
@@ -155,7 +158,9 @@ func (g *gaps) startFilling(open map[table.ID]int64, claims map[table.ID]claim) 
 			(&filler{gaps: g, id: id}).fill(revision)
 			g.mu.Lock()
 			defer g.mu.Unlock()
-			delete(g.filling, id)
+			if delete(g.filling, id); len(g.filling) == 0 {
+				g.full.Store(false)
+			}
 			g.urge()
 		}()
 	}
@@ -164,8 +169,7 @@ func (g *gaps) startFilling(open map[table.ID]int64, claims map[table.ID]claim) 
 // filler is this node's work on one gap.
 type filler struct {
 	*gaps
-	id   table.ID
-	full atomic.Bool // the store had no room for the last part
+	id table.ID
 }
 
 // fill goes on through every failure, and even if another node takes the gap over, until the gap is closed.
@@ -259,18 +263,29 @@ func (f *filler) storeAll(ctx context.Context, gap *catalog.Gap, logs []table.Lo
 			continue
 		}
 		puts.Go(func() {
-			part := Part{Epoch: gap.Epoch, Bytes: log.Marshal()}
-			for ctx.Err() == nil {
-				err := f.store(part)
-				if f.full.Store(errors.Is(err, store.ErrFull)); err == nil {
-					return
+			if f.put(gap, log, log.Entries) {
+				return
+			}
+			f.retrying <- struct{}{}
+			defer func() { <-f.retrying }()
+			for rest, n := log.Entries, (len(log.Entries)+1)/2; len(rest) > 0 && ctx.Err() == nil; {
+				if n = min(n, len(rest)); f.put(gap, log, rest[:n]) {
+					rest, n = rest[n:], n+n/2+1
+				} else if sleep(ctx, storePause) {
+					n = (n + 1) / 2
 				}
-				sleep(ctx, storePause)
 			}
 		})
 	}
 	puts.Wait()
 	return ctx.Err() == nil
+}
+
+func (f *filler) put(gap *catalog.Gap, log table.Log, entries []table.LogEntry) bool {
+	log.Entries = entries
+	err := f.store(Part{Epoch: gap.Epoch, Bytes: log.Marshal()})
+	f.full.Store(errors.Is(err, store.ErrFull))
+	return err == nil
 }
 
 // persist reports whether try has succeeded before ctx ended.

@@ -33,6 +33,7 @@ type site struct {
 	opened         map[table.ID]int64
 	revision       int64
 	calls, largest int
+	narrow         bool  // the store takes only small parts
 	refusal        error // of the store
 	stored, read   map[table.ID]int
 	beforeClosing  func()
@@ -119,6 +120,9 @@ func (s *site) CloseGap(ctx context.Context, id table.ID, revision int64) (close
 func (s *site) node(ctx context.Context) *Log {
 	return New(ctx, s, func(p Part) error {
 		time.Sleep(25 * time.Millisecond)
+		if s.narrow && len(p.Bytes) > maxPartBytes/4 {
+			return errTimeout
+		}
 		log, err := table.ParseLog(p.Bytes)
 		s.locked(func() {
 			if err = errors.Join(err, s.refusal, ctx.Err()); err == nil {
@@ -236,6 +240,15 @@ func TestAFullStoreHoldsUpNoTableAndGetsItsGapsFilledLater(t *testing.T) {
 		time.Sleep(ackWait)
 		if n := s.acknowledge(filling, 1, time.Second); n != 100 {
 			t.Errorf("the store has %d records", n)
+		}
+	})
+}
+
+func TestAGapIsFilledInSmallerPartsIfLargeOnesFail(t *testing.T) {
+	onSite(t, 1, 2000, func(s *site) {
+		s.narrow = true
+		if n := s.acknowledge(s.node(s.ctx), 1, ackWait); n != 2000 {
+			t.Errorf("acknowledged with %d records in the store", n)
 		}
 	})
 }

@@ -30,6 +30,10 @@ import (
 const (
 	// maxPartBytes is the most that goes at the end of a pack, unless one swap has more. The pack then gets an earlier stamp.
 	maxPartBytes = 1 << 20
+	// Every pack in flight repeats the versions that are not yet stored, which could choke a narrow store for good. So the parts in flight
+	// have a window of bytes. As in TCP, it halves with each that fails or takes slowAfter, and grows with the others.
+	minWindow, maxWindow = 128 << 10, 8 << 20
+	slowAfter            = 2 * time.Second
 	// noteBytes is how much a node logs before it tells the others, and so about the most that they log needlessly.
 	// A version counts as at least leastBytes, so that a catch-up finds only few of them.
 	noteBytes, leastBytes = 64 << 10, 1 << 10
@@ -59,6 +63,8 @@ type Part struct {
 	// Epoch is the least that the pack may be named after, so that garbage collection sees its versions before it takes the pack.
 	Epoch table.Epoch
 	Bytes []byte // a table.Log, or nil if there is nothing to add
+
+	made time.Time
 }
 
 // Log is one node's share in the log. It is safe for concurrent use.
@@ -77,10 +83,11 @@ type Log struct {
 	// last has each table's newest record that has been seen, but only if it is a checkpoint's, and otherwise nil.
 	last map[table.ID][]byte
 
-	watch   *watch // or nil
-	used    time.Time
-	unnoted int // bytes
-	noting  bool
+	watch          *watch // or nil
+	used           time.Time
+	unnoted        int // bytes
+	flying, window int // likewise
+	noting         bool
 }
 
 type version struct {
@@ -100,7 +107,7 @@ type watch struct {
 
 // New returns a log that works until ctx ends. It makes no request until it is used. store must store a part as a pack without rows.
 func New(ctx context.Context, c Catalog, store func(Part) error) *Log {
-	return &Log{ctx: ctx, catalog: c, gaps: newGaps(ctx, c, store), changed: make(chan struct{}), last: map[table.ID][]byte{}}
+	return &Log{ctx: ctx, catalog: c, window: maxWindow, gaps: newGaps(ctx, c, store), changed: make(chan struct{}), last: map[table.ID][]byte{}}
 }
 
 // Logged returns the empty part with the highest stamp, up to a given one, that needs no more.
@@ -110,7 +117,7 @@ func (l *Log) Logged(stamp int64) Part {
 	return l.part(nil, min(stamp, l.logged))
 }
 
-// Part returns the part for a stamp, or for an earlier one if that is too large. Stored must follow once the part is durable.
+// Part returns the part for a stamp, or for an earlier one if that is too large. Stored or Failed must follow.
 // It fails only when ctx ends, and even then returns the part for as late a stamp as it can.
 func (l *Log) Part(ctx context.Context, stamp int64) (Part, error) {
 	l.mu.Lock()
@@ -121,13 +128,13 @@ func (l *Log) Part(ctx context.Context, stamp int64) (Part, error) {
 		}
 		versions, through := l.upTo(min(stamp, l.seen))
 		if l.haveParents(versions) && l.seen >= stamp {
-			return l.part(versions, through), nil
+			return l.send(versions, through), nil
 		}
 		if err := ctx.Err(); err != nil {
 			if i := slices.IndexFunc(versions, isOrphan); i >= 0 {
 				versions, through = l.upTo(versions[i].Revision - 1)
 			}
-			return l.part(versions, through), err
+			return l.send(versions, through), err
 		}
 	}
 	return l.part(nil, stamp), nil
@@ -137,6 +144,7 @@ func (l *Log) Part(ctx context.Context, stamp int64) (Part, error) {
 func (l *Log) Stored(p Part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.settle(p, time.Since(p.made) < slowAfter)
 	l.unnoted += l.advance(p.Stamp)
 	if l.unnoted < noteBytes || l.noting {
 		return
@@ -150,7 +158,32 @@ func (l *Log) Stored(p Part) {
 	}(l.logged)
 }
 
+// Failed says that a part could not be stored.
+func (l *Log) Failed(p Part) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.settle(p, false)
+}
+
 // All methods below but findParents, follow and onChanges are called with l.mu held.
+
+// send returns the part for some versions if the window has room, and otherwise an empty one with an earlier stamp.
+func (l *Log) send(versions []*version, stamp int64) Part {
+	if l.flying >= l.window {
+		return l.part(nil, l.logged)
+	}
+	p := l.part(versions, stamp)
+	p.made, l.flying = time.Now(), l.flying+len(p.Bytes)
+	return p
+}
+
+func (l *Log) settle(p Part, promptly bool) {
+	if l.flying -= len(p.Bytes); promptly {
+		l.window = min(l.window+len(p.Bytes)/2, maxWindow)
+	} else if p.Bytes != nil {
+		l.window = max(l.window/2, minWindow)
+	}
+}
 
 // advance forgets the versions up to a revision that has been logged, and returns their bytes.
 func (l *Log) advance(logged int64) (bytes int) {
@@ -188,7 +221,7 @@ func (l *Log) wait(ctx context.Context) {
 func (l *Log) upTo(stamp int64) (_ []*version, through int64) {
 	n := 0
 	for bytes := 0; n < len(l.pending) && l.pending[n].Revision <= stamp; n++ {
-		if bytes >= maxPartBytes && l.pending[n].Revision > l.pending[n-1].Revision {
+		if bytes >= min(maxPartBytes, l.window) && l.pending[n].Revision > l.pending[n-1].Revision {
 			return slices.Clone(l.pending[:n]), l.pending[n-1].Revision
 		}
 		bytes += len(l.pending[n].Record)

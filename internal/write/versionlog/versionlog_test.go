@@ -200,3 +200,27 @@ func TestAPartComesAlthoughTheCatalogTakesLongerThanAnyPackWaits(t *testing.T) {
 		wantPart(t, l, stamp, 1)
 	})
 }
+
+// The store takes packs only while they have few bytes together.
+func TestANarrowStoreIsNotChokedByPacksThatAllRepeatTheLog(t *testing.T) {
+	inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
+		l, stamp := New(ctx, f, nil), f.land(100, maxPartBytes/100)
+		for range 20 {
+			parts, bytes := make([]Part, 4), 0
+			for i := range parts {
+				parts[i], _ = l.Part(ctx, stamp)
+				bytes += len(parts[i].Bytes)
+			}
+			for _, p := range parts {
+				if bytes <= maxPartBytes/2 {
+					l.Stored(p)
+				} else {
+					l.Failed(p)
+				}
+			}
+		}
+		if got := l.Logged(stamp).Stamp; got != stamp {
+			t.Errorf("it has logged %d of %d versions", got, stamp)
+		}
+	})
+}
