@@ -508,3 +508,6 @@ An engineer who made none of them read each one.
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. Stricter, by an independent check: the scripts and seeds are the same, the first script has only one expectation, and all three runs are skipped for the very bug that they name. One looseness is left: a skip at seed 1 leaves seeds 2 to 10 unplayed, as before. |
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |
 | `TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail`, `TestFollowCatchesUpWithManyTablesAndLongTailsAndEndsAtARestore`, and the planted bug `log-counts-as-stored-when-sent` | The first gives way to `gaps_test.go` and `TestAPartThatWouldBeTooLargeGetsAnEarlierStamp`. The second's long tail has moved to a test of its own, which demands a gap. The planted bug follows its line. The fakes in `httpapi` and `backup` have what gaps need. `TestATableWithoutVersionsComesBackFromItsNote` now demands a refusal first, and then no rows where it demanded no version, since a restore that accepts a loss adds one. | A stamp [no longer waits for a long tail](r4-30-version-log-held-up-all-tables.md), which both tests demanded. They came with the version log. Not yet checked independently. |
+| `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. |
+| `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. |
+| The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. |
