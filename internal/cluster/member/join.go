@@ -31,6 +31,7 @@ type admission struct {
 	joined    time.Duration // when we last did, after that
 	viewSeen  time.Duration // when the view last changed
 	hungAlone bool          // a swap or load is still unanswered that was stuck while our heartbeats got through
+	mayHang   bool          // the probation is for commits that hung
 }
 
 // noteHanging keeps the evidence for onFenced, which a stutter of the catalog just before the eviction would hide.
@@ -49,8 +50,9 @@ func (m *Machine) onFenced() {
 		j.probation = 0
 	}
 	hung := m.tick.CatalogWait >= StuckAfter || m.tick.HungFor-m.age(m.catalog.unanswered) > slowHeartbeat
+	j.mayHang = j.hungAlone || hung && m.age(m.catalog.flowing) >= stuckAfter
 	switch {
-	case j.hungAlone || hung && m.age(m.catalog.flowing) >= stuckAfter:
+	case j.mayHang:
 		j.probation = maxProbation
 	case j.fenced != never && m.now-j.joined < flapsWithin+flapRoundTrips*m.catalog.usual:
 		j.probation = min(max(2*j.probation, flappingProbation), maxProbation)
@@ -83,7 +85,8 @@ func (m *Machine) tryJoin() {
 		reachable = reachable && !m.cannotHear(p)
 		allHeard = allHeard && m.hears(p)
 	}
-	if takeOver {
+	// The side is as of the last records. A member of it that has since fallen silent puts the takeover off.
+	if takeOver && reachable {
 		m.proposeToJoin(dead)
 		return
 	}
