@@ -514,23 +514,18 @@ An engineer who made none of them read each one.
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by an independent check. It held in all of 17 runs, on a machine with two to four times as much work as cores. |
 | `TestWhichColumnsCountAsLost` | It has two more rows, for a field that is now null or empty. | [Such a file was refused](r4-32-load-doubled-narrowed-and-requoted-files.md). The other rows are the same. |
 | `TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail`, `TestFollowCatchesUpWithManyTablesAndLongTailsAndEndsAtARestore`, and the planted bug `log-counts-as-stored-when-sent` | The first gives way to `gaps_test.go` and `TestAPartThatWouldBeTooLargeGetsAnEarlierStamp`. The second's long tail has moved to a test of its own, which demands a gap. The planted bug follows its line. The fakes in `httpapi` and `backup` have what gaps need. `TestATableWithoutVersionsComesBackFromItsNote` now demands a refusal first, and then no rows where it demanded no version, since a restore that accepts a loss adds one. | A stamp [no longer waits for a long tail](r4-30-version-log-held-up-all-tables.md), which both tests demanded. They came with the version log. Not yet checked independently. |
-| `TestAClassicNodeIsExpectedToRefuseForTooLongAfterALateFailure`, and the scripts `an-unused-broken-link-keeps-a-node-out`, `a-node-is-cut-off-just-as-it-takes-over`, `a-slow-lone-member-evicts-each-joiner`, `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` and `a-node-joins-beside-a-member-that-it-has-just-lost` | They must now pass. The test is called `TestAClassicNodeTakesWritesInTimeAfterALateFailure`, and the scripts' names begin with `bug-`. | Their bugs are [fixed](r4-34-joins-and-takeovers.md). The seed and the scripts are the same. |
-| The planted bugs `member-late-join`, `member-no-hung-probation`, `member-a-restarting-node-counts-against-a-side`, `member-every-node-probes`, `member-trust-any-prober`, `machine-slow-node-stays-fit` and `machine-late-store-makes-no-node-unfit` | Nothing. They follow lines that have changed. | Each takes out the same rule, and the same test catches it. |
-| `TestAHolderDoesNotVouchForABacklogThatItCannotSee` | Its load is answered without the table, where it failed as a whole. Its limit is the same. | It demanded [the bug](r4-34-full-table-took-writes.md) that one timeout opens a full table. `TestABacklogOutlastsALoadThatTimesOutUntilOneIsAnswered` has the failed load, and demands that the refusal ends with the next answer. Not yet checked independently. |
-| `TestManyLargeTailsAreExpectedToComeInOneTimedLoad` and `TestAWriteIsExpectedToBeRefusedIfItsOriginIsTwoEpochsBehind` | They became `TestTheTailsOfOneTimedLoadAreBoundedTogether` and `TestAWriteIsCommittedThoughItsOriginIsEpochsBehind`, which fail where they skipped. | Their bugs are fixed, the second from format 4 on. Not yet checked independently. |
-| `TestATailIsLongByItsBytesToo`, three planted bugs in `commit` and `machine`, and the simulator's clients | The test passes the same limit as an argument, and the planted bugs follow their lines. The simulator holds the earlier entry of a write that was uploaded again to be not written. | The code [has changed](r4-34-full-tail-outlasted-its-writes-epoch.md). Not yet checked independently. |
 | `TestGarbageIsExpectedToStayWhileNoNodeOutlivesTheGracePeriod` and `TestTheBudgetIsExpectedToBeOverspentUnreported` | Their bugs are fixed. They were skipped, and are replaced by `TestGarbageGoesAfterItsGracePeriodHoweverShortTheNodesLives`, which has the same lives and shorter ones, and `TestAnOverspendIsReportedAcrossAPause`, which has the same script and seed and one more. | Awaits a check. |
-| `TestAHolderDoesNotVouchForABacklogThatItCannotSee` | Its load is answered without the table, where it failed as a whole. Its limit is the same. | It demanded [the bug](r4-34-full-table-took-writes.md) that one timeout opens a full table. `TestABacklogOutlastsALoadThatTimesOutUntilOneIsAnswered` has the failed load, and demands that the refusal ends with the next answer. Not yet checked independently. |
-| `TestManyLargeTailsAreExpectedToComeInOneTimedLoad` and `TestAWriteIsExpectedToBeRefusedIfItsOriginIsTwoEpochsBehind` | They became `TestTheTailsOfOneTimedLoadAreBoundedTogether` and `TestAWriteIsCommittedThoughItsOriginIsEpochsBehind`, which fail where they skipped. | Their bugs are fixed, the second from format 4 on. Not yet checked independently. |
-| `TestATailIsLongByItsBytesToo`, four planted bugs in `commit` and `machine`, and the simulator's clients | The test passes the same limit as an argument, and the planted bugs follow their lines. The simulator holds the earlier entry of a write that was uploaded again to be not written. | The code [has changed](r4-34-full-tail-outlasted-its-writes-epoch.md). Not yet checked independently. |
+| `TestAHolderDoesNotVouchForABacklogThatItCannotSee` | Its load is answered without the table, where it failed as a whole. Its limit is the same. | It demanded [the bug](r4-34-full-table-took-writes.md) that one timeout opens a full table. `TestABacklogOutlastsALoadThatTimesOutUntilOneIsAnswered` has the failed load, and demands that the refusal ends with the next answer. As strict, by an independent check: the refusal must still end at once for an unreadable table. The old demand for a failed load is reversed on purpose, and under classic turns, where it still holds, `TestUnderClassicTurnsAFailedLoadEndsABacklog` now makes it. |
+| `TestManyLargeTailsAreExpectedToComeInOneTimedLoad` and `TestAWriteIsExpectedToBeRefusedIfItsOriginIsTwoEpochsBehind` | They became `TestTheTailsOfOneTimedLoadAreBoundedTogether` and `TestAWriteIsCommittedThoughItsOriginIsEpochsBehind`, which fail where they skipped. | Their bugs are fixed, the second from format 4 on. Stricter, by an independent check: both keep their old inputs, add others, and demand exact results. |
+| `TestATailIsLongByItsBytesToo`, four planted bugs in `commit` and `machine`, and the simulator's clients | The test passes the same limit as an argument, and the planted bugs follow their lines. The simulator holds the earlier entry of a write that was uploaded again to be not written. | The code [has changed](r4-34-full-tail-outlasted-its-writes-epoch.md). By an independent check, the test is the same and the planted bugs are caught. The simulator was **looser** in one way: it did not look whether the earlier entry had landed already. It now does, and is as strict as before. |
 | `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. |
 | `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. |
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. |
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. Stricter, by the sixth check: neither file has changed since it first showed its bug, both hold, and a failure now fails CI. The second bug is fixed only in part, and what is left has a test of its own. |
 | The four mixed histories in `test/cases/promises`, and their judge | They are no longer expected to fail, and [may meet only named known issues](r4-35-mixed-histories-could-not-fail.md). A keyed write that lands again after a drop is reported under a name of its own. | CI used to accept any finding, even lost data. The workload, the faults, the seed and every condition are the same. Stricter, by the sixth check: every condition is the same, and only names were added. But three excuses were **wider than their bugs**, and that check narrowed them, which only adds ways to fail. |
 | The case `an-early-cluster-without-data-files-is-admitted` | It is no longer expected to fail. This change had no row. | Stricter, by the sixth check: its code is the same, and it holds. |
-| `TestAClassicNodeIsExpectedToRefuseForTooLongAfterALateFailure`, and the scripts `an-unused-broken-link-keeps-a-node-out`, `a-node-is-cut-off-just-as-it-takes-over`, `a-slow-lone-member-evicts-each-joiner`, `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` and `a-node-joins-beside-a-member-that-it-has-just-lost` | They must now pass. The test is called `TestAClassicNodeTakesWritesInTimeAfterALateFailure`, and the scripts' names begin with `bug-`. | Their bugs are [fixed](r4-34-joins-and-takeovers.md). The seed and the scripts are the same. Stricter, by the sixth check's reading: the five scripts are identical, and any error now fails the test. |
-| The planted bugs `member-late-join`, `member-no-hung-probation`, `member-a-restarting-node-counts-against-a-side`, `member-every-node-probes`, `member-trust-any-prober`, `machine-slow-node-stays-fit` and `machine-late-store-makes-no-node-unfit` | Nothing. They follow lines that have changed. | Each takes out the same rule, and the same test catches it. As strict, by the sixth check's reading: each still takes out its own rule. They were not run. |
+| `TestAClassicNodeIsExpectedToRefuseForTooLongAfterALateFailure`, and the scripts `an-unused-broken-link-keeps-a-node-out`, `a-node-is-cut-off-just-as-it-takes-over`, `a-slow-lone-member-evicts-each-joiner`, `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` and `a-node-joins-beside-a-member-that-it-has-just-lost` | They must now pass. The test is called `TestAClassicNodeTakesWritesInTimeAfterALateFailure`, and the scripts' names begin with `bug-`. | Their bugs are [fixed](r4-34-joins-and-takeovers.md). The seed and the scripts are the same. Stricter, by the sixth check's reading: the five scripts are identical, and any error now fails the test. [The attack](r4-34-attack-on-takeovers-and-long-tails.md) found the same. |
+| The planted bugs `member-late-join`, `member-no-hung-probation`, `member-a-restarting-node-counts-against-a-side`, `member-every-node-probes`, `member-trust-any-prober`, `machine-slow-node-stays-fit` and `machine-late-store-makes-no-node-unfit` | Nothing. They follow lines that have changed. | Each takes out the same rule, and the same test catches it. As strict, by the sixth check's reading: each still takes out its own rule. Each was then run for [the attack](r4-34-attack-on-takeovers-and-long-tails.md), and is caught. The two in `machine` have followed their line once more. |
 | `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. By the sixth check's reading, as strict on rows, and **looser** on the receipt, rightly: the retry of an attempt that landed is a duplicate (P14). Go still allows that only after a retry. The first Python test no longer looks at `duplicate`, despite its name. |
 | `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. Stricter, by the sixth check's reading: the steps are the same, and the row must now land. |
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by the sixth check: the file is identical. |

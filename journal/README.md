@@ -298,6 +298,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A pause hid an overspend of the budget](r4-34-a-pause-hid-an-overspend.md)
 - [The limits that had been written into promise 4](r4-34-admitted-limits.md)
 - [An attack on the new membership rules found eight more faults](r4-34-attack-on-membership.md)
+- [The attack on the fixes for takeovers and long tails](r4-34-attack-on-takeovers-and-long-tails.md)
 - [The benchmark blamed an outage on the next fault](r4-34-bench-blamed-the-next-fault.md)
 - [A paused leader of the catalog was blamed on the store](r4-34-catalog-was-blamed-on-the-store.md)
 - [Under classic turns, a node that could commit nothing said that it was ready](r4-34-classic-node-without-its-reads.md)

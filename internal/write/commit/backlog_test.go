@@ -191,3 +191,17 @@ func TestAnOldWordOfABacklogIsNotPassedOn(t *testing.T) {
 		r.check(len(word.Tables) == 0, "the joiner refuses the table's writes for 10 s more")
 	}
 }
+
+func TestUnderClassicTurnsAFailedLoadEndsABacklog(t *testing.T) {
+	r := newRig(t, Classic)
+	r.holds = is[Load]
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{2 * scans}})
+	r.submit(r.write(3 * scans)) // for which it claims the turn
+	r.wait(member.TickInterval)
+	r.check(r.Backlogged(2*scans), "it ends for no reason")
+	for _, load := range take[Load](r) {
+		r.do(Loaded{Load: load.(Load), Failed: true})
+	}
+	r.wait(member.TickInterval)
+	r.check(!r.Backlogged(2*scans), "a node whose loads fail keeps the others' writes refused")
+}
