@@ -200,7 +200,9 @@ func TestUnderClassicTurnsAFailedLoadEndsABacklog(t *testing.T) {
 	r.wait(member.TickInterval)
 	r.check(r.Backlogged(2*scans), "it ends for no reason")
 	for _, load := range take[Load](r) {
-		r.do(Loaded{Load: load.(Load), Failed: true})
+		if load := load.(Load); load.Whole {
+			r.do(Loaded{Load: load, Failed: true})
+		}
 	}
 	r.wait(member.TickInterval)
 	r.check(!r.Backlogged(2*scans), "a node whose loads fail keeps the others' writes refused")
