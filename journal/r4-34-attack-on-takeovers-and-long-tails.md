@@ -17,7 +17,7 @@ and [full tables](r4-34-full-table-took-writes.md). No write was lost or doubled
 | Format 4 under deletes, Kafka producers and late requests, mostly with jumps of up to 22 epochs among the faults. Writes were uploaded again 6,719 times. | 1,200 from 74100000 | 0 |
 | Nodes that have hung and are cured, then lasting faults | 500 from 74200000 | 0 |
 | A flapping link beside a lost store and a broken link | 1,000 from 74200000 | 8, the same as on `2ad277b8` |
-FRESH
+| The six sweeps of lasting faults, and every written script, with these fixes | `-seeds 4000` from 74000000 | 0 |
 
 The three new draws were not kept. Of the kept sweeps, only `TestSeedsWithStamps` plays format 4, and so the new uploads and the briefing.
 
