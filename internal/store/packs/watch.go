@@ -274,6 +274,39 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 	}
 }
 
+// NoteLists leaves each new list in the main store, as a move does, until ctx ends. A restore that
+// has no backup, or one from before a replacement, would otherwise overlook the newest packs.
+func (s *Stores) NoteLists(ctx context.Context) {
+	var noted []string
+	for ctx.Err() == nil {
+		if v := s.view.Load(); !slices.Equal(noted, v.list.URLs()) && s.noteList(ctx, v) == nil {
+			noted = v.list.URLs()
+		}
+		select {
+		case <-time.After(lookEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// noteList does nothing if the last note has the same stores.
+func (s *Stores) noteList(ctx context.Context, v *view) error {
+	var last string
+	for o, err := range s.config.Main.List(ctx, table.PackMovesPrefix, "") {
+		if err != nil {
+			return err
+		}
+		last = o.Key
+	}
+	if last != "" {
+		setting, _ := s.config.Main.Get(ctx, last, 0, -1) // If that fails, one more note does no harm.
+		if l, err := ParseList(string(setting)); err == nil && slices.Equal(l.URLs(), v.list.URLs()) {
+			return nil
+		}
+	}
+	return s.config.Main.Put(ctx, table.PackMovesPrefix+v.Position.String(), v.list.Setting())
+}
+
 // catchUp counts the stores as whole again once the packs that they may lack are needed no more.
 // If another loss has been noted meanwhile, the list has changed, and this fails.
 func (s *Stores) catchUp(ctx context.Context, v *view, n Node) error {
