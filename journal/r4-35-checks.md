@@ -98,7 +98,7 @@ A new history, `mixed-history-rollbacks`, puts the whole catalog or the store ba
 | P12, P84 | With pack stores, a snapshot of the main store was accepted at once. It lacked checkpoints, so tables could not be read. | 43504, `46575bf5` | `store-snapshot-beside-pack-stores-loses-a-table`. Fixed: it holds. |
 | P12, P84 | With pack stores, a snapshot of 30 ms before was accepted without one manifest, so one table's history could not be read. Probably a later swap had brought in an older object. This was not traced. | 43511, `4082ea43` | [That cause is fixed](r4-30-store-snapshot-behind-a-late-swap.md), and so is [a twin](r4-30-checkpoint-across-a-store-snapshot.md). |
 | P40 | With pack stores, a snapshot that lacked only a delete's marker was accepted, and the delete's repeat got 422. | 43504, `1fb5c4dd` | `store-snapshot-without-a-deletes-marker-is-accepted`. The answer is fixed: the case holds on `5049d15a`. The seed was not played again. |
-| P7 | An engine's update and a delete got 409 across a move that lost nothing. The restore took requests that never landed for losses. | 43104, `46575bf5` | **Open.** `engine-delete-across-a-move-gets-a-conflict` |
+| P7 | An engine's update and a delete got 409 across a move that lost nothing. The restore took requests that never landed for losses. | 43104, `46575bf5` | [Fixed.](r4-31-commits-across-a-restore.md) `engine-delete-across-a-move-gets-a-conflict` |
 | P7 | An engine's delete got 409 because one of its rows had been updated. | 13 runs | **Open,** as in check 2. |
 | P5 | kafka-python waited 15.2 s for a paused node. It was matched by what the client saw. | 41006, `1fb5c4dd` | **Open.** `kafka-python-keeps-asking-a-paused-node-for-leaders` |
 | P44 | With default epochs, and all nodes restarted every 12 s or so, rows outlived their retention by two minutes. Probably no node lived for the epoch after which it first looks. This was not traced. | 43505, `46575bf5` | None. Restarts may cost time. |
@@ -179,7 +179,7 @@ Load averages were between 27 and 169, and the check had a share of 22 cores. No
 
 | promise | what happened, and why | seeds | its case |
 | --- | --- | --- | --- |
-| P7 | Two HTTP deletes with `Turntable-Generation` were repeated across a move, and got 409 though no one had altered their table. The restore had named two unfinished deletes there as losses, and so gave it a new generation. | 45103 | **Open, and new at this door.** `engine-delete-across-a-move-gets-a-conflict` shows the cause. No case sends this request. |
+| P7 | Two HTTP deletes with `Turntable-Generation` were repeated across a move, and got 409 though no one had altered their table. The restore had named two unfinished deletes there as losses, and so gave it a new generation. | 45103 | **Open, and new at this door.** `http-delete-across-a-move-gets-a-conflict` |
 | P1 | A keyed write without a generation landed, its table was dropped, and its repeat landed in the next of that name. | 45003 | **Open,** as in check 2. |
 | P7 | An engine's delete got 409 because one of its rows had been updated. | all 11 that failed | **Open,** as in check 2. |
 | P7 | An engine's delete got 409 across a restore. | 45103 | **Open,** as in check 3. |
@@ -212,6 +212,54 @@ The other scenarios, with their 504s, were `sluggish-catalog` (77), `packs-chaos
 
 - Any commit after `920af72b`, and so the system as it is with the log undone.
 - The other 41 scenarios, the errands, the changed tests that await a check, a long tail beside a busy catalog, and all that check 4 left out.
+
+## Check 6: `2ad277b8`, with the version log undone
+
+Load averages were between 39 and 185, and four clusters ran at a time. No run used `IGNORE`. No scenario or mixed history failed and was played again.
+
+**No acknowledged write was lost or doubled, no chain forked, and no read was stale. All 59 scenarios passed.** The longest delay was 9.7 s, in `classic-kills`.
+
+| promise | what happened, and why | found by | its case |
+| --- | --- | --- | --- |
+| P13 | A repeat that needed a lost run of the dedup index got 503 while the upload of the rebuilt run was held up. New writes went on. `run.failed` in `archive/rebuild.go` fails the lookup, and the write stays parked until `maintain/repair.go` has stored and committed a new run. `docs/storage.md` admits the wait. | the first check of P13 | **Open, and new on the list.** `writes-wait-for-a-lost-index` |
+| P7 | An engine's delete got 409 because one of its rows had been updated. | 8 runs | **Open,** as in check 2. |
+| P7 | Two updates got 409 across a move. The restore had named requests in their table as losses, and `checkNotRestored` then refuses earlier views. | 46101 | **Open,** as in check 3. |
+
+| history | held | seeds, with those that broke no promise in bold |
+| --- | --- | --- |
+| `mixed-history-shared-turns` | 0 of 1 | 46001 |
+| `mixed-history-classic-turns` | 1 of 1 | **46002** |
+| `mixed-history-default-settings` | 0 of 1 | 46003 |
+| `mixed-history-long-faults` | 1 of 2 | 46004, **46005** (classic) |
+| those four, on their usual seed, with classic turns twice | 3 of 5 | 1 |
+| `mixed-history-disks` | 1 of 2 | 46101, **46102** (classic) |
+| `mixed-history-pack-stores` | 0 of 1 | 46201 |
+| `mixed-history-rollbacks`, with 120 s of load | 1 of 2 | 46501, **46502** (classic) |
+| `errands` | 2 of 2 | **46301** (a wrong clock), **46302** (classic, disks) |
+| `errands-of-engines`, `errands-in-a-full-catalog` | 2 of 2 | **46401** (classic, a wrong clock), **46303** |
+| `errands-of-details` | 1 of 2 | 46601, for a fault of its own, and **46602** (classic) |
+
+**New checks,** all in `test/cases/long`. P13 was the last promise with no outside check. `holds-what-can-be-recomputed-is-not-waited-for` shows that writes and lookups go on while no data file or index can be uploaded, and that another table gets its checkpoints (P80).
+`errands-of-details` adds missing parts of P25, P32, P40, P44, P52, P55, P82, P98, P100 and P105. None of these has been tried against a forgery.
+Its first draft demanded three quarters of a short `--erase-within` for a dropped table. That was wrong: `docs/altering.md` gave only 60 epochs for that at `08d015a` too, and it now demands those.
+
+**CI now [enforces its four mixed histories](r4-35-mixed-histories-could-not-fail.md).** That change is stricter, but three of its excuses were wider than their bugs, and were narrowed:
+
+- Any wait of kafka-python's was excused. Now a node must have been paused meanwhile.
+- A write in two tables was excused if either was dropped. Now the first must have been dropped before the second landing.
+- Any delete's or update's conflict across a restore was excused. The four have no restore, so that excuse has gone.
+
+All ten runs of the four passed by the narrower rule. With seed 1 the longest wait was 5.3 s. No run met the first two excuses.
+They can still fail by chance, on a known issue that is not named, such as another producer's wait for a paused node, or on a starved machine. Ten runs can't rule that out.
+
+**The changed tests.** The two [rows](2-changed-tests.md#round-4) that awaited a check are stricter. One change had no row, and is stricter too. Three stale copies of checked rows were removed.
+Five rows that came after `2ad277b8` were judged by reading alone. One of them is looser about a receipt, and rightly.
+
+**Not checked.**
+
+- Any commit after `2ad277b8`. Most long histories had only one or two seeds.
+- A wrong clock in the mixed history, an upgrade beside other faults (P90), moves of pack stores under load (P87), the sharing of an overload (P79), and a level size under retention (P48).
+- Power cuts, slow links, and any store or etcd but the bundled ones.
 
 ## Fuzzers and foreign parts
 

@@ -1,21 +1,18 @@
 """What engines can still run into. Each test demands what is promised, and is expected to fail. journal/r4-31-what-is-left.md says why."""
 
-import base64
 import contextlib
 import json
-import random
 import re
-import time
 
 import pytest
 from pyiceberg.types import LongType
+from pyspark.sql import functions
 
-import engines
 import writers
 from proxy import Proxy
 from test_overwrites import SELF_MERGE, Busy, insert_from_a_thread
 from test_readers import wait_until
-from test_statements import TEN, VIEW_EPOCHS, cluster_with, kinds, new_table
+from test_statements import TEN, VIEW_EPOCHS, cluster_with, new_table
 from writers import append, rows_in
 
 pytestmark = [pytest.mark.xdist_group("known issues"), pytest.mark.filterwarnings("ignore:Merge on read", "ignore:Delete operation did not match")]
@@ -119,16 +116,6 @@ def test_a_duckdb_transaction_that_creates_a_table_lands_whole_or_not_at_all(sit
 
 
 @known
-def test_of_two_overwrites_of_an_empty_table_by_pyiceberg_one_stays(site):
-    table, node = new_table(site, None)
-    engine = writers.PyIceberg(site, site.urls[0])
-    for loaded in [engine.load(table), engine.load(table)]:
-        with contextlib.suppress(Exception):
-            loaded.overwrite(engine.arrow(TEN))
-    assert rows_in(node, table) == TEN
-
-
-@known
 @pytest.mark.parametrize("kind", ["spark", "pyiceberg"])
 def test_a_delete_from_a_kept_table_takes_every_row_from_before_it(site, kind):
     table, node = new_table(site)
@@ -149,7 +136,7 @@ def test_a_subquery_of_sparks_reads_the_version_that_its_statement_changes(site,
 
 
 @known
-def test_an_overwrite_that_is_run_again_from_the_same_dataframe_loses_no_row(site):
+def test_an_overwrite_from_a_refused_dataframe_loses_no_row_after_another_read(site):
     table, node = new_table(site)
     spark = writers.Spark(site, site.urls[0])
     kept = spark.spark.table(spark.name(table)).localCheckpoint()
@@ -157,7 +144,20 @@ def test_an_overwrite_that_is_run_again_from_the_same_dataframe_loses_no_row(sit
     for _ in range(2):
         with contextlib.suppress(Exception):
             kept.writeTo(spark.name(table)).overwritePartitions()
+        spark.select(table)
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
+
+
+@known
+def test_a_refused_overwrite_with_no_rows_loses_none_when_it_is_run_again(site):
+    table, node = new_table(site)
+    spark = writers.Spark(site, site.urls[0])
+    kept = spark.spark.table(spark.name(table)).where("n >= 10").localCheckpoint()
+    append(node, table, [(10, 0, 10)])
+    for _ in range(2):
+        with contextlib.suppress(Exception):
+            kept.writeTo(spark.name(table)).overwrite(functions.lit(True))
+    assert (10, 0, 10) in rows_in(node, table)
 
 
 @known
@@ -166,16 +166,6 @@ def test_an_overwrite_from_another_engines_read_loses_no_row(site):
     read, engine = writers.DuckDB(site, site.urls[0]).select(table), writers.PyIceberg(site, site.urls[0])
     append(node, table, [(10, 0, 10)])
     engine.load(table).overwrite(engine.arrow(read))
-    assert rows_in(node, table) == [*TEN, (10, 0, 10)]
-
-
-@mostly
-def test_a_cached_replace_where_that_finds_no_rows_spares_another_threads(site, proxy):
-    table, node = new_table(site)
-    spark = writers.Spark(site, proxy.url, cached=True)
-    insert_from_a_thread(spark, table, proxy, (10, 0, 10))
-    with contextlib.suppress(Exception):
-        spark.run(f"INSERT INTO {spark.name(table)} REPLACE WHERE n >= 10 SELECT * FROM {spark.name(table)} WHERE n >= 10")
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
@@ -190,30 +180,14 @@ def test_a_cached_merge_from_the_table_itself_doubles_no_row_of_another_thread(s
 
 
 @mostly
-def test_pyiceberg_filters_a_large_table_after_an_alteration(site):
-    table, node = new_table(site, None, [{"name": "n", "type": "long"}, {"name": "noise", "type": "binary"}])
-    dice = random.Random(0)
-    for _ in range(48):  # MiB, of which a load copies 32
-        node.append(table, "".join(json.dumps({"n": n, "noise": base64.b64encode(dice.randbytes(1 << 15)).decode()}) + "\n" for n in range(32)))
-    wait_until(lambda: kinds(node, table)[-1] == "checkpoint", "the rows were in data files", 300)
-    node.call("POST", f"/v1/tables/{table}/columns", json.dumps({"name": "s", "type": "string"}))
-    assert len(writers.PyIceberg(site, site.urls[0]).load(table).scan("s != 'a'").to_arrow()) == 0
-
-
-@mostly
-def test_duckdb_with_a_slow_clock_reads_the_newest_rows(site, proxy):
+def test_pyiceberg_filters_an_incremental_read_from_before_an_alteration(site):
     table, node = new_table(site)
-    first = node.load(table)["metadata"]["snapshot-log"][-1]["timestamp-ms"]
-    time.sleep(0.1)
+    engine = writers.PyIceberg(site, site.urls[0])
+    first = engine.load(table).current_snapshot().snapshot_id
     append(node, table, [(10, 0, 10)])
-    time.sleep(21)
-
-    def as_if_slow(_, answer):
-        """Puts all that came after the first load into DuckDB's future."""
-        return re.sub(rb'(?<="timestamp-ms":)\d+', lambda t: b"%d" % (int(t[0]) + 3_600_000 * (int(t[0]) > first)), answer)
-
-    proxy.rewrite = as_if_slow
-    assert len(engines.DuckDB(site.token_only(), proxy.url).read(table)) == 11
+    engine.load(table)
+    node.call("POST", f"/v1/tables/{table}/columns", json.dumps({"name": "s", "type": "string"}))
+    assert len(engine.load(table).incremental_append_scan(from_snapshot_id_exclusive=first, row_filter="s != 'a'").to_arrow()) == 0
 
 
 @pytest.fixture(scope="module")
