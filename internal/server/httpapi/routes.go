@@ -165,7 +165,7 @@ func (h *handler) iceberg(w http.ResponseWriter, r *http.Request) error {
 
 // mux matches paths only, and leaves methods to dispatch, because its own 404 and 405
 // are plain text and would come before the check of the token.
-func (h *handler) mux() *http.ServeMux {
+func (h *handler) mux() http.Handler {
 	paths := map[string]map[string]route{"/": nil}
 	for _, rt := range append(h.routes(), h.mounts()...) {
 		if paths[rt.path] == nil {
@@ -184,7 +184,23 @@ func (h *handler) mux() *http.ServeMux {
 			}
 		})
 	}
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := checkPath(r); err != nil {
+			h.fail(w, r, err)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// checkPath refuses the paths that a ServeMux would redirect to their shortest form. A client that followed
+// would send its request to something else: DELETE /v1/tables/t/columns/.. would drop the table.
+func checkPath(r *http.Request) error {
+	segments := r.URL.EscapedPath() + "/"
+	if strings.Contains(r.URL.EscapedPath(), "//") || strings.Contains(segments, "/./") || strings.Contains(segments, "/../") {
+		return fmt.Errorf("%w: the path has a doubled slash, or . or .. between slashes; in a name, write a dot as %%2E", table.ErrInvalid)
+	}
+	return nil
 }
 
 func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[string]route) error {
