@@ -17,7 +17,7 @@ func backupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save the catalog to a file",
 		Long: "Save the catalog to a file: tables, their recent versions, tokens, and the list of pack stores. It is safe beside writers.\n\n" +
-			"The rows are in the store, and are not copied.",
+			"The rows are in the store, and are not copied. If FILE exists, it is replaced only if it is an earlier backup of this cluster.",
 		Example: "  turntable backup catalog.backup\n" +
 			"  turntable backup catalog.backup --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
 		Args: cobra.ExactArgs(1),
@@ -33,6 +33,9 @@ func backupCommand() *cobra.Command {
 				return err
 			}
 			b.Packs = packs
+			if err := b.CheckReplaces(args[0]); err != nil {
+				return fmt.Errorf("%s is left as it is, and nothing was saved: %w; give another name", args[0], err)
+			}
 			file := b.Marshal()
 			if err := up.WritePrivate(args[0], file); err != nil {
 				return err

@@ -131,16 +131,19 @@ func (i Info) URLs(role string) (urls []string) {
 
 // WritePrivate replaces a file atomically and durably, with mode 0600.
 func WritePrivate(path string, content []byte) error {
-	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new-*") // A fixed name could be another file's.
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if _, err := f.Write(content); err != nil {
-		return err
+	if _, err = f.Write(content); err == nil {
+		err = f.Sync()
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
+	if err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
 	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {

@@ -21,6 +21,8 @@ const (
 	checksumSize = 4
 )
 
+var errDamaged = errors.New("the backup is damaged or cut off")
+
 // Marshal returns the backup as a file holds it.
 func (b *Backup) Marshal() []byte {
 	file := append([]byte(magic), table.Marshal(b.proto())...)
@@ -36,7 +38,7 @@ func Parse(file []byte) (*Backup, error) {
 	case end < len(magic) || !bytes.HasPrefix(file, []byte(magic)):
 		return nil, errors.New("this is not a Turntable backup, or it is one of a newer release")
 	case binary.BigEndian.Uint32(file[end:]) != table.Checksum(file[:end]):
-		return nil, errors.New("the backup is damaged or cut off")
+		return nil, errDamaged
 	}
 	b, err := table.Unmarshal(file[len(magic):end], fromProto)
 	if errors.Is(err, table.ErrOldFormat) {
