@@ -85,9 +85,12 @@ func restoreCommand() *cobra.Command {
 
 // packStoreURLs returns those that were given, or else those of the cluster's setting.
 func (at *backends) packStoreURLs(setting string) ([]string, error) {
-	known, err := packs.ParseList(setting)
 	if at.packStores != nil {
-		return at.packStores, err
+		return at.packStores, nil
+	}
+	known, err := packs.ParseList(setting)
+	if err != nil {
+		err = fmt.Errorf("%w; give --pack-stores", err)
 	}
 	return known.URLs(), err
 }

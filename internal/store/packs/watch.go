@@ -277,10 +277,10 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 // NoteLists leaves each new list in the main store, as a move does, until ctx ends. A restore that
 // has no backup, or one from before a replacement, would otherwise overlook the newest packs.
 func (s *Stores) NoteLists(ctx context.Context) {
-	var noted []string
+	var noted *view // An empty list counts too, since the cluster may have had pack stores before.
 	for ctx.Err() == nil {
-		if v := s.view.Load(); !slices.Equal(noted, v.list.URLs()) && s.noteList(ctx, v) == nil {
-			noted = v.list.URLs()
+		if v := s.view.Load(); (noted == nil || !slices.Equal(noted.list.URLs(), v.list.URLs())) && s.noteList(ctx, v) == nil {
+			noted = v
 		}
 		select {
 		case <-time.After(lookEvery):
@@ -289,7 +289,7 @@ func (s *Stores) NoteLists(ctx context.Context) {
 	}
 }
 
-// noteList does nothing if the last note has the same stores.
+// noteList does nothing if the last note has the same stores. Without a note there are none.
 func (s *Stores) noteList(ctx context.Context, v *view) error {
 	var last string
 	for o, err := range s.config.Main.List(ctx, table.PackMovesPrefix, "") {
@@ -298,11 +298,13 @@ func (s *Stores) noteList(ctx context.Context, v *view) error {
 		}
 		last = o.Key
 	}
+	var setting []byte
+	var unread error // If so, one more note does no harm.
 	if last != "" {
-		setting, _ := s.config.Main.Get(ctx, last, 0, -1) // If that fails, one more note does no harm.
-		if l, err := ParseList(string(setting)); err == nil && slices.Equal(l.URLs(), v.list.URLs()) {
-			return nil
-		}
+		setting, unread = s.config.Main.Get(ctx, last, 0, -1)
+	}
+	if l, err := ParseList(string(setting)); unread == nil && err == nil && slices.Equal(l.URLs(), v.list.URLs()) {
+		return nil
 	}
 	return s.config.Main.Put(ctx, table.PackMovesPrefix+v.Position.String(), v.list.Setting())
 }
