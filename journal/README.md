@@ -179,11 +179,14 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A new rule took the last rows from before it for good](r4-29-rule-took-earlier-rows.md)
 - [Suspicions that a write lands twice, not at all, or late](r4-29-suspicions.md)
 - [Undrop brought back the wrong table](r4-29-undrop-took-the-wrong-table.md)
+- [A redirect turned the drop of a column into that of its table](r4-30-a-redirect-dropped-the-table.md)
 - [An exported variable beat a typed flag](r4-30-a-variable-beat-a-typed-flag.md)
 - [Two absences were still believed from an old store](r4-30-absences-that-were-still-believed.md)
 - [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
 - [A restore took a lost file's rows from an abandoned history, and passed over a sound input](r4-30-attack-on-lost-files-inputs.md)
+- [An attack on saved marks, notes of pack stores and misplaced manifests](r4-30-attack-on-marks-and-notes.md)
 - [Five faults of the version log](r4-30-attack-on-the-version-log.md)
+- [`backup` overwrote any file](r4-30-backup-overwrote-any-file.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)
 - [A catalog that was rolled back by a moment lost acknowledged writes](r4-30-catalog-rolled-back-by-a-moment.md)

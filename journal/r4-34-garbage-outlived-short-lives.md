@@ -10,7 +10,7 @@ It then also takes and saves a mark of the packs that are five epochs old, witho
 **Why nothing is deleted early.** A saved mark is the same mark, and ripens in the same epoch of the catalog. No clock is read. Only a restore can make a mark untrue:
 it removes every key, backups leave marks out, and the catalog refuses all nodes from before it. A mark that fails its checksum is ignored.
 
-**The cost.** Keys under `gc-mark/`, which older builds ignore: one write every ten epochs, of about 80 bytes for each table, and about seven are kept.
+**The cost.** Keys under `gc-mark/`, which older builds ignore: one write every ten epochs, of about 110 bytes for each table, and about seven are kept.
 A node reads them and the unarchived tails once in its life. A saved mark has at most 2,048 tables, drawn at random, so with more, and short lives, a table's garbage waits for several marks.
 A node must still live long enough to list the objects. Marks from before the first node left are not saved, so the first restart costs one grace period, as before.
 

@@ -42,8 +42,8 @@ type collector struct {
 	epoch table.Epoch // the catalog's, at the last look
 	// tookOver is set once it has the marks that earlier nodes have saved. See saved.go.
 	tookOver bool
-	// roots holds each table's manifest key.
-	roots marks[map[table.ID]string]
+	// roots holds each table's manifest.
+	roots marks[map[table.ID]markedRoot]
 	// pending become packs, which holds the packs of closed epochs that some tail still referred to.
 	pending []pendingMark
 	packs   marks[map[string]bool]
@@ -117,11 +117,11 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 		c.eraseDropped(ctx, snaps)
 	}
 	if owner && c.roots.due(began, c.listingEpochs()) {
-		roots := make(map[table.ID]string, len(snaps))
+		roots := make(map[table.ID]markedRoot, len(snaps))
 		for i := range snaps {
-			roots[snaps[i].ID] = snaps[i].Root.Manifest
+			roots[snaps[i].ID] = markedRoot{snaps[i].Root.Manifest, snaps[i].Root.Through}
 		}
-		c.roots = append(c.roots, mark[map[table.ID]string]{began, ended + c.Limits.GraceEpochs, roots})
+		c.roots = append(c.roots, mark[map[table.ID]markedRoot]{began, ended + c.Limits.GraceEpochs, roots})
 		c.note("mark", 0, c.saveRoots(ctx, c.roots[len(c.roots)-1]))
 	}
 
@@ -283,7 +283,7 @@ func (l *listed) lacks(key string) bool {
 
 // garbageOfTables lists all tables' objects at once: a request for each table would cost more.
 // It reads the manifests of several tables at a time.
-func (c *collector) garbageOfTables(ctx context.Context, m mark[map[table.ID]string]) iter.Seq2[string, error] {
+func (c *collector) garbageOfTables(ctx context.Context, m mark[map[table.ID]markedRoot]) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		var tables []listed
 		flush := func() (more bool) {
@@ -333,19 +333,19 @@ func (c *collector) garbageOfTables(ctx context.Context, m mark[map[table.ID]str
 }
 
 // unreached returns those of a table's objects that m did not reach, or none if that is not known.
-func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]string], t listed) []string {
-	key, ok := m.saw[t.id]
+func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]markedRoot], t listed) []string {
+	root, ok := m.saw[t.id]
 	if !ok {
 		return c.ifErased(ctx, t)
 	}
-	manifest, err := c.Archive.Manifest(ctx, table.Root{Manifest: key})
+	manifest, err := c.Archive.Manifest(ctx, table.Root{Manifest: root.Manifest, Through: root.Through})
 	// A manifest that is gone was deleted by another node, which had a newer mark.
 	if errors.Is(err, store.ErrNotFound) || c.note("delete", t.id, err) {
 		return nil
 	}
 	c.probeRuns(ctx, t.id, manifest, func(object string) bool { return Garbage(object, m.epoch, nil) && t.lacks(object) })
 	reached := objectSet(manifest)
-	reached[key] = true
+	reached[root.Manifest] = true
 	for _, key := range t.keys {
 		if version, ok := table.TailVersion(key); ok && version > manifest.Through {
 			reached[key] = true

@@ -30,6 +30,12 @@ type mark[T any] struct {
 	saw   T
 }
 
+// markedRoot is what a mark keeps of a table's root. Through shows if another manifest has taken that one's place.
+type markedRoot struct {
+	Manifest string `json:"manifest"`
+	Through  uint64 `json:"through"`
+}
+
 // marks are in the order that they were taken.
 type marks[T any] []mark[T]
 

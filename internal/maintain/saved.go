@@ -23,15 +23,15 @@ type MarkCatalog interface {
 	SaveMark(ctx context.Context, kind string, e, keep table.Epoch, mark []byte) error
 }
 
-// maxSavedKeys keeps a saved mark at about 200 KB.
+// maxSavedKeys keeps a saved mark at about 250 KB.
 const maxSavedKeys = 2048
 
 // savedMark has either Roots or Packs. It is stored as JSON behind its checksum, since a damaged one would delete live files.
 type savedMark struct {
-	Epoch table.Epoch         `json:"epoch"`
-	Ripe  table.Epoch         `json:"ripe"`
-	Roots map[table.ID]string `json:"roots"`
-	Packs map[string]bool     `json:"packs"`
+	Epoch table.Epoch             `json:"epoch"`
+	Ripe  table.Epoch             `json:"ripe"`
+	Roots map[table.ID]markedRoot `json:"roots"`
+	Packs map[string]bool         `json:"packs"`
 }
 
 func (s savedMark) encode() []byte {
@@ -55,13 +55,13 @@ func (c *collector) save(ctx context.Context, kind string, s savedMark) error {
 }
 
 // saveRoots leaves out some tables, at random, if there are too many. Their objects are spared until a later mark.
-func (c *collector) saveRoots(ctx context.Context, m mark[map[table.ID]string]) error {
+func (c *collector) saveRoots(ctx context.Context, m mark[map[table.ID]markedRoot]) error {
 	if !c.savesMarks() {
 		return nil
 	}
-	some := map[table.ID]string{}
-	for id, manifest := range m.saw {
-		if some[id] = manifest; len(some) == maxSavedKeys {
+	some := map[table.ID]markedRoot{}
+	for id, root := range m.saw {
+		if some[id] = root; len(some) == maxSavedKeys {
 			break
 		}
 	}
@@ -81,7 +81,7 @@ func (c *collector) takeOver(ctx context.Context) error {
 	for _, b := range saved {
 		switch s, ok := decodeMark(b); {
 		case ok && s.Roots != nil:
-			c.roots = append(c.roots, mark[map[table.ID]string]{s.Epoch, s.Ripe, s.Roots})
+			c.roots = append(c.roots, mark[map[table.ID]markedRoot]{s.Epoch, s.Ripe, s.Roots})
 		case ok && s.Packs != nil:
 			c.packs = append(c.packs, mark[map[string]bool]{s.Epoch, s.Ripe, s.Packs})
 		}

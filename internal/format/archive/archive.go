@@ -141,6 +141,10 @@ func (a *Archive) Manifest(ctx context.Context, root table.Root) (*Manifest, err
 	if err != nil {
 		return nil, fmt.Errorf("reading a manifest: %w", err)
 	}
+	if root.Through != 0 && m.Through != root.Through { // The wrong object has been put back.
+		a.manifests.Remove(root.Manifest) // so that the right one counts as soon as it is there
+		return nil, fmt.Errorf("%s: %w: it ends at version %d, but the catalog says %d", root.Manifest, ErrDamaged, m.Through, root.Through)
+	}
 	return m, nil
 }
 

@@ -36,3 +36,21 @@ func TestAnotherTablesHistoryIsExpectedToPassForTheLostOne(t *testing.T) {
 		t.Skip("the history has the other table's write")
 	}
 }
+
+func TestAnotherManifestOfTheSameTableIsDamageUntilTheRightOneIsBack(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	var keys []string
+	for through := range uint64(2) {
+		keys = append(keys, must(f.Save(ctx, &Manifest{Through: through + 1}, func() string { return table.NewObjectKey(1, "manifests", 1, "manifest") })))
+	}
+	root, right := table.Root{Manifest: keys[1], Through: 2}, must(f.spy.Get(ctx, keys[1], 0, -1))
+	_ = f.spy.Put(ctx, keys[1], must(f.spy.Get(ctx, keys[0], 0, -1)))
+	f.restart()
+	if _, err := f.Manifest(ctx, root); !errors.Is(err, ErrDamaged) {
+		t.Errorf("with the earlier one in its place: %v", err)
+	}
+	_ = f.spy.Put(ctx, keys[1], right)
+	if m, err := f.Manifest(ctx, root); err != nil || m.Through != 2 {
+		t.Errorf("with the right one: %+v, %v", m, err)
+	}
+}
