@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 )
@@ -13,7 +14,7 @@ func TestAPathIsNeverRedirectedToAShorterOne(t *testing.T) {
 		"DELETE /v1/tables/other/../scans", "DELETE /iceberg/v1/namespaces/n/tables/..", "POST /v1/tables/scans/./rows", "GET /ui/../v1/tables",
 	} {
 		// Not f.send: the description has no such paths.
-		if got := f.open(t, request, strings.NewReader("")); got.StatusCode != 400 || got.Request.Response != nil {
+		if got := f.open(t, request, strings.NewReader("")); got.StatusCode != http.StatusBadRequest || got.Request.Response != nil {
 			t.Errorf("%s: got %d from %s", request, got.StatusCode, got.Request.URL.Path)
 		}
 	}
