@@ -80,7 +80,7 @@ func (c *Client) openGaps(ctx context.Context, ids []table.ID, after int64, gaps
 // Gaps is the tables of which the log lacks versions.
 type Gaps struct {
 	Claims map[table.ID]int64 // for each, the revision of the last claim to fill its gap, or 0
-	Full   bool               // a claim says that the store has no room for that
+	Full   bool               // the latest claim says that the store has no room for that
 }
 
 // Gaps reads them.
@@ -93,8 +93,11 @@ func (c *Client) Gaps(ctx context.Context) (Gaps, error) {
 	for _, kv := range found(resp, 0) {
 		gaps.Claims[table.ID(numberAtEnd(kv.Key))] = 0
 	}
+	latest := lastChange(resp, 1)
 	for _, kv := range found(resp, 1) {
-		gaps.Claims[table.ID(numberAtEnd(kv.Key))], gaps.Full = kv.ModRevision, gaps.Full || len(kv.Value) > 0
+		if gaps.Claims[table.ID(numberAtEnd(kv.Key))] = kv.ModRevision; kv.ModRevision == latest {
+			gaps.Full = len(kv.Value) > 0
+		}
 	}
 	return gaps, nil
 }

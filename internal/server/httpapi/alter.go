@@ -35,7 +35,7 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 		return plan(s)
 	})
 	if errors.Is(err, errNoColumn) {
-		err = h.alterer.AlreadyDone(r.Context(), err)
+		err = h.alterer.AlreadyGone(r.Context(), snap.ID, err)
 	}
 	if err == nil && snap.Head.Version != found && snap.Root.Dropped == 0 {
 		// The change has landed, so this must not fail the request.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/versionlog"
 )
 
 const (
@@ -61,12 +62,12 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 	for range maxAttempts {
 		snap, err := find()
 		if errors.Is(err, table.ErrNotFound) {
-			return snap, a.AlreadyDone(ctx, err)
+			return snap, a.AlreadyGone(ctx, versionlog.AnyTable, err)
 		} else if err != nil {
 			return snap, err
 		}
 		if first = cmp.Or(first, snap.ID); snap.ID != first {
-			return snap, a.AlreadyDone(ctx, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, snap.Root.Name))
+			return snap, a.AlreadyGone(ctx, first, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, snap.Root.Name))
 		}
 		change, err := plan(&snap)
 		if err != nil {
@@ -118,7 +119,16 @@ func (a Alterer) AlreadyMade(ctx context.Context, id table.ID) error {
 // AlreadyDone returns refusal once the store has a stamp. It is for a change that finds missing what it would remove, or
 // present what it would create. That may be the work of an earlier try, and its sender takes the refusal for success.
 func (a Alterer) AlreadyDone(ctx context.Context, refusal error) error {
-	if a.Writes.AwaitStamp(ctx) != nil {
+	return ifNoted(a.Writes.AwaitStamp(ctx), refusal)
+}
+
+// AlreadyGone is AlreadyDone for what a version removes: a table, its name or a column. That also needs the table's log.
+func (a Alterer) AlreadyGone(ctx context.Context, id table.ID, refusal error) error {
+	return ifNoted(a.AlreadyMade(ctx, id), refusal)
+}
+
+func ifNoted(unnoted, refusal error) error {
+	if unnoted != nil {
 		return fmt.Errorf("%w: %v, but the node could not note that in the store", table.ErrOutcomeUnknown, refusal) //nolint:errorlint // it must not decide the status
 	}
 	return refusal

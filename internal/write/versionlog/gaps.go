@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,11 +20,13 @@ import (
 // only when it has then seen that its table has none. So a long tail holds up its own table alone.
 //
 // Any node that knows of a gap may fill it, with packs of its own. A claim only keeps the others from doing the same work.
+// It is renewed only while that work goes on, since a node may reach the catalog and not the store.
 
 const (
 	// The gaps are read this often while an acknowledgment waits, and a claim is renewed after renewAfter.
 	pollPause, renewAfter = 50 * time.Millisecond, 500 * time.Millisecond
-	// claimLasts is how long a claim that is not renewed keeps other nodes away.
+	// claimLasts is how long a claim is renewed without progress, and how long it then keeps away a node that waits for the gap.
+	// It keeps the others away twice as long, since they may not be able to store anything.
 	claimLasts = 3 * time.Second
 	storePause = time.Second // after a part could not be stored
 	// A node fills gapsAtOnce gaps, or fewer if nobody waits for them, and of each holds pagesAtOnce pages of about maxPartBytes.
@@ -31,6 +34,9 @@ const (
 	// A page has up to firstPage records, and then four times as many as the last, up to largestPage.
 	firstPage, largestPage = 128, 2048
 )
+
+// AnyTable makes AwaitTable wait for all gaps.
+const AnyTable table.ID = 0
 
 type gaps struct {
 	ctx     context.Context
@@ -44,12 +50,13 @@ type gaps struct {
 	mu      sync.Mutex
 	tending bool
 	waiting map[*waiter]bool
-	filling map[table.ID]bool
+	filling map[table.ID]context.CancelFunc
 }
 
 type waiter struct {
 	table table.ID
 	done  chan struct{}
+	claim int64 // the latest that there was at its first read, or math.MaxInt64 before that
 }
 
 // claim is one that this node has seen, and since when.
@@ -61,13 +68,13 @@ type claim struct {
 func newGaps(ctx context.Context, c Catalog, store func(Part) error) *gaps {
 	return &gaps{
 		ctx: ctx, catalog: c, store: store, urged: make(chan struct{}, 1), retrying: make(chan struct{}, 1),
-		waiting: map[*waiter]bool{}, filling: map[table.ID]bool{},
+		waiting: map[*waiter]bool{}, filling: map[table.ID]context.CancelFunc{},
 	}
 }
 
 // AwaitTable returns once a table has no gap, or the store is too full to fill it: only a drop or a delete could make room.
 func (l *Log) AwaitTable(ctx context.Context, id table.ID) error {
-	g, w := l.gaps, &waiter{id, make(chan struct{})}
+	g, w := l.gaps, &waiter{id, make(chan struct{}), math.MaxInt64}
 	g.mu.Lock()
 	g.waiting[w] = true
 	g.mu.Unlock()
@@ -128,34 +135,55 @@ func (g *gaps) poll() {
 	}
 }
 
+// answer believes that the store is full only from a new claim. An old one may be that of a node which has died.
 func (g *gaps) answer(asked []*waiter, open catalog.Gaps) {
+	var latest int64
+	for _, revision := range open.Claims {
+		latest = max(latest, revision)
+	}
 	for _, w := range asked {
-		if _, isOpen := open.Claims[w.table]; !isOpen || open.Full {
+		_, isOpen := open.Claims[w.table]
+		if w.table == AnyTable {
+			isOpen = len(open.Claims) > 0
+		}
+		if !isOpen || open.Full && latest > w.claim {
 			delete(g.waiting, w)
 			close(w.done)
 		}
+		w.claim = min(w.claim, latest)
 	}
 }
 
-// startFilling takes those gaps first that someone waits for.
+// startFilling takes those gaps first that someone waits for. It ends the work on those that are closed.
 func (g *gaps) startFilling(open map[table.ID]int64, claims map[table.ID]claim) {
 	maps.DeleteFunc(claims, func(id table.ID, c claim) bool { return open[id] != c.revision })
+	for id, end := range g.filling {
+		if _, isOpen := open[id]; !isOpen {
+			end()
+		}
+	}
 	var wanted []table.ID
+	all := false
 	for w := range g.waiting {
-		wanted = append(wanted, w.table)
+		wanted, all = append(wanted, w.table), all || w.table == AnyTable
 	}
 	for i, id := range slices.AppendSeq(wanted, maps.Keys(open)) {
 		revision, isOpen := open[id]
 		if _, seen := claims[id]; !seen && revision != 0 {
 			claims[id] = claim{revision, time.Now()}
 		}
-		busy := len(g.filling) >= gapsAtOnce || i >= len(wanted) && len(g.filling) >= idleGapsAtOnce
-		if !isOpen || g.filling[id] || busy || revision != 0 && time.Since(claims[id].since) < claimLasts {
+		atOnce, lasts := gapsAtOnce, claimLasts
+		if i >= len(wanted) && !all {
+			atOnce, lasts = idleGapsAtOnce, 2*claimLasts
+		}
+		if !isOpen || g.filling[id] != nil || len(g.filling) >= atOnce || revision != 0 && time.Since(claims[id].since) < lasts {
 			continue
 		}
-		g.filling[id] = true
+		ctx, end := context.WithCancel(g.ctx)
+		g.filling[id] = end
 		go func() {
-			(&filler{gaps: g, id: id}).fill(revision)
+			(&filler{gaps: g, id: id}).fill(ctx, revision)
+			end()
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			if delete(g.filling, id); len(g.filling) == 0 {
@@ -170,24 +198,17 @@ func (g *gaps) startFilling(open map[table.ID]int64, claims map[table.ID]claim) 
 type filler struct {
 	*gaps
 	id table.ID
+	// progressed is set by each page that is read and each part that is stored.
+	progressed atomic.Bool
 }
 
 // fill goes on through every failure, and even if another node takes the gap over, until the gap is closed.
-func (f *filler) fill(claim int64) {
-	gap, _ := f.catalog.ClaimGap(f.ctx, f.id, claim, false) // The next poll tries again.
+func (f *filler) fill(ctx context.Context, claim int64) {
+	gap, _ := f.catalog.ClaimGap(ctx, f.id, claim, false) // The next poll tries again.
 	if gap == nil {
 		return
 	}
-	ctx, end := context.WithCancel(f.ctx)
-	defer end()
-	go func() {
-		defer end()
-		for sleep(ctx, renewAfter) {
-			if now, err := f.catalog.ClaimGap(ctx, f.id, catalog.AnyClaim, f.full.Load()); err == nil && now == nil {
-				return
-			}
-		}
-	}()
+	go f.renew(ctx)
 	for gap != nil && f.copy(ctx, gap) {
 		closed, filled := false, gap.Revision
 		if !persist(ctx, func() (err error) { closed, err = f.catalog.CloseGap(ctx, f.id, filled); return err }) || closed {
@@ -200,6 +221,18 @@ func (f *filler) fill(claim int64) {
 			return
 		}
 		gap.After = filled
+	}
+}
+
+func (f *filler) renew(ctx context.Context) {
+	for last := time.Now(); sleep(ctx, renewAfter); {
+		full := f.full.Load()
+		if f.progressed.Swap(false) || full {
+			last = time.Now()
+		}
+		if time.Since(last) < claimLasts {
+			_, _ = f.catalog.ClaimGap(ctx, f.id, catalog.AnyClaim, full) // The next one makes up for it.
+		}
 	}
 }
 
@@ -246,6 +279,7 @@ func (f *filler) read(ctx context.Context, newest, archived, perPage uint64) [][
 				n = min(n, from-end)
 				if some, err := f.catalog.Landings(ctx, f.id, from, from-n); err == nil {
 					pages[i], from, n = append(pages[i], some...), from-n, 2*n
+					f.progressed.Store(true)
 				} else if n = max(n/2, 1); !sleep(ctx, retryPause) { // It may have been too large for the time that a call has.
 					return
 				}
@@ -284,7 +318,9 @@ func (f *filler) storeAll(ctx context.Context, gap *catalog.Gap, logs []table.Lo
 func (f *filler) put(gap *catalog.Gap, log table.Log, entries []table.LogEntry) bool {
 	log.Entries = entries
 	err := f.store(Part{Epoch: gap.Epoch, Bytes: log.Marshal()})
-	f.full.Store(errors.Is(err, store.ErrFull))
+	if f.full.Store(errors.Is(err, store.ErrFull)); err == nil {
+		f.progressed.Store(true)
+	}
 	return err == nil
 }
 

@@ -252,3 +252,54 @@ func TestAGapIsFilledInSmallerPartsIfLargeOnesFail(t *testing.T) {
 		}
 	})
 }
+
+// deaf is a node's way to the catalog, if that loses large answers.
+type deaf struct{ *site }
+
+func (deaf) Landings(context.Context, table.ID, uint64, uint64) ([]catalog.Landing, error) {
+	time.Sleep(2 * time.Second)
+	return nil, errTimeout
+}
+
+// Each of them can still renew a claim, and none has a write of its own that waits.
+func TestNodesThatCannotFillAGapLeaveItToOneThatCan(t *testing.T) {
+	for name, cutOff := range map[string]func(*site) *Log{
+		"cut off from the store": func(s *site) *Log {
+			return New(s.ctx, s, func(Part) error { time.Sleep(ackWait); return errTimeout })
+		},
+		"refused by the store": func(s *site) *Log { return New(s.ctx, s, func(Part) error { return errTimeout }) },
+		"without the records":  func(s *site) *Log { return New(s.ctx, deaf{s}, nil) },
+	} {
+		onSite(t, 1, 1000, func(s *site) {
+			for range 4 {
+				cutOff(s).gaps.tend()
+			}
+			time.Sleep(time.Second)
+			if n := s.acknowledge(s.node(s.ctx), 1, ackWait); n != 1000 {
+				t.Errorf("beside nodes %s, it acknowledged with %d records in the store", name, n)
+			}
+		})
+	}
+}
+
+// That is so when the cluster is stopped to enlarge its store.
+func TestTheLastWordOfADeadNodeOnAFullStoreExcusesNoGap(t *testing.T) {
+	onSite(t, 1, 100, func(s *site) {
+		s.refusal = store.ErrFull
+		ctx, die := context.WithCancel(s.ctx)
+		s.acknowledge(s.node(ctx), 1, ackWait)
+		die()
+		s.locked(func() { s.refusal = nil })
+		if n := s.acknowledge(s.node(s.ctx), 1, ackWait); n != 100 {
+			t.Errorf("acknowledged with %d records in the store", n)
+		}
+	})
+}
+
+func TestAWaitForAnyTableEndsOnlyWithTheLastGap(t *testing.T) {
+	onSite(t, 20, 100, func(s *site) {
+		if s.acknowledge(s.node(s.ctx), AnyTable, ackWait) != 0 || len(s.stored) != 20 {
+			t.Errorf("it ended with %d tables in the store", len(s.stored))
+		}
+	})
+}

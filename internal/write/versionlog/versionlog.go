@@ -39,9 +39,11 @@ const (
 	noteBytes, leastBytes = 64 << 10, 1 << 10
 	// maxWatchedBytes ends a watch that has brought so much more than has been logged.
 	maxWatchedBytes = 16 << 20
-	// unusedFor ends one too. A watch that is silent although the catalog has moved is made anew, after stalledAfter and as long again as it took to make.
-	unusedFor, stalledAfter = time.Minute, 500 * time.Millisecond
-	retryPause              = 50 * time.Millisecond
+	// unusedFor ends one too.
+	unusedFor = time.Minute
+	// A watch that is silent although the catalog has moved is made anew, after stalledAfter and as long again as it took to make, or after longestStall.
+	stalledAfter, longestStall = 500 * time.Millisecond, 2500 * time.Millisecond
+	retryPause                 = 50 * time.Millisecond
 )
 
 // Catalog is what a Log needs of *catalog.Client.
@@ -98,11 +100,12 @@ type version struct {
 }
 
 type watch struct {
-	end   context.CancelFunc
-	began time.Time
-	heard time.Time     // zero until it has caught up
-	took  time.Duration // to catch up
-	bytes int
+	end    context.CancelFunc
+	began  time.Time
+	heard  time.Time     // zero until it has caught up
+	wanted time.Time     // when a pack first waited for it since then, or zero
+	took   time.Duration // to catch up
+	bytes  int
 }
 
 // New returns a log that works until ctx ends. It makes no request until it is used. store must store a part as a pack without rows.
@@ -122,9 +125,9 @@ func (l *Log) Logged(stamp int64) Part {
 func (l *Log) Part(ctx context.Context, stamp int64) (Part, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for began := time.Now(); stamp > l.logged; l.wait(ctx) {
+	for ; stamp > l.logged; l.wait(ctx) {
 		if l.used = time.Now(); l.seen < stamp {
-			l.keepWatching(began)
+			l.keepWatching()
 		}
 		versions, through := l.upTo(min(stamp, l.seen))
 		if l.haveParents(versions) && l.seen >= stamp {
@@ -292,13 +295,17 @@ func (l *Log) part(versions []*version, stamp int64) Part {
 	return Part{Stamp: stamp, Gaps: l.hasGaps, Epoch: l.epoch, Bytes: log.Marshal()}
 }
 
-// keepWatching is for a caller that has been waiting for the watch since a time.
-func (l *Log) keepWatching(since time.Time) {
-	if w := l.watch; w == nil {
+// keepWatching is for a caller that waits for the watch. A silence counts across callers, since each may give up before it is too long.
+func (l *Log) keepWatching() {
+	switch w := l.watch; {
+	case w == nil:
 		ctx, end := context.WithCancel(l.ctx)
 		l.watch = &watch{end: end, began: time.Now()}
 		go l.follow(ctx, l.watch, l.logged)
-	} else if !w.heard.IsZero() && min(time.Since(w.heard), time.Since(since)) > stalledAfter+w.took {
+	case w.heard.IsZero():
+	case w.wanted.IsZero():
+		w.wanted = time.Now()
+	case time.Since(w.wanted) > min(stalledAfter+w.took, longestStall):
 		w.end()
 	}
 }
@@ -349,6 +356,7 @@ func (l *Log) onChanges(w *watch, c catalog.Changes) {
 		}
 	}
 	l.seen, l.epoch, l.restoredIn, w.heard = max(l.seen, c.Through), max(l.epoch, c.Epoch), c.RestoredIn, time.Now()
+	w.wanted = time.Time{}
 	l.advance(c.Logged)
 	if l.abandoned(w) {
 		w.end()

@@ -23,6 +23,8 @@ type fake struct {
 	open     int
 	deaf     int           // the watch with this number hears nothing after it has caught up
 	slowness time.Duration // of Parents
+
+	firstTakes time.Duration // how long the first watch takes to catch up
 }
 
 func (f *fake) land(n, size int) int64 {
@@ -39,6 +41,11 @@ func (f *fake) Follow(ctx context.Context, after int64, seen func(catalog.Change
 	f.mu.Lock()
 	f.watches, f.open = f.watches+1, f.open+1
 	number := f.watches
+	if number == 1 && f.firstTakes > 0 {
+		f.mu.Unlock()
+		time.Sleep(f.firstTakes)
+		f.mu.Lock()
+	}
 	for first := true; ctx.Err() == nil; first = false {
 		if after = max(after, f.logged); first || number != f.deaf && int(after) < len(f.landings) {
 			seen(catalog.Changes{Through: int64(len(f.landings)), Landings: f.landings[after:], Logged: f.logged, Epoch: 7})
@@ -223,4 +230,26 @@ func TestANarrowStoreIsNotChokedByPacksThatAllRepeatTheLog(t *testing.T) {
 			t.Errorf("it has logged %d of %d versions", got, stamp)
 		}
 	})
+}
+
+// No pack waits as long as that catch-up took.
+func TestASilentWatchIsMadeAnewHoweverLongItsCatchUpTook(t *testing.T) {
+	for _, took := range []time.Duration{600 * time.Millisecond, 30 * time.Second} {
+		inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
+			f.deaf, f.firstTakes = 1, took
+			l := New(ctx, f, nil)
+			if _, err := l.Part(ctx, f.land(1, 1)); err != nil {
+				t.Fatal(err)
+			}
+			for stamp, began := f.land(1, 1), time.Now(); l.Logged(stamp).Stamp < stamp; {
+				if time.Since(began) > ackWait/2 {
+					t.Fatalf("no stamp comes after a catch-up that took %v", took)
+				}
+				pack, cancel := context.WithTimeout(ctx, time.Second)
+				p, _ := l.Part(pack, stamp)
+				cancel()
+				l.Stored(p)
+			}
+		})
+	}
 }
