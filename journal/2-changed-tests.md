@@ -493,9 +493,9 @@ An engineer who made none of them read each one.
 | `test_the_readme_works` | Its steps keep Go's caches, which they lost with their own `HOME`. Their limit of 120 s is the same. | They spent most of it on compiling what the first terminal had just built, and on a busy machine ran out of it. Checked: the steps, their limit and what they must print are the same. They are no longer tried with empty caches, which a reader who has run the first terminal does not have. |
 | The case `readers-of-every-kind-see-an-unstamped-version` | It looks for a second append in the history, where it looked for version 2, which may be a checkpoint. This change had no row. | As strict, by an independent check: the write is seen whatever its version. |
 | `awaitGone` in `test/removal` | If an encoded copy outlasts the last plain one, it looks again until the same limit. | It failed at 26 s of the promised 36, since it demanded that encoded copies go no later than plain ones, which nothing promises. Checked independently, and as strict on the promise: the limit, the workload and both searches are the same. |
-| `TestRestoreBringsBackTheTail`, `TestANodeThatSleptThroughARestoreStartsAfresh`, `TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches`, `TestARestoreSaysWhenItBringsDeletedRowsBack`, `TestARestoreKeepsAnUpdateInItsTailAndWarnsOfALaterOne`, and the users of `restore` in `test/removal` and `loseCatalog` in `test/alter` | They damage the version log when they lose the catalog, and some stop their nodes first for that. No demand has changed. | They test what follows a restore that loses versions, which [now takes that second fault](r4-30-lost-catalog-costs-the-last-writes.md). Checked, and as strict: no assertion, limit or workload changed, and rows and stamps stay whole. The helper also blanks the notes of creation, which were empty before. These tests say nothing of the log, not even those that lose nothing. |
-| The case `random-damage-costs-only-what-was-lost` | After a lost or old catalog it demands every row, delete, column and name of a write. It used to excuse all that came after the last checkpoint. | Stricter, with the same seed and workload. Checked: it draws the same numbers, and excuses as much as before after a lost object, and nothing after a lost catalog. The names that it repeats at the end are producers', not keys. It still allows a needless `--accept-loss`, except in a move. |
-| The planted bug `backup-staged-table-is-restored-as-live` | It patches `table/log.go`. | The same line has moved there. |
+| `TestRestoreBringsBackTheTail`, `TestANodeThatSleptThroughARestoreStartsAfresh`, `TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches`, `TestARestoreSaysWhenItBringsDeletedRowsBack`, `TestARestoreKeepsAnUpdateInItsTailAndWarnsOfALaterOne`, and the users of `restore` in `test/removal` and `loseCatalog` in `test/alter` | They damage the version log when they lose the catalog, and some stop their nodes first for that. No demand has changed. | They test what follows a restore that loses versions, which [now takes that second fault](r4-30-lost-catalog-costs-the-last-writes.md). Checked, and as strict: no assertion, limit or workload changed, and rows and stamps stay whole. The helper also blanks the notes of creation, which were empty before. These tests say nothing of the log, not even those that lose nothing. A second check agrees. |
+| The case `random-damage-costs-only-what-was-lost` | After a lost or old catalog it demands every row, delete, column and name of a write. It used to excuse all that came after the last checkpoint. | Stricter, with the same seed and workload. Checked: it draws the same numbers, and excuses as much as before after a lost object, and nothing after a lost catalog. The names that it repeats at the end are producers', not keys. It still allows a needless `--accept-loss`, except in a move. A second check agrees. |
+| The planted bug `backup-staged-table-is-restored-as-live` | It patches `table/log.go`. | The same line has moved there. As strict, by an independent check: the line, its change and the test that must catch it are the same. |
 | The planted bug `stamps-lost-pack-makes-the-store-old` | It follows its line, which [has moved](r4-30-store-snapshot-behind-a-late-swap.md). | The bug and the test that must catch it are the same. As strict, by an independent check: it is the same step of one revision, in the same search for a stamp, and the unchanged test still catches it. |
 | The case `store-snapshot-passes-behind-a-late-swap` | It is no longer expected to fail, and its comment no longer calls the gap admitted. | Its bug is fixed. Its code is the same. Stricter, by an independent check: only the comment differs, and a failure now fails CI. |
 | The harnesses of the cases and of the independent check | Both start, signal and cut off parts through `test/cases/processes.py`, and nine cases take their tools from `_durability_parts.py`, of which they had a copy. | Each had the same code. No limit, timing or workload changed. As strict, by an independent check: every tool of the nine cases is the same line for line, and both harnesses keep their limits, their steps of polling and their checks. The independent check now heals with `nft flush ruleset`, so a heal without a cut is no longer an error; a cut that fails still is. Its parts get a session of their own where they had a group, and the cases now know a part by its start time too. |
@@ -513,7 +513,7 @@ An engineer who made none of them read each one.
 | `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. Stricter, by an independent check: the calls and the fault are the same, and it demands the row where it allowed an unknown outcome. |
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by an independent check. It held in all of 17 runs, on a machine with two to four times as much work as cores. |
 | `TestWhichColumnsCountAsLost` | It has two more rows, for a field that is now null or empty. | [Such a file was refused](r4-32-load-doubled-narrowed-and-requoted-files.md). The other rows are the same. |
-| `TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail`, `TestFollowCatchesUpWithManyTablesAndLongTailsAndEndsAtARestore`, and the planted bug `log-counts-as-stored-when-sent` | The first gives way to `gaps_test.go` and `TestAPartThatWouldBeTooLargeGetsAnEarlierStamp`. The second's long tail has moved to a test of its own, which demands a gap. The planted bug follows its line. The fakes in `httpapi` and `backup` have what gaps need. `TestATableWithoutVersionsComesBackFromItsNote` now demands a refusal first, and then no rows where it demanded no version, since a restore that accepts a loss adds one. | A stamp [no longer waits for a long tail](r4-30-version-log-held-up-all-tables.md), which both tests demanded. They came with the version log. Not yet checked independently. |
+| `TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail`, `TestFollowCatchesUpWithManyTablesAndLongTailsAndEndsAtARestore`, and the planted bug `log-counts-as-stored-when-sent` | The first gives way to `gaps_test.go` and `TestAPartThatWouldBeTooLargeGetsAnEarlierStamp`. The second's long tail has moved to a test of its own, which demands a gap. The planted bug follows its line. The fakes in `httpapi` and `backup` have what gaps need. `TestATableWithoutVersionsComesBackFromItsNote` now demands a refusal first, and then no rows where it demanded no version, since a restore that accepts a loss adds one. | A stamp [no longer waits for a long tail](r4-30-version-log-held-up-all-tables.md), which both tests demanded. They came with the version log. Checked independently. The first was **looser** only where the design changed: stamps still never run ahead of the parts, and failed parts still go again, but in two tests. The second also compacts the catalog now, and its long tail is still demanded whole, in `backup`. The planted bug advances the log at the same place. The third is stricter on the refusal, and as strict on columns and rows; it no longer pins the version. |
 | `TestAClassicNodeIsExpectedToRefuseForTooLongAfterALateFailure`, and the scripts `an-unused-broken-link-keeps-a-node-out`, `a-node-is-cut-off-just-as-it-takes-over`, `a-slow-lone-member-evicts-each-joiner`, `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` and `a-node-joins-beside-a-member-that-it-has-just-lost` | They must now pass. The test is called `TestAClassicNodeTakesWritesInTimeAfterALateFailure`, and the scripts' names begin with `bug-`. | Their bugs are [fixed](r4-34-joins-and-takeovers.md). The seed and the scripts are the same. |
 | The planted bugs `member-late-join`, `member-no-hung-probation`, `member-a-restarting-node-counts-against-a-side`, `member-every-node-probes`, `member-trust-any-prober`, `machine-slow-node-stays-fit` and `machine-late-store-makes-no-node-unfit` | Nothing. They follow lines that have changed. | Each takes out the same rule, and the same test catches it. |
 | `TestGarbageIsExpectedToStayWhileNoNodeOutlivesTheGracePeriod` and `TestTheBudgetIsExpectedToBeOverspentUnreported` | Their bugs are fixed. They were skipped, and are replaced by `TestGarbageGoesAfterItsGracePeriodHoweverShortTheNodesLives`, which has the same lives and shorter ones, and `TestAnOverspendIsReportedAcrossAPause`, which has the same script and seed and one more. | Awaits a check. |
@@ -531,3 +531,4 @@ An engineer who made none of them read each one.
 | `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. By the sixth check's reading, as strict on rows, and **looser** on the receipt, rightly: the retry of an attempt that landed is a duplicate (P14). Go still allows that only after a retry. The first Python test no longer looks at `duplicate`, despite its name. |
 | `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. Stricter, by the sixth check's reading: the steps are the same, and the row must now land. |
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by the sixth check: the file is identical. |
+| The planted bug `log-gap-is-not-awaited`, and the fake catalog in `versionlog` | The bug follows its line. The fake's first catch-up can be made slow, which no earlier test asks for. | [That line has changed](r4-30-attack-on-the-logs-gaps.md). The bug and the test that must catch it are the same. Awaits a check. |

@@ -183,6 +183,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Two absences were still believed from an old store](r4-30-absences-that-were-still-believed.md)
 - [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
 - [A restore took a lost file's rows from an abandoned history, and passed over a sound input](r4-30-attack-on-lost-files-inputs.md)
+- [Four faults of the version log's watch and gaps](r4-30-attack-on-the-logs-gaps.md)
 - [Five faults of the version log](r4-30-attack-on-the-version-log.md)
 - [A catalog member voted with files that had been rolled back in place](r4-30-catalog-member-rolled-back-in-place.md)
 - [Catalog members deleted their sound disks before there was another copy](r4-30-catalog-members-deleted-sound-disks.md)

@@ -10,7 +10,7 @@
 - A catch-up takes four steps and keeps at most 1 MiB, however far the log is behind. It repeats only the call that failed, and goes on if its watch breaks.
 - A table that does not fit, or lacks over 128 versions, gets a *gap*: a key in the catalog. Stamps go on without that table, and their names say that there are gaps.
 - An origin that gets such a stamp reads the gaps, and acknowledges once its table has none. So does a change of columns that is found to be made already. Readers and the rollback guard need only the stamp.
-- Any node fills a gap, page by page, in packs of its own under `stamps/` (`versionlog/gaps.go`). It renews a claim meanwhile, and another takes over after 3 s without one.
+- Any node fills a gap, page by page, in packs of its own under `stamps/` (`versionlog/gaps.go`). It renews a claim [while it makes progress](r4-30-attack-on-the-logs-gaps.md), and another takes over after 3 s without one.
 - A pack whose part is too large, or not ready within 1 s, gets the latest stamp that it can have. On a full store a gap holds nothing up, so that a drop is acknowledged.
 - Each pack in flight repeats what is not yet stored, which could choke a narrow store for good. The parts in flight now have a window, which halves with each that fails or takes 2 s, and a gap's parts that fail go again in pieces.
 

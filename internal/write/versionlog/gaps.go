@@ -198,7 +198,7 @@ func (g *gaps) startFilling(open map[table.ID]int64, claims map[table.ID]claim) 
 type filler struct {
 	*gaps
 	id table.ID
-	// progressed is set by each page that is read and each part that is stored.
+	// progressed is set by each part that is stored.
 	progressed atomic.Bool
 }
 
@@ -279,7 +279,6 @@ func (f *filler) read(ctx context.Context, newest, archived, perPage uint64) [][
 				n = min(n, from-end)
 				if some, err := f.catalog.Landings(ctx, f.id, from, from-n); err == nil {
 					pages[i], from, n = append(pages[i], some...), from-n, 2*n
-					f.progressed.Store(true)
 				} else if n = max(n/2, 1); !sleep(ctx, retryPause) { // It may have been too large for the time that a call has.
 					return
 				}

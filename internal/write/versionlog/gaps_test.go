@@ -253,12 +253,14 @@ func TestAGapIsFilledInSmallerPartsIfLargeOnesFail(t *testing.T) {
 	})
 }
 
-// deaf is a node's way to the catalog, if that loses large answers.
-type deaf struct{ *site }
+// trickle is a way to the catalog that takes a second for each record.
+type trickle struct{ *site }
 
-func (deaf) Landings(context.Context, table.ID, uint64, uint64) ([]catalog.Landing, error) {
-	time.Sleep(2 * time.Second)
-	return nil, errTimeout
+func (s trickle) Landings(ctx context.Context, id table.ID, newest, after uint64) ([]catalog.Landing, error) {
+	if time.Sleep(time.Second); newest > after+1 {
+		return nil, errTimeout
+	}
+	return s.site.Landings(ctx, id, newest, after)
 }
 
 // Each of them can still renew a claim, and none has a write of its own that waits.
@@ -268,7 +270,7 @@ func TestNodesThatCannotFillAGapLeaveItToOneThatCan(t *testing.T) {
 			return New(s.ctx, s, func(Part) error { time.Sleep(ackWait); return errTimeout })
 		},
 		"refused by the store": func(s *site) *Log { return New(s.ctx, s, func(Part) error { return errTimeout }) },
-		"without the records":  func(s *site) *Log { return New(s.ctx, deaf{s}, nil) },
+		"far from the catalog": func(s *site) *Log { return New(s.ctx, trickle{s}, func(Part) error { return nil }) },
 	} {
 		onSite(t, 1, 1000, func(s *site) {
 			for range 4 {
