@@ -253,11 +253,11 @@ func TestAGapIsFilledInSmallerPartsIfLargeOnesFail(t *testing.T) {
 	})
 }
 
-// trickle is a way to the catalog that takes a second for each record.
+// trickle is a way to the catalog that delivers only one record at a time.
 type trickle struct{ *site }
 
 func (s trickle) Landings(ctx context.Context, id table.ID, newest, after uint64) ([]catalog.Landing, error) {
-	if time.Sleep(time.Second); newest > after+1 {
+	if time.Sleep(100 * time.Millisecond); newest > after+1 {
 		return nil, errTimeout
 	}
 	return s.site.Landings(ctx, id, newest, after)
