@@ -13,11 +13,13 @@ that does not exist, which a plain read takes, and at which time travel fails. F
 It costs availability: DuckDB can hardly travel by timestamp on a busy table, where it used to get rows that were up to 60 s off. A publication reads one more
 record of the history, and stores its time in a new member, `changed`, which earlier releases ignore.
 
-**A slow clock.** That left one wrong answer: through `/iceberg`, a client whose clock was over 20 s slow read the table as it was at the time that its clock showed.
-Nothing in a request tells that from time travel. So the log now leads to the newest rows for all time, through either base URI.
-**It costs DuckDB its travel by timestamp** to any time before the table's last version. It still travels by `VERSION`.
+**What is left: a slow clock.** Through `/iceberg`, a client whose clock is over 20 s slow reads the table as it was at the time that its clock shows, if a snapshot has exactly that.
+Nothing in a request tells that from time travel, and DuckDB looks both up in the same log. `test_duckdb_with_a_slow_clock_reads_the_newest_rows` is expected to fail.
 
-**The tests.** `test_duckdb_with_a_slow_clock_reads_the_newest_rows`, `TestTimeTravelShowsAMomentCloseByOrFails`, `test_a_transaction_that_touches_a_table_late_gets_its_newest_rows`, and the cases
+We tried a log that leads to the newest rows for all time. It mended the slow clock, but ended travel by timestamp for every user of DuckDB, whatever their clock.
+`test_time_travel_shows_a_moment_close_by_or_fails` demands that travel, and passed only once it had been weakened. So that fix was undone, and the tests are as they were. A client with such a clock can use `/iceberg/rw`.
+
+**The tests.** `TestTimeTravelShowsAMomentCloseByOrFails`, `test_a_transaction_that_touches_a_table_late_gets_its_newest_rows`, and the cases
 `duckdb-select-is-stale-after-a-pause`, `duckdb-transaction-is-stale`, `duckdb-insert-conflicts-with-a-depot` and `time-travel-shows-another-moment`.
 
 **The attack.** With a row arriving at each load, a TRUNCATE, a MERGE from the table itself, a subquery and two transactions of several statements were all right.

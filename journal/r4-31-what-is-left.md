@@ -29,4 +29,5 @@ In each of these, the requests are those of a statement for which our answer is 
 | A statement on a table that PyIceberg or Spark's cache has kept misses what was written since its load. | a statement that began at that load. | `test_a_delete_from_a_kept_table_takes_every_row_from_before_it` |
 | A subquery in Spark's UPDATE or DELETE reads a later version of the table than the statement changes. | a statement beside another thread's SELECT. [Refusing was tried.](r4-31-refused-dataframe.md#what-the-reports-did-not-mend) It would end both on a busy table, and each row that it changes is one that it would have changed at that later version. | `test_a_subquery_of_sparks_reads_the_version_that_its_statement_changes` |
 | A DuckDB transaction that creates, drops or renames a table lands in part. | two transactions. The first request is answered before the second is sent, and says nothing of it. | `test_a_duckdb_transaction_that_creates_a_table_lands_whole_or_not_at_all` |
+| [DuckDB with a clock over 20 s slow](r4-31-duckdb.md) reads an earlier snapshot through `/iceberg`. | time travel. | `test_duckdb_with_a_slow_clock_reads_the_newest_rows` |
 | [PyIceberg's filters](r4-31-pyiceberg-filters.md) are wrong on an added or widened column in an incremental read. | a read without that filter. | `test_pyiceberg_filters_an_incremental_read_from_before_an_alteration` |

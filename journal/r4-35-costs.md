@@ -57,7 +57,7 @@ or to [uploads to a store that is neither the bundled one nor Amazon's](r4-30-st
 - Writes are refused once the catalog is three quarters full.
 - A large delete can hold its table's appends for up to 8 s.
 - Spark gets [conflicts](r4-31-what-is-left.md#conflicts) where it could have lost or doubled rows, and time travel by timestamp mostly [fails on a busy table](r4-31-time-travel.md) where it could have given other rows.
-- DuckDB [no longer travels by timestamp](r4-31-duckdb.md). After a column is added or widened in a large table, PyIceberg [waits for its files to be rewritten](r4-31-pyiceberg-filters.md), and so does DuckDB for a float.
+- After a column is added or widened in a large table, PyIceberg [waits for its files to be rewritten](r4-31-pyiceberg-filters.md), and so does DuckDB for a float.
 - kafkajs gets one leader for a topic, and a node that joins holds producers without idempotence for about 2 s.
 - A restore that would lose something needs `--accept-loss`, and a node with other settings `--change-settings`. Unknown parameters get 400.
 - `load` takes 0.38 s for a file of one row, and a copy of a loaded file needs `--same-file` or `--as`.

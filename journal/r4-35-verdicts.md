@@ -39,7 +39,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K31 | fixed | [The entry](r4-31-deletes.md). |
 | K32 | fixed | [The entry](r4-31-deletes.md), at the price of [a conflict](r4-35-same-row-conflict.md). Two MERGEs that insert one key are allowed by snapshot isolation, and tables have no keys. |
 | K33 | fixed | [The entry](r4-31-pins.md). |
-| K34 | fixed | [The entry](r4-31-duckdb.md). |
+| K34 | fixed | [The entry](r4-31-duckdb.md), but for a clock that is over 20 s slow, which is among the [known issues](../README.md#known-issues). |
 | K35 | no bug | Engines are promised a snapshot within those bounds or an error, and DuckDB's is [now exact](r4-31-duckdb.md). A writer must see today's columns, and `/iceberg` shows the old ones. |
 | K36 | open | [Fixed](r4-31-pyiceberg-filters.md) but for incremental reads, which is `test_pyiceberg_filters_an_incremental_read_from_before_an_alteration`. The deletes that it caused are [fixed](r4-31-statistics.md). |
 | K37 | fixed | [The entry](r4-31-incremental-reads.md). An incremental read gives appended rows, as on any Iceberg table. |

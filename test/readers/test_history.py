@@ -173,6 +173,5 @@ def test_time_travel_shows_a_moment_close_by_or_fails(patient, past, engine, kin
         assert least <= len(got) <= most and got == list(range(len(got))), f"at {seconds} s"
         answered.append(seconds)
     # An error is no excuse where a snapshot does stand for the time.
-    # DuckDB's travel looks just like a plain read by a slow clock, which must not find that snapshot.
-    assert kind != "idle" or isinstance(engine, engines.DuckDB) or {1, 30, 55, 63} <= set(answered)
+    assert kind != "idle" or {1, 30, 55, 63} <= set(answered)
     assert numbers(engine.read_at(tables[kind].name, now())) == list(range(len(landed[kind])))

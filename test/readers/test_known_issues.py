@@ -3,11 +3,13 @@
 import contextlib
 import json
 import re
+import time
 
 import pytest
 from pyiceberg.types import LongType
 from pyspark.sql import functions
 
+import engines
 import writers
 from proxy import Proxy
 from test_overwrites import SELF_MERGE, Busy, insert_from_a_thread
@@ -188,6 +190,22 @@ def test_pyiceberg_filters_an_incremental_read_from_before_an_alteration(site):
     engine.load(table)
     node.call("POST", f"/v1/tables/{table}/columns", json.dumps({"name": "s", "type": "string"}))
     assert len(engine.load(table).incremental_append_scan(from_snapshot_id_exclusive=first, row_filter="s != 'a'").to_arrow()) == 0
+
+
+@mostly
+def test_duckdb_with_a_slow_clock_reads_the_newest_rows(site, proxy):
+    table, node = new_table(site)
+    first = node.load(table)["metadata"]["snapshot-log"][-1]["timestamp-ms"]
+    time.sleep(0.1)
+    append(node, table, [(10, 0, 10)])
+    time.sleep(21)
+
+    def as_if_slow(_, answer):
+        """Puts all that came after the first load into DuckDB's future."""
+        return re.sub(rb'(?<="timestamp-ms":)\d+', lambda t: b"%d" % (int(t[0]) + 3_600_000 * (int(t[0]) > first)), answer)
+
+    proxy.rewrite = as_if_slow
+    assert len(engines.DuckDB(site.token_only(), proxy.url).read(table)) == 11
 
 
 @pytest.fixture(scope="module")

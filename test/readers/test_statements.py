@@ -205,22 +205,6 @@ def test_positions_in_a_live_copy_lead_to_the_right_rows(site):
     assert rows_in(node, table, "n.ge.0") == [(n, lane, int(n in (1, 3001, 6001))) for n, lane, _ in rows if lane and n not in (2, 3002, 6002)]
 
 
-def test_duckdb_with_a_slow_clock_reads_the_newest_rows(site):
-    table, node = new_table(site)
-    first = node.load(table)["metadata"]["snapshot-log"][-1]["timestamp-ms"]
-    time.sleep(0.1)
-    append(node, table, [(10, 0, 10)])
-    time.sleep(21)
-
-    def as_if_slow(_, answer):
-        """Puts all that came after the first load into DuckDB's future."""
-        return re.sub(rb'(?<="timestamp-ms":)\d+', lambda t: b"%d" % (int(t[0]) + 3_600_000 * (int(t[0]) > first)), answer)
-
-    with Proxy(site.urls[0]) as proxy:
-        proxy.rewrite = as_if_slow
-        assert len(engines.DuckDB(site.token_only(), proxy.url).read(table)) == 11
-
-
 def test_a_transaction_is_one_version(site):
     table, node = new_table(site)
     engine = writers.DuckDB(site, site.urls[0])

@@ -1,29 +1,35 @@
 package iceberg
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 )
 
 // DuckDB reads a table as of the start of its transaction, by looking that time up in the snapshot log, just as it
-// does when it travels to a time. A node cannot tell which of the two a load is for, and the client's clock may be slow by
-// any amount. So no time may lead to an earlier snapshot, and time travel to a time before the newest must fail.
+// does when it travels to a time. A node cannot tell which of the two a load is for. A plain read needs the table as it was
+// then or later, and time travel needs it exactly as it was, or an error.
 //
 // DuckDB itself tells them apart: time travel takes the columns of the snapshot that it finds, and a plain read takes
-// the current ones. So until the newest snapshot, DuckDB's log has a *stand-in*: that snapshot again, with a schema that
-// does not exist. A plain read gets the newest rows from it, and time travel fails.
+// the current ones. So wherever no snapshot shows exactly what the table was, DuckDB's log has a *stand-in*: the newest
+// snapshot again, with a schema that does not exist. A plain read gets the newest rows from it, and time travel fails.
 
-// noSuchSchema is the stand-in's.
-const noSuchSchema = math.MaxInt32
+const (
+	// duckDBLead is how far back only the newest rows are offered, so that a client whose clock is slow gets them too.
+	duckDBLead = 20 * time.Second
+	// noSuchSchema is the stand-in's.
+	noSuchSchema = math.MaxInt32
+)
 
 func fromDuckDB(r *http.Request) bool {
 	return strings.Contains(strings.ToLower(r.UserAgent()), "duckdb")
 }
 
-// logForDuckDB replaces the snapshot log of m, which shows p.
-func (m *tableMetadata) logForDuckDB(p *publication) {
+// logForDuckDB replaces the snapshot log of m, which shows p. No snapshot but the newest stands for a time after pastUntil.
+func (m *tableMetadata) logForDuckDB(p *publication, pastUntil time.Time) {
 	const beginning = beginningOfTime / 1000
 	m.LastUpdated, m.SnapshotLog = beginning, []snapshotLogEntry{}
 	if len(p.Snapshots) == 0 {
@@ -36,5 +42,14 @@ func (m *tableMetadata) logForDuckDB(p *publication) {
 	m.Snapshots = slices.Insert(m.Snapshots, 0, standIn)
 
 	m.log(snapshotLogEntry{ID: standIn.ID, Time: beginning})
-	m.log(snapshotLogEntry{ID: *m.CurrentSnapshotID, Time: p.Snapshots[len(p.Snapshots)-1].Time / 1000})
+	var landed int64
+	for i, v := range p.Snapshots {
+		if i > 0 && v.Version > p.Snapshots[i-1].Version {
+			m.log(snapshotLogEntry{ID: standIn.ID, Time: cmp.Or(v.Changed/1000, landed)})
+		}
+		landed = v.Time / 1000
+		m.log(snapshotLogEntry{ID: v.ID, Time: landed})
+	}
+	m.log(snapshotLogEntry{ID: standIn.ID, Time: min(max(pastUntil.UnixMilli(), beginning), landed)})
+	m.log(snapshotLogEntry{ID: *m.CurrentSnapshotID, Time: landed})
 }

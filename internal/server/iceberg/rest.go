@@ -220,7 +220,11 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	s.withholdOutdated(r, &result.Metadata, p)
 	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {
-		result.Metadata.logForDuckDB(p)
+		pastUntil := time.Now().Add(-duckDBLead)
+		if forWriter(r) {
+			pastUntil = time.Time{} // A statement reads the snapshot that it commits onto, whatever the clocks say.
+		}
+		result.Metadata.logForDuckDB(p, pastUntil)
 	}
 	if !pinned && mayPin(r, name) {
 		result.Config["token"] = newPin(r, p, now)

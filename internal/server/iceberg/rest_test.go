@@ -84,8 +84,8 @@ func TestDuckDBIsToldThatTheHeadPrecedesItsQuery(t *testing.T) {
 	}
 	truth, log := load(t, node).Metadata.SnapshotLog, told.Metadata.SnapshotLog
 	standIn, head := told.Metadata.Snapshots[0], told.Metadata.Snapshots[len(told.Metadata.Snapshots)-1]
-	want := []snapshotLogEntry{{standIn.ID, 1}, truth[2]}
-	if !slices.Equal(log, want) || standIn.ManifestList != head.ManifestList || told.Metadata.LastUpdated >= now.UnixMilli() {
+	want := []snapshotLogEntry{{standIn.ID, 1}, truth[0], {standIn.ID, log[len(log)-2].Time}, truth[2]}
+	if !slices.Equal(log, want) || standIn.ManifestList != head.ManifestList || max(want[2].Time, told.Metadata.LastUpdated) >= now.UnixMilli() {
 		t.Errorf("DuckDB is told %v; the truth is %v", log, truth)
 	}
 	if truth[2].Time < now.UnixMilli() {

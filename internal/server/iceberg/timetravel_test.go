@@ -81,8 +81,8 @@ func TestAnIdleStretchIsNoGap(t *testing.T) {
 	}
 }
 
-// checkDuckDB looks times up as DuckDB does. A plain read must find the newest rows, however slow its clock is, and
-// time travel, which needs the snapshot's schema, exactly those of that time.
+// checkDuckDB looks times up as DuckDB does. A plain read must find the rows of that time or later ones, and
+// time travel, which needs the snapshot's schema, exactly those. Through the writers' base URI it must find the newest.
 func (w *world) checkDuckDB(t *testing.T, began, now time.Time) {
 	for _, path := range []string{tablePath, writersPath} {
 		r, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
@@ -101,7 +101,7 @@ func (w *world) checkDuckDB(t *testing.T, began, now time.Time) {
 			for _, e := range w.entries(t, s) {
 				rows += int(e.DataFile().Count())
 			}
-			if want := w.rowsAt(at); travels && rows != want || rows != len(w.appends) {
+			if want := w.rowsAt(at); rows < want || travels && rows != want || path == writersPath && rows != len(w.appends) {
 				t.Fatalf("%s: %v into the table's life it had %d rows, and DuckDB finds %d (by time travel too: %t)", path, at.Sub(began), want, rows, travels)
 			}
 		}
