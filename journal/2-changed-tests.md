@@ -505,7 +505,7 @@ An engineer who made none of them read each one.
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. Stricter, by an independent check: the scripts and seeds are the same, the first script has only one expectation, and all three runs are skipped for the very bug that they name. One looseness is left: a skip at seed 1 leaves seeds 2 to 10 unplayed, as before. |
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |
 | `test_time_travel_shows_a_moment_close_by_or_fails`, `TestDuckDBIsToldThatTheHeadPrecedesItsQuery`, `TestTimeTravelShowsAMomentCloseByOrFails` | Nothing, in the end. | A fix for a slow clock had excused DuckDB from answering in the first, and changed the others to match. An independent check found that **weaker**, so [the fix was undone](r4-31-duckdb.md) and all three are as they were. |
-| `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` | A delete passes after a loss of unknown rows, and a new row has it lapse after a lost object. | That refusal [was the bug](r4-31-commits-across-a-restore.md). Not yet checked independently. |
+| `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` | A delete passes after a loss of unknown rows, and a new row has it lapse after a lost object. | That refusal [was the bug](r4-31-commits-across-a-restore.md). Right, by an independent check: that row loses nothing of its view, and every row that does still lapses. The refusal had also covered a second restore, which now has a rule and a test of its own. |
 | Five of the engines' expected failures, and the case `engine-delete-across-a-move-gets-a-conflict` | They must now pass, and those of `test_known_issues.py` have moved out of it. Those with a kept DataFrame wait for the report of its scan. The one for a large table allows an error until its files are renewed, and has 40 MiB for 48 and DuckDB too. | Their bugs are fixed. Three new expected failures show what is left. Not yet checked independently. |
 | `TestAClassicNodeIsExpectedToRefuseForTooLongAfterALateFailure`, and the scripts `an-unused-broken-link-keeps-a-node-out`, `a-node-is-cut-off-just-as-it-takes-over`, `a-slow-lone-member-evicts-each-joiner`, `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` and `a-node-joins-beside-a-member-that-it-has-just-lost` | They must now pass. The test is called `TestAClassicNodeTakesWritesInTimeAfterALateFailure`, and the scripts' names begin with `bug-`. | Their bugs are [fixed](r4-34-joins-and-takeovers.md). The seed and the scripts are the same. |
 | The planted bugs `member-late-join`, `member-no-hung-probation`, `member-a-restarting-node-counts-against-a-side`, `member-every-node-probes`, `member-trust-any-prober`, `machine-slow-node-stays-fit` and `machine-late-store-makes-no-node-unfit` | Nothing. They follow lines that have changed. | Each takes out the same rule, and the same test catches it. |

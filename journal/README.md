@@ -258,6 +258,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Time travel showed another moment](r4-31-time-travel.md)
 - [Spark's TRUNCATE was refused beside appenders, and an empty overwrite lost rows](r4-31-truncate-beside-appenders.md)
 - [What engines can still run into](r4-31-what-is-left.md)
+- [A new column stopped PyIceberg's appends and followers](r4-31-withheld-too-much.md)
 - [A Python frame landed once whole and once in pieces](r4-32-a-frame-landed-in-two-forms.md)
 - [`load`'s notes missed three changed or mistaken files, and a damaged one stopped loads for good](r4-32-attack-on-the-notes.md)
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)

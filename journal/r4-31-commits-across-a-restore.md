@@ -11,6 +11,9 @@ A repeat of a commit that the restore has kept finds its name, as before. If a t
 
 At first any loss that a restore named ended a view, even a delete that had never landed. But versions that were lost after the view's change none of its ids.
 
+The attack found a hole in that. If a second restore brings back a version that the first had lost, a view from between the two has its number but other rows, and a delete would have taken those.
+So the version must also have the view's time (`TestAViewLapsesIfASecondRestoreBringsBackAnotherVersionOfItsNumber`).
+
 It costs a read of one record of the history for a commit that spans a restore, and no format. What is left is the 409 for a removal whose view's version or whose table's object was lost, or whose view's version has expired from the history,
 and for an append whose column was lost. Those change nothing.
 

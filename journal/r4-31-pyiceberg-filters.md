@@ -8,11 +8,11 @@
 It costs each base of such a table those copies, of up to 32 MiB, until compaction has replaced the files. No format changes.
 
 **Larger tables** were at first listed as they were. There DuckDB was wrong too: `x > 0.999999999` missed the 1 in a file of floats, and its DELETE and UPDATE choose rows by the same filters.
-Now such a base is marked, and an engine that it would mislead gets a manifest list that does not exist, with a name that says to load again later. The node that was asked then
+Now such a base is marked, and an engine that it would mislead misses a manifest, with a name that says to load again later. The node that was asked then
 writes those files anew, as erasure would (`maintain/renew.go`). A load does not say what its filter is, so all reads fail alike.
 
-**It costs** one rewriting of the older files for each added or widened column, but only of a table that such an engine then loads. Until that is done, PyIceberg and Polars can neither read nor write it,
-nor can DuckDB after a float was widened. An incremental read of PyIceberg's cannot pass a marked snapshot. A base has two new members, which earlier releases ignore.
+**It costs** one rewriting of the older files for each added or widened column, but only of a table that such an engine then loads. Until that is done, PyIceberg and Polars can neither scan it nor delete from it,
+and DuckDB cannot use it after a float was widened. [A load waits for that, and appends go on.](r4-31-withheld-too-much.md) A base has two new members, which earlier releases ignore.
 
 | other option | why not |
 | --- | --- |

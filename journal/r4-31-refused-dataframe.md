@@ -12,6 +12,9 @@ A report may be lost, so one only ever adds a reason to refuse. A client without
 **The cost.** A session that has read a table must read it again before a refused overwrite lands, even one from elsewhere. The refusal says so.
 A scan with an `admin` token costs two reads of the catalog and up to one PUT, and such a commit up to four more listings. A DELETE of whole files waits up to 2 s for its report, looking again meanwhile, and is refused if that is lost. Earlier releases ignore the notes.
 
+**The attack** found that the last scan was missed after 20,000 earlier ones, so that a session which had run for days was refused its DELETEs of newer files. The newest versions are now listed first (`TestTheLastScanIsFoundAfterVeryMany`).
+And the refusal of an overwrite with no rows did not say that it takes a new read.
+
 **The tests.** `test_an_overwrite_that_is_run_again_from_the_same_dataframe_loses_no_row`, `test_a_cached_replace_where_that_finds_no_rows_spares_another_threads` and `test_an_overwrite_from_a_kept_dataframe_with_no_rows_takes_none_that_it_never_read`.
 `test_a_session_that_has_never_read_the_table_is_refused_only_once` and `test_a_delete_of_whole_files_takes_rows_that_an_earlier_select_has_not_seen` guard what must still land.
 

@@ -140,8 +140,8 @@ func (m *Maintainer) runLane(ctx context.Context, t *tableState, l *lane, snap *
 	}
 	l.state, l.compactions, l.lead.began = waiting, made, began
 	// One more manifest is little beside a large file, and the next of them should not wait.
-	// Writes may be waiting for a repair, and erasure has a deadline.
-	if t.backlog.start(t.id, time.Now()); l != &t.small || slices.ContainsFunc(made, func(c *compaction) bool { return c.erases }) {
+	// Writes may be waiting for a repair, loads for a renewal, and erasure has a deadline.
+	if t.backlog.start(t.id, time.Now()); l != &t.small || !t.renewalAsked.IsZero() || slices.ContainsFunc(made, func(c *compaction) bool { return c.erases }) {
 		t.backlog.hurry(t.id, time.Now())
 	}
 }

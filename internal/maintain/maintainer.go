@@ -321,7 +321,8 @@ func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, d
 	case err != nil:
 		// Only the owner tries again. Others would keep superseding its checkpoints.
 		// A repair is the exception, since the owner may know nothing of the damage.
-		if !active || owns(view, self, t.id, hot...) || t.repairs.state == waiting {
+		// So is a renewal that another's checkpoint has overtaken, since engines wait for it.
+		if !active || owns(view, self, t.id, hot...) || t.repairs.state == waiting || !t.renewalAsked.IsZero() && errors.Is(err, table.ErrSuperseded) {
 			t.backlog.add(taken)
 		}
 	case done != nil:

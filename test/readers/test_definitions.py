@@ -373,6 +373,34 @@ def test_engines_filter_a_large_table_after_an_alteration(site):
     assert is_read(pyiceberg.load(name).scan("x > 0.999999999", ("n",)).to_arrow, 40 * 31)
 
 
+def test_pyiceberg_appends_to_and_follows_a_large_table_whose_files_are_withheld(site):
+    node, name, dice = site.node(1), next(names), random.Random(0)
+    node.create(name, [{"name": "n", "type": "long"}, {"name": "noise", "type": "binary"}])
+    for _ in range(40):  # MiB
+        node.append(name, "".join(json.dumps({"n": n, "noise": base64.b64encode(dice.randbytes(1 << 15)).decode()}) + "\n" for n in range(32)))
+    wait_until(lambda: get(node, f"/v1/tables/{name}/versions")[-1]["kind"] == "checkpoint", "the rows were in data files", 300)
+    with Proxy(site.urls[0]) as proxy:
+        engine = PyIceberg(site, proxy.url)
+        place = engine.load(name).current_snapshot().snapshot_id
+        node.call("POST", f"/v1/tables/{name}/columns", json.dumps({"name": "s", "type": "string"}))
+        node.append(name, json.dumps({"n": 100}) + "\n")
+
+        # A load would wait for the renewal, so this one is made as another engine, and given PyIceberg's list.
+        session = engine.catalog._session
+        version = session.headers.pop("X-Client-Version")
+        proxy.rewrite = lambda _, answer: re.sub(rb"(\.rw)?\.list\.avro", b".withheld.list.avro", answer)
+        withheld = engine.load(name)
+        session.headers["X-Client-Version"], proxy.rewrite = version, lambda _, answer: answer
+
+        row = pyarrow.table({"n": [101]})
+        for fails in withheld.scan().to_arrow, lambda: withheld.delete("n = 1"), lambda: withheld.transaction().overwrite(row):
+            with pytest.raises(Exception, match="load-the-table-again-later"):
+                fails()
+        withheld.append(row)
+        assert engine.load(name).incremental_append_scan(from_snapshot_id_exclusive=place).to_arrow()["n"].sort().to_pylist() == [100, 101]
+    assert len(get(node, f"/v1/tables/{name}/rows?columns=n")) == 40 * 32 + 2
+
+
 def test_pyiceberg_filters_rows_from_before_an_alteration(site):
     """It applies a filter to each file's own columns, so it must get none of the older files, with or without deleted rows."""
     node, name = site.node(1), next(names)

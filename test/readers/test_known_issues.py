@@ -151,6 +151,19 @@ def test_an_overwrite_from_a_refused_dataframe_loses_no_row_after_another_read(s
 
 
 @known
+def test_an_overwrite_from_a_refused_dataframe_loses_no_row_without_the_report_of_its_scan(site):
+    table, node = new_table(site)
+    spark = writers.Spark(site, site.urls[0])
+    spark.spark.conf.set(f"spark.sql.catalog.{spark.catalog}.rest-metrics-reporting-enabled", "false")
+    kept = spark.spark.table(spark.name(table)).localCheckpoint()
+    append(node, table, [(10, 0, 10)])
+    for _ in range(2):
+        with contextlib.suppress(Exception):
+            kept.writeTo(spark.name(table)).overwritePartitions()
+    assert rows_in(node, table) == [*TEN, (10, 0, 10)]
+
+
+@known
 def test_a_refused_overwrite_with_no_rows_loses_none_when_it_is_run_again(site):
     table, node = new_table(site)
     spark = writers.Spark(site, site.urls[0])

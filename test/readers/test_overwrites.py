@@ -323,6 +323,14 @@ def test_an_empty_tables_placeholder_gets_in_no_other_statements_way(site, empti
     assert rows_in(node, table) == TEN[:4]
 
 
+def test_pyiceberg_follows_a_table_from_its_placeholder(site):
+    table, node = new_table(site, None)
+    engine = writers.PyIceberg(site, site.urls[0])
+    place = engine.load(table).current_snapshot().snapshot_id
+    append(node, table, TEN)
+    assert len(engine.load(table).incremental_append_scan(from_snapshot_id_exclusive=place).to_arrow()) == 10
+
+
 def test_a_transaction_that_deletes_from_its_own_overwrite_is_still_an_update(site):
     table, node = new_table(site, TEN[:2])
     engine = writers.PyIceberg(site, site.urls[0])

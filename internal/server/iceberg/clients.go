@@ -138,7 +138,8 @@ func (y *try) clientMayHaveReadEarlier(ctx context.Context, t *table.Snapshot, t
 func (y *try) lastScan(ctx context.Context, t *table.Snapshot, limit uint64) (uint64, error) {
 	var last uint64
 	var found bool
-	for _, from := range []uint64{limit, 0} { // A listing is bounded, and must not end before a new scan.
+	// A listing is bounded, and must not end before the last scan, so it looks at the newest versions first.
+	for _, from := range slices.Compact([]uint64{limit, limit - min(limit, maxNotes-1), 0}) {
 		if err := y.eachOfClient(ctx, t, clientScan, from, func(version, _ uint64) bool {
 			last, found = max(last, version), true
 			return version < limit

@@ -168,6 +168,8 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 	if err != nil {
 		return err
 	}
+	// The outdated ones may have no row left.
+	outdated = outdated && slices.ContainsFunc(files, func(f table.DataFile) bool { return f.IsOutdated(d.snap.Root.Schema) })
 	s, entries := d.next(id, files)
 	s.Base = &base{Epoch: d.snap.Epoch, Removes: d.removing > 0, Outdated: outdated, Floats: outdated && slices.ContainsFunc(files, d.hasFloats)}
 	if err := d.addDeletes(ctx, &s, holed); err != nil {

@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -26,6 +27,10 @@ func fromPyIceberg(r *http.Request) bool {
 
 // addPlaceholder gives one to m, which shows p, if that has no rows.
 func (s *Server) addPlaceholder(ctx context.Context, m *tableMetadata, p *publication, now table.Epoch) error {
+	// An incremental read that goes on from the placeholder is one from the start.
+	for i := range m.Snapshots {
+		m.Snapshots[i].Parent = cmp.Or(m.Snapshots[i].Parent, new(int64(placeholderID)))
+	}
 	if p.total().Rows > 0 {
 		return nil
 	}

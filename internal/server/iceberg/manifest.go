@@ -82,7 +82,7 @@ func (d *draft) addManifestsAs(files []file, infix string, forWriters bool) erro
 		}
 		entries[i] = spec.NewManifestEntry(status, &f.Snapshot, &sequence, &sequence, data)
 	}
-	var manifest, list bytes.Buffer
+	var manifest bytes.Buffer
 	var manifests []spec.ManifestFile
 	if newest.Base == nil && first.Added.Files > 0 {
 		url, size, sequence := d.server.url(first.Stem+manifestSuffix), first.Base.ManifestSize, int64(first.Version)
@@ -115,9 +115,18 @@ func (d *draft) addManifestsAs(files []file, infix string, forWriters bool) erro
 	if n := len(d.Snapshots); n > 1 {
 		parent = &d.Snapshots[n-2].ID
 	}
-	err := spec.WriteManifestList(formatVersion, &list, newest.ID, parent, new(int64(newest.Version)), 0, manifests)
-	d.objects[newest.Stem+infix+listSuffix] = list.Bytes()
-	return err
+	lists := map[string][]spec.ManifestFile{infix: manifests}
+	if first.Base.Outdated { // If writers get a list of their own, it is made last, and so this one is theirs.
+		lists[withheldInfix] = append(slices.Clip(manifests), d.server.withheld(d.Table, &first))
+	}
+	for infix, manifests := range lists {
+		var list bytes.Buffer
+		if err := spec.WriteManifestList(formatVersion, &list, newest.ID, parent, new(int64(newest.Version)), 0, manifests); err != nil {
+			return err
+		}
+		d.objects[newest.Stem+infix+listSuffix] = list.Bytes()
+	}
+	return nil
 }
 
 // dataFile describes f with the statistics by which engines skip it.

@@ -6,9 +6,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
+	spec "github.com/apache/iceberg-go"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -16,33 +19,69 @@ import (
 // columns, so in such a file it rounds a constant to the old type, or takes a missing value for one that differs. No metadata can
 // prevent that, so a base lists copies in today's columns instead. They last no longer than the base, and the next one makes them again.
 // DuckDB rounds a constant to a file's float too. If there are too many to copy, an engine that they would
-// mislead cannot read the table until maintenance has renewed them.
+// mislead cannot scan the table until maintenance has renewed them.
 
 const (
 	// maxOutdated bounds the weight of the files that one base copies. If a table has more, all are listed as they are.
 	maxOutdated = 32 << 20
-	// renewingList is the name that the user finds in the engine's error.
-	renewingList = "files-from-before-an-alteration-are-being-rewritten-so-load-the-table-again-later.avro"
+	// A request waits for the renewal of a table of up to maxAwaited bytes until it is renewalWait old. DuckDB gives up after 30 s.
+	maxAwaited, renewalWait, renewalPoll = 1 << 30, 20 * time.Second, 200 * time.Millisecond
+	// withheldInfix comes before the suffix of the manifest list that PyIceberg gets if the base is outdated.
+	withheldInfix = ".withheld"
 )
 
-// withholdOutdated makes those of m's snapshots unreadable whose outdated files would mislead r's client. m shows p.
-func (s *Server) withholdOutdated(r *http.Request, m *tableMetadata, p *publication) {
-	list := s.url(table.IcebergPrefix(p.Table) + renewingList)
-	if fromDuckDB(r) { // It takes a file that the store lacks for a lack of rights, and does not name it.
-		list = "/" + renewingList
+// misleads reports whether r's client could get wrong answers from b's files.
+func (b *base) misleads(r *http.Request) bool {
+	return b.Outdated && fromPyIceberg(r) || b.Floats && fromDuckDB(r)
+}
+
+// awaitRenewal has the outdated files of p's table renewed if they would mislead r's client. It returns p or a later publication.
+func (s *Server) awaitRenewal(r *http.Request, p *publication) *publication {
+	ctx := r.Context()
+	deadline, _ := ctx.Deadline()
+	for s.cfg.Renew != nil && len(p.Snapshots) > 0 && p.sinceBase()[0].Base.misleads(r) {
+		s.cfg.Renew(p.Table)
+		if p.total().Bytes > maxAwaited || time.Until(deadline) < requestTimeout-renewalWait {
+			break
+		}
+		time.Sleep(renewalPoll)
+		t, err := s.cfg.Catalog.ReadID(ctx, p.Table, noTail)
+		later := p
+		if err == nil && t.Root.Manifest != p.BaseManifest {
+			later, err = s.load(ctx, t, false)
+		}
+		if err != nil {
+			break // p is still a right answer.
+		}
+		p = later
 	}
+	return p
+}
+
+// withholdOutdated keeps r's client from scanning those of m's snapshots whose outdated files would mislead it. m shows p.
+func (s *Server) withholdOutdated(r *http.Request, m *tableMetadata, p *publication) {
 	var outdated bool
 	for _, v := range p.Snapshots {
 		if v.Base != nil {
-			outdated = v.Base.Outdated && fromPyIceberg(r) || v.Base.Floats && fromDuckDB(r)
+			outdated = v.Base.misleads(r)
 		}
-		if outdated {
-			m.Snapshots[slices.IndexFunc(m.Snapshots, func(l snapshotMetadata) bool { return l.ID == v.ID })].ManifestList = list
+		if !outdated {
+			continue
 		}
+		list := s.url(v.Stem + withheldInfix + listSuffix)
+		if fromDuckDB(r) { // It takes a file that the store lacks for a lack of rights, and does not name it.
+			list = "/" + rebase.Withheld
+		}
+		m.Snapshots[slices.IndexFunc(m.Snapshots, func(l snapshotMetadata) bool { return l.ID == v.ID })].ManifestList = list
 	}
-	if outdated && s.cfg.Renew != nil {
-		s.cfg.Renew(p.Table)
-	}
+}
+
+// withheld returns a manifest that does not exist, as if a base had added it. A scan or a delete fails at it. An append
+// opens no manifest, and an incremental read only those of appends, so neither is held up.
+func (s *Server) withheld(id table.ID, base *snapshot) spec.ManifestFile {
+	sequence := int64(base.Version)
+	return spec.NewManifestFile(formatVersion, s.url(table.IcebergPrefix(id)+rebase.Withheld), 1, 0, base.ID).
+		SequenceNum(sequence, sequence).AddedFiles(1).AddedRows(1).Build()
 }
 
 // mayBeOutdated goes by f's statistics, which show a number's width only if it has bounds, and never a decimal's.

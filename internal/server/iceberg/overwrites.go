@@ -40,7 +40,8 @@ const (
 		"Where rows keep arriving, use UPDATE, or DELETE and INSERT, or a MERGE that only updates and one that only inserts"
 	adviceOnDrops = "A TRUNCATE or a DELETE of whole files looks like an overwrite that has found no rows. " +
 		"To have it land at once, set Spark's spark.sql.iceberg.snapshot-property." + writeKey + " to true, and its catalog's cache-enabled and header." + cacheHeader + " to false, " +
-		"or delete by a condition that Spark must test on each row, such as hash(c) % 1 = 0"
+		"or delete by a condition that Spark must test on each row, such as hash(c) % 1 = 0. " +
+		"If it is such an overwrite, and this session has read the table before, first SELECT a row from it"
 )
 
 var (

@@ -200,6 +200,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	if err != nil {
 		return loadResult{}, err
 	}
+	p = s.awaitRenewal(r, p)
 	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadataFor(p, forWriter(r)), Config: map[string]string{}}
 	if loads && pinned {
 		err = s.addPinned(r.Context(), &result.Metadata, p, &t, pin)

@@ -31,7 +31,8 @@ func (s *Server) checkNotRestored(ctx context.Context, t *table.Snapshot, view s
 }
 
 // checkVersionKept fails with errLapsed unless the table's version with the view's number is the one that it showed.
-// Any that has taken its place was made by an incarnation from a later restore.
+// Any that has taken its place was made by an incarnation from a later restore. Or else the view was of a version that
+// had itself taken the place of one which a second restore has brought back, and then their times differ.
 func (s *Server) checkVersionKept(ctx context.Context, t *table.Snapshot, view string) error {
 	viewed, _ := epochOfView(view)
 	version, _ := versionOf(view)
@@ -45,10 +46,16 @@ func (s *Server) checkVersionKept(ctx context.Context, t *table.Snapshot, view s
 		return err
 	}
 	for r, err := range s.cfg.Archive.History(ctx, snap, version-1) {
-		if !errors.Is(err, table.ErrExpired) && (err != nil || r.Ticket.Incarnation.RestoredIn() <= viewed) {
+		if errors.Is(err, table.ErrExpired) || err == nil && r.Ticket.Incarnation.RestoredIn() > viewed {
+			break
+		} else if err != nil {
 			return err
 		}
-		break
+		p, err := s.fetch(ctx, t.ID, table.IcebergPrefix(t.ID)+view)
+		if p != nil && p.Time != r.Time {
+			break
+		}
+		return err
 	}
 	return errLapsed
 }

@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,6 +56,23 @@ func TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse(t *testing.T) {
 		if got := e.commit(e.load(writersPath), anAppend); !strings.Contains(got, passes) {
 			t.Errorf("after %s, a commit onto a new view got %s", name, got)
 		}
+	}
+}
+
+// The first restore was from the wrong backup, and the second brings the lost version back.
+func TestAViewLapsesIfASecondRestoreBringsBackAnotherVersionOfItsNumber(t *testing.T) {
+	e := newEngine(t)
+	early := e.snap
+	e.write()
+	late, history := e.snap, slices.Clone(e.history)
+	e.restore(early, true)
+	e.snap.Head.Time += 1e6
+	e.write()
+	between := e.load(writersPath)
+	e.history = history
+	e.restore(late, true)
+	if got := e.commit(between, aDelete); !strings.Contains(got, "lapsed") {
+		t.Errorf("a delete of the rows of a lost version got %s", got)
 	}
 }
 

@@ -31,6 +31,10 @@ const (
 	maxRows = 1 << 30
 )
 
+// Withheld is the name of a manifest that does not exist, which an append may have kept from the list that it was shown.
+// A user finds it in the error of a scan.
+const Withheld = "files-from-before-an-alteration-are-being-rewritten-so-load-the-table-again-later.avro"
+
 // ErrElsewhere means that an engine read another snapshot than the one that it commits onto, so
 // the difference between the two would not be the statement's doing alone.
 var ErrElsewhere = errors.New("the statement read an earlier snapshot than the one that its commit is based on")
@@ -92,7 +96,7 @@ func Compare(ctx context.Context, c Commit) (*Change, error) {
 	}
 	missing := slices.Clone(ours)
 	entries, err := change.readSnapshot(ctx, func(url string) bool {
-		if c.OnlyAppends {
+		if c.OnlyAppends || path.Base(url) == Withheld {
 			return c.isOurs(url)
 		}
 		n := len(missing)
