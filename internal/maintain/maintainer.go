@@ -88,6 +88,8 @@ type Config struct {
 	OnArchived func(id table.ID, records []table.Record)
 	// Deletable, if set, comes before garbage is deleted, and may delay that. It returns the keys that may go, with an error unless those are all.
 	Deletable func(ctx context.Context, keys []string) ([]string, error)
+	// SaveTails says that packs have the version log, which garbage collection must then keep whole.
+	SaveTails bool
 	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.
 	LookAgain bool
 	// Marks, if set, lets the marks of garbage collection outlive this node.
@@ -339,7 +341,7 @@ func (m *Maintainer) note(task string, id table.ID, err error) bool {
 	switch {
 	case err == nil:
 		return false
-	case errors.Is(err, context.Canceled):
+	case errors.Is(err, context.Canceled), errors.Is(err, ErrAlone):
 	case errors.Is(err, table.ErrSuperseded):
 		m.metrics.superseded.Inc()
 	default:

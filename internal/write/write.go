@@ -34,6 +34,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
+	"github.com/turntable-db/turntable/internal/write/versionlog"
 )
 
 // Config is what a Service stands on.
@@ -75,6 +76,7 @@ type Service struct {
 	awaited sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
 	formers *lru.Cache[tenure, catalog.Tenures]
 
+	log     *versionlog.Log
 	machine *machine.Machine // only Run touches it
 	events  chan machine.Event
 	process string // keeps this process's keys apart from all others
@@ -101,6 +103,10 @@ func New(ctx context.Context, c Config) *Service {
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: formerCacheBytes}),
 	}
+	s.log = versionlog.New(ctx, c.Catalog, func(part versionlog.Part) error {
+		_, err := s.storePack(s.Epoch(), nil, part)
+		return err
+	})
 	s.status.Store(new(member.Status))
 	s.refusal.Store(new(s.machine.Ready()))
 	s.report.Store(new(machine.Report))
@@ -330,6 +336,14 @@ func (s *Service) AwaitStamp(ctx context.Context) error {
 	return nil
 }
 
+// AwaitLog follows AwaitStamp if the change is a table's version, and returns once the version log has no gap in that table.
+func (s *Service) AwaitLog(id table.ID) error {
+	if s.config.AwaitStamps && s.awaitLog(id, catalogWait) != nil {
+		return errUnstamped
+	}
+	return nil
+}
+
 // Stamped returns the highest stamp that this node knows to be in the store.
 func (s *Service) Stamped() int64 { return s.stamped.Load() }
 
@@ -376,7 +390,30 @@ func (s *Service) await(a *machine.Attempt) (table.Receipt, error) {
 	if a.Err != nil {
 		return table.Receipt{}, a.Err
 	}
+	if a.GapWait != 0 && s.awaitLog(a.Table, a.GapWait) != nil {
+		a.Result.Outcome = commit.Unknown // The version stays, since it has landed.
+	}
 	return Receipt(a.Result)
+}
+
+// awaitLog returns once the version log has no gap in a table. A node that is cut off gives up early, as it does for a stamp.
+func (s *Service) awaitLog(id table.ID, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(s.ctx, limit)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for ticks := time.Tick(time.Second); ; {
+			select {
+			case <-ticks:
+				if !s.Status().HasQuorum() {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return s.log.AwaitTable(ctx, id)
 }
 
 // Receipt returns what a door is told of a result.

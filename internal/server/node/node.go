@@ -116,6 +116,7 @@ type Node struct {
 	monitor    *console.Monitor
 	handler    http.Handler
 	stopped    kafka.Stopped
+	solitude   solitude
 
 	awaitingEvidence sync.Mutex // see evident
 }
@@ -319,6 +320,7 @@ func (n *Node) connect() (err error) {
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
+		SaveTails: !c.TrustCatalog,
 	})
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
