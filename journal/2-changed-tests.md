@@ -507,7 +507,7 @@ An engineer who made none of them read each one.
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |
 | `test_time_travel_shows_a_moment_close_by_or_fails`, `TestDuckDBIsToldThatTheHeadPrecedesItsQuery`, `TestTimeTravelShowsAMomentCloseByOrFails` | Nothing, in the end. | A fix for a slow clock had excused DuckDB from answering in the first, and changed the others to match. An independent check found that **weaker**, so [the fix was undone](r4-31-duckdb.md) and all three are as they were. |
 | `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` | A delete passes after a loss of unknown rows, and a new row has it lapse after a lost object. | That refusal [was the bug](r4-31-commits-across-a-restore.md). Right, by an independent check: that row loses nothing of its view, and every row that does still lapses. The refusal had also covered a second restore, which now has a rule and a test of its own. |
-| Five of the engines' expected failures, and the case `engine-delete-across-a-move-gets-a-conflict` | They must now pass, and those of `test_known_issues.py` have moved out of it. Those with a kept DataFrame wait for the report of its scan. The one for a large table allows an error until its files are renewed, and has 40 MiB for 48 and DuckDB too. | Their bugs are fixed. Three new expected failures show what is left. Not yet checked independently. |
+| Five of the engines' expected failures, and the case `engine-delete-across-a-move-gets-a-conflict` | They must now pass, and those of `test_known_issues.py` have moved out of it. Those with a kept DataFrame wait for the report of its scan. The one for a large table allows an error until its files are renewed, and has 40 MiB for 48 and DuckDB too. | Their bugs are fixed. Three new expected failures show what is left. Checked independently: the case's code is the same, the test of an empty table is stricter, and that of a large one still allows no wrong row. Waiting for a report is **narrower**, and the cached `REPLACE WHERE` also gained a SELECT. The two from `test_known_issues.py` passed 6 of 6 runs in their former form, but a lost report still loses the row, which now has an expected failure of its own. |
 | `test_time_travel_shows_a_moment_close_by_or_fails` | DuckDB may fail where a snapshot stands for the time. The other engines must still answer. | **Weaker** in that: [the fix for a slow clock](r4-31-duckdb.md) costs it that answer. It must still give no wrong one. Not yet checked independently. |
 | `TestDuckDBIsToldThatTheHeadPrecedesItsQuery`, `TestTimeTravelShowsAMomentCloseByOrFails` | DuckDB's log must have no earlier snapshot, through either base URI. | The same fix. They now demand the newest rows for every time. Not yet checked independently. |
 | `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` | A delete passes after a loss of unknown rows, and a new row has it lapse after a lost object. | That refusal [was the bug](r4-31-commits-across-a-restore.md). Not yet checked independently. |

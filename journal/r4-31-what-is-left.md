@@ -22,7 +22,7 @@ In each of these, the requests are those of a statement for which our answer is 
 
 | what happens | it cannot be told from | test |
 | --- | --- | --- |
-| An overwrite from an earlier read loses the rows that arrived since. That is a read by another engine or, over 5 minutes ago, through another catalog; a DataFrame from over a week ago; or [a refused one](r4-31-refused-dataframe.md), once its session has read the table again. | an overwrite from another source. Rows that a program holds carry no sign of where they came from, so the two make the same requests with the same files, and only refusing every overwrite would catch the first. | `test_an_overwrite_from_a_refused_dataframe_loses_no_row_after_another_read`, `test_an_overwrite_from_another_engines_read_loses_no_row` |
+| An overwrite from an earlier read loses the rows that arrived since. That is a read by another engine or, over 5 minutes ago, through another catalog; a DataFrame from over a week ago; or [a refused one](r4-31-refused-dataframe.md), once its session has read the table again or if the report of its scan was lost. | an overwrite from another source. Rows that a program holds carry no sign of where they came from, so the two make the same requests with the same files, and only refusing every overwrite would catch the first. | `test_an_overwrite_from_a_refused_dataframe_loses_no_row_after_another_read`, `test_an_overwrite_from_a_refused_dataframe_loses_no_row_without_the_report_of_its_scan`, `test_an_overwrite_from_another_engines_read_loses_no_row` |
 | Without the property `turntable.write`, so does a refused DataFrame that has no rows and empties the table, when it is run again. | a TRUNCATE that is run again, which makes no scan. Refusing both until a new scan would fail `test_a_truncate_takes_every_row_from_before_it`, and the property already tells them apart. | `test_a_refused_overwrite_with_no_rows_loses_none_when_it_is_run_again` |
 | A MERGE from a kept DataFrame inserts again a row that was deleted since. | a SELECT, a delete, and a MERGE of those values, which must insert it. Refusing once would only put it off, and fail every MERGE that follows a read and a delete. | `test_a_merge_from_a_kept_dataframe_brings_no_deleted_row_back` in test_overwrites.py |
 | With Spark's cache on and two threads writing to a table, a MERGE from itself doubles the other's row. | the same statements one after the other. [Scan reports did not help.](r4-31-refused-dataframe.md#what-the-reports-did-not-mend) | `test_a_cached_merge_from_the_table_itself_doubles_no_row_of_another_thread` |

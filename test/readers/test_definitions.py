@@ -378,7 +378,9 @@ def test_pyiceberg_appends_to_and_follows_a_large_table_whose_files_are_withheld
     node.create(name, [{"name": "n", "type": "long"}, {"name": "noise", "type": "binary"}])
     for _ in range(40):  # MiB
         node.append(name, "".join(json.dumps({"n": n, "noise": base64.b64encode(dice.randbytes(1 << 15)).decode()}) + "\n" for n in range(32)))
-    wait_until(lambda: get(node, f"/v1/tables/{name}/versions")[-1]["kind"] == "checkpoint", "the rows were in data files", 300)
+    for _ in range(2):  # The first checkpoint may have begun before most of them.
+        node.append(name, json.dumps({"n": 99}) + "\n")
+        wait_until(lambda: get(node, f"/v1/tables/{name}/versions")[-1]["kind"] == "checkpoint", "the rows were in data files", 300)
     with Proxy(site.urls[0]) as proxy:
         engine = PyIceberg(site, proxy.url)
         place = engine.load(name).current_snapshot().snapshot_id
@@ -397,8 +399,8 @@ def test_pyiceberg_appends_to_and_follows_a_large_table_whose_files_are_withheld
             with pytest.raises(Exception, match="load-the-table-again-later"):
                 fails()
         withheld.append(row)
-        assert engine.load(name).incremental_append_scan(from_snapshot_id_exclusive=place).to_arrow()["n"].sort().to_pylist() == [100, 101]
-    assert len(get(node, f"/v1/tables/{name}/rows?columns=n")) == 40 * 32 + 2
+        assert withheld.incremental_append_scan(from_snapshot_id_exclusive=place).to_arrow()["n"].sort().to_pylist() == [100, 101]
+    assert len(get(node, f"/v1/tables/{name}/rows?columns=n")) == 40 * 32 + 4
 
 
 def test_pyiceberg_filters_rows_from_before_an_alteration(site):
