@@ -200,6 +200,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	if err != nil {
 		return loadResult{}, err
 	}
+	p = s.awaitRenewal(r, p)
 	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadataFor(p, forWriter(r)), Config: map[string]string{}}
 	if loads && pinned {
 		err = s.addPinned(r.Context(), &result.Metadata, p, &t, pin)
@@ -220,7 +221,11 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	s.withholdOutdated(r, &result.Metadata, p)
 	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {
-		result.Metadata.logForDuckDB(p)
+		pastUntil := time.Now().Add(-duckDBLead)
+		if forWriter(r) {
+			pastUntil = time.Time{} // A statement reads the snapshot that it commits onto, whatever the clocks say.
+		}
+		result.Metadata.logForDuckDB(p, pastUntil)
 	}
 	if !pinned && mayPin(r, name) {
 		result.Config["token"] = newPin(r, p, now)
