@@ -53,6 +53,20 @@ These are rough medians in ms, from two runs on a busy machine, with three nodes
 | 1 | 65, 65 | 114, 115 |
 | 16 | 55, 62 | 74, 81 |
 
+`ad761a69` also has [the version log](r4-30-lost-catalog-costs-the-last-writes.md). These are runs of 55 s with S3 latency, after 5 s of warm-up:
+
+| | `08d015a` | `ad761a69` |
+| --- | --- | --- |
+| median | 73, 73, 73 | 132, 145 ‡, 134 |
+| p99 on the hottest table | 103, 98, 100 | 168, 317 ‡, 178 |
+| p99 over all tables | 101, 98, 100 | 170, 313 ‡, 176 |
+| PUTs for a write, and the bytes uploaded | 0.084; 5,130 | 0.082 to 0.085; 6,780 |
+| calls to the catalog for a write, and their bytes | 0.19; 520 | 0.24 to 0.26; 1,170 to 1,250 |
+| CPU seconds of the whole machine | 473, 430, 458 | 533, 601 ‡, 576 |
+| the bill for a month | $3,810 to $3,820 | $3,860 to $3,960 |
+
+‡ The host kept this run waiting for a CPU for 269 s in all, and the others for 1 to 9 s.
+
 The highest load, the stall at a failure, pack stores and budgets were not measured again. Nor was the wait that later fixes added to [reads of fresh rows](r4-30-readers-saw-unstamped-versions.md), which is one more pack,
 or to [uploads to a store that is neither the bundled one nor Amazon's](r4-30-store-restart-went-unseen.md).
 
