@@ -178,6 +178,38 @@ class RollbackFaults(DiskFaults):
             self.check_parts()
 
 
+class LostCatalogFaults(Faults):
+    """Every member of the catalog loses its disk under load. The backup is old, or there is none, so the version log must bring back the rest."""
+
+    def of_services(self, kind):
+        if kind != "lose the catalog":
+            return super().of_services(kind)
+        cluster, fate = self.cluster, self.random.choice(["die", "run"])
+        cluster.kill(*self.nodes * (fate == "die"), *self.members)
+        time.sleep(self.random.choice([0.1, 1.5]) * (fate == "run"))
+        cluster.kill(*self.nodes)
+        lose_catalog(cluster)
+        backup = self.random.choice([[], self.backups[:1], self.backups[-1:]])
+        must(restore_anyway(cluster, *backup, "--keep-retention"))
+        return lambda: cluster.start(*self.nodes), self.nodes, []
+
+    def play(self, until, only_long=False):
+        """Some losses come soon after the last restore, or just as a fault of a node ends."""
+        self.backups = []
+        while now() < until - 10:
+            self.backups.append(pathlib.Path(tempfile.mkdtemp(), "backup"))
+            must(tool(self.cluster, "backup", self.backups[-1]))
+            time.sleep(self.random.choice([0, 1, 4]))
+            end = self.begin(self.random.choice(self.NODES), self.victims(alone=False))
+            time.sleep(self.random.choice([0.1, 0.7, 1.5, 3]))
+            end(now())
+            time.sleep(self.random.choice([0, 0.5, 3]))
+            self.begin("lose the catalog")(now())
+            self.cluster.await_ready(seconds=15)
+            time.sleep(self.random.choice([0.3, 3]))
+            self.check_parts()
+
+
 class PackFaults(Faults):
     """Replaces one pack store after another beside other faults, and destroys the old one as soon as the command allows."""
 

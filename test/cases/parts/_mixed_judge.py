@@ -5,7 +5,7 @@ from _mixed_clients import COLUMNS, EXPIRING, FIXED, RESCUING, STRICT, TRIMMED, 
 from _mixed_model import ALTERATIONS, NEVER, SLACK, Table, described, seconds, table_id
 
 BOUND = 15
-RESTORES = "overwrite the catalog", "move the catalog"
+RESTORES = "overwrite the catalog", "move the catalog", "lose the catalog"
 PAUSES = "pause", "stutter"
 WRONG_STORES = "old store", "empty store"
 
