@@ -5,7 +5,8 @@ from _mixed_clients import COLUMNS, EXPIRING, FIXED, RESCUING, STRICT, TRIMMED, 
 from _mixed_model import ALTERATIONS, NEVER, SLACK, Table, described, seconds, table_id
 
 BOUND = 15
-RESTORES = "overwrite the catalog", "move the catalog", "lose the catalog"
+LOSS = "lose the catalog"
+RESTORES = "overwrite the catalog", "move the catalog", LOSS
 PAUSES = "pause", "stutter"
 WRONG_STORES = "old store", "empty store"
 
@@ -51,6 +52,9 @@ class Judge:
 
     def told(self, attempts):
         return "; ".join(self.show(attempt) for attempt in [attempt for attempt in attempts if attempt["status"] != 503][:6])
+
+    def spans(self, kinds, begin, end):
+        return any(fault["kind"] in kinds and begin < fault["end"] and fault["begin"] < end for fault in self.events["fault"])
 
     def chains(self):
         first_names = {event["table"]: event["name"] for event in self.events["create"]}
@@ -144,6 +148,8 @@ class Judge:
                 self.check("P16", "two-originals", sum(not ack["answer"]["duplicate"] for ack in acks) <= max(1, len(homes)), told)
             if write["name"] not in FIXED and homes:
                 why = "-after-a-drop" * (door == "http" and bool(write["key"]) and len(homes) > 1 and self.dropped_in_between(homes, w))
+                if not why and len(homes) > 1 and self.spans([LOSS], *sorted(table.times[table.landed[w]] for table in homes)[:2]):
+                    why = "-across-a-lost-catalog"
                 self.check({"kafka": "P59"}.get(door, "P1" if write["key"] else "P18"), f"{door}-write-in-two-tables{why}", len(homes) == 1, told)
             for table in homes:
                 version, tries = table.landed[w], [attempt for attempt in attempts if may_have_landed(attempt)] or [write] * (door == "kafka")
@@ -345,7 +351,7 @@ class Judge:
                 moved = name not in FIXED and altered
                 updated = event["kind"] == "delete" and any(event["loaded"] < fate <= table.ceiling(event["end"]) and table.history[fate]["kind"] == "update"
                                                             for lot in self.read_by(event) for fate in lot.fates)
-                restored = any(fault["kind"] in RESTORES and event["loading"] < fault["end"] and fault["begin"] < event["end"] for fault in self.events["fault"])
+                restored = self.spans(RESTORES, event["loading"], event["end"])
                 why = "-with-an-update" if updated else "-across-a-restore" if restored else "-after-an-alteration" if altered else "-on-a-lapsed-view" if lapsed else ""
                 self.check("P7", f"engine-{event['kind']}-conflict{why}", status != 409 or changed or moved, shown)
                 # An engine puts its files straight into the store, so those that it put into a wrong one are really gone.
@@ -356,7 +362,9 @@ class Judge:
                 self.check("P62", "landed-and-told-that-it-failed", not (landed and 400 <= status < 429), lambda: self.told(self.deletes[event["keys"][0]]))
             elif event["op"] in ("append", "delete"):
                 table = self.tables.get(described(event["described"])) if "described" in event else None
-                self.check("P7", "conflict", status != 409 or table and table.next_alteration(event["described"]["version"]) <= table.ceiling(event["end"]), shown)
+                since = range(event["described"]["version"] + 1, table.ceiling(event["end"]) + 1) if table and status == 409 else []
+                why = "-across-a-restore" * any(table.history[v].get("node") == "restore" for v in since)
+                self.check("P7", f"conflict{why}", status != 409 or table and table.next_alteration(event["described"]["version"]) <= table.ceiling(event["end"]), shown)
                 if status == 422:
                     self.check("P17", "own-name-called-reused", write.get("rival"), shown)
                 if name == STRICT and status == 400 and event["answer"]["code"] != "incomplete_body":
@@ -435,7 +443,7 @@ class Judge:
                     promise, door = "P72" if any(fault["end"] == begin for fault in faults) else "P5", wait["what"].split()[1]
                     during = [fault["kind"] for fault in faults if fault["begin"] <= end and fault["end"] >= begin]
                     self.longest[promise, door] = max(self.longest.get((promise, door), (0,)), (round(end - begin, 1), during))
-                    why = "-beside-a-paused-node" * any(kind in PAUSES for kind in during)
+                    why = "-beside-a-paused-node" * any(kind in PAUSES for kind in during) or "-after-a-restore" * self.spans(RESTORES, wait["begin"] - BOUND, wait["end"])
                     self.check(promise, f"{door}-waited-over-15-s{why}", end - begin <= BOUND, lambda: f"{wait['what']} waited {end - begin:.1f} s, during {during}: {self.show(wait)}")
         for fault in faults:
             for event in self.events["append"] + self.events["delete"] + self.events["commit"] if fault["refusing"] else []:
