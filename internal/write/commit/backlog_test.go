@@ -171,3 +171,39 @@ func TestAWriteIsExpectedToWaitForItsTablesWholeTail(t *testing.T) {
 		t.Skip("it has no answer after 15 s")
 	}
 }
+
+// No one holds a classic turn for long enough to say that a backlog is over.
+func TestUnderClassicTurnsABacklogLapsesSoon(t *testing.T) {
+	r := newRig(t, Classic)
+	r.claimBy(3, 0, 1)
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{scans}})
+	r.wait(4 * time.Second)
+	r.check(!r.Backlogged(scans), "the table's writes are refused, and no one is looking at its tail")
+}
+
+func TestAnOldWordOfABacklogIsNotPassedOn(t *testing.T) {
+	r := newRig(t, Shared)
+	r.claimBy(3, 0, 1)
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{scans}})
+	r.wait(9 * time.Second) // It has missed the end.
+	r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3, 4}, Format: table.FormatGuarded})
+	for _, word := range r.sent(Backlog) {
+		r.check(len(word.Tables) == 0, "the joiner refuses the table's writes for 10 s more")
+	}
+}
+
+func TestUnderClassicTurnsAFailedLoadEndsABacklog(t *testing.T) {
+	r := newRig(t, Classic)
+	r.holds = is[Load]
+	r.do(Message{From: 3, Kind: Backlog, Tables: []table.ID{2 * scans}})
+	r.submit(r.write(3 * scans)) // for which it claims the turn
+	r.wait(member.TickInterval)
+	r.check(r.Backlogged(2*scans), "it ends for no reason")
+	for _, load := range take[Load](r) {
+		if load := load.(Load); load.Whole {
+			r.do(Loaded{Load: load, Failed: true})
+		}
+	}
+	r.wait(member.TickInterval)
+	r.check(!r.Backlogged(2*scans), "a node whose loads fail keeps the others' writes refused")
+}
