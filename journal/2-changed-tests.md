@@ -504,28 +504,18 @@ An engineer who made none of them read each one.
 | Five planted bugs in `member`, and `member-successor-counts-as-its-predecessor` | Nothing. The five follow lines that [have changed](r4-34-fresh-seeds.md). The last is now played with CI's 50 seeds and not three. | Only seed 20 catches it, and that was so before those changes. Checked independently, by reading, and as strict: the five take out the same rules, and the sixth must still be caught. |
 | `TestStrangersWithLargeHeadersPushOutOnlyEachOther` | It looks whether a connection is closed after every 50 strangers, where it looked after every 10. Its limit and what it demands are the same. | Its own looks of 100 ms took 7 s of the 15 that it allows, and on a busy machine its TLS handshakes took the rest. Checked: its limit and its assertions are the same, but it was weaker in one way. Its looks had left time for at most 1,500 strangers for each connection, and now for 7,500, so a budget five times too large could pass. It now stops sending at 1,500, and is as strict as before. |
 | The two tests of `test/sim/known_test.go` | Each is skipped only if its run breaks the rule that its bug breaks, and fails for any other error. | They are new in this round, and took no test's place. But they were **too loose**: a lost write, or a script that could not be parsed, would have been skipped too. The fourth check made this change, which only adds ways to fail. Stricter, by an independent check: the scripts and seeds are the same, the first script has only one expectation, and all three runs are skipped for the very bug that they name. One looseness is left: a skip at seed 1 leaves seeds 2 to 10 unplayed, as before. |
-| The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. |
 | `test_time_travel_shows_a_moment_close_by_or_fails`, `TestDuckDBIsToldThatTheHeadPrecedesItsQuery`, `TestTimeTravelShowsAMomentCloseByOrFails` | Nothing, in the end. | A fix for a slow clock had excused DuckDB from answering in the first, and changed the others to match. An independent check found that **weaker**, so [the fix was undone](r4-31-duckdb.md) and all three are as they were. |
 | `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` | A delete passes after a loss of unknown rows, and a new row has it lapse after a lost object. | That refusal [was the bug](r4-31-commits-across-a-restore.md). Right, by an independent check: that row loses nothing of its view, and every row that does still lapses. The refusal had also covered a second restore, which now has a rule and a test of its own. |
 | Five of the engines' expected failures, and the case `engine-delete-across-a-move-gets-a-conflict` | They must now pass, and those of `test_known_issues.py` have moved out of it. Those with a kept DataFrame wait for the report of its scan. The one for a large table allows an error until its files are renewed, and has 40 MiB for 48 and DuckDB too. | Their bugs are fixed. Three new expected failures show what is left. Checked independently: the case's code is the same, the test of an empty table is stricter, and that of a large one still allows no wrong row. Waiting for a report is **narrower**, and the cached `REPLACE WHERE` also gained a SELECT. The two from `test_known_issues.py` passed 6 of 6 runs in their former form, but a lost report still loses the row, which now has an expected failure of its own. |
-| `test_time_travel_shows_a_moment_close_by_or_fails` | DuckDB may fail where a snapshot stands for the time. The other engines must still answer. | **Weaker** in that: [the fix for a slow clock](r4-31-duckdb.md) costs it that answer. It must still give no wrong one. Not yet checked independently. |
-| `TestDuckDBIsToldThatTheHeadPrecedesItsQuery`, `TestTimeTravelShowsAMomentCloseByOrFails` | DuckDB's log must have no earlier snapshot, through either base URI. | The same fix. They now demand the newest rows for every time. Not yet checked independently. |
-| `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` | A delete passes after a loss of unknown rows, and a new row has it lapse after a lost object. | That refusal [was the bug](r4-31-commits-across-a-restore.md). Not yet checked independently. |
-| Six of the engines' expected failures, and the case `engine-delete-across-a-move-gets-a-conflict` | They must now pass, and those of `test_known_issues.py` have moved out of it. Those with a kept DataFrame wait for the report of its scan. The one for a large table allows an error until its files are renewed, and has 40 MiB for 48 and DuckDB too. | Their bugs are fixed. Three new expected failures show what is left. Not yet checked independently. |
 | `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. As strict, by an independent check: a swallowed write would still fail both on `Former` and on the count of rows, a call without a lost answer must still be no duplicate, and both proxies lose the write's answer and not that to `OPTIONS`. |
 | `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. Stricter, by an independent check: the calls and the fault are the same, and it demands the row where it allowed an unknown outcome. |
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by an independent check. It held in all of 17 runs, on a machine with two to four times as much work as cores. |
-| `TestWhichColumnsCountAsLost` | It has two more rows, for a field that is now null or empty. | [Such a file was refused](r4-32-load-doubled-narrowed-and-requoted-files.md). The other rows are the same. |
-| `TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail`, `TestFollowCatchesUpWithManyTablesAndLongTailsAndEndsAtARestore`, and the planted bug `log-counts-as-stored-when-sent` | The first gives way to `gaps_test.go` and `TestAPartThatWouldBeTooLargeGetsAnEarlierStamp`. The second's long tail has moved to a test of its own, which demands a gap. The planted bug follows its line. The fakes in `httpapi` and `backup` have what gaps need. `TestATableWithoutVersionsComesBackFromItsNote` now demands a refusal first, and then no rows where it demanded no version, since a restore that accepts a loss adds one. | A stamp [no longer waits for a long tail](r4-30-version-log-held-up-all-tables.md), which both tests demanded. They came with the version log. Not yet checked independently. |
-| `TestGarbageIsExpectedToStayWhileNoNodeOutlivesTheGracePeriod` and `TestTheBudgetIsExpectedToBeOverspentUnreported` | Their bugs are fixed. They were skipped, and are replaced by `TestGarbageGoesAfterItsGracePeriodHoweverShortTheNodesLives`, which has the same lives and shorter ones, and `TestAnOverspendIsReportedAcrossAPause`, which has the same script and seed and one more. | Awaits a check. |
+| `TestWhichColumnsCountAsLost` | It has two more rows, for a field that is now null or empty. | [Such a file was refused](r4-32-load-doubled-narrowed-and-requoted-files.md). The other rows are the same. Stricter, by the seventh check: it only adds the two rows. |
 | `TestAHolderDoesNotVouchForABacklogThatItCannotSee` | Its load is answered without the table, where it failed as a whole. Its limit is the same. | It demanded [the bug](r4-34-full-table-took-writes.md) that one timeout opens a full table. `TestABacklogOutlastsALoadThatTimesOutUntilOneIsAnswered` has the failed load, and demands that the refusal ends with the next answer. As strict, by an independent check: the refusal must still end at once for an unreadable table. The old demand for a failed load is reversed on purpose, and under classic turns, where it still holds, `TestUnderClassicTurnsAFailedLoadEndsABacklog` now makes it. |
 | `TestManyLargeTailsAreExpectedToComeInOneTimedLoad` and `TestAWriteIsExpectedToBeRefusedIfItsOriginIsTwoEpochsBehind` | They became `TestTheTailsOfOneTimedLoadAreBoundedTogether` and `TestAWriteIsCommittedThoughItsOriginIsEpochsBehind`, which fail where they skipped. | Their bugs are fixed, the second from format 4 on. Stricter, by an independent check: both keep their old inputs, add others, and demand exact results. |
 | `TestATailIsLongByItsBytesToo`, four planted bugs in `commit` and `machine`, and the simulator's clients | The test passes the same limit as an argument, and the planted bugs follow their lines. The simulator holds the earlier entry of a write that was uploaded again to be not written. | The code [has changed](r4-34-full-tail-outlasted-its-writes-epoch.md). By an independent check, the test is the same and the planted bugs are caught. The simulator was **looser** in one way: it did not look whether the earlier entry had landed already. It now does, and is as strict as before. |
 | `TestALongBacklogGoesInPacksOfItsOwnAlthoughSomeFail`, `TestFollowCatchesUpWithManyTablesAndLongTailsAndEndsAtARestore`, and the planted bug `log-counts-as-stored-when-sent` | The first gives way to `gaps_test.go` and `TestAPartThatWouldBeTooLargeGetsAnEarlierStamp`. The second's long tail has moved to a test of its own, which demands a gap. The planted bug follows its line. The fakes in `httpapi` and `backup` have what gaps need. `TestATableWithoutVersionsComesBackFromItsNote` now demands a refusal first, and then no rows where it demanded no version, since a restore that accepts a loss adds one. | A stamp [no longer waits for a long tail](r4-30-version-log-held-up-all-tables.md), which both tests demanded. They came with the version log. Checked independently. The first was **looser** only where the design changed: stamps still never run ahead of the parts, and failed parts still go again, but in two tests. The second also compacts the catalog now, and its long tail is still demanded whole, in `backup`. The planted bug advances the log at the same place. The third is stricter on the refusal, and as strict on columns and rows; it no longer pins the version. |
 | `TestGarbageIsExpectedToStayWhileNoNodeOutlivesTheGracePeriod` and `TestTheBudgetIsExpectedToBeOverspentUnreported` | Their bugs are fixed. They were skipped, and are replaced by `TestGarbageGoesAfterItsGracePeriodHoweverShortTheNodesLives`, which has the same lives and shorter ones, and `TestAnOverspendIsReportedAcrossAPause`, which has the same script and seed and one more. | Stricter, by an independent check. The old ones could only skip or pass for their bugs, and the new ones fail for them, as they do with the fixes taken out. The first allows two grace periods where the old one allowed nearly ten, and also demands that nothing goes early. It no longer fails on a step's error, but that would leave the garbage. |
-| `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. |
-| `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. |
-| The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. |
 | The cases `epochs-stand-still-while-all-nodes-keep-restarting` and `engine-delete-after-a-large-update-is-erased-gets-a-conflict` | They are no longer expected to fail. | Their bugs are fixed, and their code is the same. Stricter, by the sixth check: neither file has changed since it first showed its bug, both hold, and a failure now fails CI. The second bug is fixed only in part, and what is left has a test of its own. |
 | The four mixed histories in `test/cases/promises`, and their judge | They are no longer expected to fail, and [may meet only named known issues](r4-35-mixed-histories-could-not-fail.md). A keyed write that lands again after a drop is reported under a name of its own. | CI used to accept any finding, even lost data. The workload, the faults, the seed and every condition are the same. Stricter, by the sixth check: every condition is the same, and only names were added. But three excuses were **wider than their bugs**, and that check narrowed them, which only adds ways to fail. |
 | The case `an-early-cluster-without-data-files-is-admitted` | It is no longer expected to fail. This change had no row. | Stricter, by the sixth check: its code is the same, and it holds. |
@@ -534,5 +524,6 @@ An engineer who made none of them read each one.
 | `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. By the sixth check's reading, as strict on rows, and **looser** on the receipt, rightly: the retry of an attempt that landed is a duplicate (P14). Go still allows that only after a retry. The first Python test no longer looks at `duplicate`, despite its name. |
 | `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. Stricter, by the sixth check's reading: the steps are the same, and the row must now land. |
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by the sixth check: the file is identical. |
-| The planted bug `log-gap-is-not-awaited`, and the fake catalog in `versionlog` | The bug follows its line. The fake's first catch-up can be made slow, which no earlier test asks for. | [That line has changed](r4-30-attack-on-the-logs-gaps.md). The bug and the test that must catch it are the same. Awaits a check. |
-| `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. Not yet checked independently. |
+| The planted bug `log-gap-is-not-awaited`, and the fake catalog in `versionlog` | The bug follows its line. The fake's first catch-up can be made slow, which no earlier test asks for. | [That line has changed](r4-30-attack-on-the-logs-gaps.md). The bug and the test that must catch it are the same. As strict, by the seventh check: the bug still ends the wait for an open gap, and was run and caught. The fake is slow only if `firstTakes` is set, and no line of an earlier test has changed. |
+| `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. The seventh check [tried both probes side by side](r4-35-checks.md#the-probe-for-a-slow-uploader). The old one **was wrong**: a pause of the catalog for 300 ms raised it, though none of 200 ms or less did. The new one is **narrower** on paper, and as strict on every fault that was tried. |
+| The long mixed histories, and the judge | They are no longer expected to fail, and may meet only named known issues. Three kinds of finding that span a restore have names of their own. | Their listing had excused even a lost write. The seventh check made this change, and no one else has checked it. No condition has changed, and the four that CI plays have no restore, so they cannot meet the new excuses. |
