@@ -1,6 +1,7 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 )
 
 // A store that comes back empty or old leaves some packs with one copy, until their tables are checkpointed.
-// A second loss in that time would lose rows, so those packs are copied again at once.
+// A second loss in that time would lose rows, so those packs are copied again at once. The parts of the version log follow them.
 
 // After a failure, mending waits twice as long each time, up to this. It reads every tail and lists every pack.
 const maxMendPause = time.Minute
@@ -82,7 +83,7 @@ func (m *mender) step(ctx context.Context, s *Stores, v *view, n Node) error {
 	if !wanted || !n.Keeps() && s.Ready() == nil || v.PackStores == m.failed && time.Now().Before(m.notBefore) {
 		return nil
 	}
-	if err := s.mend(ctx, v); err != nil {
+	if err := errors.Join(s.mend(ctx, v), s.mendLog(ctx, v)); err != nil {
 		m.pause = min(max(2*m.pause, lookEvery), maxMendPause)
 		m.failed, m.notBefore = v.PackStores, time.Now().Add(m.pause)
 		if ctx.Err() == nil && !errors.Is(err, ErrAway) {
@@ -149,6 +150,55 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 		return err
 	}
 	return errors.Join(err, s.swap(ctx, v, next))
+}
+
+// mendLog gives each pack that has a part of the version log two copies in the stores that are there. No tail refers to
+// a part, so it goes by the listings. It gives way when the list changes: the mender then starts anew, with the rows.
+func (s *Stores) mendLog(ctx context.Context, v *view) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(v.current, cancel)()
+	defer func() {
+		if v.current.Err() != nil {
+			err = nil
+		}
+	}()
+	var there []*zone
+	holders := map[string][]*zone{}
+	for i, z := range v.zones {
+		if z.away.Load() {
+			continue
+		}
+		keys, err := keysIn(ctx, moving, z)
+		// If the address has come to lead to another cluster's store, its log must not become ours.
+		if err = cmp.Or(err, hasID(ctx, v, i)); err != nil {
+			return err
+		}
+		there = append(there, z)
+		for key := range keys {
+			if _, ok := table.LogOffset(key); ok {
+				holders[key] = append(holders[key], z)
+			}
+		}
+	}
+	if len(there) < Copies {
+		return ErrAway
+	}
+	var group errgroup.Group
+	group.SetLimit(copiesAtOnce)
+	for key, has := range holders {
+		if len(has) >= Copies || ctx.Err() != nil {
+			continue
+		}
+		group.Go(func() error {
+			others := slices.DeleteFunc(slices.Clone(there), func(z *zone) bool { return z == has[0] })
+			if err := copyPack(ctx, key, has, others, false); !errors.Is(err, store.ErrNotFound) {
+				return err
+			}
+			return nil // Garbage collection was deleting it.
+		})
+	}
+	return group.Wait()
 }
 
 // copyPack puts a pack into one of the others, or into all.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -86,10 +87,10 @@ func (c *inUse) run(s *packs.Stores) {
 	}()
 }
 
-func (c *inUse) awaitTwoCopies(s *packs.Stores) {
+func (c *inUse) awaitTwoCopies(s *packs.Stores, also ...string) {
 	c.t.Helper()
 	cluster.Eventually(c.t, 20*time.Second, func() error {
-		for key := range c.needed {
+		for _, key := range slices.AppendSeq(also, maps.Keys(c.needed)) {
 			copies := 0
 			for i := range c.disks {
 				if _, err := c.disk(i).Get(c.t.Context(), key, 0, -1); err == nil {
@@ -243,17 +244,20 @@ func TestAWriteToSuspectStoresWaitsForAllButNeedsTwo(t *testing.T) {
 	}
 }
 
-func TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy(t *testing.T) {
+func TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore(t *testing.T) {
 	t.Parallel()
 	c := startInUse(t)
-	part := table.Stamped(table.WithLog(table.StampPrefix+table.Position{Epoch: 1}.String()+"-a", 0), 1)
-	check(t, c.disk(1).Put(t.Context(), part, []byte("log")))
-	check(t, c.disk(0).Delete(t.Context(), []string{key(0)}))
+	var parts []string // No tail refers to them, not even to the one with rows.
+	for _, folder := range []string{table.StampPrefix, table.PackPrefix} {
+		part := table.Stamped(table.WithLog(folder+table.Position{Epoch: 1}.String()+"-a", 0), 1)
+		check(t, c.disk(1).Put(t.Context(), part, []byte("log")))
+		parts = append(parts, part)
+	}
 	s := c.admit()
 	c.run(s)
-	c.awaitTwoCopies(s)
-	_, first := c.disk(0).Get(t.Context(), part, 0, -1)
-	if _, second := c.disk(2).Get(t.Context(), part, 0, -1); first != nil && second != nil {
-		t.Skip("only the packs that tails refer to are copied again")
+	c.awaitTwoCopies(s, parts...)
+	for i := range 2 {
+		c.empty(i)
+		c.awaitTwoCopies(s, parts...)
 	}
 }
