@@ -89,8 +89,9 @@ func (a *Archive) archived(ctx context.Context, m *Manifest, after uint64, emit 
 
 type historySegment struct {
 	*Segment
-	lengths []int64 // of each block
-	counts  []int64 // of the records in each block
+	lengths   []int64 // of each block
+	counts    []int64 // of the records in each block
+	checksums []uint32
 }
 
 func (a *Archive) openHistory(ctx context.Context, p *Segment) (*historySegment, error) {
@@ -101,7 +102,7 @@ func (a *Archive) openHistory(ctx context.Context, p *Segment) (*historySegment,
 	if len(index.Counts) != len(index.Lengths) || !within(index.Counts, maxBlockBytes) || uint64(sum(index.Counts)) != p.Last-p.First+1 {
 		return nil, fmt.Errorf("%s: %w", p.Object, table.ErrMalformed)
 	}
-	return &historySegment{Segment: p, lengths: index.Lengths, counts: index.Counts}, nil
+	return &historySegment{Segment: p, lengths: index.Lengths, counts: index.Counts, checksums: index.Checksums}, nil
 }
 
 func (a *Archive) records(ctx context.Context, s *historySegment, after uint64, emit func(table.Record) bool) (more bool, err error) {
@@ -111,7 +112,7 @@ func (a *Archive) records(ctx context.Context, s *historySegment, after uint64, 
 		next++
 	}
 	for n := 1; next < len(s.counts); n = min(2*n, maxReadBlocks) {
-		blocks, err := a.read(ctx, s.Object, s.Offset+sum(s.lengths[:next]), s.lengths[next:min(next+n, len(s.counts))]...)
+		blocks, err := a.readListed(ctx, s.Segment, s.checksums, next, s.Offset+sum(s.lengths[:next]), s.lengths[next:min(next+n, len(s.counts))]...)
 		if err != nil {
 			return false, err
 		}
@@ -217,7 +218,7 @@ func (a *Archive) compactHistory(ctx context.Context, out *[]byte, p *Segment, i
 		if err != nil {
 			return err
 		}
-		blocks, err := a.read(ctx, s.Object, s.Offset, s.lengths...)
+		blocks, err := a.readListed(ctx, s.Segment, s.checksums, 0, s.Offset, s.lengths...)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -24,16 +25,54 @@ func TestAnotherTablesManifestIsDamage(t *testing.T) {
 	}
 }
 
-// This shows an open bug, and is skipped for as long as it does. A block's checksum does not say whose it is.
-func TestAnotherTablesHistoryIsExpectedToPassForTheLostOne(t *testing.T) {
+// misplace archives the same number of names in two tables, and puts the other's object in the place of own's.
+func misplace(t *testing.T, n int, name func(id, i int) table.Name) (own *fixture, snap table.Snapshot) {
 	own, other, ctx := newFixture(t), newFixture(t), t.Context()
-	own.add([]table.Name{key(1)})
-	other.add([]table.Name{key(2)})
-	snap := own.save()
-	_ = own.spy.Put(ctx, own.m.Segments[History][0].Object, must(other.spy.Get(ctx, other.m.Segments[History][0].Object, 0, -1)))
+	for id, f := range []*fixture{own, other} {
+		var names []table.Name
+		for i := range n {
+			names = append(names, name(id, i))
+		}
+		f.add(names)
+		if s := seriesOf(names[0]); n > 1 {
+			f.compact(s, 0, 1, false) // into an object of its own
+		}
+	}
+	snap, s := own.save(), seriesOf(name(0, 0))
+	_ = own.spy.Put(ctx, own.m.Segments[s][0].Object, must(other.spy.Get(ctx, other.m.Segments[s][0].Object, 0, -1)))
 	own.restart()
-	if all, err := own.history(snap, 0); err == nil && all[0].Writes[0].Name == key(2) {
-		t.Skip("the history has the other table's write")
+	return own, snap
+}
+
+func keyOfTable(id, i int) table.Name { return key(2*i + id + 1) }
+
+func TestAnotherTablesHistoryIsDamage(t *testing.T) {
+	own, snap := misplace(t, 1, keyOfTable)
+	if all, err := own.history(snap, 0); !errors.Is(err, ErrDamaged) {
+		t.Errorf("it is read as %+v, %v", all, err)
+	}
+	if _, err := own.Compact(t.Context(), own.m, History, 0, 1, false, newKey); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a compaction ends with %v", err)
+	}
+}
+
+func TestAnotherTablesSmallRunIsDamage(t *testing.T) {
+	producer := func(id, i int) table.Name {
+		return table.Name{Kind: table.ByProducer, Key: fmt.Sprint("p", id), Sequence: uint64(i + 1)}
+	}
+	for _, name := range []func(int, int) table.Name{keyOfTable, producer} {
+		own, snap := misplace(t, 10, name)
+		if _, found, err := must(own.Names(t.Context(), snap.Root)).Lookup(t.Context(), name(0, 0)); err == nil {
+			t.Errorf("the lookup of %v says %v", name(0, 0), found)
+		}
+	}
+}
+
+// This shows an open bug, and is skipped for as long as it does. The manifest has neither the index nor the filter of a large run.
+func TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne(t *testing.T) {
+	own, snap := misplace(t, 5000, keyOfTable)
+	if _, found, err := must(own.Names(t.Context(), snap.Root)).Lookup(t.Context(), keyOfTable(0, 0)); err == nil && !found {
+		t.Skip("a name that has landed is taken for new")
 	}
 }
 

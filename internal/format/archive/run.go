@@ -97,7 +97,7 @@ func (r *run) entries(ctx context.Context, into []entry, from, to int) ([]entry,
 	if to < 0 {
 		to = len(index.Lengths)
 	}
-	blocks, err := r.archive.read(ctx, r.Object, r.Offset+sum(index.Lengths[:from]), index.Lengths[from:to]...)
+	blocks, err := r.archive.readListed(ctx, &r.Segment, index.Checksums, from, r.Offset+sum(index.Lengths[:from]), index.Lengths[from:to]...)
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		into, err = decodeBucket(into, blocks[i])
 	}
@@ -136,8 +136,12 @@ func (r *run) allSpans(ctx context.Context, into []span) ([]span, error) {
 	for i := range lengths {
 		_, lengths[i] = r.spanBlock(i)
 	}
+	checksums, err := r.spanChecksums(ctx)
+	if err != nil {
+		return nil, err
+	}
 	offset, _ := r.spanBlock(0)
-	blocks, err := r.archive.read(ctx, r.Object, offset, lengths...)
+	blocks, err := r.archive.readListed(ctx, &r.Segment, checksums, 0, offset, lengths...)
 	into = slices.Grow(into, len(blocks)*int(min(r.Spans, spansPerBlock)))
 	for _, block := range blocks {
 		for i := range spans(block).len() {
@@ -175,7 +179,12 @@ func writeRun(out *[]byte, p *Segment, entries []entry, joined []span) {
 	if writeBloom(out, entries); p.bloomBytes() <= maxInline {
 		p.Filter = slices.Clone((*out)[start : len(*out)-checksumSize])
 	}
-	p.finish(out, &pb.SegmentIndex{Lengths: lengths, Fences: writeSpans(out, joined)})
+	start = len(*out)
+	index := &pb.SegmentIndex{Lengths: lengths, Fences: writeSpans(out, joined)}
+	for block := range slices.Chunk((*out)[start:], summaryBlockBytes+checksumSize) {
+		index.SpanChecksums = append(index.SpanChecksums, lastChecksum(block))
+	}
+	p.finish(out, index)
 	if p.Filter == nil {
 		p.Index = nil // a large run may be listed for ever, and only a repeat needs its buckets
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -74,6 +75,11 @@ func within(values []int64, limit int64) bool {
 
 // finish appends the index to the segment, whose blocks fill out from p.Offset on.
 func (p *Segment) finish(out *[]byte, index *pb.SegmentIndex) {
+	end := p.Offset
+	for _, n := range index.Lengths {
+		end += n
+		index.Checksums = append(index.Checksums, lastChecksum((*out)[:end]))
+	}
 	start, encoded := len(*out), table.Marshal(index)
 	if len(encoded) <= maxInline {
 		p.Index = encoded
@@ -81,6 +87,26 @@ func (p *Segment) finish(out *[]byte, index *pb.SegmentIndex) {
 	*out = append(*out, encoded...)
 	seal(out, start)
 	p.IndexSize, p.Size = int64(len(*out)-start), int64(len(*out))-p.Offset
+}
+
+// lastChecksum returns the checksum with which some blocks end.
+func lastChecksum(sealed []byte) uint32 {
+	return binary.BigEndian.Uint32(sealed[len(sealed)-checksumSize:])
+}
+
+// readListed is read for blocks of p from the first-th of those whose checksums its index lists, if it lists any.
+// A block's own checksum does not say whose it is, so it would let another object pass that was put back under this key.
+func (a *Archive) readListed(ctx context.Context, p *Segment, checksums []uint32, first int, offset int64, lengths ...int64) ([][]byte, error) {
+	blocks, err := a.read(ctx, p.Object, offset, lengths...)
+	if err != nil || len(checksums) == 0 {
+		return blocks, err
+	}
+	for i, block := range blocks {
+		if first+i >= len(checksums) || checksums[first+i] != table.Checksum(block) {
+			return nil, fmt.Errorf("%s: %w: it has the blocks of another object", p.Object, ErrDamaged)
+		}
+	}
+	return blocks, nil
 }
 
 // index returns the index of p, having checked that the blocks that it lists have this size in all.

@@ -79,18 +79,31 @@ func (r *run) loadIndex(ctx context.Context) (*pb.SegmentIndex, error) {
 		if err == nil && (int64(len(index.Lengths)) != bucketsFor(r.Count) || len(index.Fences) != len(r.spans)*spanSize) {
 			err = fmt.Errorf("%s: %w", r.Object, table.ErrMalformed)
 		}
-		return index, 200 + 8*int64(len(index.GetLengths())) + int64(len(index.GetFences())), err
+		return index, 200 + 12*int64(len(index.GetLengths())) + int64(len(index.GetFences())), err
 	})
 }
 
 func (r *run) loadBloom(ctx context.Context, i int) (bloom, error) {
 	length := r.bloomBytes() / int64(len(r.bloom))
-	return r.loadBlock(ctx, &r.bloom[i], r.Offset+r.bucketBytes()+int64(i)*length, length)
+	return r.loadBlock(ctx, &r.bloom[i], nil, i, r.Offset+r.bucketBytes()+int64(i)*length, length)
 }
 
 func (r *run) loadSpans(ctx context.Context, i int) (spans, error) {
+	checksums, err := r.spanChecksums(ctx)
+	if err != nil {
+		return nil, err
+	}
 	offset, length := r.spanBlock(i)
-	return r.loadBlock(ctx, &r.spans[i], offset, length)
+	return r.loadBlock(ctx, &r.spans[i], checksums, i, offset, length)
+}
+
+// spanChecksums returns none unless the manifest has the index. One in the object would be of whatever is under that key.
+func (r *run) spanChecksums(ctx context.Context) ([]uint32, error) {
+	if len(r.Index) == 0 {
+		return nil, nil
+	}
+	index, err := r.loadIndex(ctx)
+	return index.GetSpanChecksums(), err
 }
 
 func (r *run) spanBlock(i int) (offset, length int64) {
@@ -98,9 +111,9 @@ func (r *run) spanBlock(i int) (offset, length int64) {
 	return offset, min(r.Spans-int64(i)*spansPerBlock, spansPerBlock)*spanSize + checksumSize
 }
 
-func (r *run) loadBlock(ctx context.Context, s *slot[[]byte], offset, length int64) ([]byte, error) {
+func (r *run) loadBlock(ctx context.Context, s *slot[[]byte], checksums []uint32, i int, offset, length int64) ([]byte, error) {
 	block, err := s.load(ctx, r, func(ctx context.Context) (*[]byte, int64, error) {
-		blocks, err := r.archive.read(ctx, r.Object, offset, length)
+		blocks, err := r.archive.readListed(ctx, &r.Segment, checksums, i, offset, length)
 		if err != nil {
 			return nil, 0, err
 		}

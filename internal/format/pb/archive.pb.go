@@ -562,10 +562,13 @@ func (x *Segment) GetChained() bool {
 }
 
 type SegmentIndex struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lengths       []int64                `protobuf:"varint,1,rep,packed,name=lengths,proto3" json:"lengths,omitempty"` // of each block
-	Counts        []int64                `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`   // history: how many records each block has
-	Fences        []byte                 `protobuf:"bytes,5,opt,name=fences,proto3" json:"fences,omitempty"`           // producers: the first span of each block of spans, 32 bytes each
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lengths []int64                `protobuf:"varint,1,rep,packed,name=lengths,proto3" json:"lengths,omitempty"` // of each block
+	Counts  []int64                `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`   // history: how many records each block has
+	Fences  []byte                 `protobuf:"bytes,5,opt,name=fences,proto3" json:"fences,omitempty"`           // producers: the first span of each block of spans, 32 bytes each
+	// The checksums of the blocks in lengths, and of the blocks of spans. Earlier releases neither write nor read them.
+	Checksums     []uint32 `protobuf:"fixed32,6,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	SpanChecksums []uint32 `protobuf:"fixed32,7,rep,packed,name=span_checksums,json=spanChecksums,proto3" json:"span_checksums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +620,20 @@ func (x *SegmentIndex) GetCounts() []int64 {
 func (x *SegmentIndex) GetFences() []byte {
 	if x != nil {
 		return x.Fences
+	}
+	return nil
+}
+
+func (x *SegmentIndex) GetChecksums() []uint32 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *SegmentIndex) GetSpanChecksums() []uint32 {
+	if x != nil {
+		return x.SpanChecksums
 	}
 	return nil
 }
@@ -1203,11 +1220,13 @@ const file_archive_proto_rawDesc = "" +
 	" \x01(\bR\x05final\x12\x16\n" +
 	"\x06filter\x18\v \x01(\fR\x06filter\x12\x14\n" +
 	"\x05spans\x18\f \x01(\x03R\x05spans\x12\x18\n" +
-	"\achained\x18\r \x01(\bR\achained\"d\n" +
+	"\achained\x18\r \x01(\bR\achained\"\xa9\x01\n" +
 	"\fSegmentIndex\x12\x18\n" +
 	"\alengths\x18\x01 \x03(\x03R\alengths\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x03R\x06counts\x12\x16\n" +
-	"\x06fences\x18\x05 \x01(\fR\x06fencesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\";\n" +
+	"\x06fences\x18\x05 \x01(\fR\x06fences\x12\x1c\n" +
+	"\tchecksums\x18\x06 \x03(\aR\tchecksums\x12%\n" +
+	"\x0espan_checksums\x18\a \x03(\aR\rspanChecksumsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\";\n" +
 	"\fHistoryBlock\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.turntable.RecordR\arecords\"\xbd\x02\n" +
 	"\aRemoved\x12,\n" +
