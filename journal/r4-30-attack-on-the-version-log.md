@@ -18,4 +18,7 @@ The log has what the history has, and no value of a row. The other readers of pa
 **A sixth, found by reading.** A table that was in no backup, and had lost all its objects as well as the catalog, came back empty from its note without a word. It looks like one that never had a version.
 A restore now names both, and so needs `--accept-loss` for an empty table that is newer than the backup, as it did before there was a log (`TestATableWithoutVersionsComesBackFromItsNote`).
 
-**What is left.** Pack stores give a second copy only to the packs that tails refer to, so a part of the log can be down to one copy until its checkpoint (`TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy`).
+**A seventh.** Pack stores gave a second copy only to the packs that tails refer to, so a part of the log could be down to one copy until its checkpoint.
+After the rows, mending now copies each pack whose name says that it has a part (`mendLog`, `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`).
+When a store returns or a cluster starts, that costs one more listing of each store, and a GET and a PUT for each such pack with one copy, also if it is no longer needed.
+A copy that races with garbage collection stays until the next round. As with rows, two disks that are lost before the copy is made still take a part with them.

@@ -7,5 +7,10 @@ But where two tables' objects had blocks of the same sizes, one table showed the
 
 **The fix.** A manifest that lists another table's files is damaged. Otherwise its rows would be served, and garbage collection would delete the table's own files. It costs nothing. `TestAnotherTablesManifestIsDamage` shows it.
 
-**Still open.** Blocks of the history and of the dedup index name no object, so to tell them apart takes a new format, with their checksums in the manifest. That was not tried.
-`TestAnotherTablesHistoryIsExpectedToPassForTheLostOne` shows it.
+**The second fix.** A segment's index now lists the checksums of its blocks, and the manifest has a copy of a small index. So a block from any other object is damage, to reads and to compactions.
+It costs 4 bytes a block and no request. Earlier releases skip the new fields and carry the index along as bytes, so it needs no new format, and their segments are read as before.
+`TestAnotherTablesHistoryIsDamage` and `TestAnotherTablesSmallRunIsDamage` show it.
+
+**Still open.** That does not reach a segment whose index is only in the object: a run of over about 1,300 names, or a history segment whose index is over 4 KiB. Nor does it reach those of earlier releases.
+For the large ones the manifest needs a field of its own, and earlier releases refuse a segment with a field that they do not know. That takes a new cluster format, which was not tried.
+`TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne` shows it.
