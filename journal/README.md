@@ -207,6 +207,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The repeat of a delete was told that its key had been reused, after the store had lost its marker](r4-30-lost-marker-refused-a-repeat.md)
 - [One lost pack ended a table for good](r4-30-lost-pack-ends-table.md)
 - [A lost run of the dedup index stayed lost if no write needed it](r4-30-lost-run-stayed-lost.md)
+- [A restore did not say which tokens and namespaces it had lost](r4-30-lost-tokens-went-unnamed.md)
 - [Another table's object passed for the one whose place it took](r4-30-misplaced-objects.md)
 - [A node that slept through a restore went on with its old memory](r4-30-node-sleeps-through-restore.md)
 - [A node that slept, or a raised revision, got past the guard against an old catalog](r4-30-old-catalog-outruns-guard.md)

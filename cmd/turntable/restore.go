@@ -171,6 +171,12 @@ func printRestored(w io.Writer, report *backup.Report) error {
 	for _, name := range report.Revoked {
 		fmt.Fprintf(columns, "\nThe token %s of the backup has since been revoked, and stays so.\n", name)
 	}
+	for _, name := range report.LostTokens {
+		fmt.Fprintf(columns, "\nThe token %q is not in the backup, and is gone. Make it again.\n", name)
+	}
+	for _, name := range report.LostNamespaces {
+		fmt.Fprintf(columns, "\nThe namespace %q has lost its properties, which are not in the backup. If it has no tables, it is gone.\n", name)
+	}
 	if report.FormatRaised {
 		fmt.Fprintf(columns, "\nThe cluster is now at format %d, which only the store knew of. Releases without that format are refused.\n", report.Format)
 	}

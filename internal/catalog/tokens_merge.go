@@ -44,3 +44,13 @@ func RemoveTokens(settings map[string][]byte, hashes map[string]bool) (names []s
 	}
 	return names
 }
+
+// HasToken reports whether settings has a token of this name.
+func HasToken(settings map[string][]byte, name string) bool {
+	return len(settings[asSetting(tokenNamePrefix)+name]) > hashDigits
+}
+
+// HasNamespace reports whether settings has a namespace that an engine has created or given properties.
+func HasNamespace(settings map[string][]byte, name string) bool {
+	return settings[asSetting(declaredPrefix)+name] != nil
+}

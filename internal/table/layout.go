@@ -106,6 +106,10 @@ func ErasedKey(id ID) string { return fmt.Sprintf("%s%d.erased", DroppedPrefix, 
 // that no restore brings the token back.
 const RevokedPrefix = "revoked-tokens/"
 
+// TokenNamesPrefix and NamespacesPrefix hold an empty object for each token, and for each namespace that an engine has created
+// or given properties. They have nothing but the names, by which a restore tells what its backup lacks.
+const TokenNamesPrefix, NamespacesPrefix = "names/tokens/", "names/namespaces/"
+
 // PackMovesPrefix holds the PackStoresSetting that each move or replacement has led to, and the first, named after the
 // catalog's Position. So a restore from an earlier backup, or from none, looks for the packs in the right place.
 const PackMovesPrefix = "pack-moves/"

@@ -104,6 +104,43 @@ func listRevoked(ctx context.Context, s store.Store) (map[string]bool, error) {
 	return hashes, nil
 }
 
+// Named returns a function that notes under a prefix that some names now exist, or no longer do. Nothing is restored from these notes, so
+// whoever can write to the store gains nothing by them, and no request fails for their sake.
+func (n Notes) Named(prefix string) func(ctx context.Context, exist bool, names ...string) {
+	return func(ctx context.Context, exist bool, names ...string) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteWait)
+		defer cancel()
+		var gone []string
+		var err error
+		for _, name := range names {
+			if exist {
+				err = cmp.Or(err, n.Store.Put(ctx, prefix+name, nil))
+			} else {
+				gone = append(gone, prefix+name)
+			}
+		}
+		if gone != nil {
+			err = n.Store.Delete(ctx, gone)
+		}
+		if err != nil {
+			n.Log.Warn("a restore may be wrong about which tokens and namespaces it has lost", "error", err)
+		}
+	}
+}
+
+// lostNames returns the names that are noted under a prefix, and that a restore does not have.
+func lostNames(ctx context.Context, s store.Store, prefix string, has func(name string) bool) (lost []string, _ error) {
+	for o, err := range s.List(ctx, prefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		if name := strings.TrimPrefix(o.Key, prefix); !has(name) {
+			lost = append(lost, name)
+		}
+	}
+	return lost, nil
+}
+
 func (n Notes) leave(ctx context.Context, name string, put func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteWait)
 	defer cancel()

@@ -23,6 +23,9 @@ type Report struct {
 	SetAside string `json:"set_aside,omitempty"`
 	// Revoked names the tokens of the backup that have been revoked since, and are not restored.
 	Revoked []string `json:"revoked_tokens,omitempty"`
+	// LostTokens and LostNamespaces are not in the backup. They hold no rows and can be made again, so they are not among the Losses.
+	LostTokens     []string `json:"lost_tokens,omitempty"`
+	LostNamespaces []string `json:"lost_namespaces,omitempty"`
 }
 
 // Outcome tells what became of one table.

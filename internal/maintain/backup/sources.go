@@ -175,6 +175,14 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	}
 	report.Revoked = catalog.RemoveTokens(all.Settings, revoked)
 	slices.Sort(report.Revoked)
+	report.LostTokens, err = lostNames(ctx, objects, table.TokenNamesPrefix, func(name string) bool { return catalog.HasToken(all.Settings, name) })
+	if err != nil {
+		return all, err
+	}
+	report.LostNamespaces, err = lostNames(ctx, objects, table.NamespacesPrefix, func(name string) bool { return catalog.HasNamespace(all.Settings, name) })
+	if err != nil {
+		return all, err
+	}
 
 	for move, err := range objects.List(ctx, table.PackMovesPrefix, table.PackMovesPrefix+newest.position().String()) {
 		if err == nil {

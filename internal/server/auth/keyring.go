@@ -43,6 +43,8 @@ type Keyring struct {
 	OnRevoked func(id string)
 	// NoteRevocation, if it is set before the Keyring is used, is given the hash of each token that a user has or may have revoked through this node.
 	NoteRevocation func(hash string) error
+	// NoteNames is told of the tokens that have been made or removed through this node. It may be set before the Keyring is used.
+	NoteNames func(ctx context.Context, exist bool, names ...string)
 	// AwaitStamp must succeed before a user's change is acknowledged. It may be set before the Keyring is used.
 	AwaitStamp func(context.Context) error
 
@@ -74,6 +76,7 @@ type flight struct {
 func NewKeyring(admin AdminToken, key []byte, c Catalog) *Keyring {
 	return &Keyring{
 		SlowestClock: func(context.Context) time.Time { return time.Now() },
+		NoteNames:    func(context.Context, bool, ...string) {},
 		AwaitStamp:   func(context.Context) error { return nil },
 		admin:        admin, key: key, catalog: c, grants: map[digest]grant{},
 		changing: make(chan struct{}, maxChanging), loading: make(chan struct{}, 1),

@@ -140,6 +140,7 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 		if err := k.AwaitStamp(ctx); err != nil {
 			return "", fmt.Errorf("%w, so revoke the token and make it again", err)
 		}
+		k.NoteNames(ctx, true, t.Name)
 	}
 	return secret, err
 }
@@ -159,6 +160,9 @@ func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 	var unnoted error
 	if k.NoteRevocation != nil && revoked != "" && (err == nil || errors.Is(err, table.ErrOutcomeUnknown)) {
 		unnoted = k.NoteRevocation(revoked)
+	}
+	if err == nil && unnoted == nil {
+		k.NoteNames(ctx, false, name)
 	}
 	if err == nil && expired {
 		return ErrNoSuchToken
@@ -193,15 +197,21 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 			return
 		case <-ticks:
 		}
+		var swept []string
 		if !isMyJob() || len(k.expiredNames(time.Now())) == 0 {
 			continue
 		}
 		now := k.SlowestClock(ctx)
 		for _, name := range k.expiredNames(now) {
-			if _, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now)); err != nil {
+			outcome, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now))
+			if err != nil {
 				break // until the next sweep
 			}
+			if outcome == catalog.TokenChanged {
+				swept = append(swept, name)
+			}
 		}
+		k.NoteNames(ctx, false, swept...)
 	}
 }
 

@@ -95,6 +95,8 @@ type Config struct {
 	Renew func(table.ID)
 	// MayHaveForgotten reports whether Statements.FormerTables may lack a table that has had a name. It may be nil.
 	MayHaveForgotten func(ctx context.Context, name string) (bool, error)
+	// NoteNamespace is told of each namespace that has been created, changed or dropped. It may be nil.
+	NoteNamespace func(ctx context.Context, exists bool, names ...string)
 	// StoreClock returns the time of the store's last answer by its own clock, or zero. It may be nil.
 	StoreClock func() time.Time
 	// Format returns the cluster's, or 0 if the node does not know it. It may be nil.

@@ -326,6 +326,7 @@ func (n *Node) connect() (err error) {
 	scanner.OnLostIndex = n.maintainer.LostIndex
 	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
 	n.keyring.NoteRevocation = func(hash string) error { return notes.Revoked(n.ctx, hash) }
+	n.keyring.NoteNames = notes.Named(table.TokenNamesPrefix)
 	n.keyring.AwaitStamp = n.writes.AwaitStamp
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
@@ -334,7 +335,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
 		Format:     func() table.Format { return n.writes.Status().View.Format },
-		HasColumns: scanner.HasColumns, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
+		HasColumns: scanner.HasColumns, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock, NoteNamespace: notes.Named(table.NamespacesPrefix),
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
 			t, err := n.catalog.Tenures(ctx, name)
 			return !t.Forgotten.At.IsZero(), err
