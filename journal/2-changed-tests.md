@@ -527,3 +527,8 @@ An engineer who made none of them read each one.
 | The planted bug `log-gap-is-not-awaited`, and the fake catalog in `versionlog` | The bug follows its line. The fake's first catch-up can be made slow, which no earlier test asks for. | [That line has changed](r4-30-attack-on-the-logs-gaps.md). The bug and the test that must catch it are the same. As strict, by the seventh check: the bug still ends the wait for an open gap, and was run and caught. The fake is slow only if `firstTakes` is set, and no line of an earlier test has changed. |
 | `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. The seventh check [tried both probes side by side](r4-35-checks.md#the-probe-for-a-slow-uploader). The old one **was wrong**: a pause of the catalog for 300 ms raised it, though none of 200 ms or less did. The new one is **narrower** on paper, and as strict on every fault that was tried. |
 | The long mixed histories, and the judge | They are no longer expected to fail, and may meet only named known issues. Three kinds of finding that span a restore have names of their own. | Their listing had excused even a lost write. The seventh check made this change, and no one else has checked it. No condition has changed, and the four that CI plays have no restore, so they cannot meet the new excuses. |
+| The planted bug `log-gap-is-not-awaited`, and the fake catalog in `versionlog` | The bug follows its line. The fake's first catch-up can be made slow, which no earlier test asks for. | [That line has changed](r4-30-attack-on-the-logs-gaps.md). The bug and the test that must catch it are the same. Awaits a check. |
+| `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. Not yet checked independently. |
+| `TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy` | It became `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`, which demands two copies, also after two more losses. | [Its bug is fixed](r4-30-attack-on-the-version-log.md). Awaits a check. |
+| `TestAnotherTablesHistoryIsExpectedToPassForTheLostOne`, and the golden list of `TestFieldsStay` | It became `TestAnotherTablesHistoryIsDamage`, which demands the error. The list has two more fields. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Awaits a check. |
+| The planted bug `depot-sweep-takes-a-successor` | The bug follows its line. | [That line has changed](r4-30-lost-tokens-went-unnamed.md). The bug and the test that must catch it are the same. Awaits a check. |
