@@ -41,6 +41,7 @@ type outcome struct {
 	manifest *archive.Manifest
 	hidden   [len(table.Contents)]archive.Hidden // the manifest's
 	copies   []*compaction                       // the live copies that it is due for
+	narrower map[string]bool                     // see findNarrower
 	behind   bool                                // the tail was too long for one checkpoint
 }
 

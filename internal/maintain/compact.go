@@ -89,7 +89,7 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	soon := time.Now().Add(time.Duration(m.Limits.GraceEpochs) * m.EpochLength)
 	small = slices.DeleteFunc(small, func(c *compaction) bool { return m.Limits.wasted(c, done.snap.Root.Retention, soon) })
 	if large == nil && t.large.state == idle && !t.renewalAsked.IsZero() {
-		if large = m.Limits.renewals(done.manifest, &done.hidden[table.OfRows], done.snap.Root.Schema, small); large == nil {
+		if large = m.Limits.renewals(done, small); large == nil {
 			t.renewalAsked = time.Time{}
 		}
 	}

@@ -92,6 +92,8 @@ type Config struct {
 	SaveTails bool
 	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.
 	LookAgain bool
+	// Narrower, if set, is the method of *scan.Scanner. It finds more files to renew.
+	Narrower func(context.Context, *table.Root, []table.DataFile) (map[string]bool, error)
 	// Marks, if set, lets the marks of garbage collection outlive this node.
 	Marks MarkCatalog
 	// Hot, if set, returns the tables that placement.Owner keeps apart.
@@ -299,6 +301,9 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 			done, err := m.checkpoint(ctx, t.id, results, extraLead)
 			if renews && done == nil && err == nil {
 				done, err = m.asItIs(ctx, t.id)
+			}
+			if renews && done != nil && err == nil {
+				m.findNarrower(ctx, done)
 			}
 			m.note("checkpoint", t.id, err)
 			m.finish(ctx, t, taken, done, err)

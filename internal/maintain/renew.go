@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -42,12 +41,23 @@ func (m *Maintainer) asItIs(ctx context.Context, id table.ID) (_ *outcome, err e
 	return done, nil
 }
 
+// findNarrower notes the outdated files that only their footers give away. After a failure, the others are still renewed.
+func (m *Maintainer) findNarrower(ctx context.Context, done *outcome) {
+	if m.Narrower != nil {
+		var err error
+		done.narrower, err = m.Narrower(ctx, &done.snap.Root, done.manifest.Files)
+		m.note("compaction", done.snap.ID, err)
+	}
+}
+
 // renewals returns the next files to renew, other than the inputs of planned compactions.
-func (l *Limits) renewals(m *archive.Manifest, h *archive.Hidden, schema table.Schema, planned []*compaction) (batch []*compaction) {
+func (l *Limits) renewals(done *outcome, planned []*compaction) (batch []*compaction) {
+	m, h := done.manifest, &done.hidden[table.OfRows]
+	outdated := func(f *table.DataFile) bool { return f.IsOutdated(done.snap.Root.Schema) || done.narrower[f.Object] }
 	planned = slices.DeleteFunc(slices.Clone(planned), func(c *compaction) bool { return c.content != table.OfRows })
 	var bytes int64
 	for i := 0; i < len(m.Files) && len(batch) < maxRewrites && bytes < 2*l.FileBytes; i++ {
-		if f := &m.Files[i]; cmp.Or(f.Live, f).IsOutdated(schema) && !takes(planned, i) {
+		if f := &m.Files[i]; outdated(cmp.Or(f.Live, f)) && !takes(planned, i) {
 			c := &compaction{base: m, window: window{from: i, to: i + 1}, ofFiles: true, renews: true, without: h.Within(f.FirstRow, f.EndRow())}
 			batch, bytes = append(batch, c), bytes+f.Size
 		}

@@ -57,6 +57,18 @@ func (f *DataFile) IsOutdated(columns Schema) bool {
 	return false
 }
 
+// HidesWidth reports whether f may have a narrower number for one of these columns without its statistics showing it,
+// as when the column has only nulls. Only its footer tells.
+func (f *DataFile) HidesWidth(columns Schema) bool {
+	return slices.ContainsFunc(f.Columns, func(s ColumnStats) bool {
+		if len(s.Lower) > 0 {
+			return false
+		}
+		i := columns.Field(s.Field)
+		return i >= 0 && (columns[i].Type.Primitive == Long || columns[i].Type.Primitive == Double)
+	})
+}
+
 // EndRow returns the id after that of f's last row.
 func (f *DataFile) EndRow() RowID { return f.FirstRow + RowID(f.Rows+f.Holes) }
 

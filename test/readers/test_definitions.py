@@ -373,6 +373,57 @@ def test_engines_filter_a_large_table_after_an_alteration(site):
     assert is_read(pyiceberg.load(name).scan("x > 0.999999999", ("n",)).to_arrow, 40 * 31)
 
 
+def test_pyiceberg_filters_a_large_table_whose_widened_column_has_only_nulls(site):
+    """Statistics do not show such a column's width."""
+    node, name, dice = site.node(1), next(names), random.Random(0)
+    node.create(name, [{"name": "n", "type": "long"}, {"name": "unset", "type": "int"}, {"name": "noise", "type": "binary"}])
+    for _ in range(40):  # MiB
+        node.append(name, "".join(json.dumps({"n": n, "noise": base64.b64encode(dice.randbytes(1 << 15)).decode()}) + "\n" for n in range(32)))
+    for _ in range(2):  # The first checkpoint may have begun before most of them.
+        node.append(name, json.dumps({"n": 99}) + "\n")
+        wait_until(lambda: get(node, f"/v1/tables/{name}/versions")[-1]["kind"] == "checkpoint", "the rows were in data files", 300)
+    node.call("PATCH", f"/v1/tables/{name}/columns/unset", json.dumps({"type": "long"}))
+    engine = PyIceberg(site, site.urls[0])
+
+    def is_read():
+        table = engine.load(name)
+        try:
+            found = len(table.scan("unset != 5000000000", ("n",)).to_arrow())
+        except Exception as error:
+            assert "load-the-table-again-later" in str(error)
+            return False
+        assert (found, len(table.scan("unset IS NULL", ("n",)).to_arrow())) == (0, 40 * 32 + 2)
+        return True
+
+    wait_until(is_read, "PyIceberg could read the table", 300)
+
+
+def test_no_snapshot_has_new_columns_and_outdated_files(site):
+    """The rows that come with an alteration are appended to the older files, just before the base that replaces those."""
+    node, name = site.node(1), next(names)
+    node.create(name, [{"name": "n", "type": "long"}, {"name": "x", "type": "float"}])
+    node.append(name, '{"n": 1, "x": 1}')
+    pyiceberg, duckdb = PyIceberg(site, site.urls[0]), writers.DuckDB(site, site.urls[1])
+    place = pyiceberg.load(name).current_snapshot().snapshot_id
+    node.call("POST", f"/v1/tables/{name}/columns", json.dumps({"name": "s", "type": "string"}))
+    node.call("PATCH", f"/v1/tables/{name}/columns/x", json.dumps({"type": "double"}))
+    node.append(name, '{"n": 2, "x": 1, "s": "b"}')
+    table = pyiceberg.load(name)
+    assert table.incremental_append_scan(from_snapshot_id_exclusive=place).to_arrow()["n"].to_pylist() == [2]
+
+    def by_pyiceberg(at):
+        return table.scan("s != 'a'", snapshot_id=at).to_arrow()["n"].to_pylist()
+
+    def by_duckdb(at):
+        return [n for n, in duckdb.run(f"SELECT n FROM turntable.default.{name} AT (VERSION => {at}) WHERE x > 0.999999999 ORDER BY n")]
+
+    mixed, base, newest = (s.snapshot_id for s in table.snapshots()[-3:])
+    for read, want in (by_pyiceberg, [2]), (by_duckdb, [1, 2]):
+        assert read(base) == read(newest) == want
+        with pytest.raises(Exception, match="only-incremental-reads-can-use-this-snapshot"):
+            print(read(mixed))
+
+
 def test_pyiceberg_appends_to_and_follows_a_large_table_whose_files_are_withheld(site):
     node, name, dice = site.node(1), next(names), random.Random(0)
     node.create(name, [{"name": "n", "type": "long"}, {"name": "noise", "type": "binary"}])

@@ -23,6 +23,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -71,9 +72,10 @@ type Scanner struct {
 	archive  Archive
 	fetcher  *fetcher
 	peers    PeerCache
-	removals *archive.SharedSets // the large ones in tails
-	unions   *archive.SharedSets // of many of those
-	spare    *semaphore.Weighted // see ahead
+	removals *archive.SharedSets        // the large ones in tails
+	unions   *archive.SharedSets        // of many of those
+	spare    *semaphore.Weighted        // see ahead
+	widths   *lru.Cache[widthKey, bool] // whether a file has today's columns
 	// See room.go.
 	fetched, decoded, compacted, footers, wide *limit.Limit
 	// compactionCores is half of the cores, so that writes do not queue behind compactions.
@@ -92,6 +94,7 @@ func New(c Config) *Scanner {
 		removals:        archive.NewSharedSets(),
 		unions:          archive.NewSharedSets(),
 		spare:           semaphore.NewWeighted(spareBytes),
+		widths:          lru.New[widthKey, bool](lru.Config{Bytes: rememberedWidths}), // each counts as one
 		fetched:         newRoom(fetchedBytes),
 		decoded:         newRoom(decodedBytes),
 		compacted:       newRoom(compactedBytes),

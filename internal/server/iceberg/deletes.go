@@ -252,10 +252,13 @@ func (s *Server) deleteManifest(of *snapshot) spec.ManifestFile {
 		AddedFiles(int32(deletes.Files)).AddedRows(deletes.Rows).Build()
 }
 
+// onlyIncremental ends the name that the user finds in the engine's error.
+const onlyIncremental = "only-incremental-reads-can-use-this-snapshot.avro"
+
 // unreadable returns a manifest of deletes that does not exist. A query of the snapshot fails on it,
 // with its name in the error. Incremental reads and streams open only the manifests of data files.
 func (s *Server) unreadable(of *snapshot) spec.ManifestFile {
 	sequence := int64(of.Version)
-	return spec.NewManifestFile(formatVersion, s.url(of.Stem+".only-incremental-reads-can-use-this-snapshot.avro"), 1, 0, of.ID).
+	return spec.NewManifestFile(formatVersion, s.url(of.Stem+"."+onlyIncremental), 1, 0, of.ID).
 		Content(spec.ManifestContentDeletes).SequenceNum(sequence, sequence).AddedFiles(1).AddedRows(1).Build()
 }

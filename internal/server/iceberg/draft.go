@@ -160,7 +160,7 @@ func (d *draft) next(id int64, files []table.DataFile) (snapshot, []file) {
 }
 
 func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, files []table.DataFile) error {
-	files, outdated, err := d.inTodaysColumns(ctx, files)
+	files, tooMany, err := d.inTodaysColumns(ctx, files)
 	if err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 		return err
 	}
 	// The outdated ones may have no row left.
-	outdated = outdated && slices.ContainsFunc(files, func(f table.DataFile) bool { return f.IsOutdated(d.snap.Root.Schema) })
+	outdated := slices.ContainsFunc(files, func(f table.DataFile) bool { return tooMany[f.Object] })
 	s, entries := d.next(id, files)
 	s.Base = &base{Epoch: d.snap.Epoch, Removes: d.removing > 0, Outdated: outdated, Floats: outdated && slices.ContainsFunc(files, d.hasFloats)}
 	if err := d.addDeletes(ctx, &s, holed); err != nil {
@@ -186,6 +186,9 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 func (d *draft) addAppend(id int64, files []table.DataFile) error {
 	s, entries := d.next(id, files)
 	s.Incremental = d.removing > 0
+	if len(files) > 0 && !s.Incremental {
+		s.Outdated, s.Floats = outdates(d.Schema, d.columnsAt(&d.sinceBase()[0]))
+	}
 	if len(files) == 0 {
 		parent := &d.Snapshots[len(d.Snapshots)-1]
 		s.Stem, s.ForWriters = parent.Stem, parent.ForWriters

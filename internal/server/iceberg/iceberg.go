@@ -91,6 +91,8 @@ type Config struct {
 	Statements Statements
 	// HasColumns is the method of *scan.Scanner. If it is nil, outdated files are listed as they are.
 	HasColumns func(context.Context, *table.DataFile, table.Schema) (bool, error)
+	// Narrower is the method of *scan.Scanner. If it is nil, only statistics show which files of a large table are outdated.
+	Narrower func(context.Context, *table.Root, []table.DataFile) (map[string]bool, error)
 	// Renew is the method of *maintain.Maintainer. It may be nil.
 	Renew func(table.ID)
 	// MayHaveForgotten reports whether Statements.FormerTables may lack a table that has had a name. It may be nil.

@@ -116,8 +116,11 @@ func (d *draft) addManifestsAs(files []file, infix string, forWriters bool) erro
 		parent = &d.Snapshots[n-2].ID
 	}
 	lists := map[string][]spec.ManifestFile{infix: manifests}
-	if first.Base.Outdated { // If writers get a list of their own, it is made last, and so this one is theirs.
+	// If writers get a list of their own, it is made last, and so the withheld one is theirs.
+	if first.Base.Outdated {
 		lists[withheldInfix] = append(slices.Clip(manifests), d.server.withheld(d.Table, &first))
+	} else if newest.Outdated {
+		lists[withheldInfix] = append(slices.Clip(manifests), d.server.unreadable(&newest))
 	}
 	for infix, manifests := range lists {
 		var list bytes.Buffer

@@ -32,7 +32,25 @@ const (
 
 // misleads reports whether r's client could get wrong answers from b's files.
 func (b *base) misleads(r *http.Request) bool {
-	return b.Outdated && fromPyIceberg(r) || b.Floats && fromDuckDB(r)
+	return misled(r, b.Outdated, b.Floats)
+}
+
+func misled(r *http.Request, outdated, floats bool) bool {
+	return outdated && fromPyIceberg(r) || floats && fromDuckDB(r)
+}
+
+// outdates reports whether files with the earlier columns are outdated by these, and whether they have floats for a double.
+func outdates(columns, earlier []column) (outdated, floats bool) {
+	types := make(map[table.FieldID]table.Type, len(earlier))
+	for _, c := range earlier {
+		types[c.ID] = c.Type
+	}
+	for _, c := range columns {
+		if was, ok := types[c.ID]; !ok || was != c.Type {
+			outdated, floats = true, floats || ok && was.Primitive == table.Float
+		}
+	}
+	return outdated, floats
 }
 
 // awaitRenewal has the outdated files of p's table renewed if they would mislead r's client. It returns p or a later publication.
@@ -65,12 +83,15 @@ func (s *Server) withholdOutdated(r *http.Request, m *tableMetadata, p *publicat
 		if v.Base != nil {
 			outdated = v.Base.misleads(r)
 		}
-		if !outdated {
+		missing := rebase.Withheld
+		if misled(r, v.Outdated, v.Floats) {
+			missing = onlyIncremental
+		} else if !outdated {
 			continue
 		}
 		list := s.url(v.Stem + withheldInfix + listSuffix)
 		if fromDuckDB(r) { // It takes a file that the store lacks for a lack of rights, and does not name it.
-			list = "/" + rebase.Withheld
+			list = "/" + missing
 		}
 		m.Snapshots[slices.IndexFunc(m.Snapshots, func(l snapshotMetadata) bool { return l.ID == v.ID })].ManifestList = list
 	}
@@ -104,15 +125,21 @@ func (d *draft) hasFloats(f table.DataFile) bool {
 }
 
 // inTodaysColumns returns files with a copy in place of each outdated one that engines would read. The copies are in the store.
-// If they are too many, it returns files as they are.
-func (d *draft) inTodaysColumns(ctx context.Context, files []table.DataFile) (_ []table.DataFile, tooMany bool, _ error) {
+// If they are too many, it returns files as they are, and the objects of the outdated ones.
+func (d *draft) inTodaysColumns(ctx context.Context, files []table.DataFile) (_ []table.DataFile, tooMany map[string]bool, _ error) {
 	cfg := &d.server.cfg
 	suspects, weight := shownFiles(files, d.mayBeOutdated)
 	if weight > maxOutdated { // Maintenance renews only those that are sure to be.
-		suspects, weight = shownFiles(files, func(f *table.DataFile) bool { return f.IsOutdated(d.snap.Root.Schema) })
+		outdated, err := d.outdatedAmong(ctx, files, suspects)
+		if err != nil {
+			return nil, nil, err
+		}
+		if suspects, weight = shownFiles(files, func(f *table.DataFile) bool { return outdated[f.Object] }); weight > maxOutdated {
+			return files, outdated, nil
+		}
 	}
-	if weight > maxOutdated || cfg.HasColumns == nil {
-		return files, weight > maxOutdated, nil
+	if cfg.HasColumns == nil {
+		return files, nil, nil
 	}
 	files = slices.Clone(files)
 	g, ctx := errgroup.WithContext(ctx)
@@ -135,7 +162,26 @@ func (d *draft) inTodaysColumns(ctx context.Context, files []table.DataFile) (_ 
 			return uploaded()
 		})
 	}
-	return files, false, g.Wait()
+	return files, nil, g.Wait()
+}
+
+// outdatedAmong tells, by the object that engines would read, which of the files at some positions are outdated.
+func (d *draft) outdatedAmong(ctx context.Context, files []table.DataFile, positions []int) (outdated map[string]bool, err error) {
+	shown := make([]table.DataFile, len(positions))
+	for i, at := range positions {
+		shown[i] = *cmp.Or(files[at].Live, &files[at])
+	}
+	if outdated = map[string]bool{}; d.server.cfg.Narrower != nil {
+		if outdated, err = d.server.cfg.Narrower(ctx, &d.snap.Root, shown); err != nil {
+			return nil, err
+		}
+	}
+	for i := range shown {
+		if shown[i].IsOutdated(d.snap.Root.Schema) {
+			outdated[shown[i].Object] = true
+		}
+	}
+	return outdated, nil
 }
 
 // shownFiles returns the positions of those files for which engines would read one that is wanted, and the weight of those.

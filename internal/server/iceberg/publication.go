@@ -112,6 +112,10 @@ type snapshot struct {
 	// Incremental marks the append before a base that removes rows. It has those rows beside the new
 	// ones, as the table may never have had, so only an incremental read may use it. See unreadable.
 	Incremental bool `json:"incremental,omitempty"`
+	// Outdated marks the append before a base that follows an alteration. It has new columns over the earlier
+	// base's files, so an engine that those would mislead may use it only for an incremental read.
+	Outdated bool `json:"outdated,omitempty"`
+	Floats   bool `json:"floats,omitempty"` // as in base
 	// GapFrom, if it is not zero, is the time from which, until Time, the table was not as the snapshot before shows it.
 	GapFrom int64 `json:"gap_from,omitempty"`
 	// ForWriters says that it has a second manifest list, for engines that write.

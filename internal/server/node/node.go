@@ -316,7 +316,7 @@ func (n *Node) connect() (err error) {
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Marks: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
-		LookAgain: !c.TrustCatalog,
+		Narrower: scanner.Narrower, LookAgain: !c.TrustCatalog,
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
@@ -334,7 +334,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
 		Format:     func() table.Format { return n.writes.Status().View.Format },
-		HasColumns: scanner.HasColumns, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
+		HasColumns: scanner.HasColumns, Narrower: scanner.Narrower, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
 			t, err := n.catalog.Tenures(ctx, name)
 			return !t.Forgotten.At.IsZero(), err
