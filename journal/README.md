@@ -247,6 +247,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [One fast clock stopped Spark's commits](r4-31-fast-clock-stopped-spark.md)
 - [A follower was given a mark past rows that it had missed](r4-31-followers-passed-gaps.md)
 - [Incremental reads skipped rows after a delete, or went on in another table](r4-31-incremental-reads.md)
+- [One snapshot had new columns over outdated files](r4-31-new-columns-over-old-files.md)
 - [Two overwrites of an empty table by PyIceberg both stayed](r4-31-overwrites-of-an-empty-table.md)
 - [Overwrites lost and doubled rows](r4-31-overwrites.md)
 - [A pin hid acknowledged writes from later statements](r4-31-pins.md)

@@ -20,8 +20,14 @@ and DuckDB cannot use it after a float was widened. [A load waits for that, and 
 | Plan PyIceberg's scans on the node, which then sees the filter. | It is a setting of the whole catalog, and the request does not name the snapshot that was loaded. An overwrite would read one version and replace another. |
 | Rule files out by their statistics. | PyIceberg consults none for `!=`. |
 
-What is left: an incremental read gets the files as they were appended. It makes no request of its own, so only withholding every snapshot from before an alteration would stop it, and that would end each follower at each new column. That has not been tried.
-And statistics do not show the width of a column that has only nulls, so a large table keeps such a file. Reading the footers would find it.
+**A column that has only nulls** has no bounds to show its width, so a large table kept such a file, and `unset != 5000000000` matched all its rows. The base and the renewal now read its footer (`scan/narrower.go`).
+It costs each node that read once for each such file and alteration, in a table that has been altered, and a load fails while one of those footers is unreadable. The test is `test_pyiceberg_filters_a_large_table_whose_widened_column_has_only_nulls`.
+
+**What is left** is an incremental read, which gets the files as they were appended (`test_pyiceberg_filters_an_incremental_read_from_before_an_alteration`). It makes no request of its own, so a node knows neither its range nor its filter. Two ways were tried by hand, and neither was built:
+
+- Withhold the snapshots from before the alteration, which was tried by rewriting a load's answer. The wrong read then fails, but so does one with no filter, and a follower that is behind never gets those rows.
+- Put copies in today's columns in the place of their files. The read is then right. But time travel to a snapshot opens the same files as an incremental read of it, and after a widening it fails on them
+  (`test_no_file_serves_both_an_incremental_read_and_time_travel_after_a_widening`). So no listing makes both right there. For an added column copies could serve both, but each alteration would have to write up to 256 snapshots anew, of which the oldest is the whole table.
 
 **The attack.** Some 370 random steps of alterations, statements, large deletes and checkpoints, with filters in three engines after each, gave no wrong answer.
 Older files of a widened decimal are not copied, and PyIceberg raises an error there for a constant beyond the old precision.
