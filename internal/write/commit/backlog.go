@@ -93,11 +93,19 @@ func (m *Machine) brief() {
 	youngest := len(m.peers) - 1
 	for i := youngest; i >= 0 && m.peers[i] > max(m.Self, b.briefed); i-- {
 		if m.membership == active && m.view.Format.Allows(table.FormatGuarded) {
-			m.each(func(g *group) { g.send(m.peers[i], Message{Kind: Backlog, Tables: g.backlog.tables}) })
+			m.each(func(g *group) { g.brief(m.peers[i]) })
 		}
 	}
 	if youngest >= 0 {
 		b.briefed = max(b.briefed, m.peers[youngest])
+	}
+}
+
+// brief passes on no word that the holder has stopped repeating. This node may
+// have missed the backlog's end, and the joiner would count its time anew.
+func (g *group) brief(joiner table.Incarnation) {
+	if len(g.backlog.tables) == 0 || g.since(g.backlog.announced) < patience {
+		g.send(joiner, Message{Kind: Backlog, Tables: g.backlog.tables})
 	}
 }
 
