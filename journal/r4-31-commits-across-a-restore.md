@@ -13,6 +13,7 @@ At first any loss that a restore named ended a view, even a delete that had neve
 
 The attack found a hole in that. If a second restore brings back a version that the first had lost, a view from between the two has its number but other rows, and a delete would have taken those.
 So the version must also have the view's time (`TestAViewLapsesIfASecondRestoreBringsBackAnotherVersionOfItsNumber`).
+A second attack, by reading, found only that the times are not compared once the view's metadata file is gone. No wrong result was shown from that.
 
 It costs a read of one record of the history for a commit that spans a restore, and no format. What is left is the 409 for a removal whose view's version or whose table's object was lost, or whose view's version has expired from the history,
 and for an append whose column was lost. Those change nothing.

@@ -15,3 +15,6 @@ An incremental read opens only the manifests of appends. On a table of up to 1 G
 
 **The attack.** A table of 200 MiB got four new columns beside three depots, and was loaded through each node, and through all at once. Each first load answered rightly, in 3.5 to 4.5 s.
 A DELETE of DuckDB's spanned each renewal, and took exactly its rows.
+
+A second attack killed the node four times while a load waited for its renewal. The first load after each restart resumed it, and scans and a follower were right.
+Reading showed that a commit has given up its place before its answer waits, and that an append passes over the missing manifest only if its path is the table's own. It found [one snapshot that was not withheld](r4-31-new-columns-over-old-files.md).
