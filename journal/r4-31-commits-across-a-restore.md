@@ -18,7 +18,6 @@ A second attack, by reading, found only that the times are not compared once the
 It costs a read of one record of the history for a commit that spans a restore, and no format. What is left is the 409 for a removal whose view's version or whose table's object was lost, or whose view's version has expired from the history,
 and for an append whose column was lost. Those change nothing.
 
-**HTTP's twin is open** (`http-delete-across-a-move-gets-a-conflict`). A delete that lands after the backup leaves the same marker in the store as one that never landed, so a restore must take both for a lost version, and readers must then be stopped by a new generation.
-Writes and deletes could still be let in under the former one. That needs the root to store it and the holder to judge by it, which is a change of format and has not been tried.
+**HTTP's twin** has [its own entry](r4-36-generations-across-a-restore.md).
 
 **The tests.** `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse`, `TestATryFromBeforeALossIsNotSentAgain`, and the cases `append-across-a-restore-gets-a-conflict`, `engine-delete-across-a-move-gets-a-conflict` and `commits-across-a-restore-land-once`.

@@ -80,7 +80,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | K72 | no bug | The store listens on loopback unless told otherwise, has TLS, and takes only signed requests (P98). `--debug-listen` is off by default. No promise covers a network that is overheard. |
 | K73 | no bug | `--producer` and `--tables` are what limit a token to its own numbers and names (P92, P93). |
 | K74 | fixed | [The entry](r4-33-connections.md). |
-| K75 | open | `a-stuck-table-keeps-anothers-deleted-values`. A pack is shared and never overwritten, so it stays until the operator gives up the lost write. [Three fixes were weighed, and none was built.](r4-35-stuck-table-keeps-values.md) No one can erase from a pack store that is away. A [full store](r4-30-full-store.md), an [unreadable root](r4-30-unreadable-root.md) and [long names](r4-33-staged-names-block-erasure.md) no longer stop erasure. |
+| K75 | open | `TestADamagedPackIsExpectedToKeepOtherTablesValues`. A stuck table's writes are now [copied out of their packs](r4-35-stuck-table-keeps-values.md), but a pack with a damaged one stays until the operator gives that up. No one can erase from a pack store that is away. A [full store](r4-30-full-store.md), an [unreadable root](r4-30-unreadable-root.md) and [long names](r4-33-staged-names-block-erasure.md) no longer stop erasure. |
 | K76 | no bug | Rejects and rescued fields are other values than those removed, each with a delete of its own, and a delete's answer counts the table's rejects. A digest is no value, though it can confirm a guess at a whole body. |
 | K77 | no bug | That is the stated rule, and no single clock deletes a token (P96). |
 | K78 | fixed | The mixed history covers those, but for power cuts and full disks. [Its runs](r4-35-checks.md) say what is still unchecked. |

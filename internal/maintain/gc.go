@@ -48,10 +48,11 @@ type collector struct {
 	pending []pendingMark
 	packs   marks[map[string]bool]
 	// listing is set while the tables' objects are being listed, which packs must not wait for.
-	listing   atomic.Bool
-	erasing   atomic.Bool // likewise, while dropped tables are being erased
-	sweeping  atomic.Bool // and while staged files are being deleted
-	nextSweep table.Epoch
+	listing               atomic.Bool
+	erasing               atomic.Bool // likewise, while dropped tables are being erased
+	sweeping              atomic.Bool // and while staged files are being deleted
+	salvaging             atomic.Bool // and while writes are being copied out of their packs
+	nextSweep, nextCopies table.Epoch
 	// trimmed is up to where this node has trimmed each table that had gone quiet.
 	trimmed map[table.ID]uint64
 	saved   sync.Map // by a table's id, the version up to which this node has saved its tail
@@ -89,6 +90,10 @@ func (c *collector) step(ctx context.Context) (err error) {
 	if packs, ripe := c.packs.takeRipe(now); ripe {
 		c.note("delete", 0, c.delete(ctx, c.garbagePacks(ctx, packs)))
 		c.note("delete", 0, c.delete(ctx, c.garbageStamps(ctx, packs.epoch)))
+		if now >= c.nextCopies {
+			c.nextCopies = now + c.listingEpochs()
+			c.note("delete", 0, c.delete(ctx, c.garbageCopies(ctx, packs)))
+		}
 	}
 	return err
 }
@@ -197,38 +202,37 @@ func (c *collector) trimQuiet(ctx context.Context, snaps []table.Snapshot) error
 // markPacks finishes a pending mark by reading the few tails that it still waits for.
 func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Epoch) error {
 	var mu sync.Mutex
-	reached := map[string]bool{}
-	group, ctx := errgroup.WithContext(ctx)
+	reached := c.newReach(ctx, p.epoch)
+	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(maxTailsAtOnce)
 	for id := range p.waiting {
 		group.Go(func() error {
-			snap, err := c.Catalog.ReadID(ctx, id, 0)
+			snap, err := c.Catalog.ReadID(reading, id, 0)
 			if errors.Is(err, table.ErrNotFound) {
 				return nil // it has been erased
 			}
 			if errors.Is(err, catalog.ErrUnreadable) {
-				snap.Tail, err = c.Catalog.Untrimmed(ctx, id)
+				snap.Tail, err = c.Catalog.Untrimmed(reading, id)
 			}
 			if err == nil {
-				err = c.saveTail(ctx, id, &snap, p.epoch)
+				err = c.saveTail(reading, id, &snap, p.epoch)
+			}
+			for _, r := range snap.Tail {
+				for _, w := range r.Writes {
+					reached.add(w.File)
+				}
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			ended = max(ended, snap.Epoch)
-			for _, r := range snap.Tail {
-				for _, w := range r.Writes {
-					if Garbage(w.File.Object, p.epoch, reached) {
-						reached[w.File.Object] = true
-					}
-				}
-			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	c.packs = append(c.packs, mark[map[string]bool]{p.epoch, ended + c.Limits.PackGraceEpochs, reached})
+	c.packs = append(c.packs, mark[map[string]bool]{p.epoch, ended + c.Limits.PackGraceEpochs, reached.keys})
+	c.salvage(ctx, reached.uncopied)
 	return nil
 }
 

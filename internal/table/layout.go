@@ -250,10 +250,10 @@ var stagedKey = regexp.MustCompile(`^` + stagedFolder)
 func IsStagedKey(key string) bool { return stagedKey.MatchString(key) }
 
 // IsMaintenanceKey reports whether a key, which may begin with a cluster's prefix, is of an object
-// that deletes or checkpoints write, or a stamp. Those bring no new rows into the store, and no engine can write them.
+// that deletes or checkpoints write, a stamp, or a copy under SalvagePrefix. Those bring no new rows into the store, and no engine can write them.
 func IsMaintenanceKey(key string) bool {
 	folder := tablesKey.FindStringSubmatch(key)
-	return (stampKey.MatchString(key) || folder != nil && folder[1] != icebergFolder && folder[1] != partFolder) &&
+	return (stampKey.MatchString(key) || salvageKey.MatchString(key) || folder != nil && folder[1] != icebergFolder && folder[1] != partFolder) &&
 		!anyStagedKey.MatchString(key) && !strings.HasSuffix(key, StrayDeletesSuffix)
 }
 

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"weak"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
@@ -58,6 +60,8 @@ type Archive struct {
 	// OnDamage, if set before the first use, is told of a table with a run that needs Rebuild.
 	// It must not block.
 	OnDamage func(table.ID)
+	// StandIns, if set before the first use, has lookups take from the history what such a run can't tell them.
+	StandIns bool
 
 	store     store.Store
 	manifests *cache[*Manifest] // by key
@@ -68,6 +72,9 @@ type Archive struct {
 	rowSets   *SharedSets      // what reads need of those
 	unions    *SharedSets      // of the full lists; apart, so that no small set pushes out one that is slow to make
 	damaged   *lru.Cache[place, struct{}]
+
+	standIns     *cache[*standIn] // by the run's place
+	standInSlots *semaphore.Weighted
 }
 
 // New returns an Archive over s.
@@ -82,6 +89,9 @@ func New(s store.Store) *Archive {
 		chunks:    newCache[*Manifest](chunkCacheBytes),
 		summaries: summaryCache{limit: summaryCacheBytes, runs: map[place]weak.Pointer[run]{}},
 		damaged:   lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),
+
+		standIns:     newCache[*standIn](standInCacheBytes),
+		standInSlots: semaphore.NewWeighted(maxStandInsAtOnce),
 	}
 }
 

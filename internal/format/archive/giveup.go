@@ -161,6 +161,15 @@ func (m *Manifest) StandIn(snap *table.Snapshot) *Manifest {
 
 // IsLost reports whether the store says that a write's bytes are gone or damaged.
 func (a *Archive) IsLost(ctx context.Context, f table.File) (bool, error) {
+	_, err := a.ReadWrite(ctx, f)
+	if IsDamage(err) {
+		return true, nil
+	}
+	return false, err
+}
+
+// ReadWrite returns a write's bytes, having checked them.
+func (a *Archive) ReadWrite(ctx context.Context, f table.File) ([]byte, error) {
 	check := func(b []byte) error {
 		if table.Checksum(b) != f.Checksum {
 			return store.ErrDamaged
@@ -172,8 +181,8 @@ func (a *Archive) IsLost(ctx context.Context, f table.File) (bool, error) {
 		var b []byte
 		b, err = a.store.Get(store.WithCheck(ctx, check), f.Object, f.Offset, f.Length)
 		if err = cmp.Or(err, check(b)); !IsDamage(err) {
-			return false, err
+			return b, err
 		}
 	}
-	return true, nil
+	return nil, err
 }

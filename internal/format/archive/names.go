@@ -24,8 +24,9 @@ const (
 // Making one takes only the manifest. The blocks of its runs' summaries are loaded as lookups
 // need them, or by Prefetch.
 type Names struct {
-	archive *Archive
-	parts   [len(AllSeries)][]part // of Keys and of Producers
+	archive  *Archive
+	manifest *Manifest
+	parts    [len(AllSeries)][]part // of Keys and of Producers
 }
 
 var _ table.OlderNames = (*Names)(nil)
@@ -44,7 +45,7 @@ func (a *Archive) Names(ctx context.Context, root table.Root) (*Names, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Names{archive: a}
+	n := &Names{archive: a, manifest: m}
 	for _, s := range []Series{Keys, Producers} {
 		for rest := m.Segments[s]; len(rest) > 0; {
 			length, bloomBytes := 1, rest[0].bloomBytes()
@@ -164,7 +165,7 @@ func (n *Names) MayHold(name table.Name) bool {
 // Lists is MayHold, having loaded the blocks that could tell.
 func (n *Names) Lists(ctx context.Context, name table.Name) (bool, error) {
 	q := newQuery(name)
-	parts, err := n.candidates(ctx, &q)
+	parts, err := n.candidates(n.archive.forLookup(ctx, n.manifest), &q)
 	return len(parts) > 0, err
 }
 
@@ -201,7 +202,7 @@ func (n *Names) candidates(ctx context.Context, q *query) ([]*part, error) {
 // Lookup returns the landing of the archived write with this name, if there is one. If the runs
 // have been replaced and deleted meanwhile it fails with store.ErrNotFound: load newer Names.
 func (n *Names) Lookup(ctx context.Context, name table.Name) (table.Landing, bool, error) {
-	q := newQuery(name)
+	q, ctx := newQuery(name), n.archive.forLookup(ctx, n.manifest)
 	parts, failure := n.candidates(ctx, &q)
 	for _, p := range slices.Backward(parts) {
 		landing, ok, err := p.lookup(ctx, &q)

@@ -42,10 +42,20 @@ func (a *Archive) Damaged(p *Segment) bool {
 
 // Rebuild uploads a run that can replace the i-th of one of m's series, without reading that one.
 func (a *Archive) Rebuild(ctx context.Context, m *Manifest, s Series, i int, newKey func() string) (Segment, error) {
+	p, out, err := a.rebuild(ctx, m, s, i)
+	if err != nil {
+		return Segment{}, err
+	}
+	p.Object = newKey()
+	return p, a.store.Put(ctx, p.Object, out)
+}
+
+// rebuild makes that run in memory.
+func (a *Archive) rebuild(ctx context.Context, m *Manifest, s Series, i int) (Segment, []byte, error) {
 	old := &m.Segments[s][i]
 	landed, after, err := a.spansBefore(ctx, m, s, i)
 	if err != nil {
-		return Segment{}, err
+		return Segment{}, nil, err
 	}
 	entries, joinAt := make([]entry, 0, min(old.Count, old.Size)), 2*maxChainSpans
 	ends := streamEnds{}
@@ -78,13 +88,12 @@ func (a *Archive) Rebuild(ctx context.Context, m *Manifest, s Series, i int, new
 		err = fmt.Errorf("%w: it has %d names up to version %d, not %d", ErrDamaged, len(entries), after, old.Count)
 	}
 	if err != nil {
-		return Segment{}, fmt.Errorf("rebuilding the dedup index of versions %d to %d from the history: %w", old.First, old.Last, err)
+		return Segment{}, nil, fmt.Errorf("rebuilding the dedup index of versions %d to %d from the history: %w", old.First, old.Last, err)
 	}
 	var out []byte
 	p := Segment{First: old.First, Last: old.Last, Epoch: old.Epoch, Final: old.Final, Chained: old.Chained}
 	writeRun(&out, &p, entries, joinSpans(landed))
-	p.Object = newKey()
-	return p, a.store.Put(ctx, p.Object, out)
+	return p, out, nil
 }
 
 // spansBefore returns the newest spans that can be read of the chain that leads to the i-th run,

@@ -97,7 +97,7 @@ func (r *run) entries(ctx context.Context, into []entry, from, to int) ([]entry,
 	if to < 0 {
 		to = len(index.Lengths)
 	}
-	blocks, err := r.archive.readListed(ctx, &r.Segment, index.Checksums, from, r.Offset+sum(index.Lengths[:from]), index.Lengths[from:to]...)
+	blocks, err := r.read(ctx, index.Checksums, from, r.Offset+sum(index.Lengths[:from]), index.Lengths[from:to]...)
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		into, err = decodeBucket(into, blocks[i])
 	}

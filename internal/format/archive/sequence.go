@@ -17,6 +17,7 @@ func (a *Archive) LastSequence(ctx context.Context, snap table.Snapshot, produce
 	if err != nil {
 		return 0, err
 	}
+	ctx = a.forLookup(ctx, m)
 	runs := m.Segments[Producers]
 	found := make([]uint64, len(runs), len(runs)+1)
 	end := spanOf(table.Name{Kind: table.ByProducer, Key: producer, Sequence: math.MaxUint64})

@@ -75,7 +75,7 @@ func (s *slot[T]) age(force bool) (freed int64) {
 
 func (r *run) loadIndex(ctx context.Context) (*pb.SegmentIndex, error) {
 	return r.index.load(ctx, r, func(ctx context.Context) (*pb.SegmentIndex, int64, error) {
-		index, err := r.archive.index(ctx, &r.Segment, r.bucketBytes())
+		index, err := r.readIndex(ctx)
 		if err == nil && (int64(len(index.Lengths)) != bucketsFor(r.Count) || len(index.Fences) != len(r.spans)*spanSize) {
 			err = fmt.Errorf("%s: %w", r.Object, table.ErrMalformed)
 		}
@@ -113,7 +113,7 @@ func (r *run) spanBlock(i int) (offset, length int64) {
 
 func (r *run) loadBlock(ctx context.Context, s *slot[[]byte], checksums []uint32, i int, offset, length int64) ([]byte, error) {
 	block, err := s.load(ctx, r, func(ctx context.Context) (*[]byte, int64, error) {
-		blocks, err := r.archive.readListed(ctx, &r.Segment, checksums, i, offset, length)
+		blocks, err := r.read(ctx, checksums, i, offset, length)
 		if err != nil {
 			return nil, 0, err
 		}

@@ -19,6 +19,8 @@ type restored struct {
 	already bool           // see LeftOut
 	changes []table.Change // that it has lost
 	saved   []*table.Snapshot
+	// former, if set, is the generation that it had before this restore, whose writes may go on. See table.Renewal.
+	former *uint64
 }
 
 // survey finds out what one table comes back as, and what it has lost. It only reads.
@@ -83,13 +85,16 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	r.land(&t.Snapshot)
 	result.Retention = r.settleRetention(&t.Snapshot, result.changes)
 	if (lostWrites || len(result.allLosses()) > 0) && !result.Dropped {
+		if len(result.Losses)+len(result.LostChanges) == 0 && result.DroppedIn == 0 {
+			result.former = new(t.Root.Generation)
+		}
 		r.renew(&t.Snapshot)
 	}
 	result.Version, result.Rows = t.Head.Version, t.Head.Rows
 	return nil
 }
 
-// renew gives t a generation that it has never had, by an edit that changes nothing. A reader or a writer that goes on
+// renew gives t a generation that it has never had, by an edit that changes nothing. A reader that goes on
 // from a lost version names a generation of the lost history, and is then told that the table is no longer the same.
 func (r *roller) renew(t *table.Snapshot) {
 	unused := max(uint64(r.epoch)*table.RestoredGenerations, t.Root.Generation)

@@ -12,6 +12,7 @@ import (
 	"iter"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -105,6 +106,8 @@ type Config struct {
 	Tokens  Tokens
 	// LoadNotes has the notes of `turntable load`. It must not cache.
 	LoadNotes store.Store
+	// Setting, if set, is that of *catalog.Client.
+	Setting func(ctx context.Context, key string) ([]byte, error)
 	// View asks the catalog, since this node's own view may be that of the cut-off.
 	View func(context.Context) (member.View, error)
 	// Process is this node's member.Member.Process. Standing, if set, returns what it knows of the cluster.
@@ -147,6 +150,7 @@ type handler struct {
 	followers             *follow.Hub
 	gaveWay               prometheus.Counter
 	problems              *prometheus.CounterVec
+	renewals              sync.Map // by a table's id, its table.Renewal, if it has one
 }
 
 // New returns the handler of every route. Serve it with NewServer.

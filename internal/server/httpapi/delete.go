@@ -56,7 +56,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	if content == table.OfRejects {
 		where = rejectConditions(where)
 	}
-	result, err := h.Remover.Delete(r.Context(), remove.Request{
+	result, err := h.deleteInRenewed(r.Context(), remove.Request{
 		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name,
 		Authorize: func() (string, error) { return h.tokenName(r) }, // The token may be revoked during a long search.
 	})

@@ -15,15 +15,25 @@ import (
 // This file answers the writes that have landed before. write/repeats.go says how they are found.
 
 // meantFor adds the generation in a write's header, if it has one, to its table.Start.
-func meantFor(r *http.Request) (context.Context, error) {
+func (h *handler) meantFor(r *http.Request) (context.Context, error) {
 	text := r.Header.Get(generationHeader)
 	if text == "" {
 		return r.Context(), nil
 	}
 	generation, err := scan.ParseGeneration(text)
 	start := table.StartOf(r.Context())
-	start.Table, start.Generation = generation.Table, generation.Number
+	start.Table, start.Generation = generation.Table, h.renewed(generation, false).Number
 	return table.WithStart(r.Context(), start), err
+}
+
+// meantAnew is meantFor after a look at the catalog, for a write that has found its generation over in the table that has its name.
+func (h *handler) meantAnew(r *http.Request, tried table.Start, found table.ID) (context.Context, error) {
+	if found == tried.Table {
+		if err := h.readRenewal(r.Context(), found); err != nil {
+			return nil, err
+		}
+	}
+	return h.meantFor(r)
 }
 
 // settle answers a write whose generation is over. It cannot land, but may have.

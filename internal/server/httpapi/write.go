@@ -72,7 +72,7 @@ const maxParses = 8
 // land parses a write, and waits for its version.
 func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *body, name table.Name, charge *admission.Write) error {
 	tbl, digest := r.PathValue("table"), digestOf(b.bytes)
-	ctx, err := meantFor(r)
+	ctx, err := h.meantFor(r)
 	if err != nil {
 		digest.wait() // It reads the body.
 		return err
@@ -84,7 +84,14 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		prepared.Name, prepared.Digest = name, digest.wait()
 		switch {
 		case errors.Is(err, write.ErrOtherGeneration):
-			return h.settle(w, r, form, prepared, table.StartOf(ctx).Table)
+			tried := table.StartOf(ctx)
+			if ctx, err = h.meantAnew(r, tried, prepared.Table); err != nil {
+				return err
+			}
+			if table.StartOf(ctx) == tried {
+				return h.settle(w, r, form, prepared, tried.Table)
+			}
+			continue
 		case acceptedFor != 0 && prepared.Table != 0 && prepared.Table != acceptedFor:
 			return table.ErrStale
 		case err != nil && (!errors.Is(err, table.ErrInvalid) || prepared.Table == 0 || name == table.Name{}):
@@ -100,7 +107,7 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		}
 		// A large body is not kept in memory just in case. Its client has to send it again instead.
 		// But one with fields that have no column's name is overtaken by every added column, so it is kept.
-		last := parses == maxParses || len(b.bytes) > mediumBody && !prepared.OtherNames
+		last := parses >= maxParses || len(b.bytes) > mediumBody && !prepared.OtherNames
 		if last {
 			b.drop()
 		}

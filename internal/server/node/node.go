@@ -322,7 +322,7 @@ func (n *Node) connect() (err error) {
 		},
 		SaveTails: !c.TrustCatalog,
 	})
-	n.archive.OnDamage = n.maintainer.Repair
+	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLostIndex = n.maintainer.LostIndex
 	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
 	n.keyring.NoteRevocation = func(hash string) error { return notes.Revoked(n.ctx, hash) }
@@ -349,7 +349,7 @@ func (n *Node) connect() (err error) {
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, LoadNotes: bucket, Log: n.log,
+		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
 		Process: n.me.Process, Standing: n.writes.Status,
 	})
 	return nil

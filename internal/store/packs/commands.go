@@ -122,10 +122,11 @@ func (s *Stores) Replace(ctx context.Context, old, next string, tables []table.S
 	if err != nil {
 		return err
 	}
+	isSalvaged := s.isSalvaged(ctx)
 	for _, t := range tables {
 		for _, r := range t.Tail {
 			for _, w := range r.Writes {
-				if key := w.File.Object; strings.HasPrefix(key, table.PackPrefix) && !kept[key] {
+				if key := w.File.Object; strings.HasPrefix(key, table.PackPrefix) && !kept[key] && !isSalvaged(key) {
 					return fmt.Errorf("neither of the two stores that stay has %s, which the table %s needs until its next checkpoint", key, t.Root.Name)
 				}
 			}

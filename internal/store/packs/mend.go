@@ -58,7 +58,7 @@ func (s *Stores) noteIfLost(ctx context.Context, name, key string) error {
 		return err
 	}
 	if e, _ := table.EpochOf(key); e.ClosedAt(s.view.Load().Epoch) {
-		if needed, err := s.config.Needed(ctx); !needed[key] {
+		if needed, err := s.config.Needed(ctx); !needed[key] || s.isSalvaged(ctx)(key) {
 			return err
 		}
 	}
@@ -114,7 +114,7 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 		return ErrAway
 	}
 	var copied atomic.Int64
-	lost := false
+	lost, isSalvaged := false, s.isSalvaged(ctx)
 	var group errgroup.Group // One pack that is lost does not keep the others from being copied.
 	group.SetLimit(copiesAtOnce)
 	for key := range needed {
@@ -126,6 +126,9 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 			} else if there {
 				others, everywhere = append(others, z), everywhere || v.list[i].Suspect || onlySound(v.standings(), i)
 			}
+		}
+		if len(holders) == 0 && isSalvaged(key) {
+			continue
 		}
 		lost = lost || len(others) == Zones
 		if len(holders) < Copies || everywhere {

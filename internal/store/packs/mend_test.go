@@ -261,3 +261,29 @@ func TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore(t *testing.T
 		c.awaitTwoCopies(s, parts...)
 	}
 }
+
+func TestAPackWhoseWritesWereSalvagedIsNeitherMissedNorLost(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	f := table.File{Object: key(7), Offset: 3, Length: 4}
+	needed := maps.Clone(c.needed)
+	needed[f.Object] = true
+	c.config.Needed = func(context.Context) (map[string]bool, error) { return needed, nil }
+	check(t, c.config.Main.Put(t.Context(), table.SalvageKey(f), []byte("rows")))
+	c.empty(0)
+	s := c.admit()
+	c.run(s)
+	cluster.Eventually(t, 20*time.Second, func() error {
+		body, err := s.Over(c.config.Main).Get(t.Context(), f.Object, f.Offset, f.Length)
+		if err == nil && string(body) != "rows" {
+			t.Fatalf("it reads as %q", body)
+		}
+		return err
+	})
+	c.awaitTwoCopies(s)
+	c.empty(1) // It joins only once mending has succeeded.
+	c.awaitTwoCopies(s)
+	if lines := strings.Join(s.Describe(), "\n"); strings.Contains(lines, "suspect") {
+		t.Error(lines)
+	}
+}

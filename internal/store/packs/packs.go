@@ -107,6 +107,14 @@ func (r *routed) Put(ctx context.Context, key string, body []byte) error {
 }
 
 func (r *routed) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	body, err := r.get(ctx, key, offset, length)
+	if length > 0 && strings.HasPrefix(key, table.PackPrefix) && errors.Is(err, store.ErrNotFound) {
+		return r.getSalvaged(ctx, key, offset, length, err)
+	}
+	return body, err
+}
+
+func (r *routed) get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	v := r.viewFor(key)
 	if v == nil {
 		return r.Store.Get(ctx, key, offset, length)

@@ -1,0 +1,125 @@
+package maintain
+
+import (
+	"context"
+	"iter"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A table that gets no checkpoint would keep its packs for ever, and with them values that other tables must erase.
+// So once a pack is a period of erasure old, each write in it that a tail still has is copied to an object of its own.
+// Reads turn to those copies when they miss the pack (see store/packs/salvage.go).
+//
+// Copying gives up nothing. A later mark that finds a write's copy in the store reaches that instead of the pack, and
+// the pack goes like any other once no mark reaches it. A write that can't be read gets no copy, so its pack is
+// still reached, and can be put back.
+
+const maxSalvagesAtOnce = 16
+
+// reach gathers what a mark of packs reaches.
+type reach struct {
+	epoch table.Epoch
+	// overdue is the age from which a pack must not be kept for a tail's sake, or 0 if there is no such age.
+	overdue table.Epoch
+	copies  func() (map[string]int64, error) // the sizes of those in the store
+
+	mu       sync.Mutex
+	keys     map[string]bool
+	uncopied map[string][]table.File // the overdue writes, by their packs
+}
+
+func (c *collector) newReach(ctx context.Context, e table.Epoch) *reach {
+	r := &reach{epoch: e, keys: map[string]bool{}, uncopied: map[string][]table.File{}}
+	if view, _, _ := c.Node.Standing(); view != nil && view.Format.Allows(table.FormatGuarded) {
+		r.overdue = c.periods(0).Length
+	}
+	r.copies = sync.OnceValues(func() (map[string]int64, error) {
+		sizes := map[string]int64{}
+		for o, err := range c.Store.List(ctx, table.SalvagePrefix, "") {
+			if c.note("mark", 0, err); err != nil {
+				return nil, err
+			}
+			sizes[o.Key] = o.Size
+		}
+		return sizes, nil
+	})
+	return r
+}
+
+// add takes the file of a write in a tail.
+func (r *reach) add(f table.File) {
+	if !Garbage(f.Object, r.epoch, nil) {
+		return
+	}
+	key, copyIt := f.Object, false
+	if born, _ := table.EpochOf(key); r.overdue > 0 && born+r.overdue <= r.epoch && f.Length > 0 && strings.HasPrefix(key, table.PackPrefix) {
+		if sizes, err := r.copies(); sizes[table.SalvageKey(f)] == f.Length {
+			key = table.SalvageKey(f)
+		} else {
+			copyIt = err == nil
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.keys[key] = true; copyIt {
+		r.uncopied[key] = append(r.uncopied[key], f)
+	}
+}
+
+// salvage copies writes in the background, unless it is still at those of an earlier mark.
+func (c *collector) salvage(ctx context.Context, byPack map[string][]table.File) {
+	if len(byPack) == 0 || !c.salvaging.CompareAndSwap(false, true) {
+		return
+	}
+	c.jobs.Go(func() {
+		defer c.salvaging.Store(false)
+		var group errgroup.Group
+		group.SetLimit(maxSalvagesAtOnce)
+		for _, files := range byPack {
+			group.Go(func() (err error) {
+				for i := 0; i < len(files) && err == nil; i++ {
+					err = c.copyWrite(ctx, files[i])
+				}
+				if archive.IsDamage(err) {
+					return nil // That is why its table is stuck, and its checkpoints say so.
+				}
+				return err
+			})
+		}
+		c.note("delete", 0, group.Wait())
+	})
+}
+
+func (c *collector) copyWrite(ctx context.Context, f table.File) error {
+	weight := min(f.Length, c.partBudget/2)
+	if err := c.partBytes.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer c.partBytes.Release(weight)
+	body, err := c.Archive.ReadWrite(ctx, f)
+	if err != nil {
+		return err
+	}
+	return c.Store.Put(ctx, table.SalvageKey(f), body)
+}
+
+// garbageCopies yields the copies that a mark of packs did not reach. One that reached a pack may not have looked for its copies, so those stay too.
+func (c *collector) garbageCopies(ctx context.Context, m mark[map[string]bool]) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for o, err := range c.Store.List(ctx, table.SalvagePrefix, "") {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			if f, ok := table.ParseSalvageKey(o.Key); ok && Garbage(f.Object, m.epoch, m.saw) && !m.saw[o.Key] && !yield(o.Key, nil) {
+				return
+			}
+		}
+	}
+}

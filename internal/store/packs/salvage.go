@@ -1,0 +1,72 @@
+package packs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Garbage collection may delete a pack that a tail refers to, once the main store has a copy of each write that is
+// needed of it. See maintain/salvage.go. Version records never change, so a read that misses a pack turns to those copies.
+
+// salvageWait keeps a main store that is down from holding up the mending of packs.
+const salvageWait = 5 * time.Second
+
+// getSalvaged returns a range of a pack that is gone, or else the error missed. The range must start and end in writes that have
+// been copied. What lies between such writes is zeros, which a reader either skips, or finds by its checksums.
+func (r *routed) getSalvaged(ctx context.Context, pack string, offset, length int64, missed error) ([]byte, error) {
+	var files []table.File
+	for o, err := range r.Store.List(ctx, table.SalvagePrefixOf(pack), "") {
+		if err != nil {
+			return nil, fmt.Errorf("looking for copies of the writes in %s: %w", pack, err) // They are not known to be lost.
+		}
+		if f, ok := table.ParseSalvageKey(o.Key); ok && f.Offset < offset+length && offset < f.Offset+f.Length {
+			files = append(files, f)
+		}
+	}
+	if n := len(files); n == 0 || files[0].Offset > offset || files[n-1].Offset+files[n-1].Length < offset+length {
+		return nil, missed
+	}
+	body := make([]byte, length)
+	for _, f := range files {
+		from, to := max(f.Offset, offset), min(f.Offset+f.Length, offset+length)
+		part, err := r.Store.Get(ctx, table.SalvageKey(f), from-f.Offset, to-from)
+		if err != nil && (!errors.Is(err, store.ErrNotFound) || len(files) == 1) { // Another table's may have just become garbage.
+			return nil, err
+		}
+		copy(body[from-offset:], part)
+	}
+	return body, store.Check(ctx, body)
+}
+
+// salvaged returns the packs whose writes have been copied. It is no loss if the pack stores lack those.
+func (s *Stores) salvaged(ctx context.Context) (map[string]bool, error) {
+	packs := map[string]bool{}
+	for o, err := range s.config.Main.List(ctx, table.SalvagePrefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		if f, ok := table.ParseSalvageKey(o.Key); ok {
+			packs[f.Object] = true
+		}
+	}
+	return packs, nil
+}
+
+// isSalvaged returns a function that looks in salvaged, which it lists when it is first asked. If that fails, no pack counts as salvaged.
+func (s *Stores) isSalvaged(ctx context.Context) func(pack string) bool {
+	packs := sync.OnceValues(func() (map[string]bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, salvageWait)
+		defer cancel()
+		return s.salvaged(ctx)
+	})
+	return func(pack string) bool {
+		all, _ := packs()
+		return all[pack]
+	}
+}
