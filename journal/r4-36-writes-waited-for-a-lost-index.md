@@ -5,7 +5,7 @@
 **The cause.** A lookup failed until maintenance had rebuilt the run, stored it, and committed it with a checkpoint.
 
 **The fix.** A lookup that finds a run damaged makes it again in memory, by the same code, and reads its blocks from there (`archive/standin.go`). The same names always give the same blocks, so the caches and the search are as before.
-The stand-in is used only if it has as many names, spans and bytes as the manifest lists. The run is still reported and repaired. A producer's last sequence is found in the same way. Checks, probes and compactions still see the damage.
+The stand-in is used only if it has as many names, spans and bytes as the manifest lists. The run is still reported and repaired, and garbage collection asks again for a repair that has failed. A producer's last sequence is found in the same way. Checks, probes and compactions still see the damage.
 
 **The tests.** `writes-wait-for-a-lost-index`, `TestLookupsGoOnWhileRunsAreDamaged` and `TestARunThatTheHistoryCannotGiveStaysAnError`.
 
