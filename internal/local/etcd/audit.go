@@ -13,7 +13,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/grpc"
@@ -33,7 +33,7 @@ var errAuditFailed = errors.New("the audit of the running database failed")
 // auditor takes the sums of a running member's new records, and checks against them every
 // answer and, now and then, the whole database.
 type auditor struct {
-	server  *etcdserver.EtcdServer
+	backend func() backend.Backend // etcd replaces it when it takes the leader's database
 	file    sumsFile
 	suspect chan struct{} // asks for an audit now
 
@@ -52,10 +52,19 @@ func withoutPanics(read func() error) (err error) {
 	return read()
 }
 
+// beginRead waits for the write that is under way. etcd shows readers a write's puts a moment before its deletes. A read in
+// between would find a compaction finished and its records still there, and the next audit would take those for lost.
+func beginRead(b backend.Backend) backend.ReadTx {
+	writes := b.BatchTx()
+	writes.LockOutsideApply()
+	defer writes.Unlock()
+	return b.ConcurrentReadTx()
+}
+
 // read checks the records after a revision, and returns their sums. settled says that no compaction is under way.
 func (a *auditor) read(after int64) (fresh *sums, settled bool, err error) {
 	err = withoutPanics(func() (err error) {
-		tx := a.server.Backend().ConcurrentReadTx()
+		tx := beginRead(a.backend())
 		defer tx.RUnlock()
 		var r records
 		r.compacting, _ = mvcc.UnsafeReadScheduledCompact(tx)
@@ -105,9 +114,9 @@ func (a *auditor) audit() error {
 
 // startAuditor goes on from the sums that the database had at the start, until the member closes or is found damaged.
 func (m *Member) startAuditor() error {
-	a := &auditor{server: m.etcd.Server, sums: m.held.sums, suspect: make(chan struct{}, 1)}
+	a := &auditor{backend: m.etcd.Server.Backend, sums: m.held.sums, suspect: make(chan struct{}, 1)}
 	m.held.sums = nil
-	a.file = sumsFile{path: m.disk.sumsFile(), catalog: uint64(a.server.Cluster().ID())}
+	a.file = sumsFile{path: m.disk.sumsFile(), catalog: uint64(m.etcd.Server.Cluster().ID())}
 	if err := a.extend(); err != nil {
 		return err
 	}
