@@ -113,6 +113,36 @@ func (a *Archive) read(ctx context.Context, object string, offset int64, lengths
 	return nil, fmt.Errorf("%s: %w", object, err)
 }
 
+// withChecksum puts the checksum of an object's last block into its key, as in EPOCH-RANDOM_c0123abcd.index. So a manifest
+// says which contents it means without a new field, for which earlier releases would refuse it.
+func withChecksum(key string, object []byte) string {
+	extension := path.Ext(key)
+	return fmt.Sprintf("%s_c%08x%s", strings.TrimSuffix(key, extension), lastChecksum(object), extension)
+}
+
+// checksumIn returns the one in a key from withChecksum.
+func checksumIn(key string) (checksum uint32, ok bool) {
+	_, digits, _ := strings.Cut(strings.TrimSuffix(path.Base(key), path.Ext(key)), "_c")
+	n, err := strconv.ParseUint(digits, 16, 32)
+	return uint32(n), err == nil
+}
+
+// readLast is read for an object's last block, which must have the checksum in its key, if there is one.
+func (a *Archive) readLast(ctx context.Context, object string, offset, length int64) ([]byte, error) {
+	blocks, err := a.read(ctx, object, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	if checksum, ok := checksumIn(object); ok && checksum != table.Checksum(blocks[0]) {
+		return nil, misplaced(object)
+	}
+	return blocks[0], nil
+}
+
+func misplaced(object string) error {
+	return fmt.Errorf("%s: %w: it has the blocks of another object", object, ErrDamaged)
+}
+
 func split(b []byte, lengths []int64) (blocks [][]byte, err error) {
 	blocks = make([][]byte, len(lengths))
 	for i, n := range lengths {

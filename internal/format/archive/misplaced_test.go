@@ -26,7 +26,7 @@ func TestAnotherTablesManifestIsDamage(t *testing.T) {
 }
 
 // misplace archives the same number of names in two tables, and puts the other's object in the place of own's.
-func misplace(t *testing.T, n int, name func(id, i int) table.Name) (own *fixture, snap table.Snapshot) {
+func misplace(t *testing.T, n int, compacted bool, name func(id, i int) table.Name) (own *fixture, snap table.Snapshot) {
 	own, other, ctx := newFixture(t), newFixture(t), t.Context()
 	for id, f := range []*fixture{own, other} {
 		var names []table.Name
@@ -34,7 +34,7 @@ func misplace(t *testing.T, n int, name func(id, i int) table.Name) (own *fixtur
 			names = append(names, name(id, i))
 		}
 		f.add(names)
-		if s := seriesOf(names[0]); n > 1 {
+		if s := seriesOf(names[0]); compacted {
 			f.compact(s, 0, 1, false) // into an object of its own
 		}
 	}
@@ -47,7 +47,7 @@ func misplace(t *testing.T, n int, name func(id, i int) table.Name) (own *fixtur
 func keyOfTable(id, i int) table.Name { return key(2*i + id + 1) }
 
 func TestAnotherTablesHistoryIsDamage(t *testing.T) {
-	own, snap := misplace(t, 1, keyOfTable)
+	own, snap := misplace(t, 1, false, keyOfTable)
 	if all, err := own.history(snap, 0); !errors.Is(err, ErrDamaged) {
 		t.Errorf("it is read as %+v, %v", all, err)
 	}
@@ -61,18 +61,78 @@ func TestAnotherTablesSmallRunIsDamage(t *testing.T) {
 		return table.Name{Kind: table.ByProducer, Key: fmt.Sprint("p", id), Sequence: uint64(i + 1)}
 	}
 	for _, name := range []func(int, int) table.Name{keyOfTable, producer} {
-		own, snap := misplace(t, 10, name)
+		own, snap := misplace(t, 10, true, name)
 		if _, found, err := must(own.Names(t.Context(), snap.Root)).Lookup(t.Context(), name(0, 0)); err == nil {
 			t.Errorf("the lookup of %v says %v", name(0, 0), found)
 		}
 	}
 }
 
-// This shows an open bug, and is skipped for as long as it does. The manifest has neither the index nor the filter of a large run.
-func TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne(t *testing.T) {
-	own, snap := misplace(t, 5000, keyOfTable)
-	if _, found, err := must(own.Names(t.Context(), snap.Root)).Lookup(t.Context(), keyOfTable(0, 0)); err == nil && !found {
-		t.Skip("a name that has landed is taken for new")
+// The manifest has neither the index nor the filter of a large run.
+func TestAnotherTablesLargeRunIsDamage(t *testing.T) {
+	steady := func(id, i int) table.Name { // Its spans are asked, and not its filter.
+		return table.Name{Kind: table.ByProducer, Key: fmt.Sprint("p", id), Sequence: uint64(i + 1)}
+	}
+	for _, name := range []func(int, int) table.Name{keyOfTable, steady} {
+		for _, compacted := range []bool{true, false} {
+			own, snap := misplace(t, 5000, compacted, name)
+			if _, found, err := must(own.Names(t.Context(), snap.Root)).Lookup(t.Context(), name(0, 0)); !IsDamage(err) {
+				t.Errorf("compacted %v: the lookup of %v says %v, %v", compacted, name(0, 0), found, err)
+			}
+			s := seriesOf(name(0, 0))
+			if _, err := own.Compact(t.Context(), own.m, s, 0, 1, false, newKey); !IsDamage(err) {
+				t.Errorf("compacted %v: a compaction of the %v ends with %v", compacted, s, err)
+			}
+		}
+	}
+}
+
+func TestAnotherTablesLongHistoryIsDamage(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	var segments [2]Segment
+	for id := range segments {
+		var out []byte
+		w, p := historyWriter{out: &out}, &segments[id]
+		for v := range uint64(1000) { // A block for each makes the index too large for the manifest.
+			encodeRecord(&w.raw, &table.Record{Version: v + 1, Kind: table.Append, Time: int64(id + 1)})
+			w.added(1)
+			w.flush()
+		}
+		p.First, p.Last = 1, 1000
+		w.finish(p)
+		if err := f.upload(ctx, p, History, out, newKey); err != nil || p.Index != nil {
+			t.Fatalf("%v, with an index of %d bytes", err, len(p.Index))
+		}
+	}
+	_ = f.spy.Put(ctx, segments[0].Object, must(f.spy.Get(ctx, segments[1].Object, 0, -1)))
+	if err := f.readAll(ctx, f.m, History, &segments[0]); !errors.Is(err, ErrDamaged) {
+		t.Errorf("under the other's key: %v", err)
+	}
+	if err := f.readAll(ctx, f.m, History, &segments[1]); err != nil {
+		t.Errorf("under its own: %v", err)
+	}
+}
+
+// Reads would leave out the wrong rows, and erasure would destroy them.
+func TestAnotherListOfRemovedRowsIsDamage(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	var lists [2]RowList
+	for i := range lists {
+		var rows table.RowSetBuilder
+		for n := range table.RowID(maxInlineRowList) {
+			rows.Add(10*n + table.RowID(i))
+		}
+		if err := f.saveRowList(ctx, &lists[i], &rowList{all: rows.Finish()}, newKey); err != nil || lists[i].Object == "" {
+			t.Fatal(lists[i], err)
+		}
+	}
+	_ = f.spy.Put(ctx, lists[0].Object, must(f.spy.Get(ctx, lists[1].Object, 0, -1)))
+	f.restart()
+	if _, err := f.rowList(ctx, &lists[0]); !errors.Is(err, ErrDamaged) {
+		t.Errorf("under the other's key: %v", err)
+	}
+	if _, err := f.rowList(ctx, &lists[1]); err != nil {
+		t.Errorf("under its own: %v", err)
 	}
 }
 

@@ -83,8 +83,8 @@ func (a *Archive) Rebuild(ctx context.Context, m *Manifest, s Series, i int, new
 	var out []byte
 	p := Segment{First: old.First, Last: old.Last, Epoch: old.Epoch, Final: old.Final, Chained: old.Chained}
 	writeRun(&out, &p, entries, joinSpans(landed))
-	p.Object = newKey()
-	return p, a.store.Put(ctx, p.Object, out)
+	err = a.upload(ctx, &p, s, out, newKey)
+	return p, err
 }
 
 // spansBefore returns the newest spans that can be read of the chain that leads to the i-th run,

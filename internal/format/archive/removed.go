@@ -117,11 +117,11 @@ func (a *Archive) rowList(ctx context.Context, l *RowList) (*rowList, error) {
 }
 
 func (a *Archive) fetchRowList(ctx context.Context, l *RowList) (*rowList, error) {
-	blocks, err := a.read(ctx, l.Object, 0, l.Size)
+	block, err := a.readLast(ctx, l.Object, 0, l.Size)
 	if err != nil {
 		return nil, err
 	}
-	return parseRowList(blocks[0], l.Rows)
+	return parseRowList(block, l.Rows)
 }
 
 // saveRowList makes l hold contents, and uploads them if they are large.
@@ -133,7 +133,7 @@ func (a *Archive) saveRowList(ctx context.Context, l *RowList, contents *rowList
 		return nil
 	}
 	seal(&data, 0)
-	l.Object, l.Size = newKey(), int64(len(data))
+	l.Object, l.Size = withChecksum(newKey(), data), int64(len(data))
 	if err := a.store.Put(ctx, l.Object, data); err != nil {
 		return err
 	}

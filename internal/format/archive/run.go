@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -175,19 +176,34 @@ func writeRun(out *[]byte, p *Segment, entries []entry, joined []span) {
 		seal(out, start)
 		lengths[i] = int64(len(*out) - start)
 	}
+	filter := len(*out)
+	writeBloom(out, entries)
 	start := len(*out)
-	if writeBloom(out, entries); p.bloomBytes() <= maxInline {
-		p.Filter = slices.Clone((*out)[start : len(*out)-checksumSize])
-	}
-	start = len(*out)
 	index := &pb.SegmentIndex{Lengths: lengths, Fences: writeSpans(out, joined)}
 	for block := range slices.Chunk((*out)[start:], summaryBlockBytes+checksumSize) {
 		index.SpanChecksums = append(index.SpanChecksums, lastChecksum(block))
 	}
 	p.finish(out, index)
-	if p.Filter == nil {
-		p.Index = nil // a large run may be listed for ever, and only a repeat needs its buckets
+	if p.bloomBytes() <= maxInline {
+		p.Filter = slices.Clone((*out)[filter : start-checksumSize])
+		return
 	}
+	_, size := bloomShape(p.Count)
+	signature := p.signature()
+	for block := range slices.Chunk((*out)[filter:start], int(size)+checksumSize) {
+		bloom(block[:size]).add(signature)
+		binary.BigEndian.PutUint32(block[size:], table.Checksum(block[:size]))
+	}
+}
+
+// signature returns the probes of a name that is in every block of p's filter, and that no write has. By it a block shows
+// whose it is, without a request for the index. It is nil if the manifest has the filter, or an earlier release wrote it.
+func (p *Segment) signature() *probes {
+	checksum, known := p.indexChecksum()
+	if !known || p.Filter != nil {
+		return nil
+	}
+	return new(probesOf(hashOf(table.Name{Sequence: uint64(checksum)})))
 }
 
 // compactRuns appends the union of inputs to out. If it is given the final run before them, it

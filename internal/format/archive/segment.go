@@ -33,7 +33,7 @@ type Segment struct {
 	Object       string
 	Offset, Size int64
 	IndexSize    int64
-	// Index is a copy of the index if that is small.
+	// Index is a copy of the index. A large segment in an object of its own has the index's checksum in its key instead.
 	Index []byte
 	// Filter is a copy of a run's Bloom filter if that is small. It saves a new holder of a
 	// quiet table every request but the one for the manifest.
@@ -50,7 +50,7 @@ type Segment struct {
 	Chained bool
 }
 
-// maxInline is the largest index or filter that is copied into the manifest.
+// maxInline is the largest filter, and the largest index of a compacted segment, that is copied into the manifest.
 const maxInline = 4 << 10
 
 // Segments holds each Series, oldest segment first.
@@ -80,13 +80,19 @@ func (p *Segment) finish(out *[]byte, index *pb.SegmentIndex) {
 		end += n
 		index.Checksums = append(index.Checksums, lastChecksum((*out)[:end]))
 	}
-	start, encoded := len(*out), table.Marshal(index)
-	if len(encoded) <= maxInline {
-		p.Index = encoded
-	}
-	*out = append(*out, encoded...)
+	start := len(*out)
+	p.Index = table.Marshal(index)
+	*out = append(*out, p.Index...)
 	seal(out, start)
 	p.IndexSize, p.Size = int64(len(*out)-start), int64(len(*out))-p.Offset
+}
+
+// upload stores a finished segment in an object of its own. A large one may be listed for ever, so the manifest does not keep its index.
+func (a *Archive) upload(ctx context.Context, p *Segment, s Series, out []byte, newKey func() string) error {
+	if p.Object = newKey(); len(p.Index) > maxInline || s != History && p.Filter == nil {
+		p.Object, p.Index = withChecksum(p.Object, out), nil
+	}
+	return a.store.Put(ctx, p.Object, out)
 }
 
 // lastChecksum returns the checksum with which some blocks end.
@@ -103,21 +109,28 @@ func (a *Archive) readListed(ctx context.Context, p *Segment, checksums []uint32
 	}
 	for i, block := range blocks {
 		if first+i >= len(checksums) || checksums[first+i] != table.Checksum(block) {
-			return nil, fmt.Errorf("%s: %w: it has the blocks of another object", p.Object, ErrDamaged)
+			return nil, misplaced(p.Object)
 		}
 	}
 	return blocks, nil
+}
+
+// indexChecksum is what the manifest knows of p's contents. It knows nothing of a large segment from an earlier release.
+func (p *Segment) indexChecksum() (checksum uint32, known bool) {
+	if len(p.Index) > 0 {
+		return table.Checksum(p.Index), true
+	}
+	return checksumIn(p.Object)
 }
 
 // index returns the index of p, having checked that the blocks that it lists have this size in all.
 func (a *Archive) index(ctx context.Context, p *Segment, size int64) (*pb.SegmentIndex, error) {
 	encoded := p.Index
 	if len(encoded) == 0 {
-		blocks, err := a.read(ctx, p.Object, p.Offset+p.Size-p.IndexSize, p.IndexSize)
-		if err != nil {
+		var err error
+		if encoded, err = a.readLast(ctx, p.Object, p.Offset+p.Size-p.IndexSize, p.IndexSize); err != nil {
 			return nil, err
 		}
-		encoded = blocks[0]
 	}
 	index, err := table.Unmarshal(encoded, func(index *pb.SegmentIndex) (*pb.SegmentIndex, error) {
 		if len(index.Lengths) == 0 || !within(index.Lengths, maxSegmentSize) || sum(index.Lengths) != size {

@@ -84,8 +84,14 @@ func (r *run) loadIndex(ctx context.Context) (*pb.SegmentIndex, error) {
 }
 
 func (r *run) loadBloom(ctx context.Context, i int) (bloom, error) {
-	length := r.bloomBytes() / int64(len(r.bloom))
-	return r.loadBlock(ctx, &r.bloom[i], nil, i, r.Offset+r.bucketBytes()+int64(i)*length, length)
+	return r.loadBlock(ctx, &r.bloom[i], func(ctx context.Context) ([][]byte, error) {
+		length := r.bloomBytes() / int64(len(r.bloom))
+		blocks, err := r.archive.read(ctx, r.Object, r.Offset+r.bucketBytes()+int64(i)*length, length)
+		if signature := r.signature(); err == nil && signature != nil && !bloom(blocks[0]).mayHold(signature) {
+			return nil, misplaced(r.Object)
+		}
+		return blocks, err
+	})
 }
 
 func (r *run) loadSpans(ctx context.Context, i int) (spans, error) {
@@ -93,13 +99,15 @@ func (r *run) loadSpans(ctx context.Context, i int) (spans, error) {
 	if err != nil {
 		return nil, err
 	}
-	offset, length := r.spanBlock(i)
-	return r.loadBlock(ctx, &r.spans[i], checksums, i, offset, length)
+	return r.loadBlock(ctx, &r.spans[i], func(ctx context.Context) ([][]byte, error) {
+		offset, length := r.spanBlock(i)
+		return r.archive.readListed(ctx, &r.Segment, checksums, i, offset, length)
+	})
 }
 
-// spanChecksums returns none unless the manifest has the index. One in the object would be of whatever is under that key.
+// spanChecksums returns none unless the manifest has the index or its checksum. Otherwise it would be of whatever is under that key.
 func (r *run) spanChecksums(ctx context.Context) ([]uint32, error) {
-	if len(r.Index) == 0 {
+	if _, known := r.indexChecksum(); !known {
 		return nil, nil
 	}
 	index, err := r.loadIndex(ctx)
@@ -111,13 +119,13 @@ func (r *run) spanBlock(i int) (offset, length int64) {
 	return offset, min(r.Spans-int64(i)*spansPerBlock, spansPerBlock)*spanSize + checksumSize
 }
 
-func (r *run) loadBlock(ctx context.Context, s *slot[[]byte], checksums []uint32, i int, offset, length int64) ([]byte, error) {
+func (r *run) loadBlock(ctx context.Context, s *slot[[]byte], read func(context.Context) ([][]byte, error)) ([]byte, error) {
 	block, err := s.load(ctx, r, func(ctx context.Context) (*[]byte, int64, error) {
-		blocks, err := r.archive.readListed(ctx, &r.Segment, checksums, i, offset, length)
+		blocks, err := read(ctx)
 		if err != nil {
 			return nil, 0, err
 		}
-		return &blocks[0], length, nil
+		return &blocks[0], int64(len(blocks[0])) + checksumSize, nil
 	})
 	if err != nil {
 		return nil, err

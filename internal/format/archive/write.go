@@ -90,6 +90,6 @@ func (a *Archive) Compact(ctx context.Context, m *Manifest, s Series, from, to i
 	if err != nil {
 		return Segment{}, err
 	}
-	p.Object = newKey()
-	return p, a.store.Put(ctx, p.Object, out)
+	err = a.upload(ctx, &p, s, out, newKey)
+	return p, err
 }
