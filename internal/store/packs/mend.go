@@ -91,7 +91,9 @@ func (m *mender) step(ctx context.Context, s *Stores, v *view, n Node) error {
 		}
 		return err
 	}
-	*m = mender{mended: v.PackStores}
+	if *m = (mender{mended: v.PackStores}); v.current.Err() != nil {
+		m.startLooks = looksToNote // mendLog has given way, and the new list may show no trouble.
+	}
 	return nil
 }
 
@@ -118,15 +120,7 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 	var group errgroup.Group // One pack that is lost does not keep the others from being copied.
 	group.SetLimit(copiesAtOnce)
 	for key := range needed {
-		var holders, others []*zone
-		everywhere := false // A store that may be the only one to keep its disk lacks it.
-		for i, z := range v.zones {
-			if keys, there := has[z]; keys[key] {
-				holders = append(holders, z)
-			} else if there {
-				others, everywhere = append(others, z), everywhere || v.list[i].Suspect || onlySound(v.standings(), i)
-			}
-		}
+		holders, others, everywhere := v.whereIs(key, has)
 		lost = lost || len(others) == Zones
 		if len(holders) < Copies || everywhere {
 			group.Go(func() error {
@@ -152,7 +146,19 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 	return errors.Join(err, s.swap(ctx, v, next))
 }
 
-// mendLog gives each pack that has a part of the version log two copies in the stores that are there. No tail refers to
+// whereIs goes by the listings of the stores that are there. everywhere says that one which may be the only one to keep its disk lacks the pack.
+func (v *view) whereIs(key string, has map[*zone]map[string]bool) (holders, others []*zone, everywhere bool) {
+	for i, z := range v.zones {
+		if keys, there := has[z]; keys[key] {
+			holders = append(holders, z)
+		} else if there {
+			others, everywhere = append(others, z), everywhere || v.list[i].Suspect || onlySound(v.standings(), i)
+		}
+	}
+	return holders, others, everywhere
+}
+
+// mendLog is mend for each pack that has a part of the version log. No tail refers to
 // a part, so it goes by the listings. It gives way when the list changes: the mender then starts anew, with the rows.
 func (s *Stores) mendLog(ctx context.Context, v *view) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -163,8 +169,7 @@ func (s *Stores) mendLog(ctx context.Context, v *view) (err error) {
 			err = nil
 		}
 	}()
-	var there []*zone
-	holders := map[string][]*zone{}
+	has, parts := map[*zone]map[string]bool{}, map[string]int64{}
 	for i, z := range v.zones {
 		if z.away.Load() {
 			continue
@@ -174,25 +179,29 @@ func (s *Stores) mendLog(ctx context.Context, v *view) (err error) {
 		if err = cmp.Or(err, hasID(ctx, v, i)); err != nil {
 			return err
 		}
-		there = append(there, z)
+		has[z] = keys
 		for key := range keys {
-			if _, ok := table.LogOffset(key); ok {
-				holders[key] = append(holders[key], z)
+			if offset, ok := table.LogOffset(key); ok {
+				parts[key] = offset
 			}
 		}
 	}
-	if len(there) < Copies {
+	if len(has) < Copies {
 		return ErrAway
 	}
 	var group errgroup.Group
 	group.SetLimit(copiesAtOnce)
-	for key, has := range holders {
-		if len(has) >= Copies || ctx.Err() != nil {
+	for key, offset := range parts {
+		holders, others, everywhere := v.whereIs(key, has)
+		if len(holders) >= Copies && !everywhere || ctx.Err() != nil {
 			continue
 		}
+		sound := store.WithCheck(ctx, func(body []byte) error {
+			_, err := table.ParseLog(body[min(offset, int64(len(body))):])
+			return err
+		})
 		group.Go(func() error {
-			others := slices.DeleteFunc(slices.Clone(there), func(z *zone) bool { return z == has[0] })
-			if err := copyPack(ctx, key, has, others, false); !errors.Is(err, store.ErrNotFound) {
+			if err := copyPack(sound, key, holders, others, everywhere); !errors.Is(err, store.ErrNotFound) {
 				return err
 			}
 			return nil // Garbage collection was deleting it.
@@ -201,14 +210,23 @@ func (s *Stores) mendLog(ctx context.Context, v *view) (err error) {
 	return group.Wait()
 }
 
-// copyPack puts a pack into one of the others, or into all.
+// copyPack puts a pack into one of the others, or into all. It takes the first copy that can be read and passes store.Check.
 func copyPack(ctx context.Context, key string, holders, others []*zone, all bool) error {
 	if len(holders) == 0 {
 		return fmt.Errorf("none of the pack stores that are there has %s", key)
 	}
-	body, err := holders[0].Get(ctx, key, 0, -1)
+	var body []byte
+	var err error
+	for _, z := range holders {
+		if body, err = z.Get(ctx, key, 0, -1); err == nil {
+			err = store.Check(ctx, body)
+		}
+		if err == nil {
+			break
+		}
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", key, err)
 	}
 	for _, z := range others {
 		failed := z.Put(ctx, key, body)

@@ -250,7 +250,7 @@ func TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore(t *testing.T
 	var parts []string // No tail refers to them, not even to the one with rows.
 	for _, folder := range []string{table.StampPrefix, table.PackPrefix} {
 		part := table.Stamped(table.WithLog(folder+table.Position{Epoch: 1}.String()+"-a", 0), 1)
-		check(t, c.disk(1).Put(t.Context(), part, []byte("log")))
+		check(t, c.disk(1).Put(t.Context(), part, table.Log{}.Marshal()))
 		parts = append(parts, part)
 	}
 	s := c.admit()
@@ -259,5 +259,53 @@ func TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore(t *testing.T
 	for i := range 2 {
 		c.empty(i)
 		c.awaitTwoCopies(s, parts...)
+	}
+}
+
+// putPart puts a part of the version log into some of the disks.
+func (c *inUse) putPart(name string, disks ...int) string {
+	part := table.Stamped(table.WithLog(table.StampPrefix+table.Position{Epoch: 1}.String()+"-"+name, 0), 1)
+	for _, i := range disks {
+		check(c.t, c.disk(i).Put(c.t.Context(), part, table.Log{}.Marshal()))
+	}
+	return part
+}
+
+func (c *inUse) changeList(change func(packs.List)) {
+	state, _ := c.config.Catalog.State(c.t.Context())
+	list, err := packs.ParseList(state.PackStores)
+	check(c.t, err)
+	change(list)
+	_, err = c.config.Catalog.SwapPackStores(c.t.Context(), []byte(state.PackStores), list.Setting())
+	check(c.t, err)
+}
+
+// Two old disks were exchanged for the right ones while no node ran. Mending the rows ends the suspicion, and so changes the list.
+func TestTheVersionLogIsMendedWhenASuspicionEnds(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	part := c.putPart("a", 2)
+	c.changeList(func(l packs.List) { l[0].Suspect, l[1].Suspect, l[2].Suspect = true, true, true })
+	s := c.admit()
+	c.run(s)
+	c.awaitTwoCopies(s, part)
+}
+
+// The two others may be on old disks, and take their copies with them when the right ones come back.
+func TestTheOnlySoundStoreGetsASoundCopyOfEachPartOfTheVersionLog(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	parts := []string{c.putPart("a", 0, 1), c.putPart("b", 1)}
+	check(t, c.disk(0).Put(t.Context(), parts[1], []byte("damaged")))
+	c.changeList(func(l packs.List) { l[0].LackingSince, l[1].LackingSince = 1, 1 })
+	c.run(c.admit())
+	for _, part := range parts {
+		cluster.Eventually(t, 20*time.Second, func() error {
+			body, err := c.disk(2).Get(t.Context(), part, 0, -1)
+			if err == nil {
+				_, err = table.ParseLog(body)
+			}
+			return err
+		})
 	}
 }
