@@ -179,7 +179,7 @@ func TestEveryRowIsFoundWhateverTheSizesOfTheFiles(t *testing.T) {
 }
 
 func TestALostOrDamagedLookupIndexChangesNoAnswerAndIsMadeAgain(t *testing.T) {
-	for _, harm := range []string{"lost", "damaged", "cut short"} {
+	for _, harm := range []string{"lost", "damaged", "cut short", "misplaced"} {
 		t.Run(harm, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t)
@@ -192,6 +192,13 @@ func TestALostOrDamagedLookupIndexChangesNoAnswerAndIsMadeAgain(t *testing.T) {
 					must(t, w.objects.Put(t.Context(), object, make([]byte, len(body))))
 				} else if harm == "cut short" {
 					must(t, w.objects.Put(t.Context(), object, body[:10]))
+				} else if harm == "misplaced" { // by that of a table with other rows in files of the same sizes
+					other := newWorld(t)
+					other.files = 1000
+					other.grow(t, 100, 0)
+					sound, err := other.objects.Get(t.Context(), other.manifest(t).Files[0].Filter.Object(), 0, int64(len(body)))
+					must(t, err)
+					must(t, w.objects.Put(t.Context(), object, sound))
 				}
 				if problems := w.problems(t); !strings.Contains(problems, object) {
 					t.Errorf("verify found %q", problems)

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/parquet-go/parquet-go/bloom"
 
@@ -13,7 +15,7 @@ import (
 
 // A lookup index is to many files what a file's own index is to its row groups: it has one
 // split-block Bloom filter for each, cut into stripes by the key's top bits. Stripe s has the s-th
-// share of every filter, and then a checksum.
+// share of every filter, a signature and then a checksum. Earlier releases neither write nor read the signature.
 //
 // The groups' filters cannot serve for this. A month of a busy table has 300,000 groups, of which
 // some 375 would match any key by chance. With a filter for each file, about six files do.
@@ -27,6 +29,8 @@ const (
 	// keys matches more often by chance.
 	maxFilterBytes = 32 << 20
 	unitBits       = 3
+	// The key of an index whose stripes have signatures has signedInfix before its extension.
+	signedInfix, signatureSize = "_s", 4
 	// maxLookupConditions is how many of a read's conditions a lookup index is asked about.
 	maxLookupConditions = 4
 )
@@ -148,12 +152,30 @@ func (p FilterPart) Digest(sum uint32, first, count, n int) uint32 {
 	return sum
 }
 
-// AppendStripe appends the i-th of the n stripes of a new index.
-func AppendStripe(dst []byte, filters []FilterPart, i, n int) []byte {
+// IndexKey makes the key of a new index from that of any new object.
+func IndexKey(key string) string {
+	return strings.TrimSuffix(key, path.Ext(key)) + signedInfix + path.Ext(key)
+}
+
+func signatureOf(index *table.LookupIndex) uint32 {
+	return table.Checksum([]byte(path.Base(index.Object)))
+}
+
+// AreStripesOf is false for sound stripes of another index, as when the wrong object has been put back. They would hide rows.
+func AreStripesOf(index *table.LookupIndex, stripes [][]byte) bool {
+	return !strings.HasSuffix(index.Object, signedInfix+path.Ext(index.Object)) || !slices.ContainsFunc(stripes, func(stripe []byte) bool {
+		at := len(stripe) - checksumSize - signatureSize
+		return at < 0 || binary.LittleEndian.Uint32(stripe[at:]) != signatureOf(index)
+	})
+}
+
+// AppendStripe appends the i-th stripe of a new index.
+func AppendStripe(dst []byte, filters []FilterPart, i int, index *table.LookupIndex) []byte {
 	start := len(dst)
 	for _, p := range filters {
-		dst = p.appendShare(dst, i, n)
+		dst = p.appendShare(dst, i, index.Stripes)
 	}
+	dst = binary.LittleEndian.AppendUint32(dst, signatureOf(index))
 	return binary.LittleEndian.AppendUint32(dst, table.Checksum(dst[start:]))
 }
 
@@ -180,7 +202,7 @@ func LayOutIndex(files []table.DataFile) []table.FilterPlace {
 		places[i] = table.FilterPlace{Index: index, Offset: index.StripeSize}
 		index.StripeSize += shareSize(&files[i], index.Stripes)
 	}
-	index.StripeSize += checksumSize
+	index.StripeSize += signatureSize + checksumSize
 	return places
 }
 

@@ -35,7 +35,7 @@ func (s *Scanner) Index(ctx context.Context, id table.ID, key func() string, fil
 	}
 	places := rows.LayOutIndex(files)
 	index := places[0].Index
-	index.Object = key()
+	index.Object = rows.IndexKey(key())
 	r, w := io.Pipe()
 	written := make(chan error, 1)
 	go func() {
@@ -80,7 +80,7 @@ func (s *Scanner) writeIndex(ctx context.Context, id table.ID, w io.Writer, inde
 		}
 		out = out[:0]
 		for i := range perSlab {
-			out = rows.AppendStripe(out, filters, slab*perSlab+i, index.Stripes)
+			out = rows.AppendStripe(out, filters, slab*perSlab+i, index)
 		}
 		if _, err := w.Write(out); err != nil {
 			return err
@@ -106,6 +106,7 @@ func (s *Scanner) slabs(ctx context.Context, id table.ID, inputs []archive.Index
 						var extents []table.Extent
 						fetched[i], extents = rows.StripesAround(x.LookupIndex, slab, n)
 						fetched[i].Bytes, err = s.fetcher.fetch(ctx, x.Object, extents, false)
+						err = cmp.Or(err, checkStripes(x.LookupIndex, fetched[i].Bytes))
 						s.lostIndex(id, x.Object, err)
 						return err
 					})

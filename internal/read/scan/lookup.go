@@ -1,8 +1,10 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -52,13 +54,14 @@ func (s *Scanner) wantedFiles(ctx context.Context, p *plan) ([]wanted, error) {
 	group.SetLimit(indexesAtOnce(keys))
 	for object, positions := range byIndex {
 		group.Go(func() error {
-			extents := p.selection.LookupStripes(files[positions[0]].Filter.Index)
+			index := files[positions[0]].Filter.Index
+			extents := p.selection.LookupStripes(index)
 			stripes, ok := p.previewed.take(object, extents)
 			var err error
 			if !ok {
 				stripes, err = s.fetcher.fetch(ctx, object, extents, false)
 			}
-			if s.lostIndex(p.table, object, err) {
+			if err = cmp.Or(err, checkStripes(index, stripes)); s.lostIndex(p.table, object, err) {
 				return nil // Its files have all that it had.
 			} else if err != nil {
 				return err
@@ -91,6 +94,13 @@ func (s *Scanner) openEarly(ctx context.Context, p *plan, files []wanted) {
 		files[i].early = open
 		go func() { _, _ = open() }()
 	}
+}
+
+func checkStripes(index *table.LookupIndex, stripes [][]byte) error {
+	if !rows.AreStripesOf(index, stripes) {
+		return fmt.Errorf("%s has the stripes of another index: %w", index.Object, store.ErrDamaged)
+	}
+	return nil
 }
 
 // lostIndex reports whether err means that a lookup index is missing or damaged, and if so tells maintenance.
