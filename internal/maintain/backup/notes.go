@@ -67,14 +67,18 @@ func (n Notes) Changing(ctx context.Context, t *table.Snapshot, c table.Change) 
 	return withdraw, nil
 }
 
-// Revoked notes the hash of a revoked token. A revocation must work while the store is down, so the note comes
+// Revoked notes the hash of a revoked token, and takes its name away. A revocation must work while the store is down, so the note comes
 // after it, and is then tried again until ctx ends. At most every token that there is can be waiting.
 // The error is that of the first try, after which the revocation must not be acknowledged.
-func (n Notes) Revoked(ctx context.Context, hash string) error {
+func (n Notes) Revoked(ctx context.Context, hash, name string) error {
 	put := func() error {
 		ctx, cancel := context.WithTimeout(ctx, noteWait)
 		defer cancel()
-		return n.Store.Put(ctx, table.RevokedPrefix+hash, nil)
+		err := n.Store.Put(ctx, table.RevokedPrefix+hash, nil)
+		if err == nil { // Otherwise a restore would ask for the token to be made again.
+			n.Named(table.TokenNamesPrefix)(ctx, false, name)
+		}
+		return err
 	}
 	err := put()
 	if err == nil {

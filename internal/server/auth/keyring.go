@@ -41,9 +41,9 @@ type Keyring struct {
 	// OnRevoked is told the IDOf each token that could read, once it has left the copy. It must not
 	// block, and may be set before the Keyring is used.
 	OnRevoked func(id string)
-	// NoteRevocation, if it is set before the Keyring is used, is given the hash of each token that a user has or may have revoked through this node.
-	NoteRevocation func(hash string) error
-	// NoteNames is told of the tokens that have been made or removed through this node. It may be set before the Keyring is used.
+	// NoteRevocation, if it is set before the Keyring is used, is given the hash and the name of each token that a user has or may have revoked through this node.
+	NoteRevocation func(hash, name string) error
+	// NoteNames is told of the tokens that have been made or swept through this node. It may be set before the Keyring is used.
 	NoteNames func(ctx context.Context, exist bool, names ...string)
 	// AwaitStamp must succeed before a user's change is acknowledged. It may be set before the Keyring is used.
 	AwaitStamp func(context.Context) error

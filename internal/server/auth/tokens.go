@@ -159,10 +159,7 @@ func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 	})
 	var unnoted error
 	if k.NoteRevocation != nil && revoked != "" && (err == nil || errors.Is(err, table.ErrOutcomeUnknown)) {
-		unnoted = k.NoteRevocation(revoked)
-	}
-	if err == nil && unnoted == nil {
-		k.NoteNames(ctx, false, name)
+		unnoted = k.NoteRevocation(revoked, name)
 	}
 	if err == nil && expired {
 		return ErrNoSuchToken

@@ -325,7 +325,7 @@ func (n *Node) connect() (err error) {
 	n.archive.OnDamage = n.maintainer.Repair
 	scanner.OnLostIndex = n.maintainer.LostIndex
 	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
-	n.keyring.NoteRevocation = func(hash string) error { return notes.Revoked(n.ctx, hash) }
+	n.keyring.NoteRevocation = func(hash, name string) error { return notes.Revoked(n.ctx, hash, name) }
 	n.keyring.NoteNames = notes.Named(table.TokenNamesPrefix)
 	n.keyring.AwaitStamp = n.writes.AwaitStamp
 	n.vendor = n.bucket.Vendor(c.EngineRole)
