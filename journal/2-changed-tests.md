@@ -532,3 +532,6 @@ An engineer who made none of them read each one.
 | `TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy` | It became `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`, which demands two copies, also after two more losses. | [Its bug is fixed](r4-30-attack-on-the-version-log.md). Awaits a check. |
 | `TestAnotherTablesHistoryIsExpectedToPassForTheLostOne`, and the golden list of `TestFieldsStay` | It became `TestAnotherTablesHistoryIsDamage`, which demands the error. The list has two more fields. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Awaits a check. |
 | The planted bug `depot-sweep-takes-a-successor` | The bug follows its line. | [That line has changed](r4-30-lost-tokens-went-unnamed.md). The bug and the test that must catch it are the same. Awaits a check. |
+| `TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne` | It became `TestAnotherTablesLargeRunIsDamage`, which demands the error, for keys and for producers. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Not yet checked independently. |
+| `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore` | Its parts are now sound ones, and no longer any three bytes. | [A damaged part is not copied](r4-30-attack-on-the-version-log.md). Not yet checked independently. |
+| The planted bugs `scan-lost-index-rules-files-out` and `packs-lost-pack-raises-no-suspicion` | One line of context each. | The lines beside the bugs have changed. Not yet checked independently. |

@@ -9,3 +9,5 @@
 **The cost.** A client that doubles a slash after its base address used to be redirected, and must now be given the address without one. A client that shortens the path itself, as curl does, cannot be helped: write a dot in a name as `%2E`.
 
 **The test.** `TestAPathIsNeverRedirectedToAShorterOne`.
+
+A later attack on this, by reading alone, found nothing.

@@ -12,3 +12,5 @@ Nodes now note an empty list too, if the last note has another. That costs each 
 **What held.** A saved mark gives up a tail's log only after the tail is saved (`TestATailIsSavedBeforeASavedMarkGivesUpItsLog`).
 By reading: a mark is saved on condition that no restore has come between, a table that it leaves out is spared, and neither a move nor an undrop makes a table refer to a closed object.
 A stale node's note has the position at which its list was true, so a later one overrules it, and the rollback guard does not read notes.
+
+A later attack on these fixes, by reading, found only [what a manifest is still known by](r4-30-misplaced-objects.md).

@@ -20,3 +20,5 @@ and the tables took writes. When only 2ad277b8 had written, the restore refused,
 
 **The flood.** `TestOneTokensFloodIsNotAnothersProblem` held in six runs on a busy machine, as did a flood five times as long. In that, the log was a tenth of the bytes, and no part had over 35 KiB.
 So its one collapse was not seen again, and its cause is still not proved.
+
+**An attack on these four,** by reading, found nothing. A filler that is ended closes no gap, one whose gap is closed and opened again copies what is new, and a silence counts only while the catalog is known to have moved.

@@ -22,3 +22,7 @@ A restore now names both, and so needs `--accept-loss` for an empty table that i
 After the rows, mending now copies each pack whose name says that it has a part (`mendLog`, `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`).
 When a store returns or a cluster starts, that costs one more listing of each store, and a GET and a PUT for each such pack with one copy, also if it is no longer needed.
 A copy that races with garbage collection stays until the next round. As with rows, two disks that are lost before the copy is made still take a part with them.
+
+**The attack on the seventh** found two faults. The log was not mended at all if mending the rows ended a suspicion, since it gave way to that change of the list (`TestTheVersionLogIsMendedWhenASuspicionEnds`).
+And a part counted as safe on two stores that might both be on old disks, where rows get a third copy. Both now follow one rule, and only a copy that passes its checksum is spread
+(`TestTheOnlySoundStoreGetsASoundCopyOfEachPartOfTheVersionLog`). That costs the third copies. By reading, a part that comes back after its deletion is garbage again, and a restore passes over an abandoned history's parts however many copies they have.

@@ -10,3 +10,5 @@ or the only good backup, with one of a catalog that had been put back to an earl
 **The cost.** A job that always uses one name fails, and says why, until it is given another. FILE may no longer be a symbolic link. A `backup` that is killed can leave its temporary file.
 
 **The tests.** `TestABackupReplacesOnlyWhatItSupersedes` and `TestBackupDestroysNoOtherFile`.
+
+A later attack on this, by reading alone, found nothing.

@@ -15,3 +15,6 @@ and needs no `--accept-loss` for them. The notes have no secret and no hash, and
 
 **Still open.** Both are still lost (`TestALostCatalogIsExpectedToCostNewTokensAndEmptyNamespaces`). Namespaces could be brought back from notes that are ordered by the catalog's revision. That was not tried.
 Nothing is named if its note could not be stored, if an earlier release made it, or if the backup has an older one of that name which was not revoked, as with a namespace whose properties have changed.
+
+**The attack** found that `restore` asked for a revoked token to be made again, if the store had been down at the revocation. Its name now goes whenever the revocation is noted (`restore-asks-for-a-revoked-token-again`).
+It still stays if the node stops before that, or if only the deletion fails. Odd names, `..` in a path, `verify`, and a start on a store with these notes all held on real processes. With a paused store a request got its 504 within 4 s.

@@ -11,6 +11,21 @@ But where two tables' objects had blocks of the same sizes, one table showed the
 It costs 4 bytes a block and no request. Earlier releases skip the new fields and carry the index along as bytes, so it needs no new format, and their segments are read as before.
 `TestAnotherTablesHistoryIsDamage` and `TestAnotherTablesSmallRunIsDamage` show it.
 
-**Still open.** That does not reach a segment whose index is only in the object: a run of over about 1,300 names, or a history segment whose index is over 4 KiB. Nor does it reach those of earlier releases.
-For the large ones the manifest needs a field of its own, and earlier releases refuse a segment with a field that they do not know. That takes a new cluster format, which was not tried.
-`TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne` shows it.
+**The attack on that** found no false damage, but the same hole in two more kinds of object. Another list of removed rows passed, so reads would leave out the wrong rows and erasure would destroy them.
+Another lookup index passed too, and a lookup then missed its row. Large segments had been left open, since earlier releases refuse a manifest with a new field.
+
+**The third fix** needs no field, because those releases take any key.
+
+| object | what shows whose it is | test |
+| --- | --- | --- |
+| a checkpoint's segment | The manifest keeps its index, whatever its size. | `TestAnotherTablesLargeRunIsDamage` |
+| a large compacted segment | Its key has the checksum of its index. | the same, and `TestAnotherTablesLongHistoryIsDamage` |
+| a block of a large run's filter | It holds one more name, which is made from that checksum. So it is checked without the index, and another passes about once in 50,000 times. | `TestAnotherTablesLargeRunIsDamage` |
+| a list of removed rows | Its key has its checksum. | `TestAnotherListOfRemovedRowsIsDamage` |
+| a lookup index | Each stripe has the checksum of the key, which says so by ending in `_s`. | `TestALostOrDamagedLookupIndexChangesNoAnswerAndIsMadeAgain/misplaced` |
+
+It costs a manifest 6 bytes for every 256 names that are not yet compacted, and a stripe 4 bytes. The first look at a large run's spans now reads its index first.
+Clusters of 08d015a and of 2ad277b8 were upgraded, took 18,000 named writes and a large delete, and went back and forth once more. Both builds recognized the repeats, and passed `verify`. Those runs had no lookup index.
+
+**Still open.** Nothing records what the objects of earlier releases held, so they are read as before until they are replaced (`TestAnotherRunIsExpectedToPassForOneOfAnEarlierRelease`).
+By reading, a manifest is still known only by its size, its version and its files' table, so that of a checkpoint which lost a race could pass for the winner's.

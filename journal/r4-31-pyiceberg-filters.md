@@ -33,3 +33,5 @@ It costs each node that read once for each such file and alteration, in a table 
 Older files of a widened decimal are not copied, and PyIceberg raises an error there for a constant beyond the old precision.
 
 **The tests.** `test_engines_filter_a_large_table_after_an_alteration`, `test_pyiceberg_filters_rows_from_before_an_alteration`, and the case `pyiceberg-filter-is-wrong-after-an-alteration`.
+
+**An attack on the footers and the withheld append,** by reading, found no wrong answer. DuckDB should get that append's error if it travels to the very millisecond of its version.

@@ -19,3 +19,5 @@ So a single node that gets a new name at each start must live that long to expir
 
 **What is left.** After that wait, or those 16 restarts, the node is a cluster of one, and two wrong clocks still expire young rows (`TestANodeThatStaysAloneIsExpectedToTrustTwoWrongClocks`).
 It can't tell a clock that is ahead from a long stop: no epoch ends while all nodes are down, so going by epochs would keep rows for as long again as every stop has lasted.
+
+A later attack on this, by reading alone, found nothing.

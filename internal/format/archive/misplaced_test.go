@@ -87,6 +87,17 @@ func TestAnotherTablesLargeRunIsDamage(t *testing.T) {
 	}
 }
 
+// This shows an open bug, and is skipped for as long as it does. An earlier release has left no checksum of a large run.
+func TestAnotherRunIsExpectedToPassForOneOfAnEarlierRelease(t *testing.T) {
+	own, _ := misplace(t, 5000, true, keyOfTable)
+	p, plain := &own.m.Segments[Keys][0], newKey()
+	_ = own.spy.Put(t.Context(), plain, must(own.spy.Get(t.Context(), p.Object, 0, -1)))
+	p.Object = plain
+	if _, found, err := must(own.Names(t.Context(), own.save().Root)).Lookup(t.Context(), keyOfTable(0, 0)); err == nil && !found {
+		t.Skip("a name that has landed is taken for new")
+	}
+}
+
 func TestAnotherTablesLongHistoryIsDamage(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	var segments [2]Segment
