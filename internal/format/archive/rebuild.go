@@ -46,8 +46,8 @@ func (a *Archive) Rebuild(ctx context.Context, m *Manifest, s Series, i int, new
 	if err != nil {
 		return Segment{}, err
 	}
-	p.Object = newKey()
-	return p, a.store.Put(ctx, p.Object, out)
+	err = a.upload(ctx, &p, s, out, newKey)
+	return p, err
 }
 
 // rebuild makes that run in memory.

@@ -21,7 +21,7 @@ const (
 )
 
 type standIn struct {
-	Segment // at offset 0
+	Segment // at offset 0, and with its Index
 	bytes   []byte
 	// failed, unless it is zero, is when the history turned out to be damaged too.
 	failed time.Time
@@ -86,6 +86,11 @@ func (r *run) remake(ctx context.Context, m *Manifest) (*standIn, error) {
 // read is readListed for blocks of r.
 func (r *run) read(ctx context.Context, checksums []uint32, first int, offset int64, lengths ...int64) ([][]byte, error) {
 	blocks, err := r.archive.readListed(ctx, &r.Segment, checksums, first, offset, lengths...)
+	return r.orStandIn(ctx, blocks, err, offset, lengths...)
+}
+
+// orStandIn takes the outcome of a read of r's blocks, and returns it unless a stand-in has to supply them.
+func (r *run) orStandIn(ctx context.Context, blocks [][]byte, err error, offset int64, lengths ...int64) ([][]byte, error) {
 	if s := r.standIn(ctx, err); s != nil {
 		// A copy, since whoever keeps a block counts only its own size.
 		return split(slices.Clone(s.bytes[offset-r.Offset:][:sum(lengths)]), lengths)
@@ -97,9 +102,7 @@ func (r *run) read(ctx context.Context, checksums []uint32, first int, offset in
 func (r *run) readIndex(ctx context.Context) (*pb.SegmentIndex, error) {
 	index, err := r.archive.index(ctx, &r.Segment, r.bucketBytes())
 	if s := r.standIn(ctx, err); s != nil {
-		p := s.Segment
-		p.Index = slices.Clone(s.bytes[p.Size-p.IndexSize : p.Size-checksumSize])
-		return r.archive.index(ctx, &p, r.bucketBytes())
+		return r.archive.index(ctx, &s.Segment, r.bucketBytes())
 	}
 	return index, err
 }
