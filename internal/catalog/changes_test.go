@@ -62,16 +62,16 @@ func TestACatchUpLeavesALongTailToAGapAndRepeatsNoCallThatWasAnswered(t *testing
 	if must(t, err); !maps.Equal(gaps.Claims, map[table.ID]int64{long: 0}) {
 		t.Fatalf("the gaps are %v", gaps)
 	}
-	gap, err := c.ClaimGap(t.Context(), long, 0, false)
+	gap, err := c.ClaimGap(t.Context(), long, 0)
 	must(t, err)
-	if second, err := c.ClaimGap(t.Context(), long, 0, false); second != nil || err != nil || gap.Head.Version != 2500 {
+	if second, err := c.ClaimGap(t.Context(), long, 0); second != nil || err != nil || gap.Head.Version != 2500 {
 		t.Fatalf("the first claim gave %v, and the second %v: %v", gap, second, err)
 	}
 	catchUp(t, c, 1)
 	if closed, err := c.CloseGap(t.Context(), long, gap.Revision); closed || err != nil {
 		t.Fatalf("a gap was closed that had been opened again: %v", err)
 	}
-	if gap, err = c.ClaimGap(t.Context(), long, catalog.AnyClaim, false); err != nil || gap.After != 0 {
+	if gap, err = c.ClaimGap(t.Context(), long, catalog.AnyClaim); err != nil || gap.After != 0 {
 		t.Fatalf("it is now %v: %v", gap, err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())

@@ -20,7 +20,15 @@ const maxFormer = 4096
 const everyName = ""
 
 func putFormer(name string, id table.ID, epoch table.Epoch) *pb.RequestOp {
-	return put(formerPrefix+name+"/"+string(number(uint64(id)))+string(number(uint64(epoch))), nil)
+	return put(noteKey(formerPrefix, name, id, epoch), nil)
+}
+
+func noteKey(prefix, name string, id table.ID, epoch table.Epoch) string {
+	return prefix + name + "/" + string(number(uint64(id))) + string(number(uint64(epoch)))
+}
+
+func endOfNote(key []byte) (table.ID, table.Epoch) {
+	return table.ID(numberAtEnd(key[:len(key)-8])), table.Epoch(numberAtEnd(key))
 }
 
 // NoteFormerTable notes that a table is about to give up a canonical name, by a change of this epoch.
@@ -49,12 +57,23 @@ func (c *Client) NoteFormerTable(ctx context.Context, name string, id table.ID, 
 }
 
 // Forgotten stands for the notes that have made room, of one name and of those that share its hash. It is zero if there are none.
+// A restore also leaves one for all names, if it cannot tell which ones a table has had.
 type Forgotten struct {
 	Epoch table.Epoch // of the newest
 	At    time.Time   // when that was removed, by the clock of the node that did it
 }
 
+func (f Forgotten) with(g Forgotten) Forgotten {
+	if f.Epoch = max(f.Epoch, g.Epoch); g.At.After(f.At) {
+		f.At = g.At
+	}
+	return f
+}
+
 func forgottenGroup(name string) string {
+	if name == everyName {
+		return forgottenPrefix + "/"
+	}
 	return fmt.Sprintf("%s%03x/", forgottenPrefix, table.Checksum([]byte(name))%maxFormer)
 }
 
@@ -77,16 +96,17 @@ func (c *Client) FormerTables(ctx context.Context, name string) (map[table.ID]ta
 
 // Tenures is FormerTables, and says what that may lack.
 func (c *Client) Tenures(ctx context.Context, name string) (t Tenures, _ error) {
-	resp, err := c.do(ctx, getAll(formerPrefix+name+"/"), getAll(formerPrefix+everyName+"/"), getAll(forgottenGroup(name)))
+	resp, err := c.do(ctx, getAll(formerPrefix+name+"/"), getAll(formerPrefix+everyName+"/"), getAll(forgottenGroup(name)), getAll(forgottenGroup(everyName)))
 	if err != nil {
 		return t, err
 	}
-	for _, kv := range found(resp, 2) { // the newest is last
-		t.Forgotten = Forgotten{table.Epoch(numberAtEnd(kv.Key[:len(kv.Key)-8])), time.UnixMilli(int64(numberAtEnd(kv.Key)))}
+	for _, kv := range slices.Concat(found(resp, 2), found(resp, 3)) {
+		t.Forgotten = t.Forgotten.with(Forgotten{table.Epoch(numberAtEnd(kv.Key[:len(kv.Key)-8])), time.UnixMilli(int64(numberAtEnd(kv.Key)))})
 	}
 	t.Tables = map[table.ID]table.Epoch{}
 	for _, kv := range slices.Concat(found(resp, 0), found(resp, 1)) { // in order of id, and then of epoch
-		t.Tables[table.ID(numberAtEnd(kv.Key[:len(kv.Key)-8]))] = table.Epoch(numberAtEnd(kv.Key))
+		id, epoch := endOfNote(kv.Key)
+		t.Tables[id] = epoch
 	}
 	return t, nil
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// gapPrefix is followed by a table's id. The value is a revision, after which the log may lack that table's versions.
 	gapPrefix = Prefix + "log-gap/"
-	// A key under fillingPrefix is written now and then by the node that fills that table's gap. It is empty unless the store is full.
+	// A key under fillingPrefix is written now and then by the node that fills that table's gap.
 	fillingPrefix = Prefix + "log-filling/"
 )
 
@@ -80,7 +80,6 @@ func (c *Client) openGaps(ctx context.Context, ids []table.ID, after int64, gaps
 // Gaps is the tables of which the log lacks versions.
 type Gaps struct {
 	Claims map[table.ID]int64 // for each, the revision of the last claim to fill its gap, or 0
-	Full   bool               // the latest claim says that the store has no room for that
 }
 
 // Gaps reads them.
@@ -93,11 +92,8 @@ func (c *Client) Gaps(ctx context.Context) (Gaps, error) {
 	for _, kv := range found(resp, 0) {
 		gaps.Claims[table.ID(numberAtEnd(kv.Key))] = 0
 	}
-	latest := lastChange(resp, 1)
 	for _, kv := range found(resp, 1) {
-		if gaps.Claims[table.ID(numberAtEnd(kv.Key))] = kv.ModRevision; kv.ModRevision == latest {
-			gaps.Full = len(kv.Value) > 0
-		}
+		gaps.Claims[table.ID(numberAtEnd(kv.Key))] = kv.ModRevision
 	}
 	return gaps, nil
 }
@@ -111,14 +107,10 @@ type Gap struct {
 }
 
 // ClaimGap tells other nodes that this one is filling a gap. It returns nil if that is closed, or has had another claim than the given one.
-func (c *Client) ClaimGap(ctx context.Context, id table.ID, claim int64, full bool) (*Gap, error) {
-	var note []byte
-	if full {
-		note = []byte("full")
-	}
+func (c *Client) ClaimGap(ctx context.Context, id table.ID, claim int64) (*Gap, error) {
 	req := &pb.TxnRequest{
 		Compare: []*pb.Compare{changedAt(gapKey(id), pb.Compare_GREATER, 0)},
-		Success: []*pb.RequestOp{put(fillingKey(id), note), get(gapKey(id)), getRoot(id), getRecords(id, NoTail, 0, 1), get(epochKey), get(restoreKey)},
+		Success: []*pb.RequestOp{put(fillingKey(id), nil), get(gapKey(id)), getRoot(id), getRecords(id, NoTail, 0, 1), get(epochKey), get(restoreKey)},
 	}
 	if claim != AnyClaim {
 		req.Compare = append(req.Compare, changedAt(fillingKey(id), pb.Compare_EQUAL, claim))

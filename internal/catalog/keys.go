@@ -36,6 +36,7 @@ const (
 	releasedPrefix  = Prefix + "released/"
 	formerPrefix    = Prefix + "former/"    // see former.go
 	forgottenPrefix = Prefix + "forgotten/" // likewise
+	unorderedPrefix = Prefix + "unordered/" // see LastReleased
 	namespacePrefix = Prefix + "namespace/"
 	// A new table's id is the value of idBaseKey plus the number of times that idCounterKey
 	// has been written, which etcd counts itself. So creations never conflict with each other.

@@ -37,7 +37,7 @@ type Contents struct {
 var ErrInUse = errors.New("a node or another restore has used the catalog meanwhile: stop them all, and run this again")
 
 // tracePrefixes start the keys without values that tables leave behind when they lose a name.
-var tracePrefixes = []string{formerPrefix, forgottenPrefix, namespacePrefix}
+var tracePrefixes = []string{formerPrefix, forgottenPrefix, unorderedPrefix, namespacePrefix}
 
 // Traces returns the keys that remember namespaces, and which tables have had which names, the latter oldest first.
 func (c *Client) Traces(ctx context.Context) (keys []string, _ error) {

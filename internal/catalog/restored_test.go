@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -37,6 +38,61 @@ func TestANodeThatSleptThroughARestoreCanNeitherReadNorWrite(t *testing.T) {
 		if value, err := connect(true).Setting(ctx, "k"); value != nil || err != nil {
 			t.Errorf("a node that starts afterwards reads %q, %v", value, err)
 		}
+	}
+}
+
+// A restore starts the revisions anew, and does not keep the keys that say when a name was given up.
+func TestARequestFromBeforeARestoreTakesNoNameThatMayHaveChangedHands(t *testing.T) {
+	etcd := etcdtest.Start(t)
+	restore := func(all catalog.Contents) (*catalog.Client, context.Context) {
+		c, err := catalog.Open(catalog.Config{Endpoints: etcd.Endpoints, TLS: etcd.TLS, Held: true})
+		must(t, err)
+		t.Cleanup(c.Close)
+		c.Release()
+		must(t, c.Overwrite(t.Context(), all))
+		_, err = c.State(t.Context())
+		must(t, err)
+		return c, table.WithStart(t.Context(), table.Start{Revision: c.StartRevision() + 1000})
+	}
+	_, late := restore(catalog.Contents{Cluster: "c", Epoch: 5})
+	all := catalog.Contents{Cluster: "c", Epoch: 9}
+	all.AddReleases([]catalog.Release{{Name: "dropped", Table: 1, Epoch: 5}})
+	c, fresh := restore(all)
+	if _, err := c.Create(late, "dropped", schema); !errors.Is(err, table.ErrOvertaken) {
+		t.Errorf("a late creation of a table that was dropped since: %v", err)
+	}
+	_, err := c.Create(late, "other", schema)
+	must(t, err)
+	_, err = c.Create(fresh, "dropped", schema)
+	must(t, err)
+	made, err := c.PutToken(fresh, catalog.TokenID{}, tokenID("k"), []byte("record"))
+	must(t, err)
+	if got, err := c.RevokeToken(late, catalog.TokenID{}, "k", nil); made != catalog.TokenChanged || got != catalog.TokenOvertaken || err != nil {
+		t.Errorf("a late revocation of an earlier token of the name: %v, %v", got, err)
+	}
+}
+
+func TestARestoreMakesUpNoOrderOfDrops(t *testing.T) {
+	c, ctx := open(t), t.Context()
+	must(t, c.NoteFormerTable(ctx, "scans", 2, 1))
+	all := catalog.Contents{Cluster: "c", Epoch: 5, Tables: []table.Snapshot{{ID: 1}, {ID: 2}}}
+	for i := range all.Tables {
+		all.Tables[i].Root = table.NewRoot("scans", schema)
+		all.Tables[i].Root.Dropped = 1
+	}
+	for _, releases := range [][]catalog.Release{{{Name: "scans", Table: 1, Epoch: 1}}, nil} { // A second restore knows no more.
+		var err error
+		all.Traces, err = c.Traces(ctx)
+		must(t, err)
+		all.AddReleases(releases)
+		must(t, c.Overwrite(ctx, all))
+		if at, err := c.LastReleased(ctx, "scans"); err != nil || len(at) != 2 || at[1] != at[2] {
+			t.Errorf("got %v, %v", at, err)
+		}
+	}
+	must(t, c.NoteFormerTable(ctx, "scans", 1, 5))
+	if at, err := c.LastReleased(ctx, "scans"); err != nil || at[1] <= at[2] {
+		t.Errorf("after a later drop, got %v, %v", at, err)
 	}
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -20,7 +21,7 @@ func tokenReleasedKey(name string) string {
 
 // notWrittenSinceStart returns the condition that a key is as it was when the request began, if that is known.
 func notWrittenSinceStart(ctx context.Context, key string) []*pb.Compare {
-	revision := table.StartOf(ctx).Revision
+	revision := revisionAtStart(ctx)
 	if revision == 0 {
 		return nil
 	}
@@ -31,19 +32,62 @@ func notWrittenSinceStart(ctx context.Context, key string) []*pb.Compare {
 
 // writtenSinceStart reports whether that condition has failed, given the key as a transaction's i-th answer.
 func writtenSinceStart(ctx context.Context, resp *pb.TxnResponse, i int) bool {
-	revision, kvs := table.StartOf(ctx).Revision, found(resp, i)
+	revision, kvs := revisionAtStart(ctx), found(resp, i)
 	return revision != 0 && len(kvs) > 0 && kvs[0].ModRevision > revision
 }
 
+// revisionBits is the part of a table.Start's Revision that is the catalog's. The bits above tell the last restore, which starts revisions anew.
+const revisionBits = 43
+
+// StartRevision returns what a request that begins now is to carry as its table.Start's Revision.
+func (c *Client) StartRevision() int64 { return c.restoreBits() | c.Revision() }
+
+func (c *Client) restoreBits() int64 {
+	if restore := c.lastRestore.Load(); restore != nil {
+		return int64(epochOfRestore(*restore)) << revisionBits & math.MaxInt64
+	}
+	return 0
+}
+
+func revisionAtStart(ctx context.Context) int64 {
+	return table.StartOf(ctx).Revision & (1<<revisionBits - 1)
+}
+
+// beganBeforeRestore reports whether a request's revision is of a catalog that has been replaced since, and so means nothing here.
+func (c *Client) beganBeforeRestore(ctx context.Context) bool {
+	revision := table.StartOf(ctx).Revision
+	return revision != 0 && revision-revisionAtStart(ctx) != c.restoreBits()
+}
+
+// checkNotReleased stands in for notWrittenSinceStart across a restore. It passes only a name that no table has given up.
+func (c *Client) checkNotReleased(ctx context.Context, name string) error {
+	if !c.beganBeforeRestore(ctx) {
+		return nil
+	}
+	all, err := c.Tenures(ctx, name)
+	if delete(all.Tables, 0); len(all.Tables) > 0 || !all.Forgotten.At.IsZero() {
+		return table.ErrOvertaken
+	}
+	return err
+}
+
 // LastReleased returns, for each table that was noted for a name, a revision from just before it last gave the name up.
+// That is 0 if it came before a restore which could not tell the order, and which has said so under unorderedPrefix.
 func (c *Client) LastReleased(ctx context.Context, name string) (map[table.ID]int64, error) {
-	resp, err := c.do(ctx, getAll(formerPrefix+name+"/"))
+	resp, err := c.do(ctx, getAll(formerPrefix+name+"/"), getAll(unorderedPrefix+name+"/"))
 	if err != nil {
 		return nil, err
 	}
-	revisions := map[table.ID]int64{}
+	revisions, restored := map[table.ID]int64{}, map[table.ID]table.Epoch{}
+	for _, kv := range found(resp, 1) {
+		id, epoch := endOfNote(kv.Key)
+		restored[id] = epoch
+	}
 	for _, kv := range found(resp, 0) {
-		id := table.ID(numberAtEnd(kv.Key[:len(kv.Key)-8]))
+		id, epoch := endOfNote(kv.Key)
+		if epoch < restored[id] {
+			kv.ModRevision = 0
+		}
 		revisions[id] = max(revisions[id], kv.ModRevision)
 	}
 	return revisions, nil

@@ -65,6 +65,9 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	if tooLate(ctx, resp, 3) {
 		return 0, table.ErrTooLate
 	}
+	if err := c.checkNotReleased(ctx, root.Name); err != nil {
+		return 0, err
+	}
 	id := table.ID(numberAtEnd(valueOf(resp, 2)) + uint64(found(resp, 1)[0].Version))
 	// A copy of this request may arrive late. It must not bring the table back to version 0,
 	// even after the table has been erased, which takes at least so many epochs.

@@ -208,6 +208,9 @@ func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, en
 			Failure: []*pb.RequestOp{get(tokenPageKey), get(nameKey), get(askerKey), get(watched), get(epochKey)},
 		}
 		request.Compare = append(request.Compare, notTooLate(ctx)...)
+		if c.beganBeforeRestore(ctx) { // which keeps no record of when a token's name has changed hands
+			request.Compare = append(request.Compare, is(clusterKey, nil)) // which is false
+		}
 		if asker != (TokenID{}) {
 			// Together these say that the value starts with the hash. Both fail for an absent key.
 			request.Compare = append(request.Compare,
@@ -231,7 +234,7 @@ func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, en
 		if string(valueOf(resp, 1)) != string(entry) {
 			return TokenNameRefused, nil
 		}
-		if writtenSinceStart(ctx, resp, 3) {
+		if writtenSinceStart(ctx, resp, 3) || c.beganBeforeRestore(ctx) {
 			return TokenOvertaken, nil
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
@@ -273,3 +274,5 @@ func measureCost(t *testing.T, tables, seconds int) {
 }
 
 func (*instant) Forget(context.Context, table.ID) error { return nil }
+
+func (*instant) Releases(context.Context, table.ID) ([]catalog.Release, error) { return nil, nil }

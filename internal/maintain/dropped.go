@@ -75,7 +75,7 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 			return err
 		}
 	}
-	if err := c.Store.Put(ctx, table.ErasedKey(s.ID), nil); err != nil {
+	if err := c.noteErased(ctx, s); err != nil {
 		return err
 	}
 	if err := c.delete(ctx, c.keysUnder(ctx, table.Prefix(s.ID), table.DroppedPrefixOf(s.ID), table.CreatedPrefixOf(s.ID), table.LoadNotesPrefixOf(s.ID))); err != nil {
@@ -83,6 +83,22 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	}
 	c.Log.Info("erased a dropped table", "table", s.Root.Name, "table_id", s.ID)
 	return c.Catalog.Forget(ctx, s.ID)
+}
+
+// noteErased keeps the table's names, which only the catalog will know from now on. A restore can do without them, at a cost.
+func (c *collector) noteErased(ctx context.Context, s *table.Snapshot) error {
+	releases, err := c.Catalog.Releases(ctx, s.ID)
+	if err != nil {
+		return err
+	}
+	names := table.FormerNames{s.Root.Name: s.Root.Dropped}
+	for _, r := range releases {
+		names[r.Name] = max(names[r.Name], r.Epoch)
+	}
+	if err := c.Store.Put(ctx, table.ErasedKey(s.ID), names.Marshal()); !errors.Is(err, store.ErrFull) {
+		return err
+	}
+	return c.Store.Put(ctx, table.ErasedKey(s.ID), nil)
 }
 
 func (c *collector) keysUnder(ctx context.Context, prefixes ...string) iter.Seq2[string, error] {

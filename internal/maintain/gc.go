@@ -197,7 +197,7 @@ func (c *collector) trimQuiet(ctx context.Context, snaps []table.Snapshot) error
 // markPacks finishes a pending mark by reading the few tails that it still waits for.
 func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Epoch) error {
 	var mu sync.Mutex
-	reached := map[string]bool{}
+	reached, epoch := map[string]bool{}, p.epoch
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTailsAtOnce)
 	for id := range p.waiting {
@@ -215,6 +215,16 @@ func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Ep
 			mu.Lock()
 			defer mu.Unlock()
 			ended = max(ended, snap.Epoch)
+			// Only garbage collection can make room, so it goes on. But it stops short of the packs in which that tail is logged.
+			if errors.Is(err, store.ErrFull) {
+				c.note("delete", id, err)
+				for _, r := range snap.Tail {
+					if r.Kind != table.Checkpoint {
+						epoch = min(epoch, r.Epoch+table.OpenEpochs-1)
+					}
+				}
+				err = nil
+			}
 			for _, r := range snap.Tail {
 				for _, w := range r.Writes {
 					if Garbage(w.File.Object, p.epoch, reached) {
@@ -228,7 +238,7 @@ func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Ep
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	c.packs = append(c.packs, mark[map[string]bool]{p.epoch, ended + c.Limits.PackGraceEpochs, reached})
+	c.packs = append(c.packs, mark[map[string]bool]{epoch, ended + c.Limits.PackGraceEpochs, reached})
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -162,6 +163,43 @@ func TestATailThatOutlivesItsLogIsSavedOnceAndKeptUntilACheckpoint(t *testing.T)
 		}
 		if tails := collect(); tails != nil {
 			t.Errorf("after a checkpoint the store has %v", tails)
+		}
+	})
+}
+
+// full takes no object.
+type full struct{ store.Store }
+
+func (full) Put(context.Context, string, []byte) error { return store.ErrFull }
+
+func TestAFullStoreKeepsTheLogOfATailThatItCannotSave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(1)
+		garbage := table.PackPrefixOf(1) + "a"
+		time.Sleep(2 * table.EpochLength)
+		c.write(1, "key", table.PackPrefixOf(c.Epoch())+"a")
+		c.tables[0].Tail[0].Epoch = c.Epoch()
+		log := table.StampPrefix + table.Position{Epoch: c.Epoch()}.String()
+		_, _ = c.Memory.Put(t.Context(), garbage, nil), c.Memory.Put(t.Context(), log, nil)
+		gc := newCollector(c.maintainer())
+		gc.Node, gc.SaveTails = guarded{c}, true
+		left := func(s store.Store) (keys []string) {
+			gc.Store = s
+			for range 2 * DefaultLimits.GraceEpochs {
+				_ = gc.step(t.Context())
+				time.Sleep(table.EpochLength)
+			}
+			return slices.DeleteFunc([]string{garbage, log}, func(key string) bool {
+				_, err := c.Get(t.Context(), key, 0, -1)
+				return err != nil
+			})
+		}
+		roomy := gc.Store
+		if keys := left(full{roomy}); !slices.Equal(keys, []string{log}) {
+			t.Errorf("the full store has %v", keys)
+		}
+		if keys := left(roomy); len(keys) > 0 {
+			t.Errorf("once the tail is saved, it has %v", keys)
 		}
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
@@ -51,6 +52,7 @@ type Catalog interface {
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Untrimmed(ctx context.Context, id table.ID) ([]table.Record, error)
 	Trim(ctx context.Context, id table.ID, through uint64) error
+	Releases(ctx context.Context, id table.ID) ([]catalog.Release, error)
 	Forget(ctx context.Context, id table.ID) error
 }
 

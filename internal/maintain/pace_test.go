@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -181,3 +182,5 @@ func cpuTime() time.Duration {
 }
 
 func (*distant) Forget(context.Context, table.ID) error { return nil }
+
+func (*distant) Releases(context.Context, table.ID) ([]catalog.Release, error) { return nil, nil }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -62,9 +61,6 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 	err := c.Store.Put(ctx, table.NewTailKey(id, e, last), log.Marshal())
 	if err == nil {
 		c.saved.Store(id, last)
-	} else if errors.Is(err, store.ErrFull) {
-		c.note("delete", id, err)
-		return nil // Only garbage collection can make room.
 	}
 	return err
 }

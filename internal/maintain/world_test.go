@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
@@ -305,6 +306,8 @@ func (l maintainerLink) Heads(ctx context.Context, ids []table.ID) (all []table.
 }
 
 func (maintainerLink) Forget(context.Context, table.ID) error { return nil }
+
+func (maintainerLink) Releases(context.Context, table.ID) ([]catalog.Release, error) { return nil, nil }
 
 func (l maintainerLink) Trim(ctx context.Context, id table.ID, through uint64) error {
 	return l.do(ctx, fmt.Sprint("trim", id), func() error {

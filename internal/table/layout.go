@@ -87,7 +87,7 @@ func LoadNoteKey(id ID, name string) string {
 	return fmt.Sprintf("%s%x", LoadNotesPrefixOf(id), digest[:16])
 }
 
-// DroppedPrefix holds empty objects that tell a restore, and garbage collection, which tables a
+// DroppedPrefix holds objects that tell a restore, and garbage collection, which tables a
 // user has dropped. They are written only after the version that they tell of has landed.
 const DroppedPrefix = "dropped-tables/"
 
@@ -99,7 +99,7 @@ func DroppedKey(id ID, version uint64) string {
 // DroppedPrefixOf starts each DroppedKey of one table.
 func DroppedPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", DroppedPrefix, id) }
 
-// ErasedKey says that all of a table's objects are garbage. It stays for good.
+// ErasedKey says that all of a table's objects are garbage. It stays for good, and has its FormerNames, or else is empty.
 func ErasedKey(id ID) string { return fmt.Sprintf("%s%d.erased", DroppedPrefix, id) }
 
 // RevokedPrefix holds an empty object for each token that a user has revoked, named after the token's hash, so

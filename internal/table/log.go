@@ -96,6 +96,14 @@ func WithGaps(key string) string { return key + gapsSuffix }
 // HasGaps reports whether a stamped pack's key is from WithGaps.
 func HasGaps(key string) bool { return strings.Contains(key, gapsSuffix+".") }
 
+const unloggedSuffix = "_unlogged"
+
+// WithoutLog returns the key, still without its stamp, of an empty pack that stands in for one whose Log the store had no room for.
+func WithoutLog(key string) string { return key + unloggedSuffix }
+
+// LacksLog reports whether a stamped pack's key is from WithoutLog.
+func LacksLog(key string) bool { return strings.Contains(key, unloggedSuffix+".") }
+
 // LogOffset returns where a pack's Log starts, if it has one.
 func LogOffset(key string) (offset int64, ok bool) {
 	key, _, _ = strings.Cut(key, ".")

@@ -157,8 +157,8 @@ func (s *Service) putPack(p upload.Put) {
 		s.log.Failed(part)
 	}
 	if errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil {
-		// Only a drop can empty such a store, and it takes nothing but empty objects. The next part has these versions.
-		key, err = s.storePack(p.Epoch, nil, versionlog.Part{Stamp: p.Stamp})
+		// Such a store may still take empty objects. This one lets reads and revocations go on, but acknowledges no version.
+		key, err = s.storePack(p.Epoch, nil, versionlog.Part{Stamp: p.Stamp, Lacking: true})
 	}
 	if err != nil {
 		key = ""
@@ -193,6 +193,9 @@ func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) 
 	}
 	if log.Stamp != 0 && log.Gaps {
 		name = table.WithGaps(name)
+	}
+	if log.Lacking {
+		name = table.WithoutLog(name)
 	}
 	if log.Stamp != 0 {
 		name = table.Stamped(name, log.Stamp)

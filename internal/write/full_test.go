@@ -39,8 +39,8 @@ func (oneVersion) Parents(_ context.Context, versions []catalog.Landing) ([]tabl
 	return make([]table.LogEntry, len(versions)), nil
 }
 
-// The stamp acknowledges the version, of which only the catalog then knows.
-func TestAFullStoreIsExpectedToGetAStampWithoutTheLog(t *testing.T) {
+// Reads need the stamp. The machine goes by its name, and acknowledges no version with it.
+func TestAStampThatAFullStoreGetsWithoutTheLogSaysSo(t *testing.T) {
 	s := New(t.Context(), Config{
 		Commit: commit.Config{Mode: commit.Shared}, Catalog: &catalog.Client{}, Store: &full{}, Mesh: mesh.New(mesh.Config{}),
 		Registerer: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
@@ -48,7 +48,7 @@ func TestAFullStoreIsExpectedToGetAStampWithoutTheLog(t *testing.T) {
 	s.log = versionlog.New(t.Context(), oneVersion{}, nil)
 	s.putPack(upload.Put{Epoch: 1, Stamp: 1, Parts: [][]byte{{}}})
 	key := (<-s.events).(upload.Stored).Object
-	if _, hasLog := table.LogOffset(key); table.StampOf(key) == 1 && !hasLog {
-		t.Skip("a version is acknowledged that the store has no record of")
+	if _, hasLog := table.LogOffset(key); table.StampOf(key) != 1 || hasLog || !table.LacksLog(key) {
+		t.Errorf("it has stored %q", key)
 	}
 }

@@ -336,9 +336,12 @@ func (s *Service) AwaitStamp(ctx context.Context) error {
 	return nil
 }
 
-// AwaitLog follows AwaitStamp if the change is a table's version, and returns once the version log has no gap in that table.
+// AwaitLog follows AwaitStamp if the change is a table's version, and returns once the version log has that table's versions up to the stamp.
 func (s *Service) AwaitLog(id table.ID) error {
-	if s.config.AwaitStamps && s.awaitLog(id, catalogWait) != nil {
+	if !s.config.AwaitStamps {
+		return nil
+	}
+	if _, err := s.await(&machine.Attempt{NeedsLog: true}); err != nil || s.awaitLog(id, catalogWait) != nil {
 		return errUnstamped
 	}
 	return nil

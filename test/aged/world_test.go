@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -167,7 +168,9 @@ func (*world) LastID(context.Context) (table.ID, table.Epoch, error)       { ret
 func (*world) Heads(context.Context, []table.ID) ([]table.Snapshot, error) { return nil, nil }
 func (*world) Trim(context.Context, table.ID, uint64) error                { return nil }
 func (*world) Forget(context.Context, table.ID) error                      { return nil }
-func (*world) Epoch() table.Epoch                                          { return 1 }
+
+func (*world) Releases(context.Context, table.ID) ([]catalog.Release, error) { return nil, nil }
+func (*world) Epoch() table.Epoch                                            { return 1 }
 func (*world) Standing() (*member.View, table.Incarnation, bool) {
 	return &member.View{Members: []member.Member{{Incarnation: 1}}}, 1, true
 }

@@ -11,12 +11,12 @@ import (
 // drops is what the store says of dropped tables, which a backup and the manifests may be too old to know.
 type drops struct {
 	newest map[table.ID]uint64 // the last version that dropped each
-	erased map[table.ID]bool
+	erased map[table.ID]*store.Object
 	all    map[table.ID][]uint64
 }
 
 func listDrops(ctx context.Context, s store.Store) (drops, error) {
-	d := drops{newest: map[table.ID]uint64{}, erased: map[table.ID]bool{}, all: map[table.ID][]uint64{}}
+	d := drops{newest: map[table.ID]uint64{}, erased: map[table.ID]*store.Object{}, all: map[table.ID][]uint64{}}
 	for o, err := range s.List(ctx, table.DroppedPrefix, "") {
 		if err != nil {
 			return d, err
@@ -27,7 +27,7 @@ func listDrops(ctx context.Context, s store.Store) (drops, error) {
 		if _, err := fmt.Sscanf(o.Key, table.DroppedPrefix+"%d/%d", &id, &version); err == nil {
 			d.newest[id], d.all[id] = max(d.newest[id], version), append(d.all[id], version)
 		} else if o.Key == table.ErasedKey(id) {
-			d.erased[id] = true
+			d.erased[id] = &o
 		}
 	}
 	return d, nil

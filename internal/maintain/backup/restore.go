@@ -124,7 +124,11 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	}
 	report.describe(all)
 	var undone []string
+	var releases []catalog.Release
 	for _, t := range all {
+		if releases = append(releases, t.releases...); t.displacedFrom != "" {
+			releases = append(releases, catalog.Release{Name: t.displacedFrom, Table: t.id, Epoch: r.epoch - 1})
+		}
 		if contents.LastTable = max(contents.LastTable, t.id); t.table != nil {
 			contents.Tables = append(contents.Tables, t.table.Snapshot)
 			// Engines know a snapshot by its version. This says that the ids up to the head's may be in use.
@@ -132,6 +136,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			undone = append(undone, r.drops.after(t.id, t.table.reached)...)
 		}
 	}
+	contents.AddReleases(releases)
 	if err := from.replace(ctx, c, s, contents); err != nil {
 		return nil, err
 	}
@@ -263,7 +268,7 @@ func separateNames(tables []restored) {
 		t := &tables[i]
 		for n := t.id; t.table != nil && !t.Dropped && owners[t.Table] != t.id; n++ {
 			if name := fmt.Sprint("restored.table_", n); owners[name] == 0 {
-				t.Table, t.table.Root.Name, owners[name] = name, name, t.id
+				t.displacedFrom, t.Table, t.table.Root.Name, owners[name] = t.Table, name, name, t.id
 			}
 		}
 	}

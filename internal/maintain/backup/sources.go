@@ -151,7 +151,7 @@ func checkNoMarkersAppear(ctx context.Context, s store.Store) error {
 // contents returns all that the restored catalog is to have but its tables.
 func (s *sources) contents(ctx context.Context, objects store.Store, o Options, report *Report) (all catalog.Contents, err error) {
 	newest := s.newest()
-	all = catalog.Contents{Cluster: newest.Cluster, Groups: o.Groups, Settings: map[string][]byte{}, Traces: newest.Traces, Since: s.since}
+	all = catalog.Contents{Cluster: newest.Cluster, Groups: o.Groups, Settings: map[string][]byte{}, Traces: slices.Clone(newest.Traces), Since: s.since}
 	maps.Copy(all.Settings, newest.Settings)
 	for _, b := range s.all {
 		// What an older one has and the newest lacks has been removed, unless a restore in between has lost it.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -19,19 +20,26 @@ type restored struct {
 	already bool           // see LeftOut
 	changes []table.Change // that it has lost
 	saved   []*table.Snapshot
+
+	releases []catalog.Release // that the newest source may not have noted
+	// displacedFrom is the name that it has lost to a newer table in this restore, if any.
+	displacedFrom string
 }
 
 // survey finds out what one table comes back as, and what it has lost. It only reads.
 func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapshot, objects map[string]int64) (restored, error) {
-	result := restored{id: id, saved: saved, Outcome: Outcome{Erased: r.drops.erased[id]}}
+	result := restored{id: id, saved: saved, Outcome: Outcome{Erased: r.drops.erased[id] != nil}}
 	for _, note := range r.created[id] {
 		result.Table = strings.TrimPrefix(note.Key, table.CreatedPrefixOf(id))
 	}
+	first := result.Table
 	if len(saved) > 0 {
 		result.Table, result.Saved = saved[0].Root.Name, &saved[0].Head.Version
 	}
 	if result.Erased {
-		return result, nil
+		var err error
+		result.releases, err = r.releasesOfErased(ctx, id)
+		return result, err
 	}
 	s := &stock{id: id, saved: saved, objects: objects, log: r.log[id]}
 	t, err := r.roll(ctx, s)
@@ -59,6 +67,9 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	if result.LostDeletes, err = r.lostDeletes(ctx, t); err != nil {
 		return result, err
 	}
+	if result.releases, err = r.releases(ctx, t, first, result.Table); err != nil {
+		return result, err
+	}
 	result.table, result.Table, result.Dropped = t, t.Root.Name, t.Root.Dropped != 0
 	result.Losses, result.LostIndexes, result.Rescue = t.losses, missing(t.manifest, s), t.Root.RescueColumn()
 	if !result.Dropped && r.drops.newest[id] > t.reached {
@@ -82,8 +93,13 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	}
 	r.land(&t.Snapshot)
 	result.Retention = r.settleRetention(&t.Snapshot, result.changes)
-	if (lostWrites || len(result.allLosses()) > 0) && !result.Dropped {
-		r.renew(&t.Snapshot)
+	if (lostWrites || len(result.allLosses()) > 0 || result.displacedFrom != "") && !result.Dropped {
+		// A repeat with a key looks in the history for the name that the table had. It does not ask one that was dropped.
+		name := t.Root.Name
+		if result.DroppedIn == 0 {
+			name = cmp.Or(result.displacedFrom, name)
+		}
+		r.renew(&t.Snapshot, name)
 	}
 	result.Version, result.Rows = t.Head.Version, t.Head.Rows
 	return nil
@@ -91,10 +107,10 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 
 // renew gives t a generation that it has never had, by an edit that changes nothing. A reader or a writer that goes on
 // from a lost version names a generation of the lost history, and is then told that the table is no longer the same.
-func (r *roller) renew(t *table.Snapshot) {
+func (r *roller) renew(t *table.Snapshot, oldName string) {
 	unused := max(uint64(r.epoch)*table.RestoredGenerations, t.Root.Generation)
 	change := table.Change{Kind: table.EditTable, Generation: unused, Edit: &table.Edit{Annotations: t.Root.Annotations, Former: t.Root.Annotations}}
-	change.OldName, t.Root.Generation = t.Root.Name, unused+1
+	change.OldName, t.Root.Generation = oldName, unused+1
 	r.extend(t, change)
 }
 

@@ -60,7 +60,7 @@ type Catalog interface {
 	Ensure(context.Context, table.Root) (created bool, err error)
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
-	Revision() int64
+	StartRevision() int64
 	Tables(ctx context.Context) ([]table.Snapshot, error)
 	DroppedTables(ctx context.Context) ([]table.Snapshot, error)
 	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)

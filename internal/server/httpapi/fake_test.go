@@ -325,7 +325,7 @@ func (*fake) Settle(context.Context, write.Write, table.ID) (write.Earlier, erro
 	return write.Earlier{}, nil
 }
 
-func (*fake) Revision() int64 { return 1 }
+func (*fake) StartRevision() int64 { return 1 }
 
 func (*fake) LastReleased(context.Context, string) (map[table.ID]int64, error) { return nil, nil }
 

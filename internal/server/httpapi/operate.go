@@ -68,7 +68,7 @@ func (h *handler) cluster(w http.ResponseWriter, r *http.Request) error {
 		return fmt.Errorf("reading the members: %w", err)
 	}
 	// That read has shown this node a revision which has all that was acknowledged before.
-	w.Header().Set(revisionHeader, strconv.FormatInt(h.Catalog.Revision(), 10))
+	w.Header().Set(revisionHeader, strconv.FormatInt(h.Catalog.StartRevision(), 10))
 	sendJSON(w, http.StatusOK, jsonType, Cluster{view.ID, view.Format, append([]member.Member{}, view.Members...)})
 	return nil
 }

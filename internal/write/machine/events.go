@@ -17,8 +17,10 @@ type Attempt struct {
 	Rows []byte
 	// Stamp, unless it is zero, is the revision of a change that the catalog has made by Entry.Epoch. The attempt then
 	// commits nothing, and counts as landed once the store has a stamp of that.
-	Stamp  int64
-	Caller any // for whoever submits it
+	Stamp int64
+	// NeedsLog is like Stamp, but for the highest stamp that is stored already. That must have its part of the version log.
+	NeedsLog bool
+	Caller   any // for whoever submits it
 
 	Uploaded time.Duration // when it began to be committed
 	// Err, unless it is nil, says why the attempt never got that far. Otherwise Result is its answer.

@@ -18,6 +18,7 @@ import (
 // the budget like any write. Only the acknowledgment waits for that: the turn and the next swap know nothing of it.
 //
 // The driver gives a pack its stamp only together with the versions up to it, so that a restore has them too (package versionlog).
+// Only a full store gets a stamp without them. That lets reads go on, but the outcome of a version stays unknown.
 //
 // A stamp is always the revision of a swap that has landed, so no crash can make a sound catalog look old.
 // The catalog counts some other changes as swaps, such as a new table or token. Their stamps are asked for with Attempt.Stamp.
@@ -37,7 +38,8 @@ type evidence struct {
 	stamp table.Position
 	// asked is the highest stamp that this node has asked for, and stored the highest that it knows to be durable.
 	asked, stored int64
-	whole         int64 // like stored, but with no gaps in the version log
+	logged        int64 // like stored, but with its part of the version log
+	whole         int64 // like logged, but with no gaps in that log
 	uploads       int   // that it has in flight for that
 	waiting       []unstamped
 }
@@ -62,7 +64,7 @@ func (m *Machine) answer(a *Attempt) {
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
 	if !m.config.AwaitStamps || !m.guarded() || !landed || maintenance {
 		m.emit(a)
-	} else if e.swap <= e.stored {
+	} else if e.swap <= e.logged {
 		m.release(unstamped{Attempt: a, swap: e.swap})
 	} else {
 		m.holdBack(a)
@@ -79,7 +81,11 @@ func (m *Machine) release(u unstamped) {
 
 func (m *Machine) stampOnly(a *Attempt) {
 	e := &m.evidence
-	if e.swap, a.Result.Outcome = max(e.swap, a.Stamp), commit.Landed; a.Stamp <= e.stored {
+	has := e.stored
+	if a.NeedsLog {
+		a.Stamp, has = e.stored, e.logged
+	}
+	if e.swap, a.Result.Outcome = max(e.swap, a.Stamp), commit.Landed; a.Stamp <= has {
 		m.emit(a)
 	} else {
 		m.holdBack(a)
@@ -127,13 +133,21 @@ func (m *Machine) takeStamp(request *upload.Message) {
 // onDurable acknowledges the attempts that an object's stamp covers.
 func (m *Machine) onDurable(object string) {
 	e := &m.evidence
-	e.stored = max(e.stored, table.StampOf(object))
-	if !table.HasGaps(object) {
-		e.whole = max(e.whole, table.StampOf(object))
+	stamp, logged := table.StampOf(object), !table.LacksLog(object)
+	if e.stored = max(e.stored, stamp); logged {
+		e.logged = max(e.logged, stamp)
+	}
+	if logged && !table.HasGaps(object) {
+		e.whole = max(e.whole, stamp)
 	}
 	n := 0
-	for ; n < len(e.waiting) && e.waiting[n].swap <= e.stored; n++ {
-		m.release(e.waiting[n])
+	for ; n < len(e.waiting) && e.waiting[n].swap <= stamp; n++ {
+		if u := e.waiting[n]; logged || u.Stamp != 0 && !u.NeedsLog {
+			m.release(u)
+		} else {
+			u.Result.Outcome = commit.Unknown // The version stays, since it has landed.
+			m.emit(u.Attempt)
+		}
 	}
 	e.waiting = slices.Delete(e.waiting, 0, n)
 }

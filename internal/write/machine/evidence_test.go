@@ -131,6 +131,31 @@ func TestWithoutAStampNothingIsAcknowledged(t *testing.T) {
 	}
 }
 
+func TestAStampWithoutTheLogServesReadsAndAcknowledgesNoVersion(t *testing.T) {
+	l := forwarded(table.Append, table.FormatGuarded)
+	store := func(name string) {
+		l.wait(member.TickInterval)
+		puts := logged[upload.Put](l)
+		l.log = nil
+		for _, p := range puts {
+			l.step(upload.Stored{Pack: p.Pack, Object: table.Stamped(name, p.Stamp)})
+		}
+	}
+	name := table.StampPrefix + table.Position{Epoch: 1}.String()
+	read, repeat, later := &Attempt{Stamp: 50}, &Attempt{NeedsLog: true}, &Attempt{NeedsLog: true}
+	l.hear(commit.Landed)
+	l.step(read)
+	store(table.WithoutLog(name))
+	check(t, len(l.answered) == 2 && l.answered[0].Result.Outcome == commit.Unknown, "the version is acknowledged, or kept waiting")
+	check(t, read.Result.Outcome == commit.Landed, "a read is refused")
+	l.step(repeat)
+	store(table.WithoutLog(name))
+	check(t, len(l.answered) == 3 && repeat.Result.Outcome == commit.Unknown, "its repeat is acknowledged, or kept waiting")
+	l.step(later)
+	store(name)
+	check(t, len(l.answered) == 4 && later.Result.Outcome == commit.Landed, "it is not acknowledged once the store has room")
+}
+
 func TestAChangeThatIsNoSwapGetsAStampAndCommitsNothing(t *testing.T) {
 	l := forwarded(table.Append, table.FormatGuarded)
 	l.useThePeer()

@@ -228,7 +228,7 @@ func (m *Machine) noQuorum() error {
 // which drains or has lost the store still finishes a checkpoint that it has made.
 func (m *Machine) submit(a *Attempt) {
 	switch {
-	case a.Stamp != 0:
+	case a.Stamp != 0 || a.NeedsLog:
 		m.stampOnly(a)
 	case a.Rows == nil:
 		m.commit([]*Attempt{a})

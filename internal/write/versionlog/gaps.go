@@ -2,16 +2,13 @@ package versionlog
 
 import (
 	"context"
-	"errors"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
-	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -45,7 +42,6 @@ type gaps struct {
 	urged   chan struct{}
 	// retrying has the parts that have failed go one at a time, and in pieces, since the store may be too narrow for more.
 	retrying chan struct{}
-	full     atomic.Bool // the store had no room for the last part
 
 	mu      sync.Mutex
 	tending bool
@@ -56,7 +52,6 @@ type gaps struct {
 type waiter struct {
 	table table.ID
 	done  chan struct{}
-	claim int64 // the latest that there was at its first read, or math.MaxInt64 before that
 }
 
 // claim is one that this node has seen, and since when.
@@ -72,9 +67,9 @@ func newGaps(ctx context.Context, c Catalog, store func(Part) error) *gaps {
 	}
 }
 
-// AwaitTable returns once a table has no gap, or the store is too full to fill it: only a drop or a delete could make room.
+// AwaitTable returns once a table has no gap.
 func (l *Log) AwaitTable(ctx context.Context, id table.ID) error {
-	g, w := l.gaps, &waiter{id, make(chan struct{}), math.MaxInt64}
+	g, w := l.gaps, &waiter{id, make(chan struct{})}
 	g.mu.Lock()
 	g.waiting[w] = true
 	g.mu.Unlock()
@@ -135,22 +130,16 @@ func (g *gaps) poll() {
 	}
 }
 
-// answer believes that the store is full only from a new claim. An old one may be that of a node which has died.
 func (g *gaps) answer(asked []*waiter, open catalog.Gaps) {
-	var latest int64
-	for _, revision := range open.Claims {
-		latest = max(latest, revision)
-	}
 	for _, w := range asked {
 		_, isOpen := open.Claims[w.table]
 		if w.table == AnyTable {
 			isOpen = len(open.Claims) > 0
 		}
-		if !isOpen || open.Full && latest > w.claim {
+		if !isOpen {
 			delete(g.waiting, w)
 			close(w.done)
 		}
-		w.claim = min(w.claim, latest)
 	}
 }
 
@@ -186,9 +175,7 @@ func (g *gaps) startFilling(open map[table.ID]int64, claims map[table.ID]claim) 
 			end()
 			g.mu.Lock()
 			defer g.mu.Unlock()
-			if delete(g.filling, id); len(g.filling) == 0 {
-				g.full.Store(false)
-			}
+			delete(g.filling, id)
 			g.urge()
 		}()
 	}
@@ -204,7 +191,7 @@ type filler struct {
 
 // fill goes on through every failure, and even if another node takes the gap over, until the gap is closed.
 func (f *filler) fill(ctx context.Context, claim int64) {
-	gap, _ := f.catalog.ClaimGap(ctx, f.id, claim, false) // The next poll tries again.
+	gap, _ := f.catalog.ClaimGap(ctx, f.id, claim) // The next poll tries again.
 	if gap == nil {
 		return
 	}
@@ -215,7 +202,7 @@ func (f *filler) fill(ctx context.Context, claim int64) {
 			return
 		}
 		if !persist(ctx, func() (err error) {
-			gap, err = f.catalog.ClaimGap(ctx, f.id, catalog.AnyClaim, f.full.Load())
+			gap, err = f.catalog.ClaimGap(ctx, f.id, catalog.AnyClaim)
 			return err
 		}) || gap == nil {
 			return
@@ -226,12 +213,11 @@ func (f *filler) fill(ctx context.Context, claim int64) {
 
 func (f *filler) renew(ctx context.Context) {
 	for last := time.Now(); sleep(ctx, renewAfter); {
-		full := f.full.Load()
-		if f.progressed.Swap(false) || full {
+		if f.progressed.Swap(false) {
 			last = time.Now()
 		}
 		if time.Since(last) < claimLasts {
-			_, _ = f.catalog.ClaimGap(ctx, f.id, catalog.AnyClaim, full) // The next one makes up for it.
+			_, _ = f.catalog.ClaimGap(ctx, f.id, catalog.AnyClaim) // The next one makes up for it.
 		}
 	}
 }
@@ -317,7 +303,7 @@ func (f *filler) storeAll(ctx context.Context, gap *catalog.Gap, logs []table.Lo
 func (f *filler) put(gap *catalog.Gap, log table.Log, entries []table.LogEntry) bool {
 	log.Entries = entries
 	err := f.store(Part{Epoch: gap.Epoch, Bytes: log.Marshal()})
-	if f.full.Store(errors.Is(err, store.ErrFull)); err == nil {
+	if err == nil {
 		f.progressed.Store(true)
 	}
 	return err == nil

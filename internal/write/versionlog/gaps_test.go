@@ -73,17 +73,17 @@ func (s *site) call(ctx context.Context, f func()) error {
 }
 
 func (s *site) Gaps(ctx context.Context) (g catalog.Gaps, err error) {
-	err = s.call(ctx, func() { g = catalog.Gaps{Claims: maps.Clone(s.gaps.Claims), Full: s.gaps.Full} })
+	err = s.call(ctx, func() { g = catalog.Gaps{Claims: maps.Clone(s.gaps.Claims)} })
 	return g, err
 }
 
 var record = make([]byte, 800)
 
-func (s *site) ClaimGap(ctx context.Context, id table.ID, claim int64, full bool) (g *catalog.Gap, err error) {
+func (s *site) ClaimGap(ctx context.Context, id table.ID, claim int64) (g *catalog.Gap, err error) {
 	err = s.call(ctx, func() {
 		if last, open := s.gaps.Claims[id]; open && (claim == last || claim == catalog.AnyClaim) {
 			s.revision++
-			s.gaps.Claims[id], s.gaps.Full = s.revision, full
+			s.gaps.Claims[id] = s.revision
 			g = &catalog.Gap{Revision: s.revision, Head: catalog.Landing{Version: s.heads[id], Record: record}}
 		}
 	})
@@ -225,7 +225,7 @@ func TestAGapThatIsOpenedAgainIsNotClosedWithoutItsNewVersions(t *testing.T) {
 	})
 }
 
-func TestAFullStoreHoldsUpNoTableAndGetsItsGapsFilledLater(t *testing.T) {
+func TestAFullStoreExcusesNoGapAndGetsItFilledLater(t *testing.T) {
 	onSite(t, 1, 100, func(s *site) {
 		s.refusal = errTimeout
 		filling := s.node(s.ctx)
@@ -233,8 +233,8 @@ func TestAFullStoreHoldsUpNoTableAndGetsItsGapsFilledLater(t *testing.T) {
 			t.Error("acknowledged while the store was only down")
 		}
 		s.locked(func() { s.refusal = store.ErrFull })
-		if s.acknowledge(s.node(s.ctx), 1, ackWait) != 0 {
-			t.Error("another node could not acknowledge a drop")
+		if s.acknowledge(s.node(s.ctx), 1, ackWait) != -1 {
+			t.Error("acknowledged while the store was full")
 		}
 		s.locked(func() { s.refusal = nil })
 		time.Sleep(ackWait)

@@ -53,7 +53,7 @@ type Catalog interface {
 	NoteLogged(ctx context.Context, revision int64) error
 
 	Gaps(ctx context.Context) (catalog.Gaps, error)
-	ClaimGap(ctx context.Context, id table.ID, claim int64, full bool) (*catalog.Gap, error)
+	ClaimGap(ctx context.Context, id table.ID, claim int64) (*catalog.Gap, error)
 	Landings(ctx context.Context, id table.ID, newest, after uint64) ([]catalog.Landing, error)
 	CloseGap(ctx context.Context, id table.ID, revision int64) (bool, error)
 }
@@ -62,6 +62,8 @@ type Catalog interface {
 type Part struct {
 	Stamp int64 // or 0, for a part that fills a gap
 	Gaps  bool  // the log may have some up to the stamp
+	// Lacking is for a stamp that goes without its part, for which the store had no room.
+	Lacking bool
 	// Epoch is the least that the pack may be named after, so that garbage collection sees its versions before it takes the pack.
 	Epoch table.Epoch
 	Bytes []byte // a table.Log, or nil if there is nothing to add

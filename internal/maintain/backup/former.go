@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// The catalog notes which tables have had a name, so that a repeat finds its first attempt in any of them. A backup lacks
+// the notes that came after it, so a restore makes those anew from the tables' histories, and from what erased tables leave
+// behind. Where it cannot tell which names a table has had, it says so, and nodes then refuse the batches that could be repeats.
+
+// releaseVersions is how far back a history is searched, once that has passed the keys which are still remembered. Tests make it less.
+var releaseVersions uint64 = 1 << 20
+
+// noted returns a table as the newest source has it, if that source also has the notes of its names until then.
+// erased says that it has those notes, although the table was gone already.
+func (s *sources) noted(id table.ID) (t *table.Snapshot, erased bool) {
+	newest := s.newest()
+	if len(newest.Traces) == 0 { // It is of an earlier release, or has never had a table.
+		return nil, false
+	}
+	i, has := slices.BinarySearchFunc(newest.Tables, id, func(t table.Snapshot, id table.ID) int { return cmp.Compare(t.ID, id) })
+	if has {
+		return &newest.Tables[i], newest.Tables[i].Root.Erased
+	}
+	return nil, id <= newest.LastTable && !slices.Contains(newest.Unreadable, id)
+}
+
+// releases returns the names that t has given up since the newest source. had is names that it is known to have had, or empty ones.
+//
+// Each release is an alteration. So it searches from the head back, until it has found the first alteration after that source.
+func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releases []catalog.Release, _ error) {
+	var known table.Snapshot
+	if saved, _ := r.sources.noted(t.ID); saved != nil && saved.Root.Generation <= t.Root.Generation {
+		known = *saved
+	}
+	// The versions up to end are still to be searched. They came before a version of this epoch and time.
+	end, epoch, at := t.Head.Version, r.epoch, time.Now()
+	complete := t.Root.Generation == known.Root.Generation
+	for n := uint64(64); !complete && end > t.manifest.Trimmed; n = min(2*n, releaseVersions) {
+		if t.Head.Version-end >= releaseVersions && epoch+table.KeyEpochs+table.OpenEpochs < r.epoch {
+			break
+		}
+		after := max(end-min(end, n), t.manifest.Trimmed)
+		var oldest, last table.Record
+		for record, err := range r.history(ctx, t, after) {
+			if err != nil {
+				return nil, err
+			}
+			if name := record.Change.Releases(); name != "" {
+				releases = append(releases, catalog.Release{Name: name, Table: t.ID, Epoch: max(record.Epoch, record.Change.Epoch)})
+			}
+			complete = complete || record.Head() == known.Head || record.Kind.Alters() && record.Change.Generation <= known.Root.Generation
+			if last = record; record.Version == after+1 {
+				oldest = record
+			}
+			if record.Version == end {
+				break
+			}
+		}
+		if last.Version != end { // A part is damaged.
+			complete = false
+			break
+		}
+		// A record's epoch may be that of its oldest object.
+		end, epoch, at = after, min(oldest.Epoch+table.OpenEpochs, r.epoch), time.UnixMicro(oldest.Time)
+	}
+	if complete || end == 0 {
+		return releases, nil
+	}
+	for _, name := range had {
+		if name != "" && name != t.Root.Name {
+			releases = append(releases, catalog.Release{Name: name, Table: t.ID, Epoch: epoch})
+		}
+	}
+	return append(releases, catalog.Release{Table: t.ID, Epoch: epoch, At: at}), nil
+}
+
+// releasesOfErased is releases for a table that is erased.
+func (r *roller) releasesOfErased(ctx context.Context, id table.ID) (releases []catalog.Release, _ error) {
+	if _, erased := r.sources.noted(id); erased {
+		return nil, nil
+	}
+	note := r.drops.erased[id]
+	body, err := r.store.Get(ctx, note.Key, 0, -1)
+	if err != nil && !archive.IsDamage(err) {
+		return nil, err
+	}
+	names, ok := table.ParseFormerNames(body)
+	if !ok || err != nil {
+		// No table is erased sooner after its drop. An age is in whole seconds.
+		return []catalog.Release{{Table: id, Epoch: r.epoch - min(r.epoch, table.NameEpochs), At: time.Now().Add(time.Second - note.Age)}}, nil
+	}
+	for name, epoch := range names {
+		releases = append(releases, catalog.Release{Name: name, Table: id, Epoch: epoch})
+	}
+	return releases, nil
+}

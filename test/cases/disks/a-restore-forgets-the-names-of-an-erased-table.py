@@ -1,0 +1,25 @@
+"""P59: a Kafka batch lands in one table only. A batch lands, and its answer is lost. Its table is dropped and erased, another takes the name, and the catalog is lost
+without a backup. The repeat must be refused, as it is without the restore. The same producer's batch for another table must land. Short epochs only compress time."""
+from _durability_parts import *
+from _ingest_kafka import Connection, batch
+from harness import *
+
+
+def case():
+    c = Cluster("--nodes 1", epoch_length="100ms", erase_within="12s")
+    c.create("scans", id="long"), c.create("other", id="long")
+    records = batch([{"id": 2}], Connection(c).new_id(), 0, 0)
+    assert Connection(c).deliver("scans", records) == 0
+    c.call("DELETE", "/v1/tables/scans").ok()
+    c.create("scans", id="long")
+    write(c, "scans", 1), write(c, "other", 1)
+    assert wait_until(lambda: "dropped-tables/1.erased" in keys(c, "dropped-tables/"), 60)
+    stop(c)
+    lose_catalog(c)
+    must(restore_anyway(c))
+    start(c)
+    answers = [Connection(c).deliver(topic, records) for topic in ("scans", "other")]
+    expect(ids(c, "scans") == [1] and ids(c, "other") == [1, 2], f"the batches got {answers}, and the tables have {ids(c, 'scans')} and {ids(c, 'other')}")
+
+
+main(case)
