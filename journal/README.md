@@ -197,6 +197,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An empty pack store was taken for another, and stopped a restore](r4-30-empty-pack-store-took-anothers-name.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
 - [A flipped bit in the log's last batch dropped acknowledged objects](r4-30-flipped-bit-in-the-last-batch.md)
+- [A full store acknowledged versions without their log](r4-30-full-store-acknowledged-without-the-log.md)
 - [A full store kept its garbage for good](r4-30-full-store-kept-its-garbage.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
@@ -220,6 +221,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
 - [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)
+- [A restore forgot which tables had had a name](r4-30-restore-forgot-former-names.md)
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
 - [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
 - [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)

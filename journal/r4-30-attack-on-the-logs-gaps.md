@@ -9,6 +9,8 @@ An attack on [the gaps](r4-30-version-log-held-up-all-tables.md) found these. Ea
 | For 3 s after a restart on a store that had been enlarged, writes were acknowledged although their tables had gaps. | A dead node's claim still said that the store was full. | Only the latest claim counts, and only if it is newer than the wait. `TestTheLastWordOfADeadNodeOnAFullStoreExcusesNoGap`. |
 | A drop or a rename got 504 because of a gap. Its repeat found the table or the column gone, which its sender takes for success. | That answer waited only for a stamp. | It waits for the table's gap, or for all gaps if the table is unknown. `TestTheRepeatOfADropWaitsForTheVersionLog` and `TestAWaitForAnyTableEndsOnlyWithTheLastGap`. |
 
+Since [a later fix](r4-30-full-store-acknowledged-without-the-log.md), a full store excuses no gap at all.
+
 **The cost.** While the store takes nothing, one more node joins in filling a gap every 6 to 9 s. On a full store, a drop of a table with a gap waits up to 0.5 s longer.
 An alteration of a table or a column that does not exist reads the catalog once more, and gets 504 if a gap lasts 4 s.
 

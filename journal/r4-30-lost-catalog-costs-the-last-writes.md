@@ -28,11 +28,10 @@ A table without versions comes back from the note of its creation, which now has
 **What is left.** Tokens and empty namespaces that are newer than the backup are still lost with the catalog. So are these, which `restore` names:
 
 - A table's versions from a part of the log that is lost too, and those after them.
-- The last versions before a store became so full that it took only empty objects. Stamps then go without the log, or no drop could empty it.
 - A version that was read but never acknowledged, if no stamp has followed it, and an empty table whose note could not be stored.
 
 A restore cannot tell whether the log has lost its end, so it still counts the rows in packs. After a crash under load it therefore asks for `--accept-loss` although it keeps all that was acknowledged.
 
 **The tests.** `log_test.go` in `backup`, with the seeded `TestALostCatalogCostsNoAcknowledgedVersion`, the tests of `versionlog`, `TestATailThatOutlivesItsLogIsSavedOnceAndKeptUntilACheckpoint`, the planted bugs `log-*`,
 and the cases `a-lost-catalog-costs-the-last-writes`, `a-catalog-lost-under-load-costs-acknowledged-writes` and `random-damage-costs-only-what-was-lost`. The simulator has no model of the log, which is outside the machine.
-`TestALostCatalogIsExpectedToCostNewTokensAndEmptyNamespaces` and `TestAFullStoreIsExpectedToGetAStampWithoutTheLog` show what is left. [An attack](r4-30-attack-on-the-version-log.md) found five faults.
+`TestALostCatalogIsExpectedToCostNewTokensAndEmptyNamespaces` shows what is left. [A full store](r4-30-full-store-acknowledged-without-the-log.md) was dealt with later. [An attack](r4-30-attack-on-the-version-log.md) found five faults.

@@ -12,7 +12,7 @@ def case():
     assert Connection(c).deliver("scans", records) == 0
     c.call("DELETE", "/v1/tables/scans").ok()
     c.create("scans", id="long")
-    write(c, "scans", 1), write(c, "other", 1)
+    c.append("scans", [{"id": 1}]).ok(), c.append("other", [{"id": 1}]).ok()
     assert wait_until(lambda: "dropped-tables/1.erased" in keys(c, "dropped-tables/"), 60)
     stop(c)
     lose_catalog(c)
