@@ -133,6 +133,7 @@ func TestWithoutAStampNothingIsAcknowledged(t *testing.T) {
 
 func TestAStampWithoutTheLogServesReadsAndAcknowledgesNoVersion(t *testing.T) {
 	l := forwarded(table.Append, table.FormatGuarded)
+	l.writes = hanging // This test gives the answers.
 	store := func(name string) {
 		l.wait(member.TickInterval)
 		puts := logged[upload.Put](l)
