@@ -184,6 +184,7 @@ func TestAFullStoreKeepsTheLogOfATailThatItCannotSave(t *testing.T) {
 		gc := newCollector(c.maintainer())
 		gc.Node, gc.SaveTails = guarded{c}, true
 		left := func(s store.Store) (keys []string) {
+			gc.jobs.Wait()
 			gc.Store = s
 			for range 2 * DefaultLimits.GraceEpochs {
 				_ = gc.step(t.Context())

@@ -233,9 +233,11 @@ func TestAFullStoreExcusesNoGapAndGetsItFilledLater(t *testing.T) {
 			t.Error("acknowledged while the store was only down")
 		}
 		s.locked(func() { s.refusal = store.ErrFull })
-		if s.acknowledge(s.node(s.ctx), 1, ackWait) != -1 {
+		ctx, stop := context.WithCancel(s.ctx)
+		if s.acknowledge(s.node(ctx), 1, ackWait) != -1 {
 			t.Error("acknowledged while the store was full")
 		}
+		stop() // or it would store some records too
 		s.locked(func() { s.refusal = nil })
 		time.Sleep(ackWait)
 		if n := s.acknowledge(filling, 1, time.Second); n != 100 {
