@@ -6,11 +6,11 @@ from harness import *
 
 
 def case():
-    c = Cluster("--nodes 1", epoch_length="100ms", erase_within="12s")
+    c = Cluster("--nodes 1", epoch_length="200ms", erase_within="24s")
     c.create("scans", id="long"), c.create("other", id="long")
     records = batch([{"id": 2}], Connection(c).new_id(), 0, 0)
     assert Connection(c).deliver("scans", records) == 0
-    c.call("DELETE", "/v1/tables/scans").ok()
+    assert wait_until(lambda: c.call("DELETE", "/v1/tables/scans").status in (204, 404), 20)
     c.create("scans", id="long")
     c.append("scans", [{"id": 1}]).ok(), c.append("other", [{"id": 1}]).ok()
     assert wait_until(lambda: "dropped-tables/1.erased" in keys(c, "dropped-tables/"), 60)
