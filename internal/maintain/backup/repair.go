@@ -10,7 +10,7 @@ import (
 
 // A repair gives up just the rows that are lost. It makes a checkpoint of the whole tail, and then a version that
 // deletes those rows. The table is then as if they had been deleted and erased, which every reader knows how to deal
-// with, and no other row changes its id or its version. A repair only adds objects, so one that is cut short costs nothing.
+// with, and no other row changes its id or its version. A repair only adds objects, and the next restore passes over the manifest of one that was cut short.
 
 func (r *roller) namer(id table.ID, folder, extension string) func() string {
 	return func() string { return table.NewObjectKey(id, folder, r.epoch, extension) }
@@ -44,6 +44,9 @@ func (r *roller) repair(ctx context.Context, t *rolled) error {
 			}
 			snap.Head = snap.Tail[len(snap.Tail)-1].Head()
 		}
+	}
+	if len(t.losses) > 0 && snap.Head.Ticket.Incarnation != r.incarnation {
+		r.skipVersion(snap) // so that the manifest says whose it is; see sources.cutShort
 	}
 
 	m.Extend(snap, len(snap.Tail), nil, archive.NewAddition(snap.Tail))

@@ -123,17 +123,22 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, err
 	}
 	report.describe(all)
-	var undone []string
+	var undone, unfinished []string
 	for _, t := range all {
 		if contents.LastTable = max(contents.LastTable, t.id); t.table != nil {
 			contents.Tables = append(contents.Tables, t.table.Snapshot)
 			// Engines know a snapshot by its version. This says that the ids up to the head's may be in use.
 			contents.Settings[table.PublicationSetting(t.id)] = []byte(table.NewIcebergKey(t.id, 0, t.Version))
 			undone = append(undone, r.drops.after(t.id, t.table.reached)...)
+			unfinished = append(unfinished, t.table.unfinished...)
 		}
 	}
 	if err := from.replace(ctx, c, s, contents); err != nil {
 		return nil, err
+	}
+	// This restore may have the same epoch as theirs, so the next could no longer tell that they never counted.
+	if err := s.Delete(ctx, unfinished); err != nil {
+		return nil, fmt.Errorf("the catalog is restored, but an earlier attempt has left %s; delete those objects: %w", strings.Join(unfinished, ", "), err)
 	}
 	_ = s.Delete(ctx, undone) // If those notes stay, a later restore asks for --accept-loss without cause.
 	return report, nil

@@ -56,6 +56,8 @@ type stock struct {
 	// manifests are those that can be read, by key, and unreadable is the others.
 	manifests  map[string]*archive.Manifest
 	unreadable []string
+	// unfinished are left out of both. They are those of a restore that was cut short, and what it gave up may be back by now.
+	unfinished []string
 }
 
 func (s *stock) lacks(object string) bool {
@@ -105,7 +107,7 @@ func (r *roller) measure(ctx context.Context, s *state) error {
 		}
 	}
 	if isRestore(head.Ticket.Incarnation) && !s.rebuilt {
-		const lookBack = 64 // versions, of which one restore adds at most six
+		const lookBack = 64 // versions, of which one restore adds at most seven
 		archived := &rolled{Snapshot: table.Snapshot{Root: s.manifest.Root(s.key), Head: head}, manifest: s.manifest}
 		for record, err := range r.history(ctx, archived, head.Version-min(head.Version, lookBack)) {
 			if err != nil {
@@ -217,7 +219,7 @@ func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error
 	return states, nil
 }
 
-// readManifests fills in s.manifests and s.unreadable.
+// readManifests fills in s.manifests, s.unreadable and s.unfinished.
 func (r *roller) readManifests(ctx context.Context, s *stock) error {
 	var mu sync.Mutex
 	s.manifests = map[string]*archive.Manifest{}
@@ -236,6 +238,8 @@ func (r *roller) readManifests(ctx context.Context, s *stock) error {
 				s.unreadable = append(s.unreadable, key)
 			case err != nil:
 				return err
+			case r.sources.cutShort(m.Head.Ticket.Incarnation):
+				s.unfinished = append(s.unfinished, key)
 			case m.Through > 0: // or else it is a manifest chunk
 				s.manifests[key] = m
 			}
@@ -318,8 +322,13 @@ func (r *roller) land(t *table.Snapshot) {
 		last = cmp.Or(t.Tail[i].Change.Manifest, last)
 	}
 	if last != t.Root.Manifest {
-		r.extend(t, table.Change{Kind: table.Checkpoint, Manifest: t.Root.Manifest, Through: t.Root.Through, Unerased: t.Root.Unerased})
+		r.skipVersion(t)
 	}
+}
+
+// skipVersion gives t a version that changes nothing: a checkpoint of the manifest that its root has.
+func (r *roller) skipVersion(t *table.Snapshot) {
+	r.extend(t, table.Change{Kind: table.Checkpoint, Manifest: t.Root.Manifest, Through: t.Root.Through, Unerased: t.Root.Unerased})
 }
 
 // extend gives t a version of the restore's own, with a change that its root already has.

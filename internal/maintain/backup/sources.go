@@ -49,6 +49,15 @@ func (s *sources) wentOn() bool {
 	return slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return s.newest().position().Less(m.Position) })
 }
 
+// mayLackVersions reports whether readers may have seen versions that the newest lacks. They see none without a stamp or a marker.
+func (s *sources) mayLackVersions() bool { return s.wentOn() || s.newest() == s.present && !s.settled }
+
+// cutShort reports whether an incarnation is that of a restore which has reached neither a catalog nor the markers.
+func (s *sources) cutShort(i table.Incarnation) bool {
+	return isRestore(i) && s.newest().RestoredIn < restoredIn(i) &&
+		!slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return m.Epoch >= restoredIn(i) })
+}
+
 // gather makes sure that no node runs, and collects the sources.
 func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup, markers []rollback.Marker) (*sources, error) {
 	if err := CheckNoNodeRuns(ctx, c); err != nil {

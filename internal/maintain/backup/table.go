@@ -19,6 +19,8 @@ type restored struct {
 	already bool           // see LeftOut
 	changes []table.Change // that it has lost
 	saved   []*table.Snapshot
+	// laterManifest says that the store has one which goes further than the table's own.
+	laterManifest bool
 }
 
 // survey finds out what one table comes back as, and what it has lost. It only reads.
@@ -64,6 +66,9 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	if !result.Dropped && r.drops.newest[id] > t.reached {
 		result.DroppedIn = r.drops.newest[id]
 	}
+	for _, m := range s.manifests {
+		result.laterManifest = result.laterManifest || m.Through > t.Root.Through
+	}
 	// All tables are held at once, and only a repair needs any of their manifests again.
 	s.manifests = nil
 	return result, nil
@@ -82,8 +87,13 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	}
 	r.land(&t.Snapshot)
 	result.Retention = r.settleRetention(&t.Snapshot, result.changes)
-	if (lostWrites || len(result.allLosses()) > 0) && !result.Dropped {
+	// No stamp follows maintenance for its own sake, so a reader may have seen versions that the log lacks, and will go on
+	// after them. A checkpoint has left its manifest, but nothing tells how many expiries there were.
+	switch unlogged := r.sources.mayLackVersions(); {
+	case !result.Dropped && (lostWrites || len(result.allLosses()) > 0 || unlogged && result.Retention != nil):
 		r.renew(&t.Snapshot)
+	case unlogged && result.laterManifest && t.Root.Manifest != "":
+		r.skipVersion(&t.Snapshot)
 	}
 	result.Version, result.Rows = t.Head.Version, t.Head.Rows
 	return nil

@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A reader has seen the version of a compaction, which is in neither the backup nor the log. The next write must not get its number.
+func TestARestoreDoesNotGiveOutTheVersionOfAnUnloggedCheckpoint(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(2)
+	s.checkpoint(0)
+	b := s.backup()
+	s.checkpoint(1)
+	must(t, rollback.Leave(t.Context(), s.store, rollback.Marker{Cluster: "c", Position: table.Position{Epoch: 1, Revision: s.revision}}))
+	if got := s.restore(b, false).Tables[0].Version; got < s.snap.Head.Version {
+		t.Errorf("the table is back at version %d, and was at %d", got, s.snap.Head.Version)
+	}
+	s.hasAllBut()
+}
+
+// diesAfterRepair ends a restore once that has stored a manifest.
+type diesAfterRepair struct{ store.Store }
+
+func (d diesAfterRepair) Put(ctx context.Context, key string, body []byte) error {
+	err := d.Store.Put(ctx, key, body)
+	if strings.HasSuffix(key, manifestSuffix) && strings.HasPrefix(key, table.TablesPrefix) {
+		return errors.Join(err, errors.New("killed"))
+	}
+	return err
+}
+
+func TestARestoreThatWasCutShortHasGivenUpNothing(t *testing.T) {
+	for _, lost := range []string{"a pack", "a data file", "a segment"} {
+		t.Run(lost, func(t *testing.T) {
+			r, ctx := newRunning(t, openCatalog(t)), t.Context()
+			objects := map[string]string{}
+			for range 2 {
+				pack := r.append(0)
+				objects["a segment"] = r.snap.Root.Manifest
+				objects["a data file"] = r.checkpoint(0)
+				r.swap()
+				r.lose(pack)
+			}
+			objects["a pack"] = r.append(0)
+			r.append(0)
+			r.crash()
+			key := objects[lost]
+			body, err := r.store.Get(ctx, key, 0, -1)
+			must(t, err)
+			r.lose(key)
+			if _, err := Restore(ctx, r.catalog, diesAfterRepair{r.store}, beforeTheTable, Options{AcceptLoss: true}); err == nil {
+				t.Fatal("it was not cut short")
+			}
+			r.refuses(beforeTheTable, key)
+			must(t, r.store.Put(ctx, key, body))
+			for range 2 { // The second can no longer tell by the markers that another was cut short.
+				r.restore(beforeTheTable, false)
+				r.hasAllBut()
+				r.loseCatalog()
+			}
+		})
+	}
+}
