@@ -60,11 +60,15 @@ func TestARestoreThatWasCutShortHasGivenUpNothing(t *testing.T) {
 			}
 			r.refuses(beforeTheTable, key)
 			must(t, r.store.Put(ctx, key, body))
-			for range 2 { // The second can no longer tell by the markers that another was cut short.
-				r.restore(beforeTheTable, false)
-				r.hasAllBut()
-				r.loseCatalog()
-			}
+			r.restore(beforeTheTable, false)
+			r.hasAllBut()
+
+			r.start() // From here on, the markers no longer tell that the first was cut short.
+			r.checkpoint(0)
+			r.crash()
+			r.lose(r.parts...)
+			r.restore(beforeTheTable, false)
+			r.hasAllBut()
 		})
 	}
 }
