@@ -79,6 +79,28 @@ func TestAMoveOfPacksTakesTheVersionLogAlong(t *testing.T) {
 	}
 }
 
+// The first move stands for one that was killed just before it left its note. No node runs afterwards to make up for that.
+func TestAMoveThatIsRunAgainTellsARestoreWhereThePacksAre(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, up.Config{Nodes: 1})
+	depotOf(t, c, "scans").write(5)
+	c.Terminate("node-1")
+	main := c.Info().Store.Endpoint
+	env, move := remotely(c, main, "pack-stores", "move", spareStore(t, c), spareStore(t, c), spareStore(t, c))
+	succeeds(t, env, move...)
+	bucket := bucketAt(t, c, main)
+	for note, err := range bucket.List(t.Context(), table.PackMovesPrefix, "") {
+		must(t, err)
+		must(t, bucket.Delete(t.Context(), []string{note.Key}))
+	}
+	succeeds(t, env, move...)
+	c.EmptyCatalog()
+	env, restore := remotely(c, main, "restore", "--json", "--accept-loss")
+	if out := succeeds(t, env, restore...); !regexp.MustCompile(`"rows": ?5\b`).MatchString(out) {
+		t.Errorf("the table lacks some of its 5 rows: %s", out)
+	}
+}
+
 // The frozen node has seen none of the revisions that the catalog forgets, and no other node is there to tell it.
 func TestANodeThatSleptRefusesAnOlderCatalog(t *testing.T) {
 	t.Parallel()

@@ -149,6 +149,9 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 	if err := rollback.CheckOwn(ctx, c, main); err != nil {
 		return err
 	}
+	if err := s.noteList(ctx, v); err != nil { // An earlier run may have been cut short before its note.
+		return err
+	}
 	switch {
 	case len(urls) == 0 && len(v.list) == 0:
 		return errors.New("the cluster's packs are in the main store already")
