@@ -72,3 +72,18 @@ func TestARestoreThatWasCutShortHasGivenUpNothing(t *testing.T) {
 		})
 	}
 }
+
+// A late attempt at the first rule says that the rule has never changed, and must not find that true again.
+func TestARestoreKeepsTheCountOfARulesChanges(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	s.land(table.Change{Kind: table.SetRetention, Rules: 2})
+	s.checkpoint(0)
+	for _, b := range []*Backup{s.backup(), beforeTheTable} {
+		s.loseCatalog()
+		s.restore(b, false)
+		if got, err := s.catalog.ReadID(t.Context(), scans, 0); err != nil || got.Root.Rules != 2 {
+			t.Errorf("the rule has changed %d times: %v", got.Root.Rules, err)
+		}
+	}
+}
