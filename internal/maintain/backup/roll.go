@@ -107,7 +107,7 @@ func (r *roller) measure(ctx context.Context, s *state) error {
 		}
 	}
 	if isRestore(head.Ticket.Incarnation) && !s.rebuilt {
-		const lookBack = 64 // versions, of which one restore adds at most seven
+		const lookBack = 64 // versions, of which one restore adds at most eight
 		archived := &rolled{Snapshot: table.Snapshot{Root: s.manifest.Root(s.key), Head: head}, manifest: s.manifest}
 		for record, err := range r.history(ctx, archived, head.Version-min(head.Version, lookBack)) {
 			if err != nil {

@@ -92,6 +92,8 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	switch unlogged := r.sources.mayLackVersions(); {
 	case !result.Dropped && (lostWrites || len(result.allLosses()) > 0 || unlogged && result.Retention != nil):
 		r.renew(&t.Snapshot)
+	case result.Dropped && !t.Root.Erased && slices.ContainsFunc(result.changes, mayUndrop):
+		r.dropAgain(&t.Snapshot)
 	case unlogged && result.laterManifest && t.Root.Manifest != "":
 		r.skipVersion(&t.Snapshot)
 	}
@@ -102,10 +104,25 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 // renew gives t a generation that it has never had, by an edit that changes nothing. A reader or a writer that goes on
 // from a lost version names a generation of the lost history, and is then told that the table is no longer the same.
 func (r *roller) renew(t *table.Snapshot) {
-	unused := max(uint64(r.epoch)*table.RestoredGenerations, t.Root.Generation)
+	unused := r.unusedGeneration(t)
 	change := table.Change{Kind: table.EditTable, Generation: unused, Edit: &table.Edit{Annotations: t.Root.Annotations, Former: t.Root.Annotations}}
 	change.OldName, t.Root.Generation = t.Root.Name, unused+1
 	r.extend(t, change)
+}
+
+// mayUndrop is also true of a lost change whose note can't be read.
+func mayUndrop(c table.Change) bool { return c.Kind == table.UndropTable || c.Kind == 0 }
+
+// dropAgain is renew for a dropped table whose undrop is lost. It also gives the user the whole time to repeat that.
+func (r *roller) dropAgain(t *table.Snapshot) {
+	unused, name := r.unusedGeneration(t), t.Root.Name
+	r.extend(t, table.Change{Kind: table.UndropTable, Generation: unused, Alteration: table.Alteration{OldName: name, Name: name, Epoch: t.Root.Dropped}})
+	r.extend(t, table.Change{Kind: table.DropTable, Generation: unused + 1, Alteration: table.Alteration{OldName: name, Epoch: r.epoch}})
+	t.Root.Generation, t.Root.Dropped = unused+2, r.epoch
+}
+
+func (r *roller) unusedGeneration(t *table.Snapshot) uint64 {
+	return max(uint64(r.epoch)*table.RestoredGenerations, t.Root.Generation)
 }
 
 // settleRetention turns t's rule off, unless the operator has confirmed rules and no lost change is

@@ -87,3 +87,27 @@ func TestARestoreKeepsTheCountOfARulesChanges(t *testing.T) {
 		}
 	}
 }
+
+// The table had been brought back and written to. Once that is done again, a reader of the lost versions must
+// not find its generation. Nor may the table be erased by the old drop's deadline, before anyone can do it.
+func TestALostUndropCostsNeitherTheTableNorAReadersRows(t *testing.T) {
+	s, ctx := newSite(t, openCatalog(t)), t.Context()
+	s.write(2)
+	was := table.Alteration{OldName: s.snap.Root.Name, Epoch: 1}
+	s.land(table.Change{Kind: table.DropTable, Alteration: was})
+	b := s.backup()
+	was.Name = was.OldName
+	undrop := table.Change{Kind: table.UndropTable, Generation: s.snap.Root.Generation, Alteration: was}
+	_, err := Notes{Store: s.store}.Changing(ctx, &s.snap, undrop)
+	must(t, err)
+	s.land(undrop)
+	s.refuses(b, "the undrop")
+	s.restore(b, true)
+	for range 2 { // The next restore can replay what this one has added.
+		got, err := s.catalog.ReadID(ctx, scans, 0)
+		if must(t, err); got.Root.Dropped <= 1 || got.Root.Generation < s.snap.Root.Generation || got.Head.Rows != 2 {
+			t.Fatalf("it is back as %+v", got.Root)
+		}
+		s.restore(nil, false)
+	}
+}
