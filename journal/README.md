@@ -185,6 +185,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
 - [A restore took a lost file's rows from an abandoned history, and passed over a sound input](r4-30-attack-on-lost-files-inputs.md)
 - [An attack on saved marks, notes of pack stores and misplaced manifests](r4-30-attack-on-marks-and-notes.md)
+- [Five faults of restores that are cut short, or lack only maintenance](r4-30-attack-on-restores-in-a-row.md)
 - [Four faults of the version log's watch and gaps](r4-30-attack-on-the-logs-gaps.md)
 - [Five faults of the version log](r4-30-attack-on-the-version-log.md)
 - [`backup` overwrote any file](r4-30-backup-overwrote-any-file.md)
