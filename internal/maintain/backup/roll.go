@@ -211,8 +211,15 @@ func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error
 		}
 		return len(s.saved)
 	}
+	// A repair that nothing is known to have followed comes last, since what it gave up may be back.
+	bareRepair := func(s *state) int {
+		if by := s.manifest.Head.Ticket.Incarnation; isRestore(by) && epochOf(s.key) == restoredIn(by) && s.tail == nil && s.logged.records == nil {
+			return 1
+		}
+		return 0
+	}
 	slices.SortFunc(states, func(a, b *state) int {
-		return cmp.Or(b.progress.compare(a.progress), cmp.Compare(source(a), source(b)),
+		return cmp.Or(b.progress.compare(a.progress), cmp.Compare(source(a), source(b)), cmp.Compare(bareRepair(a), bareRepair(b)),
 			cmp.Compare(b.logged.restoredIn, a.logged.restoredIn), cmp.Compare(b.manifest.Through, a.manifest.Through),
 			cmp.Compare(len(b.tail)+len(b.logged.records), len(a.tail)+len(a.logged.records)), cmp.Compare(standing(a), standing(b)), strings.Compare(b.key, a.key))
 	})

@@ -111,3 +111,20 @@ func TestALostUndropCostsNeitherTheTableNorAReadersRows(t *testing.T) {
 		s.restore(nil, false)
 	}
 }
+
+// The nodes have gone on with their old catalog, and their markers have passed the epoch of the restore that was cut short.
+func TestARepairGivesWayToAStateThatHasLostNothing(t *testing.T) {
+	s, ctx := newSite(t, openCatalog(t)), t.Context()
+	pack := s.write(2, 2)[0]
+	body, err := s.store.Get(ctx, pack, 0, -1)
+	must(t, err)
+	s.lose(pack)
+	if _, err := Restore(ctx, s.catalog, diesAfterRepair{s.store}, s.backup(), Options{AcceptLoss: true}); err == nil {
+		t.Fatal("it was not cut short")
+	}
+	must(t, s.store.Put(ctx, pack, body))
+	s.checkpoint(0)
+	must(t, rollback.Leave(ctx, s.store, rollback.Marker{Cluster: "c", Position: table.Position{Epoch: 20}}))
+	s.restore(beforeTheTable, false)
+	s.hasAllBut()
+}
