@@ -123,7 +123,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, err
 	}
 	report.describe(all)
-	var undone []string
+	var undone, unfinished []string
 	var releases []catalog.Release
 	for _, t := range all {
 		if releases = append(releases, t.releases...); t.displacedFrom != "" {
@@ -134,11 +134,16 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			// Engines know a snapshot by its version. This says that the ids up to the head's may be in use.
 			contents.Settings[table.PublicationSetting(t.id)] = []byte(table.NewIcebergKey(t.id, 0, t.Version))
 			undone = append(undone, r.drops.after(t.id, t.table.reached)...)
+			unfinished = append(unfinished, t.table.unfinished...)
 		}
 	}
 	contents.AddReleases(releases)
 	if err := from.replace(ctx, c, s, contents); err != nil {
 		return nil, err
+	}
+	// This restore may have the same epoch as theirs, so the next could no longer tell that they never counted.
+	if err := s.Delete(ctx, unfinished); err != nil {
+		return nil, fmt.Errorf("the catalog is restored, but an earlier attempt has left %s; delete those objects: %w", strings.Join(unfinished, ", "), err)
 	}
 	_ = s.Delete(ctx, undone) // If those notes stay, a later restore asks for --accept-loss without cause.
 	return report, nil
