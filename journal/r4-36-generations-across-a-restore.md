@@ -11,7 +11,7 @@ and takes the request to name the new one. The holder judges it as any other, so
 
 - A delete after a restore that may have lost writes. Its client may be deleting rows that it believes to have replaced (`http-delete-beside-a-lost-write-gets-a-conflict`). A crash under load usually leads to such a restore.
 - A delete by version, or of rejects. The numbers of lost versions are given to new ones.
-- An alteration, and any request to a table that has lost an object, an engine's commit or an alteration.
+- An alteration, and any request to a table that has lost an object, an engine's commit, an alteration or its name.
 
 **The tests.** `http-delete-across-a-move-gets-a-conflict`, `holds-a-renewed-generation-admits-only-what-is-safe` and `TestARestoreSaysWhichRequestsOfTheFormerGenerationMayGoOn`.
 

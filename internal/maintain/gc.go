@@ -202,7 +202,7 @@ func (c *collector) trimQuiet(ctx context.Context, snaps []table.Snapshot) error
 // markPacks finishes a pending mark by reading the few tails that it still waits for.
 func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Epoch) error {
 	var mu sync.Mutex
-	reached := c.newReach(ctx, p.epoch)
+	reached, epoch := c.newReach(ctx, p.epoch), p.epoch
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(maxTailsAtOnce)
 	for id := range p.waiting {
@@ -225,13 +225,23 @@ func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Ep
 			mu.Lock()
 			defer mu.Unlock()
 			ended = max(ended, snap.Epoch)
+			// Only garbage collection can make room, so it goes on. But it stops short of the packs in which that tail is logged.
+			if errors.Is(err, store.ErrFull) {
+				c.note("delete", id, err)
+				for _, r := range snap.Tail {
+					if r.Kind != table.Checkpoint {
+						epoch = min(epoch, r.Epoch+table.OpenEpochs-1)
+					}
+				}
+				err = nil
+			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	c.packs = append(c.packs, mark[map[string]bool]{p.epoch, ended + c.Limits.PackGraceEpochs, reached.keys})
+	c.packs = append(c.packs, mark[map[string]bool]{epoch, ended + c.Limits.PackGraceEpochs, reached.keys})
 	c.salvage(ctx, reached.uncopied)
 	return nil
 }
