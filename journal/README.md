@@ -350,9 +350,9 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [CI accepted whatever the mixed histories found](r4-35-mixed-histories-could-not-fail.md)
 - [Open: two statements that change one row conflict](r4-35-same-row-conflict.md)
 - [A stuck table kept other tables' deleted values](r4-35-stuck-table-keeps-values.md)
-- [Writes waited for a lost dedup index to be stored again](r4-36-writes-waited-for-a-lost-index.md)
-- [Writes and deletes got 409 after a restore that lost nothing](r4-36-generations-across-a-restore.md)
-- [A restore asks for `--accept-loss` without cause](r4-36-restore-asks-without-cause.md)
-- [The audit condemned a sound catalog member](r4-36-audit-condemned-a-sound-catalog.md)
+- [Writes waited for a lost dedup index to be stored again](r4-30-writes-waited-for-a-lost-index.md)
+- [Writes and deletes got 409 after a restore that lost nothing](r4-30-generations-across-a-restore.md)
+- [A restore asks for `--accept-loss` without cause](r4-30-restore-asks-without-cause.md)
+- [The audit condemned a sound catalog member](r4-30-audit-condemned-a-sound-catalog.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)

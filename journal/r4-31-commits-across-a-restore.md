@@ -18,6 +18,6 @@ A second attack, by reading, found only that the times are not compared once the
 It costs a read of one record of the history for a commit that spans a restore, and no format. What is left is the 409 for a removal whose view's version or whose table's object was lost, or whose view's version has expired from the history,
 and for an append whose column was lost. Those change nothing.
 
-**HTTP's twin** has [its own entry](r4-36-generations-across-a-restore.md).
+**HTTP's twin** has [its own entry](r4-30-generations-across-a-restore.md).
 
 **The tests.** `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse`, `TestATryFromBeforeALossIsNotSentAgain`, and the cases `append-across-a-restore-gets-a-conflict`, `engine-delete-across-a-move-gets-a-conflict` and `commits-across-a-restore-land-once`.

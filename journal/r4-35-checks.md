@@ -179,7 +179,7 @@ Load averages were between 27 and 169, and the check had a share of 22 cores. No
 
 | promise | what happened, and why | seeds | its case |
 | --- | --- | --- | --- |
-| P7 | Two HTTP deletes with `Turntable-Generation` were repeated across a move, and got 409 though no one had altered their table. The restore had named two unfinished deletes there as losses, and so gave it a new generation. | 45103 | **New at this door, and [since fixed](r4-36-generations-across-a-restore.md)** unless rows may have been lost too. `http-delete-across-a-move-gets-a-conflict` |
+| P7 | Two HTTP deletes with `Turntable-Generation` were repeated across a move, and got 409 though no one had altered their table. The restore had named two unfinished deletes there as losses, and so gave it a new generation. | 45103 | **New at this door, and [since fixed](r4-30-generations-across-a-restore.md)** unless rows may have been lost too. `http-delete-across-a-move-gets-a-conflict` |
 | P1 | A keyed write without a generation landed, its table was dropped, and its repeat landed in the next of that name. | 45003 | **Open,** as in check 2. |
 | P7 | An engine's delete got 409 because one of its rows had been updated. | all 11 that failed | **Open,** as in check 2. |
 | P7 | An engine's delete got 409 across a restore. | 45103 | **Open,** as in check 3. |
@@ -221,7 +221,7 @@ Load averages were between 39 and 185, and four clusters ran at a time. No run u
 
 | promise | what happened, and why | found by | its case |
 | --- | --- | --- | --- |
-| P13 | A repeat that needed a lost run of the dedup index got 503 while the upload of the rebuilt run was held up. New writes went on. `run.failed` in `archive/rebuild.go` fails the lookup, and the write stays parked until `maintain/repair.go` has stored and committed a new run. `docs/storage.md` admits the wait. | the first check of P13 | **New on the list, and [since fixed](r4-36-writes-waited-for-a-lost-index.md).** `writes-wait-for-a-lost-index` |
+| P13 | A repeat that needed a lost run of the dedup index got 503 while the upload of the rebuilt run was held up. New writes went on. `run.failed` in `archive/rebuild.go` fails the lookup, and the write stays parked until `maintain/repair.go` has stored and committed a new run. `docs/storage.md` admits the wait. | the first check of P13 | **New on the list, and [since fixed](r4-30-writes-waited-for-a-lost-index.md).** `writes-wait-for-a-lost-index` |
 | P7 | An engine's delete got 409 because one of its rows had been updated. | 8 runs | **Open,** as in check 2. |
 | P7 | Two updates got 409 across a move. The restore had named requests in their table as losses, and `checkNotRestored` then refuses earlier views. | 46101 | **Open,** as in check 3. |
 

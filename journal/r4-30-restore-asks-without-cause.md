@@ -11,4 +11,4 @@ A restore must treat them alike. The same holds for a delete and its marker, and
 - **Trusting the end of the log** would make the second history a silent loss. So it would for writes that were acknowledged while the store was too full for the log.
 - **A second object before each acknowledgment** costs every write a PUT. It only moves the question to a store that has lost two objects, as one does that comes back from a snapshot.
 
-The flag costs an operator one more command, and with it the restore keeps everything that it can. What the needless new generation costs clients is [now less](r4-36-generations-across-a-restore.md).
+The flag costs an operator one more command, and with it the restore keeps everything that it can. What the needless new generation costs clients is [now less](r4-30-generations-across-a-restore.md).

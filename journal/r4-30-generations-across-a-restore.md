@@ -2,7 +2,7 @@
 
 **How it showed.** The nodes were killed in the middle of a delete with a `Turntable-Generation`, and the catalog was moved by a backup and a restore. The repeat got 409, though no one had altered the table.
 
-**The cause.** The restore [must take that delete for a lost version](r4-36-restore-asks-without-cause.md), so it gives the table a new generation to stop readers. That stopped writers too.
+**The cause.** The restore [must take that delete for a lost version](r4-30-restore-asks-without-cause.md), so it gives the table a new generation to stop readers. That stopped writers too.
 
 **The fix.** If a table can have lost only writes and deletes, the restore notes in a setting that the new generation stands for the former one (`table.Renewal`). A node reads that when a write or a delete finds its generation over,
 and takes the request to name the new one. The holder judges it as any other, so it lands in no later generation, and a 409 is still final. Readers get 409 as before.
