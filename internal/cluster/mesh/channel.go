@@ -16,6 +16,7 @@ const (
 	Cache
 	Schemas
 	Fitness
+	Kafka
 	channels
 )
 

@@ -51,15 +51,18 @@ type conn struct {
 	// token is set once, by the reading goroutine, and from then on watch checks it.
 	token string
 	watch door.Watch
+	// client is set once, before the first batch is read. See kept.go.
+	client clientKey
 
 	// Only the reading goroutine uses these.
 	sasl        saslState
 	anonymous   int64 // bytes that it has sent without a token
 	owner       owner
 	streams     map[streamKey]*stream
-	keptStreams int         // the last time that some were forgotten
-	share       *limit.Hold // see memory.go
-	turnedAway  []uint32    // see contested.go
+	keptStreams int              // the last time that some were forgotten
+	share       *limit.Hold      // see memory.go
+	turnedAway  []uint32         // see contested.go
+	reserved    map[numbers]bool // see reserved.go
 
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
 	habits
@@ -122,6 +125,7 @@ func (c *conn) serve() {
 	defer c.wire.Close()
 	defer c.releaseItems()
 	defer c.unfollow()
+	defer c.letAllGo()
 	// The handshake's deadline also bounds the signing in.
 	err := c.wire.Handshake("")
 	c.contain(func() {

@@ -63,9 +63,12 @@ func (c *conn) mayBeKafkajs() bool { return c.dated.Load() && !c.librdkafka.Load
 
 // survey comes before any of a request's batches starts. It reports whether all their records have keys, if any numbers may be taken.
 // With an error, none of them may start. What is wrong with a batch itself is left for start to report.
-func (c *conn) survey(q *kmsg.ProduceRequest) (contestable bool, _ error) {
-	if !c.mayBeKafkajs() || !c.breaksOff(q) {
+func (c *conn) survey(q *kmsg.ProduceRequest, deadline time.Time) (contestable bool, _ error) {
+	if !c.mayBeKafkajs() {
 		return false, nil
+	}
+	if waited, err := c.reserveNumbers(q, deadline); err != nil || !waited && !c.breaksOff(q) {
+		return false, err
 	}
 	type look struct {
 		w   write.Write

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
@@ -61,6 +62,9 @@ type Config struct {
 	// Brokers returns the members that take produce requests now.
 	Brokers func() []member.Member
 	Stopped *Stopped // optional
+	// Address is where peers dial this node. Send takes a message to another's Receive, or loses it.
+	Address string
+	Send    func(address string, m *pb.KeptMessage)
 	// Proxied says that the address which producers are given may lead to other nodes too.
 	Proxied bool
 	// Secret is the same on all nodes, and ties producer ids to tokens.
@@ -83,10 +87,12 @@ type Server struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
-	ids     producerIDs
-	joins   joins
-	listing limit.Fresh[struct{}, []string]
-	batches *prometheus.CounterVec
+	ids          producerIDs
+	joins        joins
+	keeping      keeping
+	reservations reservations
+	listing      limit.Fresh[struct{}, []string]
+	batches      *prometheus.CounterVec
 
 	remembered  atomic.Int64 // streams, by all connections
 	connections atomic.Int64
@@ -105,6 +111,9 @@ func New(c Config) *Server {
 	s.joins.roster.Store(new(roster))
 	s.joins.absentAt.Store(new(time.Now()))
 	s.joins.conns = map[*conn]*roster{}
+	s.keeping.asking.Gap = keptGap
+	s.keeping.clients, s.keeping.questions = map[clientKey]map[uint32]*[Partitions]keptPartition{}, map[uint64]*question{}
+	s.reservations.all = map[numbers]chan struct{}{}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	metric.Gauge(c.Registerer, "turntable_kafka_connections", "Open connections of Kafka clients.", s.connections.Load)
 	return s

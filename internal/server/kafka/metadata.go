@@ -27,10 +27,23 @@ const maxTopics = 4096
 var errNoBrokers = errors.New("no node takes produce requests")
 
 // metadata deals the partitions out among the live nodes. Any node takes any partition's batches,
-// so a client's idea of the leaders may be old. joins.go has the exceptions.
+// so a client's idea of the leaders may be old. joins.go and kept.go have the exceptions.
 func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	// This node's view may be that of the cut-off. Losing the connection makes the client ask another.
 	if err := c.Writes.Ready(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(c.on(""), catalogWait)
+	defer cancel()
+	names, err := c.topics(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	var kept keepers
+	if len(names) > 0 {
+		kept = c.keepers(ctx)
+	}
+	if err := c.Writes.Ready(); err != nil { // The peers' silence may have been this node's.
 		return nil, err
 	}
 	brokers := c.brokers()
@@ -53,18 +66,12 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	}
 	response.ClusterID, response.ControllerID = new("turntable"), response.Brokers[0].NodeID
 
-	ctx, cancel := context.WithTimeout(c.on(""), catalogWait)
-	defer cancel()
-	names, err := c.topics(ctx, q)
-	if err != nil {
-		return nil, err
-	}
 	for _, name := range names {
 		topic := kmsg.NewMetadataResponseTopic()
 		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, q.Version, table.CanonicalName(name))
 		for i := int32(0); i < Partitions && topic.ErrorCode == 0; i++ {
 			partition := kmsg.NewMetadataResponseTopicPartition()
-			picked := placement.Pick(&view, c.dealtBy(q.Version, name, i))
+			picked := placement.Pick(kept.among(&view, name, i, q.Version <= kafkajsMetadata), c.dealtBy(q.Version, name, i))
 			leader := []int32{brokerID(picked)}
 			partition.Partition, partition.Leader, partition.LeaderEpoch = i, leader[0], -1
 			partition.Replicas, partition.ISR = leader, leader

@@ -48,7 +48,8 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 	c.unanswered.CompareAndSwap(false, r.silent)
 	c.dated.CompareAndSwap(false, version <= kafkajsProduce)
 	var refusal error
-	r.contestable, refusal = c.survey(q)
+	defer c.releaseRest()
+	r.contestable, refusal = c.survey(q, r.deadline)
 	for _, asked := range q.Topics {
 		topic := kmsg.NewProduceResponseTopic()
 		topic.Topic = strings.Clone(asked.Topic) // so that the frame can be freed
@@ -142,8 +143,10 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	}
 	appending, w.ResumesBefore = true, b.ResumesBefore
 	b.locked(b.Begin)
+	release := c.passOn(streamKey{topic, partition, records.ProducerID}, &records)
 	go func() {
 		receipt, err := c.Writes.Append(w)
+		release()
 		c.Account.Release(charge, err == nil)
 		if err == nil && !receipt.Duplicate {
 			c.Refusals.Diverted(limit.Client{Token: c.token, Table: name}, w.Bad)
@@ -238,6 +241,9 @@ func (c *conn) settle(r *reply) (failure *kerr.Error) {
 			}
 			if r.contestable && errors.Is(err, table.ErrNameReused) && c.awaitsRetry(b.contest, b.First) {
 				err = order.ErrSendAgain
+			}
+			if errors.Is(err, table.ErrBusy) {
+				c.keeping.shed(c.client)
 			}
 			code := codeOf(err)
 			c.batches.WithLabelValues(code.Message).Inc()

@@ -33,7 +33,7 @@ func (c *conn) handle(frame []byte) error {
 	}
 	header := kbin.Reader{Src: frame}
 	key, version, correlation := kmsg.Key(header.Int16()), header.Int16(), header.Int32()
-	header.UnsafeNullableString() // the client's id
+	c.identify(header.UnsafeNullableString())
 	newest, known := offered[key]
 	switch {
 	case !header.Ok() || !known || version < 0 || version > newest && key != kmsg.ApiVersions:

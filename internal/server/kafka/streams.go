@@ -27,8 +27,9 @@ type streamKey struct {
 
 type stream struct {
 	order.Stream
-	name    string
-	contest contest
+	name      string
+	contest   contest
+	keptSince time.Time // see kept.go
 }
 
 // batch is one record batch on its way through this node.
@@ -51,6 +52,9 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 	defer b.mu.Unlock()
 	s := c.streamOf(key)
 	b.contest = &s.contest
+	if key.producer < 0 || c.mayBeKafkajs() {
+		c.keep(key, s)
+	}
 	if key.producer >= 0 {
 		err = s.Join(&b.Batch, placeOf(records), int64(records.NumRecords))
 	} else if s.Number(&b.Batch, int64(records.NumRecords)) {
@@ -80,6 +84,8 @@ func (c *conn) forgetIdleStreams() {
 	for key, s := range c.streams {
 		if !s.Idle() {
 			kept[key] = s
+		} else {
+			c.letGo(key, s)
 		}
 	}
 	c.remembered.Add(int64(len(kept) - len(c.streams)))

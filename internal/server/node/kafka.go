@@ -7,6 +7,8 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/mesh"
+	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/server/kafka"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -18,7 +20,9 @@ func (n *Node) serveKafka(l net.Listener) *kafka.Server {
 		Writes: n.writes, Account: n.account, Catalog: stampedSerials{n.catalog, n.writes}, Auth: n.keyring, Secret: c.Trust.ProducerKey(), Brokers: n.brokers, Clock: n.receivedAt,
 		Door: n.door, Watchlist: n.watchlist, Refusals: n.refusals, Proxied: c.KafkaAdvertise != "", MaxBody: c.MaxBody,
 		EpochLength: c.EpochLength, Stopped: &n.stopped, Registerer: n.metrics.registry, Log: n.log,
+		Address: n.me.Address, Send: func(address string, m *pb.KeptMessage) { n.mesh.Send(address, mesh.Kafka, m) },
 	})
+	mesh.Handle(n.mesh, mesh.Kafka, server.Receive)
 	go server.Serve(l)
 	return server
 }

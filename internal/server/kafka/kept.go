@@ -1,0 +1,255 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Batches without an id are kept in order only within a connection, and kafkajs keeps its numbers apart only within a broker.
+// So a node keeps a partition for such a client from its first batch until that connection has closed, and a join does not
+// move it. A client may ask any node for the leaders, so that node first asks all the others what they keep for it.
+//
+// Nothing is stored, and any node still takes any batch. So a wrong or missing answer can cost order, but no record.
+
+const (
+	// keptWait is how long a peer's answer is waited for. One that is paused is usually evicted sooner.
+	keptWait = 2 * time.Second
+	// keptGap is the least time between two rounds of questions about one client.
+	keptGap = 20 * time.Millisecond
+	// maxKeptTopics bounds what is kept for one client, and so an answer.
+	maxKeptTopics = 1024
+	// returnWait is how long a dismissed connection's partitions are kept after it has closed.
+	returnWait = time.Minute
+	// shedWait is how long nothing is kept for a client that was refused for overload. It must be free to spread out
+	// over the nodes that have joined, since with acks=0 it loses what is refused.
+	shedWait = time.Minute
+)
+
+// clientKey is the same on all of a producer's connections. Producers that share one get the same leaders.
+type clientKey uint64
+
+// partitionSet has, for the checksum of each topic, one bit for each partition.
+type partitionSet = map[uint32]uint32
+
+// keptPartition counts the connections that keep a partition. since is when the last of them began to.
+type keptPartition struct {
+	conns int
+	since time.Time
+}
+
+// keeping is a server's part.
+type keeping struct {
+	asking    limit.Fresh[clientKey, keepers]
+	shedUntil [1024]atomic.Pointer[time.Time] // by the client's key, which may collide
+
+	mu        sync.Mutex
+	clients   map[clientKey]map[uint32]*[Partitions]keptPartition
+	questions map[uint64]*question
+}
+
+// question is one round of asking the peers.
+type question struct {
+	answers  keepers
+	answered chan struct{} // has a value when there are new answers
+}
+
+// keepers has what each node keeps for one client, by its peer address.
+type keepers map[string]partitionSet
+
+// among returns the members that keep a partition, or all of them if none does. With anyPartition, each counts that keeps one.
+func (k keepers) among(all *member.View, topic string, partition int32, anyPartition bool) *member.View {
+	var some []member.Member
+	sum := table.Checksum([]byte(topic))
+	for _, m := range all.Members {
+		if kept := k[m.Address]; kept[sum]>>partition&1 != 0 || anyPartition && len(kept) > 0 {
+			some = append(some, m)
+		}
+	}
+	if len(some) == 0 {
+		return all
+	}
+	return &member.View{Members: some}
+}
+
+// identify takes the client's id from the first request after it has signed in.
+func (c *conn) identify(id *string) {
+	if c.client != 0 || c.token == "" {
+		return
+	}
+	if id == nil {
+		id = new("")
+	}
+	host, _, _ := net.SplitHostPort(fmt.Sprint(c.wire.RemoteAddr()))
+	c.client = clientKey(table.Digest(fmt.Appendf(nil, "%x %s %s", c.owner, host, *id)))
+}
+
+// keep is for each batch of a stream whose partition should not move.
+func (c *conn) keep(key streamKey, s *stream) {
+	if s.keptSince.After(c.keepsFrom(c.client)) {
+		return
+	}
+	k, sum := &c.keeping, table.Checksum([]byte(key.topic))
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	topics := k.clients[c.client]
+	if topics == nil {
+		topics = map[uint32]*[Partitions]keptPartition{}
+		k.clients[c.client] = topics
+	}
+	if topics[sum] == nil {
+		if len(topics) >= maxKeptTopics {
+			return
+		}
+		topics[sum] = new([Partitions]keptPartition)
+	}
+	p := &topics[sum][key.partition]
+	if s.keptSince.IsZero() {
+		p.conns++
+	}
+	p.since = time.Now()
+	s.keptSince = p.since
+}
+
+// letGo is for a stream that its connection forgets.
+func (c *conn) letGo(key streamKey, s *stream) {
+	if s.keptSince.IsZero() {
+		return
+	}
+	k, sum := &c.keeping, table.Checksum([]byte(key.topic))
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	topics := k.clients[c.client]
+	topics[sum][key.partition].conns--
+	if !slices.ContainsFunc(topics[sum][:], func(p keptPartition) bool { return p.conns > 0 }) {
+		delete(topics, sum)
+	}
+	if len(topics) == 0 {
+		delete(k.clients, c.client)
+	}
+}
+
+// letAllGo gives a producer that was dismissed time to come back. Otherwise it could hear of a new leader
+// just as its first batches on the next connection were on their way here.
+func (c *conn) letAllGo() {
+	kept := maps.Clone(c.streams)
+	maps.DeleteFunc(kept, func(_ streamKey, s *stream) bool { return s.keptSince.IsZero() })
+	letGo := func() {
+		for key, s := range kept {
+			c.letGo(key, s)
+		}
+	}
+	if c.dismissed.Load() && len(kept) > 0 {
+		time.AfterFunc(returnWait, letGo)
+	} else {
+		letGo()
+	}
+}
+
+// shed is for a client that has been refused for overload.
+func (k *keeping) shed(client clientKey) {
+	k.shedUntil[client%clientKey(len(k.shedUntil))].Store(new(time.Now().Add(shedWait)))
+}
+
+// keepsFrom returns the time from which a client's batches count. Before it the client was free to go elsewhere, and must not be called back.
+func (s *Server) keepsFrom(client clientKey) time.Time {
+	from := *s.joins.absentAt.Load()
+	if shed := s.keeping.shedUntil[client%clientKey(len(s.keeping.shedUntil))].Load(); shed != nil && shed.After(from) {
+		return *shed
+	}
+	return from
+}
+
+// keepsPartitions reports whether all nodes answer the question.
+func (s *Server) keepsPartitions() bool {
+	return s.Writes.Status().View.Format.Allows(table.FormatGuarded)
+}
+
+func (s *Server) keptFor(client clientKey) partitionSet {
+	k, kept, from := &s.keeping, partitionSet{}, s.keepsFrom(client)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for sum, partitions := range k.clients[client] {
+		for i := range partitions {
+			if p := &partitions[i]; p.conns > 0 && p.since.After(from) {
+				kept[sum] |= 1 << i
+			}
+		}
+	}
+	return kept
+}
+
+// Receive takes a message that a peer's door has sent through Config.Send.
+func (s *Server) Receive(from string, m *pb.KeptMessage) error {
+	if !m.Answer {
+		s.Send(from, &pb.KeptMessage{Serial: m.Serial, Answer: true, Partitions: s.keptFor(clientKey(m.Client))})
+		return nil
+	}
+	s.keeping.mu.Lock()
+	defer s.keeping.mu.Unlock()
+	if q := s.keeping.questions[m.Serial]; q != nil {
+		q.answers[from] = m.Partitions
+		select {
+		case q.answered <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// keepers returns what the brokers keep for the client, as far as they say so in time.
+func (c *conn) keepers(ctx context.Context) keepers {
+	if len(c.brokers().since) < 2 || !c.keepsPartitions() {
+		return nil
+	}
+	s, client := c.Server, c.client
+	ctx, cancel := context.WithTimeout(ctx, keptWait+keptWait/4) // An earlier round may have to end first.
+	defer cancel()
+	found, _ := s.keeping.asking.Get(ctx, client, func() (keepers, error) { return s.askPeers(client), nil })
+	return found
+}
+
+// askPeers repeats its question until each broker has answered or is no longer one.
+func (s *Server) askPeers(client clientKey) keepers {
+	k, ask := &s.keeping, &pb.KeptMessage{Serial: rand.Uint64(), Client: uint64(client)}
+	q := &question{answers: keepers{s.Address: s.keptFor(client)}, answered: make(chan struct{}, 1)}
+	k.mu.Lock()
+	k.questions[ask.Serial] = q
+	k.mu.Unlock()
+	again, end := time.Tick(brokersPoll), time.After(keptWait)
+	for send, waits := true, true; waits; {
+		silent := slices.Clone(s.joins.roster.Load().Members)
+		k.mu.Lock()
+		silent = slices.DeleteFunc(silent, func(m member.Member) bool { _, ok := q.answers[m.Address]; return ok })
+		k.mu.Unlock()
+		if len(silent) == 0 {
+			break
+		}
+		for i := 0; send && i < len(silent); i++ {
+			s.Send(silent[i].Address, ask)
+		}
+		select {
+		case <-q.answered:
+			send = false
+		case <-again:
+			send = true
+		case <-end:
+			waits = false
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.questions, ask.Serial)
+	return q.answers
+}
