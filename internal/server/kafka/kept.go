@@ -3,7 +3,6 @@ package kafka
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -122,32 +121,34 @@ func (c *conn) keep(key streamKey, s *stream) {
 	s.keptSince = p.since
 }
 
-// letGo is for a stream that its connection forgets.
-func (c *conn) letGo(key streamKey, s *stream) {
-	if s.keptSince.IsZero() {
-		return
-	}
-	k, sum := &c.keeping, table.Checksum([]byte(key.topic))
+// letGo is for a kept stream that its connection forgets.
+func (k *keeping) letGo(client clientKey, key streamKey) {
+	sum := table.Checksum([]byte(key.topic))
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	topics := k.clients[c.client]
+	topics := k.clients[client]
 	topics[sum][key.partition].conns--
 	if !slices.ContainsFunc(topics[sum][:], func(p keptPartition) bool { return p.conns > 0 }) {
 		delete(topics, sum)
 	}
 	if len(topics) == 0 {
-		delete(k.clients, c.client)
+		delete(k.clients, client)
 	}
 }
 
 // letAllGo gives a producer that was dismissed time to come back. Otherwise it could hear of a new leader
 // just as its first batches on the next connection were on their way here.
 func (c *conn) letAllGo() {
-	kept := maps.Clone(c.streams)
-	maps.DeleteFunc(kept, func(_ streamKey, s *stream) bool { return s.keptSince.IsZero() })
+	var kept []streamKey
+	for key, s := range c.streams {
+		if !s.keptSince.IsZero() {
+			kept = append(kept, key)
+		}
+	}
+	k, client := &c.keeping, c.client // so that the connection can be freed
 	letGo := func() {
-		for key, s := range kept {
-			c.letGo(key, s)
+		for _, key := range kept {
+			k.letGo(client, key)
 		}
 	}
 	if c.dismissed.Load() && len(kept) > 0 {

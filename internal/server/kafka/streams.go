@@ -84,8 +84,8 @@ func (c *conn) forgetIdleStreams() {
 	for key, s := range c.streams {
 		if !s.Idle() {
 			kept[key] = s
-		} else {
-			c.letGo(key, s)
+		} else if !s.keptSince.IsZero() {
+			c.keeping.letGo(c.client, key)
 		}
 	}
 	c.remembered.Add(int64(len(kept) - len(c.streams)))
