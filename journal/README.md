@@ -166,12 +166,14 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [kafkajs lost acknowledged records whenever a node stopped](r4-29-kafkajs-lost-records.md)
 - [Open: an idempotent kafkajs producer doubles a record without a key, or stalls, after a lost answer](r4-29-kafkajs-retries-differ.md)
 - [kafkajs's sends took each other's numbers, and failed](r4-29-kafkajs-sends-took-each-others-numbers.md)
+- [Two of kafkajs's sends could each land in part, and block each other](r4-29-kafkajs-sends-landed-in-part.md)
 - [A late first attempt undid a later change](r4-29-late-attempt-undid-a-change.md)
 - [Open: librdkafka doubles a record after its own timeout](r4-29-librdkafka-doubles-after-a-timeout.md)
 - [One wrong clock expired young rows for good](r4-29-one-clock-expired-young-rows.md)
 - [One node's flags shortened a promise for the whole cluster](r4-29-one-node-changed-settings.md)
 - [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
 - [A Kafka producer without idempotence was reordered when nodes joined](r4-29-plain-producer-reordered.md)
+- [A join moved the partitions of Kafka producers without idempotence](r4-29-kafka-partitions-stay.md)
 - [One refusal blocked a plain Kafka producer's partition](r4-29-plain-producer-stuck.md)
 - [A repeat got wrong counts, or was refused](r4-29-repeat-got-wrong-counts.md)
 - [A repeat outlived its key, and landed again](r4-29-repeat-outlived-its-key.md)
@@ -321,6 +323,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [The attack on the fixes from fresh seeds, and five more stalls](r4-34-joins-and-takeovers.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
+- [Open: kafka-python sleeps on after an outage of all nodes](r4-34-kafka-python-sleeps-on.md)
 - [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)
 - [A Kafka producer that reconnects after each error was stuck after a rename](r4-34-kafka-stuck-after-rename.md)
 - [Under classic turns, small deletes starved a large one](r4-34-large-deletes.md)

@@ -15,6 +15,8 @@ A producer that goes on past missing batches, as after a restore, is now logged 
 
 **The attack.** We read the rules against repeats from before and after an erasure, with several batches in flight and with new epochs, and found two limits.
 The case `kafka-backdated-batch-is-refused-after-erasure` shows the cost above, and is expected to fail.
+Once the table is erased, the cluster is in the same state whether or not that batch had landed in it, so no rule at the door can take the new batch and refuse the repeat.
+A fix would have to keep where each stream of an erased table ended, for as long as its producer may come back, which is for ever. That is a new stored form without a bound, and was not built.
 
 The other was that kafkajs stamps each try anew, so its repeat brought an erased row back (`kafka-restamped-batch-lands-again-after-erasure`). The timestamp is now ignored on a connection whose Produce requests are of version 7 or older,
 as kafkajs's are, unless it names librdkafka. That costs availability: such an idempotent producer that has sent nothing to a partition between the drop and the erasure, five days by default, gets `INVALID_RECORD` and must be replaced.

@@ -12,7 +12,7 @@ A send that can never fit no longer fails at once, but after its retries, which 
 
 **What stays open.** A retry of 17 records without keys fits only at its 16th try, and by default kafkajs gives up after five retries (`kafkajs-fails-for-good-after-a-lost-answer`). With 100, that case held.
 A small send's retry fits on free partitions, and so lands twice. The numbers that it leaves taken then fail every send that has all partitions.
-With keys, a lost request may still be landing while the next is looked up. If each lands in part, they block each other. Only one write for a whole request would end that, and a write has one name.
+With keys, a lost request may still be landing while the next is looked up. If each landed in part, they blocked each other, so [the second now waits](r4-29-kafkajs-sends-landed-in-part.md).
 
 **The tests.** `TestASendThatHasTakenAnothersNumbersWaitsForItsRetry`, `TestASendWithoutKeysMovesOnFromNumbersThatAreTaken`, `TestTheWaitForARetryEnds`, and the case `kafkajs-sends-at-once-swap-their-numbers`.
 By hand, kafkajs made six to ten sends at once, of 1 to 20 keyed records, through lost answers and kills. In 18 runs no send failed, and every record landed once.

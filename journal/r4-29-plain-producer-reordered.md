@@ -11,7 +11,7 @@ The case demands order of all that landed. It fails without the hanging up, and 
 We first had the former leader refuse the batches, as a broker does. That left 15 of 16 partitions out of order: librdkafka sent refused batches again, even with `retries=0`, behind newer ones.
 
 The protocol gives nothing by which to link two connections of such a producer. So order can still break if a batch takes over 2 s just then, if a producer does not ask for metadata when it loses its connection, or with `acks=0`.
-The cases `kafka-plain-producer-reordered-by-a-slow-former-leader` and `kafka-acks0-producer-reordered-when-nodes-join` show that, and are expected to fail.
+The cases `kafka-plain-producer-reordered-by-a-slow-former-leader` and `kafka-acks0-producer-reordered-when-nodes-join` showed that. [A later fix](r4-29-kafka-partitions-stay.md) leaves partitions where they are, and only the first case still fails.
 
 Only leaders that never move at a join would end it. A Metadata request does not say which producer asks, nor whether it has an id. So if leaders go by the members alone, the oldest node must lead everything for everyone.
 That was built. The case with `acks=0` held, and the one whose producer picks its nodes itself did not. But all producers then share one node's CPU and 32,768 connections, and one with `acks=0` loses what an overloaded node refuses.
