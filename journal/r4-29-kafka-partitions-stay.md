@@ -13,6 +13,7 @@ A join no longer hangs up on such a producer, unless it knows fewer than three n
 `kafka-plain-producer-reordered-when-a-node-joins` failed: librdkafka heard of the new leader while its first batches on the next connection were still unread.
 
 **The cost.** A node that joins takes no load off the plain or kafkajs producers that are running, as with Kafka itself. So that they don't stay on an overloaded node, it keeps nothing for a client for a minute after it has refused it for overload.
+With `acks=0`, that first refusal loses records which an earlier move might have spared.
 A Metadata request costs a message to and from each broker, on a new channel of the mesh, and its connection is not read meanwhile. It waits for a silent broker until that is evicted, or for 2.5 s at most.
 An earlier build of format 4 is silent too, so that wait is paid during an upgrade from one. A cluster of format 3 works as before.
 
