@@ -9,6 +9,8 @@ An attack on [the gaps](r4-30-version-log-held-up-all-tables.md) found these. Ea
 | For 3 s after a restart on a store that had been enlarged, writes were acknowledged although their tables had gaps. | A dead node's claim still said that the store was full. | Only the latest claim counts, and only if it is newer than the wait. `TestTheLastWordOfADeadNodeOnAFullStoreExcusesNoGap`. |
 | A drop or a rename got 504 because of a gap. Its repeat found the table or the column gone, which its sender takes for success. | That answer waited only for a stamp. | It waits for the table's gap, or for all gaps if the table is unknown. `TestTheRepeatOfADropWaitsForTheVersionLog` and `TestAWaitForAnyTableEndsOnlyWithTheLastGap`. |
 
+Since [a later fix](r4-30-full-store-acknowledged-without-the-log.md), a full store excuses no gap at all.
+
 **The cost.** While the store takes nothing, one more node joins in filling a gap every 6 to 9 s. On a full store, a drop of a table with a gap waits up to 0.5 s longer.
 An alteration of a table or a column that does not exist reads the catalog once more, and gets 504 if a gap lasts 4 s.
 
@@ -20,3 +22,5 @@ and the tables took writes. When only 2ad277b8 had written, the restore refused,
 
 **The flood.** `TestOneTokensFloodIsNotAnothersProblem` held in six runs on a busy machine, as did a flood five times as long. In that, the log was a tenth of the bytes, and no part had over 35 KiB.
 So its one collapse was not seen again, and its cause is still not proved.
+
+**An attack on these four,** by reading, found nothing. A filler that is ended closes no gap, one whose gap is closed and opened again copies what is new, and a silence counts only while the catalog is known to have moved.

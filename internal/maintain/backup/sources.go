@@ -49,6 +49,15 @@ func (s *sources) wentOn() bool {
 	return slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return s.newest().position().Less(m.Position) })
 }
 
+// mayLackVersions reports whether readers may have seen versions that the newest lacks. They see none without a stamp or a marker.
+func (s *sources) mayLackVersions() bool { return s.wentOn() || s.newest() == s.present && !s.settled }
+
+// cutShort reports whether an incarnation is that of a restore which has reached neither a catalog nor the markers.
+func (s *sources) cutShort(i table.Incarnation) bool {
+	return isRestore(i) && s.newest().RestoredIn < restoredIn(i) &&
+		!slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return m.Epoch >= restoredIn(i) })
+}
+
 // gather makes sure that no node runs, and collects the sources.
 func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup, markers []rollback.Marker) (*sources, error) {
 	if err := CheckNoNodeRuns(ctx, c); err != nil {
@@ -151,7 +160,7 @@ func checkNoMarkersAppear(ctx context.Context, s store.Store) error {
 // contents returns all that the restored catalog is to have but its tables.
 func (s *sources) contents(ctx context.Context, objects store.Store, o Options, report *Report) (all catalog.Contents, err error) {
 	newest := s.newest()
-	all = catalog.Contents{Cluster: newest.Cluster, Groups: o.Groups, Settings: map[string][]byte{}, Traces: newest.Traces, Since: s.since}
+	all = catalog.Contents{Cluster: newest.Cluster, Groups: o.Groups, Settings: map[string][]byte{}, Traces: slices.Clone(newest.Traces), Since: s.since}
 	maps.Copy(all.Settings, newest.Settings)
 	for _, b := range s.all {
 		// What an older one has and the newest lacks has been removed, unless a restore in between has lost it.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -19,19 +20,28 @@ type restored struct {
 	already bool           // see LeftOut
 	changes []table.Change // that it has lost
 	saved   []*table.Snapshot
+	// laterManifest says that the store has one which goes further than the table's own.
+	laterManifest bool
+
+	releases []catalog.Release // that the newest source may not have noted
+	// displacedFrom is the name that it has lost to a newer table in this restore, if any.
+	displacedFrom string
 }
 
 // survey finds out what one table comes back as, and what it has lost. It only reads.
 func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapshot, objects map[string]int64) (restored, error) {
-	result := restored{id: id, saved: saved, Outcome: Outcome{Erased: r.drops.erased[id]}}
+	result := restored{id: id, saved: saved, Outcome: Outcome{Erased: r.drops.erased[id] != nil}}
 	for _, note := range r.created[id] {
 		result.Table = strings.TrimPrefix(note.Key, table.CreatedPrefixOf(id))
 	}
+	first := result.Table
 	if len(saved) > 0 {
 		result.Table, result.Saved = saved[0].Root.Name, &saved[0].Head.Version
 	}
 	if result.Erased {
-		return result, nil
+		var err error
+		result.releases, err = r.releasesOfErased(ctx, id)
+		return result, err
 	}
 	s := &stock{id: id, saved: saved, objects: objects, log: r.log[id]}
 	t, err := r.roll(ctx, s)
@@ -59,10 +69,16 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	if result.LostDeletes, err = r.lostDeletes(ctx, t); err != nil {
 		return result, err
 	}
+	if result.releases, err = r.releases(ctx, t, first, result.Table); err != nil {
+		return result, err
+	}
 	result.table, result.Table, result.Dropped = t, t.Root.Name, t.Root.Dropped != 0
 	result.Losses, result.LostIndexes, result.Rescue = t.losses, missing(t.manifest, s), t.Root.RescueColumn()
 	if !result.Dropped && r.drops.newest[id] > t.reached {
 		result.DroppedIn = r.drops.newest[id]
+	}
+	for _, m := range s.manifests {
+		result.laterManifest = result.laterManifest || m.Through > t.Root.Through
 	}
 	// All tables are held at once, and only a repair needs any of their manifests again.
 	s.manifests = nil
@@ -82,8 +98,20 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	}
 	r.land(&t.Snapshot)
 	result.Retention = r.settleRetention(&t.Snapshot, result.changes)
-	if (lostWrites || len(result.allLosses()) > 0) && !result.Dropped {
-		r.renew(&t.Snapshot)
+	// No stamp follows maintenance for its own sake, so a reader may have seen versions that the log lacks, and will go on
+	// after them. A checkpoint has left its manifest, but nothing tells how many expiries there were.
+	switch unlogged := r.sources.mayLackVersions(); {
+	case !result.Dropped && (lostWrites || len(result.allLosses()) > 0 || result.displacedFrom != "" || unlogged && result.Retention != nil):
+		// A repeat with a key looks in the history for the name that the table had. It does not ask one that was dropped.
+		name := t.Root.Name
+		if result.DroppedIn == 0 {
+			name = cmp.Or(result.displacedFrom, name)
+		}
+		r.renew(&t.Snapshot, name)
+	case result.Dropped && !t.Root.Erased && slices.ContainsFunc(result.changes, mayUndrop):
+		r.dropAgain(&t.Snapshot)
+	case unlogged && result.laterManifest && t.Root.Manifest != "":
+		r.skipVersion(&t.Snapshot)
 	}
 	result.Version, result.Rows = t.Head.Version, t.Head.Rows
 	return nil
@@ -91,11 +119,26 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 
 // renew gives t a generation that it has never had, by an edit that changes nothing. A reader or a writer that goes on
 // from a lost version names a generation of the lost history, and is then told that the table is no longer the same.
-func (r *roller) renew(t *table.Snapshot) {
-	unused := max(uint64(r.epoch)*table.RestoredGenerations, t.Root.Generation)
+func (r *roller) renew(t *table.Snapshot, oldName string) {
+	unused := r.unusedGeneration(t)
 	change := table.Change{Kind: table.EditTable, Generation: unused, Edit: &table.Edit{Annotations: t.Root.Annotations, Former: t.Root.Annotations}}
-	change.OldName, t.Root.Generation = t.Root.Name, unused+1
+	change.OldName, t.Root.Generation = oldName, unused+1
 	r.extend(t, change)
+}
+
+// mayUndrop is also true of a lost change whose note can't be read.
+func mayUndrop(c table.Change) bool { return c.Kind == table.UndropTable || c.Kind == 0 }
+
+// dropAgain is renew for a dropped table whose undrop is lost. It also gives the user the whole time to repeat that.
+func (r *roller) dropAgain(t *table.Snapshot) {
+	unused, name := r.unusedGeneration(t), t.Root.Name
+	r.extend(t, table.Change{Kind: table.UndropTable, Generation: unused, Alteration: table.Alteration{OldName: name, Name: name, Epoch: t.Root.Dropped}})
+	r.extend(t, table.Change{Kind: table.DropTable, Generation: unused + 1, Alteration: table.Alteration{OldName: name, Epoch: r.epoch}})
+	t.Root.Generation, t.Root.Dropped = unused+2, r.epoch
+}
+
+func (r *roller) unusedGeneration(t *table.Snapshot) uint64 {
+	return max(uint64(r.epoch)*table.RestoredGenerations, t.Root.Generation)
 }
 
 // settleRetention turns t's rule off, unless the operator has confirmed rules and no lost change is
