@@ -52,6 +52,7 @@ type collector struct {
 	erasing               atomic.Bool // likewise, while dropped tables are being erased
 	sweeping              atomic.Bool // and while staged files are being deleted
 	salvaging             atomic.Bool // and while writes are being copied out of their packs
+	releasing             atomic.Bool // and while their copies are being checked
 	nextSweep, nextCopies table.Epoch
 	// trimmed is up to where this node has trimmed each table that had gone quiet.
 	trimmed map[table.ID]uint64
@@ -247,8 +248,11 @@ func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Ep
 }
 
 // garbagePacks lists from the very first epoch each time, which also finds late uploads.
+// It does not yield the packs that copies stand in for, but hands them to release.
 func (c *collector) garbagePacks(ctx context.Context, m mark[map[string]bool]) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
+		copied, due := copiedWrites(m), map[string][]table.File{}
+		defer c.release(ctx, due)
 		for o, err := range c.Store.List(ctx, table.PackPrefix, "") {
 			if err != nil {
 				yield("", err)
@@ -257,7 +261,12 @@ func (c *collector) garbagePacks(ctx context.Context, m mark[map[string]bool]) i
 			if e, ok := table.EpochOf(o.Key); ok && !e.ClosedAt(m.epoch) {
 				return
 			}
-			if Garbage(o.Key, m.epoch, m.saw) && !yield(o.Key, nil) {
+			if !Garbage(o.Key, m.epoch, m.saw) {
+				continue
+			}
+			if files := copied[o.Key]; files != nil {
+				due[o.Key] = files
+			} else if !yield(o.Key, nil) {
 				return
 			}
 		}

@@ -17,8 +17,8 @@ import (
 // Reads turn to those copies when they miss the pack (see store/packs/salvage.go).
 //
 // Copying gives up nothing. A later mark that finds a write's copy in the store reaches that instead of the pack, and
-// the pack goes like any other once no mark reaches it. A write that can't be read gets no copy, so its pack is
-// still reached, and can be put back.
+// the pack goes once no mark reaches it and its copies have been read back. A write that can't be read gets no copy,
+// so its pack is still reached, and can be put back.
 
 const maxSalvagesAtOnce = 16
 
@@ -107,6 +107,55 @@ func (c *collector) copyWrite(ctx context.Context, f table.File) error {
 		return err
 	}
 	return c.Store.Put(ctx, table.SalvageKey(f), body)
+}
+
+// copiedWrites returns the writes whose copies a mark has reached, by their packs.
+func copiedWrites(m mark[map[string]bool]) map[string][]table.File {
+	byPack := map[string][]table.File{}
+	for key := range m.saw {
+		if !strings.HasPrefix(key, table.SalvagePrefix) {
+			continue
+		}
+		f, _ := table.ParseSalvageKey(key)
+		byPack[f.Object] = append(byPack[f.Object], f)
+	}
+	return byPack
+}
+
+// release deletes packs that are garbage only because these writes have copies. The mark has merely seen those in a listing,
+// perhaps long ago, so each is read first. It works in the background, unless it is still at the packs of an earlier mark.
+func (c *collector) release(ctx context.Context, byPack map[string][]table.File) {
+	if len(byPack) == 0 || !c.releasing.CompareAndSwap(false, true) {
+		return
+	}
+	c.jobs.Go(func() {
+		defer c.releasing.Store(false)
+		var group errgroup.Group
+		group.SetLimit(maxSalvagesAtOnce)
+		for pack, files := range byPack {
+			group.Go(func() error {
+				for _, f := range files {
+					if err := c.checkCopy(ctx, f); archive.IsDamage(err) {
+						return c.copyWrite(ctx, f) // The next mark has it checked again.
+					} else if err != nil {
+						return err
+					}
+				}
+				return c.delete(ctx, func(yield func(string, error) bool) { yield(pack, nil) })
+			})
+		}
+		c.note("delete", 0, group.Wait())
+	})
+}
+
+func (c *collector) checkCopy(ctx context.Context, f table.File) error {
+	weight := min(f.Length, c.partBudget/2)
+	if err := c.partBytes.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer c.partBytes.Release(weight)
+	_, err := c.Archive.ReadWrite(ctx, table.File{Object: table.SalvageKey(f), Length: f.Length, Checksum: f.Checksum})
+	return err
 }
 
 // garbageCopies yields the copies that a mark of packs did not reach. One that reached a pack may not have looked for its copies, so those stay too.

@@ -50,15 +50,25 @@ func (s *stuck) Put(ctx context.Context, key string, body []byte) error {
 
 // collect takes three marks, so many epochs after the pack's, and acts on each at once. It reports whether the pack is still there.
 func (s *stuck) collect(age table.Epoch) (kept bool) {
-	c, ctx := s.collector, s.t.Context()
 	for range 3 {
-		s.check(c.markPacks(ctx, pendingMark{1 + age, map[table.ID]uint64{s.snap.ID: s.snap.Head.Version}}, 0))
-		c.jobs.Wait()
-		m := c.packs[len(c.packs)-1]
-		for _, garbage := range []iter.Seq2[string, error]{c.garbagePacks(ctx, m), c.garbageCopies(ctx, m)} {
-			s.check(c.delete(ctx, garbage))
-		}
+		kept = s.sweep(s.mark(age))
 	}
+	return kept
+}
+
+func (s *stuck) mark(age table.Epoch) mark[map[string]bool] {
+	c := s.collector
+	s.check(c.markPacks(s.t.Context(), pendingMark{1 + age, map[table.ID]uint64{s.snap.ID: s.snap.Head.Version}}, 0))
+	c.jobs.Wait()
+	return c.packs[len(c.packs)-1]
+}
+
+func (s *stuck) sweep(m mark[map[string]bool]) (kept bool) {
+	c, ctx := s.collector, s.t.Context()
+	for _, garbage := range []iter.Seq2[string, error]{c.garbagePacks(ctx, m), c.garbageCopies(ctx, m)} {
+		s.check(c.delete(ctx, garbage))
+	}
+	c.jobs.Wait()
 	_, err := s.store.Get(ctx, sharedPack, 0, -1)
 	return err == nil
 }
@@ -120,4 +130,26 @@ func TestADamagedPackIsExpectedToKeepOtherTablesValues(t *testing.T) {
 		t.Fatal("the pack stays although it has been mended")
 	}
 	t.Skip("the other table's values stayed for as long as the pack was damaged")
+}
+
+// A mark knows a copy only from a listing, and may be acted on much later.
+func TestAPackOutlivesACopyThatIsDamagedOrLost(t *testing.T) {
+	for name, harm := range map[string]func(s *stuck, key string) error{
+		"damaged": func(s *stuck, key string) error { return s.Put(t.Context(), key, []byte("secant")) },
+		"lost":    func(s *stuck, key string) error { return s.Delete(t.Context(), []string{key}) },
+	} {
+		s := newStuck(t)
+		s.mark(s.overdue())
+		m := s.mark(s.overdue())
+		s.check(harm(s, table.SalvageKey(s.files[1])))
+		if !s.sweep(m) {
+			t.Errorf("the pack has gone, although a copy was %s", name)
+		}
+		if s.collect(s.overdue()) {
+			t.Errorf("the pack stays for good, since a copy was once %s", name)
+		}
+		if lost, err := s.collector.Archive.IsLost(t.Context(), s.files[1]); lost || err != nil {
+			t.Errorf("the write whose copy was %s is lost: %v", name, err)
+		}
+	}
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// PacksOfTails returns the packs that the tables' tails refer to. It holds one tail at a time.
-func (m *Maintainer) PacksOfTails(ctx context.Context) (map[string]bool, error) {
+// PacksOfTails returns the packs that the tables' tails refer to, each with their files in it. It holds one tail at a time.
+func (m *Maintainer) PacksOfTails(ctx context.Context) (map[string][]table.File, error) {
 	_, heads, err := m.allHeads(ctx)
 	if err != nil {
 		return nil, err
 	}
-	packs := map[string]bool{}
+	packs := map[string][]table.File{}
 	for id := range newPendingMark(0, heads).waiting {
 		snap, err := m.Catalog.ReadID(ctx, id, 0)
 		if err != nil && !errors.Is(err, table.ErrNotFound) {
@@ -24,7 +24,7 @@ func (m *Maintainer) PacksOfTails(ctx context.Context) (map[string]bool, error) 
 		for _, r := range snap.Tail {
 			for _, w := range r.Writes {
 				if r.Version > snap.Root.Through && strings.HasPrefix(w.File.Object, table.PackPrefix) {
-					packs[w.File.Object] = true
+					packs[w.File.Object] = append(packs[w.File.Object], w.File)
 				}
 			}
 		}

@@ -18,15 +18,15 @@ func SalvagePrefixOf(pack string) string {
 
 // SalvageKey names the copy of a file that lies in a pack. It has just that file's bytes.
 func SalvageKey(f File) string {
-	return fmt.Sprintf("%s%012x-%x", SalvagePrefixOf(f.Object), f.Offset, f.Length)
+	return fmt.Sprintf("%s%012x-%x-%08x", SalvagePrefixOf(f.Object), f.Offset, f.Length, f.Checksum)
 }
 
-// ParseSalvageKey returns the object, the offset and the length in a key from SalvageKey.
+// ParseSalvageKey returns the object, the offset, the length and the checksum in a key from SalvageKey.
 func ParseSalvageKey(key string) (f File, ok bool) {
 	f.Object = PackPrefix + strings.TrimPrefix(path.Dir(key), SalvagePrefix)
-	_, err := fmt.Sscanf(path.Base(key), "%x-%x", &f.Offset, &f.Length)
+	_, err := fmt.Sscanf(path.Base(key), "%x-%x-%x", &f.Offset, &f.Length, &f.Checksum)
 	return f, err == nil && salvageKey.MatchString(key) && SalvageKey(f) == key
 }
 
 // salvageKey allows for a cluster's prefix.
-var salvageKey = regexp.MustCompile(`(?:^|/)` + SalvagePrefix + `[0-9a-f]{8}/[^/]+/[0-9a-f]{12}-[0-9a-f]+$`)
+var salvageKey = regexp.MustCompile(`(?:^|/)` + SalvagePrefix + `[0-9a-f]{8}/[^/]+/[0-9a-f]{12}-[0-9a-f]+-[0-9a-f]{8}$`)

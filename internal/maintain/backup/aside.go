@@ -53,6 +53,14 @@ func (r *roller) setAside(ctx context.Context, all []restored, packs []string) (
 			sizes[key] = -1
 		}
 	}
+	for o, err := range r.store.List(ctx, table.SalvagePrefix, "") { // They may be all that is left of those packs.
+		if err != nil {
+			return "", err
+		}
+		if f, ours := table.ParseSalvageKey(o.Key); ours && sizes[f.Object] != 0 {
+			sizes[o.Key] = o.Size
+		}
+	}
 
 	folder := fmt.Sprintf("%s%d/", table.SetAsidePrefix, r.epoch)
 	group, ctx := errgroup.WithContext(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -135,18 +136,46 @@ func (seen copies) isNew(here copies, key string, checksum uint32) bool {
 
 // laterPacks lists those packs, oldest first.
 func (r *roller) laterPacks(ctx context.Context) (packs []pack, _ error) {
-	taken, earlier := r.sources.newest().position(), r.sources.newest().Packs
 	for o, err := range r.store.List(ctx, table.PackPrefix, "") {
 		if err != nil {
 			return nil, err
 		}
-		position, ok := table.ParsePosition(strings.TrimPrefix(o.Key, table.PackPrefix))
-		if ok && o.Size > 0 && !earlier[table.Digest([]byte(o.Key))] &&
-			!position.Epoch.ClosedAt(taken.Epoch) && (!r.sources.settled || taken.Less(position)) {
+		if position, later := r.isLater(o.Key); later && o.Size > 0 {
 			packs = append(packs, pack{o.Key, position})
 		}
 	}
 	return packs, nil
+}
+
+// isLater reports whether a write may have landed in a pack after the newest source was taken.
+func (r *roller) isLater(key string) (position table.Position, later bool) {
+	taken, earlier := r.sources.newest().position(), r.sources.newest().Packs
+	position, ok := table.ParsePosition(strings.TrimPrefix(key, table.PackPrefix))
+	return position, ok && !earlier[table.Digest([]byte(key))] && !position.Epoch.ClosedAt(taken.Epoch) && (!r.sources.settled || taken.Less(position))
+}
+
+// addLostCopies adds to some packs the later ones from which a write was salvaged that no restored tail has. Such
+// a pack may be gone, so it can't be counted. But only a write that has landed gets a copy, which goes soon after its checkpoint.
+func (r *roller) addLostCopies(ctx context.Context, all []restored, packs []string) ([]string, error) {
+	placed, lost := places{}, map[string]bool{}
+	for _, result := range all {
+		if result.table != nil {
+			placed.add(result.table.Tail)
+		}
+	}
+	for o, err := range r.store.List(ctx, table.SalvagePrefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		f, ours := table.ParseSalvageKey(o.Key)
+		if _, later := r.isLater(f.Object); ours && later && !slices.ContainsFunc(placed[f.Object], func(p table.File) bool { return p.Offset == f.Offset }) {
+			lost[f.Object] = true
+		}
+	}
+	for _, key := range packs {
+		delete(lost, key)
+	}
+	return slices.AppendSeq(packs, maps.Keys(lost)), nil
 }
 
 func (r *roller) readPacks(ctx context.Context, packs []pack) ([][]byte, error) {

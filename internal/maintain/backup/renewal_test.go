@@ -55,3 +55,22 @@ func TestAWriteThatNeverLandedIsExpectedToLookLikeALoss(t *testing.T) {
 	}
 	must(t, err)
 }
+
+// Nodes would take a write with the table's own generation to name another, and refuse it.
+func TestARestoreThatGoesBackOnARenewalDropsItsNote(t *testing.T) {
+	c := openCatalog(t)
+	s := newSite(t, c)
+	s.write(2)
+	s.checkpoint(0)
+	early := s.backup()
+	s.write(1)
+	s.restore(early, true)
+	s.restore(s.backup(), true) // The operator has found a later backup.
+	snap, err := c.Read(t.Context(), "scans", 0)
+	must(t, err)
+	setting, err := c.Setting(t.Context(), table.RenewalSetting(scans))
+	must(t, err)
+	if now := snap.Root.Generation; table.ParseRenewal(setting).For(now, false) != now {
+		t.Errorf("the generation is %d, and the note %s", now, setting)
+	}
+}

@@ -106,6 +106,9 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if err != nil {
 		return nil, err
 	}
+	if packs, err = r.addLostCopies(ctx, all, packs); err != nil {
+		return nil, err
+	}
 	report.LostPacks = len(packs)
 	report.describe(all)
 	losses := report.Losses()
@@ -118,6 +121,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			return nil, fmt.Errorf("setting aside what is left out: %w", err)
 		}
 	}
+	dropOtherRenewals(contents.Settings, all)
 	lostWrites := len(packs) > 0 || report.EmptyPackStores > 0
 	if err := eachTable(ctx, all, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err
@@ -150,6 +154,16 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	}
 	_ = s.Delete(ctx, undone) // If those notes stay, a later restore asks for --accept-loss without cause.
 	return report, nil
+}
+
+// dropOtherRenewals removes each note of a generation that its table does not have. A restore may go back on an earlier
+// one, and the note would then send the writes of the table's own generation to one that it never gets.
+func dropOtherRenewals(settings map[string][]byte, all []restored) {
+	for _, t := range all {
+		if key := table.RenewalSetting(t.id); t.table != nil && table.ParseRenewal(settings[key]).Generation != t.table.Root.Generation {
+			delete(settings, key)
+		}
+	}
 }
 
 // describe lists what has become of the tables so far.

@@ -276,7 +276,7 @@ func (n *Node) connect() (err error) {
 	n.packs = packs.New(packs.Config{
 		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Log: n.log,
 		// A doubt about the catalog ends only once two pack stores can be listed, which may take mending them first.
-		Needed: func(ctx context.Context) (map[string]bool, error) {
+		Needed: func(ctx context.Context) (map[string][]table.File, error) {
 			return n.maintainer.PacksOfTails(catalog.EvenIfHeld(ctx))
 		},
 		// A pack store that throttles is only slow, and the other two take its share.

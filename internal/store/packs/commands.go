@@ -126,7 +126,7 @@ func (s *Stores) Replace(ctx context.Context, old, next string, tables []table.S
 	for _, t := range tables {
 		for _, r := range t.Tail {
 			for _, w := range r.Writes {
-				if key := w.File.Object; strings.HasPrefix(key, table.PackPrefix) && !kept[key] && !isSalvaged(key) {
+				if key := w.File.Object; strings.HasPrefix(key, table.PackPrefix) && !kept[key] && !isSalvaged(w.File) {
 					return fmt.Errorf("neither of the two stores that stay has %s, which the table %s needs until its next checkpoint", key, t.Root.Name)
 				}
 			}

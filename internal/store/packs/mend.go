@@ -58,7 +58,7 @@ func (s *Stores) noteIfLost(ctx context.Context, name, key string) error {
 		return err
 	}
 	if e, _ := table.EpochOf(key); e.ClosedAt(s.view.Load().Epoch) {
-		if needed, err := s.config.Needed(ctx); !needed[key] || s.isSalvaged(ctx)(key) {
+		if needed, err := s.config.Needed(ctx); needed[key] == nil || s.isSalvaged(ctx)(needed[key]...) {
 			return err
 		}
 	}
@@ -119,9 +119,9 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 	lost, isSalvaged := false, s.isSalvaged(ctx)
 	var group errgroup.Group // One pack that is lost does not keep the others from being copied.
 	group.SetLimit(copiesAtOnce)
-	for key := range needed {
+	for key, files := range needed {
 		holders, others, everywhere := v.whereIs(key, has)
-		if len(holders) == 0 && isSalvaged(key) {
+		if len(holders) == 0 && isSalvaged(files...) {
 			continue
 		}
 		lost = lost || len(others) == Zones

@@ -34,7 +34,7 @@ func startInUse(t *testing.T) *inUse {
 	c.config = packs.Config{
 		Main: &store.Memory{}, Catalog: memory, Log: slog.New(slog.DiscardHandler),
 		Open:   func(url string) (*store.S3, error) { return objectstest.Client(t, url, objectstest.Keys), nil },
-		Needed: func(context.Context) (map[string]bool, error) { return c.needed, nil },
+		Needed: func(context.Context) (map[string][]table.File, error) { return c.files(), nil },
 	}
 	for i := range c.fronts {
 		c.empty(i)
@@ -50,6 +50,18 @@ func startInUse(t *testing.T) *inUse {
 		check(t, errors.Join(c.disk(i).Put(t.Context(), key(i), nil), c.disk((i+1)%packs.Zones).Put(t.Context(), key(i), nil)))
 	}
 	return c
+}
+
+// files gives each needed pack one file, and adds some more.
+func (c *inUse) files(more ...table.File) map[string][]table.File {
+	files := map[string][]table.File{}
+	for key := range c.needed {
+		files[key] = []table.File{{Object: key, Length: 1}}
+	}
+	for _, f := range more {
+		files[f.Object] = append(files[f.Object], f)
+	}
+	return files
 }
 
 // address returns a new one for a store.
@@ -266,9 +278,7 @@ func TestAPackWhoseWritesWereSalvagedIsNeitherMissedNorLost(t *testing.T) {
 	t.Parallel()
 	c := startInUse(t)
 	f := table.File{Object: key(7), Offset: 3, Length: 4}
-	needed := maps.Clone(c.needed)
-	needed[f.Object] = true
-	c.config.Needed = func(context.Context) (map[string]bool, error) { return needed, nil }
+	c.config.Needed = func(context.Context) (map[string][]table.File, error) { return c.files(f), nil }
 	check(t, c.config.Main.Put(t.Context(), table.SalvageKey(f), []byte("rows")))
 	c.empty(0)
 	s := c.admit()
@@ -285,6 +295,47 @@ func TestAPackWhoseWritesWereSalvagedIsNeitherMissedNorLost(t *testing.T) {
 	c.awaitTwoCopies(s)
 	if lines := strings.Join(s.Describe(), "\n"); strings.Contains(lines, "suspect") {
 		t.Error(lines)
+	}
+}
+
+func TestAPackWithAWriteThatHasNoCopyIsStillNeeded(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	copied, other := table.File{Object: key(7), Length: 4}, table.File{Object: key(7), Offset: 4, Length: 4}
+	check(t, c.config.Main.Put(t.Context(), table.SalvageKey(copied), []byte("rows")))
+	check(t, c.disk(0).Put(t.Context(), key(7), []byte("rowsmore")))
+	tail := []table.Record{{Writes: []table.Write{{File: copied}, {File: other}}}}
+	err := c.admit().Replace(t.Context(), c.config.URLs[0], objectstest.Start(t), []table.Snapshot{{Tail: tail}})
+	if err == nil || !strings.Contains(err.Error(), key(7)) {
+		t.Fatalf("replacing the only store that has it: %v", err)
+	}
+
+	check(t, c.disk(0).Delete(t.Context(), []string{key(7)}))
+	c.config.Needed = func(context.Context) (map[string][]table.File, error) { return c.files(copied, other), nil }
+	s := c.admit()
+	c.run(s)
+	cluster.Eventually(t, 20*time.Second, func() error {
+		if lines := strings.Join(s.Describe(), "\n"); !strings.Contains(lines, "suspect") {
+			return errors.New(lines)
+		}
+		return nil
+	})
+}
+
+func TestACopyIsReadWhileThePackStoresCannotSayThatItsPackIsGone(t *testing.T) {
+	t.Parallel()
+	c := startInUse(t)
+	c.config.Catalog.(*memoryCatalog).state.Epoch = 9
+	f := table.File{Object: key(7), Length: 4}
+	check(t, c.config.Main.Put(t.Context(), table.SalvageKey(f), []byte("rows")))
+	c.empty(0)
+	s := c.admit().Over(c.config.Main)
+	c.fronts[1].lead("http://127.0.0.1:1")
+	if body, err := s.Get(t.Context(), f.Object, 0, 4); err != nil || string(body) != "rows" {
+		t.Errorf("it reads as %q, %v", body, err)
+	}
+	if _, err := s.Get(t.Context(), f.Object, 4, 4); err == nil || errors.Is(err, store.ErrNotFound) {
+		t.Errorf("what has no copy gets %v", err)
 	}
 }
 

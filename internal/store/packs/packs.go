@@ -108,8 +108,16 @@ func (r *routed) Put(ctx context.Context, key string, body []byte) error {
 
 func (r *routed) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	body, err := r.get(ctx, key, offset, length)
-	if length > 0 && strings.HasPrefix(key, table.PackPrefix) && errors.Is(err, store.ErrNotFound) {
+	switch {
+	case err == nil || length <= 0 || !strings.HasPrefix(key, table.PackPrefix):
+	case errors.Is(err, store.ErrNotFound):
 		return r.getSalvaged(ctx, key, offset, length, err)
+	case r.mayBeSalvaged(key):
+		ctx, cancel := context.WithTimeout(ctx, salvageWait)
+		defer cancel()
+		if body, failed := r.getSalvaged(ctx, key, offset, length, err); failed == nil {
+			return body, nil
+		}
 	}
 	return body, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // Garbage collection may delete a pack that a tail refers to, once the main store has a copy of each write that is
 // needed of it. See maintain/salvage.go. Version records never change, so a read that misses a pack turns to those copies.
 
-// salvageWait keeps a main store that is down from holding up the mending of packs.
+// salvageWait keeps a main store that is down from holding up what concerns only the pack stores.
 const salvageWait = 5 * time.Second
 
 // getSalvaged returns a range of a pack that is gone, or else the error missed. The range must start and end in writes that have
@@ -44,29 +45,29 @@ func (r *routed) getSalvaged(ctx context.Context, pack string, offset, length in
 	return body, store.Check(ctx, body)
 }
 
-// salvaged returns the packs whose writes have been copied. It is no loss if the pack stores lack those.
-func (s *Stores) salvaged(ctx context.Context) (map[string]bool, error) {
-	packs := map[string]bool{}
-	for o, err := range s.config.Main.List(ctx, table.SalvagePrefix, "") {
-		if err != nil {
-			return nil, err
-		}
-		if f, ok := table.ParseSalvageKey(o.Key); ok {
-			packs[f.Object] = true
-		}
-	}
-	return packs, nil
+// mayBeSalvaged is for a read that the pack stores could not decide. While one is away and another lacking, they
+// never say that a pack is gone, and a store stays lacking for as long as any table is stuck.
+func (r *routed) mayBeSalvaged(pack string) bool {
+	v := r.viewFor(pack)
+	e, ours := table.EpochOf(pack)
+	return v != nil && ours && e.ClosedAt(v.Epoch)
 }
 
-// isSalvaged returns a function that looks in salvaged, which it lists when it is first asked. If that fails, no pack counts as salvaged.
-func (s *Stores) isSalvaged(ctx context.Context) func(pack string) bool {
-	packs := sync.OnceValues(func() (map[string]bool, error) {
+// salvaged returns the keys of the copies.
+func (s *Stores) salvaged(ctx context.Context) (map[string]bool, error) {
+	return keysIn(ctx, []string{table.SalvagePrefix}, s.config.Main)
+}
+
+// isSalvaged returns a function that reports whether some files all have copies, so that it is no loss if the pack stores lack them.
+// It lists the copies when it is first asked. If that fails, no file counts as salvaged.
+func (s *Stores) isSalvaged(ctx context.Context) func(...table.File) bool {
+	copies := sync.OnceValues(func() (map[string]bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, salvageWait)
 		defer cancel()
 		return s.salvaged(ctx)
 	})
-	return func(pack string) bool {
-		all, _ := packs()
-		return all[pack]
+	return func(files ...table.File) bool {
+		all, _ := copies()
+		return !slices.ContainsFunc(files, func(f table.File) bool { return !all[table.SalvageKey(f)] })
 	}
 }

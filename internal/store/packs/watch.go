@@ -41,8 +41,8 @@ type Config struct {
 	Open    func(url string) (*store.S3, error)
 	Main    store.Store
 	Catalog Catalog
-	// Needed returns the packs that the tables' tails refer to. Without it nothing is mended.
-	Needed func(context.Context) (map[string]bool, error)
+	// Needed returns the packs that the tables' tails refer to, each with their files in it. Without it nothing is mended.
+	Needed func(context.Context) (map[string][]table.File, error)
 	Log    *slog.Logger
 }
 

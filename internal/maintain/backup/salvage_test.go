@@ -1,0 +1,32 @@
+package backup
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// salvage does to the last write what garbage collection does once its table has long been stuck. It returns the copy.
+func (s *site) salvage() string {
+	f := s.snap.Tail[len(s.snap.Tail)-1].Writes[0].File
+	body, err := s.store.Get(s.t.Context(), f.Object, f.Offset, f.Length)
+	must(s.t, err)
+	must(s.t, s.store.Put(s.t.Context(), table.SalvageKey(f), body))
+	s.lose(f.Object)
+	return table.SalvageKey(f)
+}
+
+// The site has no version log, so the copy is all that is left of the write.
+func TestARestoreNamesAndSetsAsideAWriteOfWhichOnlyACopyIsLeft(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	s.checkpoint(0)
+	b := s.backup()
+	s.write(2)
+	key := s.salvage()
+	s.refuses(b, "pack")
+	if folder := s.restore(b, true).SetAside; !slices.Contains(s.keys(folder), folder+key) {
+		t.Errorf("it has set aside only %v", s.keys(folder))
+	}
+}
