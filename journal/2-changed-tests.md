@@ -532,11 +532,11 @@ An engineer who made none of them read each one.
 | `TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy` | It became `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`, which demands two copies, also after two more losses. | [Its bug is fixed](r4-30-attack-on-the-version-log.md). Awaits a check. |
 | `TestAnotherTablesHistoryIsExpectedToPassForTheLostOne`, and the golden list of `TestFieldsStay` | It became `TestAnotherTablesHistoryIsDamage`, which demands the error. The list has two more fields. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Awaits a check. |
 | The planted bug `depot-sweep-takes-a-successor` | The bug follows its line. | [That line has changed](r4-30-lost-tokens-went-unnamed.md). The bug and the test that must catch it are the same. Awaits a check. |
-| `KNOWN` in the mixed history | Its conflicts across a restore are excused while `http-delete-beside-a-lost-write-gets-a-conflict` is listed, and no longer `http-delete-across-a-move-gets-a-conflict`. It excuses the same findings as before. | [That case's bug is fixed](r4-30-generations-across-a-restore.md), and the new one shows what is left. Not yet checked independently. |
-| `TestALostOrDamagedIndexIsRebuiltFromTheHistory` | Its last check, that the store has every repaired run, may take up to 15 s to pass. Its damage, its writes and their limits are the same. | It could look at once only because writes waited for the repair, [which was a bug](r4-30-writes-waited-for-a-lost-index.md). Not yet checked independently. |
+| `KNOWN` in the mixed history | Its conflicts across a restore are excused while `http-delete-beside-a-lost-write-gets-a-conflict` is listed, and no longer `http-delete-across-a-move-gets-a-conflict`. It excuses the same findings as before. | [That case's bug is fixed](r4-30-generations-across-a-restore.md), and the new one shows what is left. Checked independently: as strict, since the same three kinds are excused, and the new case shows a real 409. It is no stricter, so only the cases, and not the histories, would notice if the fix were undone. |
+| `TestALostOrDamagedIndexIsRebuiltFromTheHistory` | Its last check, that the store has every repaired run, may take up to 15 s to pass. Its damage, its writes and their limits are the same. | It could look at once only because writes waited for the repair, [which was a bug](r4-30-writes-waited-for-a-lost-index.md). Checked independently: sound. The same runs must pass the same check, through an archive without stand-ins, and within the promised limit for a stall. |
 | `TestAFullStoreIsExpectedToGetAStampWithoutTheLog` and `TestAFullStoreHoldsUpNoTableAndGetsItsGapsFilledLater` | They became `TestAStampThatAFullStoreGetsWithoutTheLogSaysSo` and `TestAFullStoreExcusesNoGapAndGetsItFilledLater`. The second demanded an acknowledgment on a full store, and now forbids it. | [That acknowledgment was the bug](r4-30-full-store-acknowledged-without-the-log.md). Not yet checked independently. |
 | The planted bugs `log-gap-is-not-awaited`, `stamps-earlier-stamp-counts` and `restore-keeps-the-generation`, and the long mixed histories | The bugs follow their lines. The histories are no longer excused for a write in two tables across a lost catalog. | Those lines have changed, and [that bug is fixed](r4-30-restore-forgot-former-names.md). Not yet checked independently. |
 | `TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne` | It became `TestAnotherTablesLargeRunIsDamage`, which demands the error, for keys and for producers. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Not yet checked independently. |
 | `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore` | Its parts are now sound ones, and no longer any three bytes. | [A damaged part is not copied](r4-30-attack-on-the-version-log.md). Not yet checked independently. |
 | The planted bugs `scan-lost-index-rules-files-out` and `packs-lost-pack-raises-no-suspicion` | One line of context each. | The lines beside the bugs have changed. Not yet checked independently. |
-| The planted bugs `packs-lost-pack-raises-no-suspicion` and `maintain-unreadable-tail-is-ignored` | One line of context in each follows the code. | The bugs and the tests that must catch them are the same. Not yet checked independently. |
+| The planted bugs `packs-lost-pack-raises-no-suspicion` and `maintain-unreadable-tail-is-ignored` | One line of context in each follows the code. | The bugs and the tests that must catch them are the same. Checked independently: as strict. Only context has changed, and both are still caught. |

@@ -18,3 +18,15 @@ and a listing of the copies in each epoch. Copies are made only in format 4. A b
 
 **Still open.** A pack in which a needed write fails its checksum stays (`TestADamagedPackIsExpectedToKeepOtherTablesValues`). The damage may be on the way or in one copy, so to delete the pack might be to delete the only good bytes.
 Nor does this help a table whose version record is damaged, since nothing then says which bytes are its own.
+
+## The attack on this fix
+
+An engineer who did not write it followed every reader of packs, and found four faults. Each is fixed, with a test that fails without its fix.
+
+- **A pack was deleted on the word of a listing.** A copy that was damaged, or lost after the mark, took an acknowledged write with it. A copy's key now has the write's checksum, and each copy is read back just before its pack goes. That costs one more GET for each write. (`TestAPackOutlivesACopyThatIsDamagedOrLost`)
+- **A restore did not see the copies.** Without the version log, and from an earlier backup, it lost those writes in silence and left them to garbage collection. It now asks for `--accept-loss`, and sets them aside. It may also ask without cause, in the few minutes that copies outlast their checkpoint. (`TestARestoreNamesAndSetsAsideAWriteOfWhichOnlyACopyIsLeft`)
+- **One copied write made its whole pack count as salvaged,** so `pack-stores replace` gave up the only store that had the other writes. It and the mending now ask of each write. (`TestAPackWithAWriteThatHasNoCopyIsStillNeeded`)
+- **The copies could not be read while one pack store was away and another lacking,** since the stores then never say that a pack is gone. A read of a closed epoch now tries the copies after any failure, for up to 5 s. (`TestACopyIsReadWhileThePackStoresCannotSayThatItsPackIsGone`)
+
+Marks that another node takes over, ranges with zeros in them, the version log and the deletion of the copies held. Every reader checks a write's checksum, so a wrong copy is an error and never a wrong row.
+`holds-a-stuck-tables-rows-outlive-their-pack-stores`, among the long cases, plays it on three nodes with pack stores. A salvaged write has one copy, in the main store, as a checkpointed one has.

@@ -130,7 +130,7 @@ func (m *Member) startAuditor() error {
 	m.chores.Go(func() {
 		defer a.file.close()
 		var err error
-		for due := time.Now().Add(auditInterval); m.pause(pollInterval); {
+		for due := time.Now().Add(auditInterval); m.pause(pollInterval) && !m.isStopping(); {
 			// One failure proves nothing: etcd may just have swapped its database for the leader's.
 			failed := err != nil
 			if err = a.extend(); err == nil && (failed || len(a.suspect) > 0 || time.Now().After(due)) {
@@ -147,9 +147,21 @@ func (m *Member) startAuditor() error {
 				return
 			}
 		}
-		_ = a.extend() // the next start finds any damage
+		if !m.isStopping() {
+			_ = a.extend() // the next start finds any damage
+		}
 	})
 	return nil
+}
+
+// isStopping reports whether etcd is closing its database. A read of that panics with a lock held, for which the next would wait for ever.
+func (m *Member) isStopping() bool {
+	select {
+	case <-m.etcd.Server.StoppingNotify():
+		return true
+	default:
+		return false
+	}
 }
 
 var errSuspect = status.Error(codes.Unavailable, "this catalog member's database may be damaged")

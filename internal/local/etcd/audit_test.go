@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"log/slog"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -12,6 +13,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
+
+	"github.com/turntable-db/turntable/internal/cluster/trust"
+	"github.com/turntable-db/turntable/internal/local/ports"
 )
 
 func TestAnAuditBesideACompactionCondemnsNoSoundDatabase(t *testing.T) {
@@ -43,5 +47,31 @@ func TestAnAuditBesideACompactionCondemnsNoSoundDatabase(t *testing.T) {
 			t.Fatal(err)
 		}
 		<-done
+	}
+}
+
+// etcd stops by itself when its member is removed. A read of its closed database panics with a lock held, so a second would never end.
+func TestAMemberClosesAfterEtcdHasStoppedByItself(t *testing.T) {
+	tr, err := trust.New(trust.NewSecret())
+	if err != nil {
+		t.Fatal(err)
+	}
+	base, release, err := ports.Reserve([]int{0, 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	m, err := Start(t.Context(), Config{Dir: t.TempDir(), Listen: ports.Loopback(base), Trust: tr, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.etcd.Server.HardStop()
+	time.Sleep(4 * pollInterval)
+	closed := make(chan struct{})
+	go func() { m.Close(); close(closed) }()
+	select {
+	case <-closed:
+	case <-time.After(30 * time.Second):
+		t.Fatal("it does not close")
 	}
 }

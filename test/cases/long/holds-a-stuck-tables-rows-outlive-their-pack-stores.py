@@ -20,7 +20,7 @@ def case():
     lost = {(name, key): get(c, key, name) for name, key in packs()}
     with concurrent.futures.ThreadPoolExecutor(16) as pool:
         list(pool.map(lambda i: write(c, ["other", "t"][i % 2], i, pad=100), range(96)))
-    later, query = list(range(1, 96, 2)), f"?where=_turntable_version.gt.{first}"
+    later, query = list(range(1, 96, 2)), f"?after={first}"
     stop(c)
     for name, key in lost:
         lose(c, key, name)
@@ -30,10 +30,10 @@ def case():
     assert wait_until(lambda: not packs(), 90), packs()
     stop(c)
     start(c)
-    expect(sorted(ids(c, "t", query) or []) == later, f"from the copies, the table has {ids(c, 't', query)}")
+    expect(sorted(ids(c, "t", query) or []) == later, f"a read from the copies gets {c.call('GET', '/v1/tables/t/rows' + query).text[:400]}")
 
     empty(c, names[0])
-    assert wait_until(lambda: "may lack" in tool(c, "pack-stores").said, 30, 1)
+    assert await_store(c, names[0])
     c.kill(*c.nodes)
     start(c)
     c.kill(names[1])
