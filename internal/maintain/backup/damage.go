@@ -347,6 +347,11 @@ func (r *roller) findAbandoned(ctx context.Context, t *rolled) error {
 			t.lose("%s has rows of the versions %d to %d, but no manifest lists it, and the table ends at version %d", f.Object, f.First, f.Last, t.reached)
 		}
 	}
+	// Only a table with a loss can need these, and then they are set aside before they are deleted.
+	if len(t.losses) > 0 && len(t.unfinished) > 0 {
+		t.lose("%s is passed over, as the work of a restore that was cut short. If that restore did finish, the store has lost rollback markers",
+			slices.Max(t.unfinished))
+	}
 	return err
 }
 

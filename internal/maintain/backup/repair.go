@@ -46,7 +46,7 @@ func (r *roller) repair(ctx context.Context, t *rolled) error {
 		}
 	}
 	if len(t.losses) > 0 && snap.Head.Ticket.Incarnation != r.incarnation {
-		r.skipVersion(snap) // so that the manifest says whose it is; see sources.cutShort
+		r.skipVersion(snap) // so that the manifest says whose it is; see cutShort
 	}
 
 	m.Extend(snap, len(snap.Tail), nil, archive.NewAddition(snap.Tail))

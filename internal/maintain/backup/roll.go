@@ -213,7 +213,7 @@ func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error
 	}
 	// A repair that nothing is known to have followed comes last, since what it gave up may be back.
 	bareRepair := func(s *state) int {
-		if by := s.manifest.Head.Ticket.Incarnation; isRestore(by) && epochOf(s.key) == restoredIn(by) && s.tail == nil && s.logged.records == nil {
+		if madeByRestore(s.key, s.manifest) && s.tail == nil && s.logged.records == nil {
 			return 1
 		}
 		return 0
@@ -245,7 +245,7 @@ func (r *roller) readManifests(ctx context.Context, s *stock) error {
 				s.unreadable = append(s.unreadable, key)
 			case err != nil:
 				return err
-			case r.sources.cutShort(m.Head.Ticket.Incarnation):
+			case r.cutShort(key, m):
 				s.unfinished = append(s.unfinished, key)
 			case m.Through > 0: // or else it is a manifest chunk
 				s.manifests[key] = m
@@ -254,6 +254,17 @@ func (r *roller) readManifests(ctx context.Context, s *stock) error {
 		})
 	}
 	return group.Wait()
+}
+
+// madeByRestore reports whether a manifest is a restore's repair. A node's may end in a restore's version too, but has a later epoch.
+func madeByRestore(key string, m *archive.Manifest) bool {
+	by := m.Head.Ticket.Incarnation
+	return isRestore(by) && epochOf(key) == restoredIn(by)
+}
+
+// cutShort reports whether a manifest is from a restore whose epoch no catalog, marker or pack has reached. See unusedEpoch.
+func (r *roller) cutShort(key string, m *archive.Manifest) bool {
+	return madeByRestore(key, m) && epochOf(key)+table.OpenEpochs > r.epoch
 }
 
 // continuation returns the saved records that follow head. There are none if the backup is of a history that an

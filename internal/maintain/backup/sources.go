@@ -52,12 +52,6 @@ func (s *sources) wentOn() bool {
 // mayLackVersions reports whether readers may have seen versions that the newest lacks. They see none without a stamp or a marker.
 func (s *sources) mayLackVersions() bool { return s.wentOn() || s.newest() == s.present && !s.settled }
 
-// cutShort reports whether an incarnation is that of a restore which has reached neither a catalog nor the markers.
-func (s *sources) cutShort(i table.Incarnation) bool {
-	return isRestore(i) && s.newest().RestoredIn < restoredIn(i) &&
-		!slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return m.Epoch >= restoredIn(i) })
-}
-
 // gather makes sure that no node runs, and collects the sources.
 func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup, markers []rollback.Marker) (*sources, error) {
 	if err := CheckNoNodeRuns(ctx, c); err != nil {
@@ -178,6 +172,11 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		// A new table with a used id would take over what the store still holds under it.
 		all.Epoch, all.LastTable = max(all.Epoch, m.Epoch), max(all.LastTable, m.LastTable)
 	}
+	spare, err := rollback.EpochOfSpares(ctx, objects)
+	if err != nil {
+		return all, err
+	}
+	all.Epoch = max(all.Epoch, spare)
 	revoked, err := listRevoked(ctx, objects)
 	if err != nil {
 		return all, err

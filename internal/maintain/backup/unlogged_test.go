@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -127,4 +129,46 @@ func TestARepairGivesWayToAStateThatHasLostNothing(t *testing.T) {
 	must(t, rollback.Leave(ctx, s.store, rollback.Marker{Cluster: "c", Position: table.Position{Epoch: 20}}))
 	s.restore(beforeTheTable, false)
 	s.hasAllBut()
+}
+
+// The first restore has finished, and garbage collection has left its repair as the only copy. Then the store loses its newer markers.
+func TestARepairIsNotTakenForUnfinishedBecauseMarkersAreLost(t *testing.T) {
+	c := openCatalog(t)
+	for _, left := range []string{"a spare marker", "a stamp", "a node's checkpoint", "nothing"} {
+		t.Run(left, func(t *testing.T) {
+			s, ctx := newSite(t, c), t.Context()
+			packs, markers := s.write(2, 2), s.keys("rollback-markers/")
+			old := s.backup()
+			s.lose(packs[0])
+			s.restore(old, true)
+			var err error
+			s.snap, err = c.ReadID(ctx, scans, 0)
+			must(t, err)
+			switch repair := s.snap.Root.Manifest; left {
+			case "a stamp":
+				must(t, s.store.Put(ctx, fmt.Sprint(table.StampPrefix, table.Position{Epoch: s.snap.Epoch}, "-a"), nil))
+			case "a node's checkpoint": // which ends in a version of that restore's
+				m, err := s.archive.Manifest(ctx, s.snap.Root)
+				must(t, err)
+				s.epoch, m = s.snap.Epoch+1, m.Clone()
+				m.Extend(&s.snap, len(s.snap.Tail), nil, archive.NewAddition(s.snap.Tail))
+				s.snap.Root.Manifest, err = s.archive.Save(ctx, m, s.namer(scans, "manifests", "manifest"))
+				must(t, err)
+				s.lose(repair)
+			}
+			s.lose(append(s.keys("rollback-markers/")[len(markers):], packs[1])...)
+			if left != "a spare marker" {
+				s.lose(s.keys("spare-markers/")...)
+			}
+			s.loseCatalog()
+			if left == "nothing" { // It can't be told from one that was cut short, but it is named and kept.
+				s.refuses(old, s.snap.Root.Manifest)
+				_, err := s.store.Get(ctx, s.restore(old, true).SetAside+s.snap.Root.Manifest, 0, -1)
+				must(t, err)
+				return
+			}
+			s.restore(old, true)
+			s.hasAllBut(packs[0])
+		})
+	}
 }

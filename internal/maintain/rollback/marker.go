@@ -101,6 +101,19 @@ func List(ctx context.Context, s store.Store) (markers []Marker, err error) {
 	return nil, nil
 }
 
+// EpochOfSpares returns the highest epoch of a spare marker. That is above all markers' only if the store has lost some.
+func EpochOfSpares(ctx context.Context, s store.Store) (epoch table.Epoch, _ error) {
+	for o, err := range s.List(ctx, sparePrefix, "") {
+		if err != nil {
+			return 0, err
+		}
+		if m, ok := parseMarker(strings.TrimPrefix(o.Key, sparePrefix)); ok {
+			epoch = max(epoch, m.Epoch)
+		}
+	}
+	return epoch, nil
+}
+
 // PackAbove returns the position of a pack, with or without rows, that was named after p, or else p.
 func PackAbove(ctx context.Context, s store.Store, p table.Position) (table.Position, error) {
 	for _, folder := range []string{table.PackPrefix, table.StampPrefix} {
