@@ -19,3 +19,8 @@ The values of a table whose undrop is lost stay for a whole `--erase-within` mor
 - Random appends, rejects, deletes, alterations, renames, drops and rules were followed by one or two restores, from no backup, an old one, or a snapshot of the catalog. Rows, rejects, columns and histories were the same.
 - With `--trust-catalog`, or with one more object lost, every difference came with a refusal and a new generation.
 - Tails that were too long for a catch-up took writes and deletes while parts were killed or paused. The catalog was then lost and the restore killed, again and again. Nothing that was acknowledged was lost.
+
+**A later attack** broke the first fix. If the store had lost its newer rollback markers, a restore took a finished repair for one that was cut short, and so too a node's checkpoint that ended in a restore's version.
+With an old backup and `--accept-loss` it then emptied the table and deleted that manifest, though it set a copy aside. Now a manifest is passed over only if a restore made it, and no catalog, marker, spare marker, pack or stamp has reached that restore's epoch.
+If all of those are lost, the refusal names the manifest, and it is still set aside. No clock has a say. This costs a restore one LIST. The test is `TestARepairIsNotTakenForUnfinishedBecauseMarkersAreLost`.
+By reading, a restore that dies between filling its catalog and leaving its marker still counts as cut short for a restore into another catalog. The first catalog must then not be used, as it may name a deleted manifest.

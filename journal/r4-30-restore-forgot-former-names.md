@@ -32,3 +32,6 @@ After a mark for all names, engines get drawn ids for snapshots, and a kafkajs p
 Format 4: the keys `unordered/` and `forgotten//`, and the content of `ID.erased`. Earlier builds ignore all three.
 
 **The tests.** The cases `a-restore-forgets-which-tables-had-a-name` and `a-restore-forgets-the-names-of-an-erased-table`, `former_test.go` in `backup`, `TestARestoreMakesUpNoOrderOfDrops` and `TestARequestFromBeforeARestoreTakesNoNameThatMayHaveChangedHands`.
+
+**An attack** found nothing. On real processes, a creation with a `Turntable-Revision` from before its name's drop got 409 after one restore and after two, with a backup and without, while other names and fresh revisions got 201.
+Each test of a twin failed with its fix taken out: the order of drops, the revisions for tables and for tokens, an erased table's names, and the note and the history of a table that the restore renames.
