@@ -18,3 +18,7 @@ A store that takes nothing keeps the packs since its oldest tail began. If it ha
 `TestAFullStoreExcusesNoGapAndGetsItFilledLater` and `TestAFullStoreKeepsTheLogOfATailThatItCannotSave`. The earlier cases of full stores hold unchanged.
 
 **What is left.** A table's creation is no version. On a full store its note has only the name, so a restore names that empty table and leaves it out (`TestALostCatalogIsExpectedToUndoOtherChangesThatAreNoVersions`).
+
+**An attack** found nothing. By reading, a waiter that only an unlogged stamp covers asks again at a tick with no request in flight, and is answered within 10 s at worst. On the bundled store with 200 MiB free, drops, deletes and rules
+from the command (and so the Go client) and from Python were acknowledged, and their files went. With 60 MiB, drops ended in an unknown outcome and were erased, and deletes and new rules were refused, since their notes are not empty.
+Both nodes acknowledged writes within a second of getting room, and a restore after a lost catalog then gave the same tables. The tests of the stamp and of garbage collection fail with their fixes taken out.
