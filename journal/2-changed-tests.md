@@ -464,17 +464,11 @@ An engineer who made none of them read each one.
 | `store-snapshot-of-the-last-moment-takes-writes` | It waits 3 s before it asks whether the right disk is accepted, since an answer from before the nodes had looked passed it wrongly. This change had no row. | The wait is right, but made the limit 18 s. The independent check made it 15 s again. |
 | 29 patches in `test/planted`, the simulator, and `test_engines_race_every_kind_of_statement_beside_a_depot` | The patches were ported to the changed code, and none was removed. The simulator knows the new outcome `Forgotten`, which a client is told as unknown. The race no longer lets a delete miss an updated row. These changes had no row. | As strict or stricter, by an independent reading of the differences. No script, seed or limit of the simulator changed. |
 | `TestATornTailIsDropped` | In a header or a key it flips two bits, where it flipped one. In an object's bytes it still flips one. | It demanded that one flipped bit in a header of the last batch drops that batch, which [is the bug](r4-30-flipped-bit-in-the-last-batch.md). `TestAFlippedBitInTheLastBatchIsNotTakenForATornTail` now has those flips. Checked, and as strict: the same bytes are damaged, and the same keys demanded. Cuts and zeroed tails are unchanged. The new test flips every third byte of one header. |
-| `TestWithoutAStampOnlyADropIsAcknowledged`, its planted bug, and the simulator's check of stamps | They let a drop be acknowledged without a stamp, [which is the bug](r4-30-acknowledged-without-a-stamp.md). `TestWithoutAStampNothingIsAcknowledged` takes its place. | The waits are the same, and a drop is now held to the rule too. Checked. Stricter: a drop must now end as unknown, with its version, and the simulator excuses one kind fewer. The sweep with stamps also left the race build, like the other sweeps, with the same seeds. |
-| `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange`, and two planted bugs | It took a closed connection for a restart, [as the code no longer does](r4-30-store-restart-went-unseen.md). `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts` takes its place, and the patches follow the code. | It replaces the store behind a proxy, and covers deletes and absences too. Checked, and as strict for the bundled store, the only one that the old test had: the upload must fail and leave nothing. On another store it must fail, but may leave its object. |
+| `TestWithoutAStampOnlyADropIsAcknowledged`, its planted bug, and the simulator's check of stamps | They let a drop be acknowledged without a stamp, [which is the bug](r4-30-acknowledged-without-a-stamp.md). `TestWithoutAStampNothingIsAcknowledged` takes its place. | The waits are the same, and a drop is now held to the rule too. Checked. Stricter: a drop must now end as unknown, with its version, and the simulator excuses one kind fewer. The sweep with stamps also left the race build, like the other sweeps, with the same seeds. The patch is still caught. |
+| `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange`, and two planted bugs | It took a closed connection for a restart, [as the code no longer does](r4-30-store-restart-went-unseen.md). `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts` takes its place, and the patches follow the code. | It replaces the store behind a proxy, and covers deletes and absences too. Checked, and as strict for the bundled store, the only one that the old test had: the upload must fail and leave nothing. On another store it must fail, but may leave its object. Both patches are still caught. |
 | `TestRowsExpireThoughTheHoldersClockIsBehind` | Removed with the retry that it tested. | That was [the second of two fixes](r4-31-suspicions.md) for one bug. `TestAHoldersSlowClockHoldsNoExpiryUp` tests the other. Checked. From format 4 on the other test demands more, since the holder may not wait at all. It is **weaker** at format 3: nothing tests a holder whose clock is behind, and that holds expiry up until the upgrade is finished, as at 08d015a. |
-| `test_a_stream_goes_on_through_compaction_and_idleness`, `test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing` | Spark first runs a stream on another cluster. Their epochs, workload and demands are the same. | A stream must move on within 10 epochs, which there is 5 s. On a busy machine a new JVM's first batch took 4.2 s, and 8.9 s on one core. A warm one's took 0.8 s at most. Checked, and as strict: only a fixture was added, and it touches neither their cluster nor their tables. |
 | `test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one` | It is no longer expected to fail, has moved to test_definitions.py, and has five kinds of alteration. | [The bug is fixed.](r4-31-repeated-alteration.md) Checked. Stricter: the old rename is among the five, the columns must stay as they were, and another alteration must still be refused. |
-| `TestATornTailIsDropped` | In a header or a key it flips two bits, where it flipped one. In an object's bytes it still flips one. | It demanded that one flipped bit in a header of the last batch drops that batch, which [is the bug](r4-30-flipped-bit-in-the-last-batch.md). `TestAFlippedBitInTheLastBatchIsNotTakenForATornTail` now has those flips. Checked, and as strict: every offset is still torn in three ways, and one flipped bit must now cost no object. |
-| `TestWithoutAStampOnlyADropIsAcknowledged`, its planted bug, and the simulator's check of stamps | They let a drop be acknowledged without a stamp, [which is the bug](r4-30-acknowledged-without-a-stamp.md). `TestWithoutAStampNothingIsAcknowledged` takes its place. | The waits are the same, and a drop is now held to the rule too. Checked. Stricter: a drop is no longer excused, here or in the simulator, and the patch is still caught. |
-| `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChange`, and two planted bugs | It took a closed connection for a restart, [as the code no longer does](r4-30-store-restart-went-unseen.md). `TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts` takes its place, and the patches follow the code. | It replaces the store behind a proxy, and covers deletes and absences too. Checked. Stricter for the bundled store. For any other, the upload must still fail but may now be left in the store, which the old test did not try. Both patches are still caught. |
-| `TestRowsExpireThoughTheHoldersClockIsBehind` | Removed with the retry that it tested. | That was [the second of two fixes](r4-31-suspicions.md) for one bug. `TestAHoldersSlowClockHoldsNoExpiryUp` tests the other. Checked: its code has gone. The remaining fix works only from format 4 on, so during an upgrade a holder's slow clock again holds expiry back, as at 08d015a. |
 | `test_a_stream_goes_on_through_compaction_and_idleness`, `test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing` | Spark first runs a stream on another cluster. Their epochs, workload and demands are the same. | A stream must move on within 10 epochs, which there is 5 s. On a busy machine a new JVM's first batch took 4.2 s, and 8.9 s on one core. A warm one's took 0.8 s at most. Checked, and as strict: the warm-up touches another cluster, and no limit or assertion changed. It takes only the JVM's start out of the 5 s. |
-| `test_the_repeat_of_an_alteration_is_not_refused_after_a_later_one` | It is no longer expected to fail, has moved to test_definitions.py, and has five kinds of alteration. | [The bug is fixed.](r4-31-repeated-alteration.md) Checked. Stricter: the old case is the first of the five, the columns must stay as they were, and another alteration must still be refused. |
 | the judge of the mixed history | An engine's delete that gets 409 because a row was updated is reported under a name of its own. It also reports the verdicts that new faults note. | All that it reported is still reported, under the same promise. Checked, and as strict: the condition of the P7 check is the same, and only the finding's name differs. |
 | `TestDamageIsNotTakenForATornTail` | It flips two bits of a header, where it flipped one. It demands the same refusal. | One bit is now [corrected](r4-30-damaged-log-record.md), which a new test demands for every byte of a header. Checked, and as strict: both refusals are still demanded, and one flipped bit must now cost no object. |
 | `TestADuplicateOfItsOwnAttemptCountsAsLoaded` | Its node counts only POSTs as writes, and no longer all but OPTIONS. | `load` now [asks the cluster for its notes](r4-32-load-depended-on-its-machine.md). Checked, and as strict: the answers to writes and the expectations are the same. |
@@ -488,8 +482,6 @@ An engineer who made none of them read each one.
 | The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. Checked. Stricter: order is demanded in every run, and so is each acknowledged record, once. It also needs 1,000 acknowledgments from the time of the joins, so it can't pass on nothing. |
 | The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). Checked. Stricter: not a byte of it changed, and it must pass in every mode. |
 | Three patches in `test/planted` (`machine-outage-…`, `machine-undelivered-…`, `stamps-lost-pack-…`), and Spark's helpers in `test/readers` | The patches follow their lines. The helpers have an option for two settings, which earlier tests leave off. These changes had no row. | As strict, by an independent check: each patch takes out the same rule, and is still caught. |
-| The case `kafka-plain-producer-reordered-when-a-node-joins` | It demands order of all records that landed, and each acknowledged one once. It used to demand order only if no record had failed. | Since [its fix](r4-29-plain-producer-reordered.md) some always fail, so it could not fail. It is stricter, with the same workload. Checked. Stricter: the workload is the same, and it has lost its excuse and gained two demands. |
-| The script `a-pausing-member-makes-two-majorities-seem-equal` | It moved out of `testdata/open` unchanged, and must now pass. | [Its bug is fixed](r4-34-attack-on-membership.md). Checked: the file is identical. |
 | `test_the_readme_works` | Its steps keep Go's caches, which they lost with their own `HOME`. Their limit of 120 s is the same. | They spent most of it on compiling what the first terminal had just built, and on a busy machine ran out of it. Checked: the steps, their limit and what they must print are the same. They are no longer tried with empty caches, which a reader who has run the first terminal does not have. |
 | The case `readers-of-every-kind-see-an-unstamped-version` | It looks for a second append in the history, where it looked for version 2, which may be a checkpoint. This change had no row. | As strict, by an independent check: the write is seen whatever its version. |
 | `awaitGone` in `test/removal` | If an encoded copy outlasts the last plain one, it looks again until the same limit. | It failed at 26 s of the promised 36, since it demanded that encoded copies go no later than plain ones, which nothing promises. Checked independently, and as strict on the promise: the limit, the workload and both searches are the same. |
@@ -507,7 +499,6 @@ An engineer who made none of them read each one.
 | `test_time_travel_shows_a_moment_close_by_or_fails`, `TestDuckDBIsToldThatTheHeadPrecedesItsQuery`, `TestTimeTravelShowsAMomentCloseByOrFails` | Nothing, in the end. | A fix for a slow clock had excused DuckDB from answering in the first, and changed the others to match. An independent check found that **weaker**, so [the fix was undone](r4-31-duckdb.md) and all three are as they were. |
 | `TestAViewLapsesWithARestoreOnlyIfItsIDsMayMeanSomethingElse` | A delete passes after a loss of unknown rows, and a new row has it lapse after a lost object. | That refusal [was the bug](r4-31-commits-across-a-restore.md). Right, by an independent check: that row loses nothing of its view, and every row that does still lapses. The refusal had also covered a second restore, which now has a rule and a test of its own. |
 | Five of the engines' expected failures, and the case `engine-delete-across-a-move-gets-a-conflict` | They must now pass, and those of `test_known_issues.py` have moved out of it. Those with a kept DataFrame wait for the report of its scan. The one for a large table allows an error until its files are renewed, and has 40 MiB for 48 and DuckDB too. | Their bugs are fixed. Three new expected failures show what is left. Checked independently: the case's code is the same, the test of an empty table is stricter, and that of a large one still allows no wrong row. Waiting for a report is **narrower**, and the cached `REPLACE WHERE` also gained a SELECT. The two from `test_known_issues.py` passed 6 of 6 runs in their former form, but a lost report still loses the row, which now has an expected failure of its own. |
-| `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. As strict, by an independent check: a swallowed write would still fail both on `Former` and on the count of rows, a call without a lost answer must still be no duplicate, and both proxies lose the write's answer and not that to `OPTIONS`. |
 | `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. Stricter, by an independent check: the calls and the fault are the same, and it demands the row where it allowed an unknown outcome. |
 | The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by an independent check. It held in all of 17 runs, on a machine with two to four times as much work as cores. |
 | `TestWhichColumnsCountAsLost` | It has two more rows, for a field that is now null or empty. | [Such a file was refused](r4-32-load-doubled-narrowed-and-requoted-files.md). The other rows are the same. Stricter, by the seventh check: it only adds the two rows. |
@@ -521,14 +512,10 @@ An engineer who made none of them read each one.
 | The case `an-early-cluster-without-data-files-is-admitted` | It is no longer expected to fail. This change had no row. | Stricter, by the sixth check: its code is the same, and it holds. |
 | `TestAClassicNodeIsExpectedToRefuseForTooLongAfterALateFailure`, and the scripts `an-unused-broken-link-keeps-a-node-out`, `a-node-is-cut-off-just-as-it-takes-over`, `a-slow-lone-member-evicts-each-joiner`, `three-nodes-lose-their-full-swaps-on-a-stuttering-catalog` and `a-node-joins-beside-a-member-that-it-has-just-lost` | They must now pass. The test is called `TestAClassicNodeTakesWritesInTimeAfterALateFailure`, and the scripts' names begin with `bug-`. | Their bugs are [fixed](r4-34-joins-and-takeovers.md). The seed and the scripts are the same. Stricter, by the sixth check's reading: the five scripts are identical, and any error now fails the test. [The attack](r4-34-attack-on-takeovers-and-long-tails.md) found the same. |
 | The planted bugs `member-late-join`, `member-no-hung-probation`, `member-a-restarting-node-counts-against-a-side`, `member-every-node-probes`, `member-trust-any-prober`, `machine-slow-node-stays-fit` and `machine-late-store-makes-no-node-unfit` | Nothing. They follow lines that have changed. | Each takes out the same rule, and the same test catches it. As strict, by the sixth check's reading: each still takes out its own rule. Each was then run for [the attack](r4-34-attack-on-takeovers-and-long-tails.md), and is caught. The two in `machine` have followed their line once more. |
-| `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. By the sixth check's reading, as strict on rows, and **looser** on the receipt, rightly: the retry of an attempt that landed is a duplicate (P14). Go still allows that only after a retry. The first Python test no longer looks at `duplicate`, despite its name. |
-| `test_the_outcome_is_unknown_if_another_client_may_have_made_the_earlier_call` | It became `test_a_write_is_new_although_another_client_made_the_same_in_the_former_table`, which demands that the same call lands. | It pinned the bug. The test after it is no longer expected to fail. Stricter, by the sixth check's reading: the steps are the same, and the row must now land. |
-| The case `kafkajs-sends-at-once-swap-their-numbers` | It is no longer expected to fail. | [Its bug is fixed](r4-29-kafkajs-sends-took-each-others-numbers.md), and its code is the same. Stricter, by the sixth check: the file is identical. |
+| `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. By the sixth check's reading, as strict on rows, and **looser** on the receipt, rightly: the retry of an attempt that landed is a duplicate (P14). Go still allows that only after a retry. A swallowed write would still fail both on `Former` and on the count of rows. The first Python test had stopped looking at `duplicate` after the lost answer, and the eighth check made it demand the whole receipt again. |
 | The planted bug `log-gap-is-not-awaited`, and the fake catalog in `versionlog` | The bug follows its line. The fake's first catch-up can be made slow, which no earlier test asks for. | [That line has changed](r4-30-attack-on-the-logs-gaps.md). The bug and the test that must catch it are the same. As strict, by the seventh check: the bug still ends the wait for an open gap, and was run and caught. The fake is slow only if `firstTakes` is set, and no line of an earlier test has changed. |
-| `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. The seventh check [tried both probes side by side](r4-35-checks.md#the-probe-for-a-slow-uploader). The old one **was wrong**: a pause of the catalog for 300 ms raised it, though none of 200 ms or less did. The new one is **narrower** on paper, and as strict on every fault that was tried. |
-| The long mixed histories, and the judge | They are no longer expected to fail, and may meet only named known issues. Three kinds of finding that span a restore have names of their own. | Their listing had excused even a lost write. The seventh check made this change, and no one else has checked it. No condition has changed, and the four that CI plays have no restore, so they cannot meet the new excuses. |
-| The planted bug `log-gap-is-not-awaited`, and the fake catalog in `versionlog` | The bug follows its line. The fake's first catch-up can be made slow, which no earlier test asks for. | [That line has changed](r4-30-attack-on-the-logs-gaps.md). The bug and the test that must catch it are the same. Awaits a check. |
-| `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. Not yet checked independently. |
-| `TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy` | It became `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`, which demands two copies, also after two more losses. | [Its bug is fixed](r4-30-attack-on-the-version-log.md). Awaits a check. |
-| `TestAnotherTablesHistoryIsExpectedToPassForTheLostOne`, and the golden list of `TestFieldsStay` | It became `TestAnotherTablesHistoryIsDamage`, which demands the error. The list has two more fields. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Awaits a check. |
-| The planted bug `depot-sweep-takes-a-successor` | The bug follows its line. | [That line has changed](r4-30-lost-tokens-went-unnamed.md). The bug and the test that must catch it are the same. Awaits a check. |
+| `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. The eighth check [tried both probes side by side](r4-35-checks.md#the-probe-for-a-slow-uploader). The old one **was wrong**: pauses of the catalog for 300 ms raised it while one peer delegated nothing. The new one is **narrower** on paper, and as strict on both bugs that were planted. |
+| The long mixed histories, and the judge | They are no longer expected to fail, and may meet only named known issues. Three kinds of finding that span a restore have names of their own. | Their listing had excused even a lost write. Stricter, by the eighth check: no condition has changed, and the four that CI plays have no restore, so they cannot meet the new excuses. But the excuse for engines' conflicts across a restore was **wider than its bug**. These restores lose no version, and such conflicts [have been fixed](r4-31-commits-across-a-restore.md), so that check removed it. Two others are still a little wide: kafka-python's wait after a restore has no upper limit, and a write in two tables is excused whenever the catalog was lost between its landings. |
+| `TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy` | It became `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`, which demands two copies, also after two more losses. | [Its bug is fixed](r4-30-attack-on-the-version-log.md). Stricter, by the eighth check: the old part is one of the two, a missing copy now fails the test where it skipped it, and the limit of 20 s is the same. It no longer deletes one copy of a needed pack, but empties two stores in turn and demands every such pack again. |
+| `TestAnotherTablesHistoryIsExpectedToPassForTheLostOne`, and the golden list of `TestFieldsStay` | It became `TestAnotherTablesHistoryIsDamage`, which demands the error. The list has two more fields. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Stricter, by the eighth check: the two tables and their keys are the same, and a read and a compaction must now both report damage. The list only gained two lines. |
+| The planted bug `depot-sweep-takes-a-successor` | The bug follows its line. | [That line has changed](r4-30-lost-tokens-went-unnamed.md). The bug and the test that must catch it are the same. As strict, by the eighth check: it still revokes whatever token has the name, and was run and caught. |

@@ -107,8 +107,8 @@ def test_a_producer_that_starts_again_is_never_told_of_a_duplicate(db, link, t):
         assert db.describe(t)["rows"] == 1
         pass_on(db, t)
     link.instead = lambda deliver: deliver()
-    assert not link.append(t, {"id": 1}, producer="depot", sequence=1).former
-    assert db.describe(t)["rows"] == 1
+    receipt = link.append(t, {"id": 1}, producer="depot", sequence=1)  # It repeats only its own lost attempt.
+    assert (receipt.duplicate, receipt.former, db.describe(t)["rows"]) == (True, False, 1)
 
 
 @pytest.mark.parametrize("sequence, former", [(1, False), (2, True)])
