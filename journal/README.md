@@ -331,6 +331,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A classic node refused writes for 10 s after a read that failed late](r4-34-refusal-after-a-late-failure.md)
 - [Retention stood still while the nodes kept restarting](r4-34-retention-waited-for-a-long-life.md)
 - [A second attack on the fixes for stalls and for the Kafka door](r4-34-second-attack-on-stalls.md)
+- [A node that was short of CPU stayed on probation](r4-34-starved-node-stayed-on-probation.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What a storm of PUTs reported ahead excused a later overspend](r4-34-storm-excused-a-later-overspend.md)
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)

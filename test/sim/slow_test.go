@@ -107,3 +107,10 @@ func TestAnUploaderThatIsALittleFarAwayIsLeft(t *testing.T) {
 		t.Error("want at most 350 ms and 70 ms")
 	}
 }
+
+// onProbation has n2 begin the longest probation, with n3 as the only member.
+const onProbation = cloud + "nodes 3; load 20; wait 3s; kill n1; wait 2s; invite n2; hang n2 swaps; expect n2 evicted within 10s; heal; "
+
+func TestAProbationEndsThoughTheNodesAreShortOfCPU(t *testing.T) {
+	runSeeds(t, onProbation+"starve n2,n3 500ms; expect n2 ready within 15s")
+}

@@ -123,7 +123,9 @@ func (m *Machine) proposeToJoin(dead verdicts) {
 func (m *Machine) waitedOutUnsteadyMembers() bool {
 	heard, allAnswer := 0, true
 	for _, p := range m.peers {
-		if m.hears(p) && !m.cannotHear(p) {
+		// A silence that a lack of CPU explains says nothing of the link, and must not start the count again.
+		starved := m.starvation(p)
+		if p.refused == never && m.now-p.heard <= freshFor+starved && m.age(p.unanswered) < unheardAfter+starved {
 			heard++
 		}
 		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor)
