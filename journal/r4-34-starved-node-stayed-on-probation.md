@@ -21,3 +21,5 @@ Members allow each other more time when either is short of CPU. A node on probat
 - **A member that is cut off can keep the view,** if its two peers are so starved that it takes them for dead. They take it back only over links that answer within 400 ms, which theirs do not. That took ticks up to 800 ms late, and showed with 3 of 20 seeds.
 
 No fix was tried for these. Either would admit nodes that answer too slowly for the members to keep them.
+
+`TestVeryStarvedNodesAreExpectedToEvictEachOther` shows the eviction that comes first (P74), which `flood` met twice in the same check. It has been [known since round 2](r2-4-overload.md#not-solved), and had no test. A peer can't tell such a node from a paused one.

@@ -45,3 +45,9 @@ func TestVeryStarvedNodesAreExpectedToStayOut(t *testing.T) {
 		})
 	}
 }
+
+func TestVeryStarvedNodesAreExpectedToEvictEachOther(t *testing.T) {
+	for seed := range uint64(20) {
+		skipIfBroken(t, Expected, seed+1, cloud+"nodes 3; load 200; wait 3s; starve all 1s; wait 10s; expect evictions = 0")
+	}
+}

@@ -77,7 +77,7 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 		}
 		m.Former = append(m.Former, FormerColumn{f.GetUntil(), column[0]})
 	}
-	m.Retention, m.Trimmed = root.Retention, p.Trimmed
+	m.Retention, m.Rules, m.Trimmed = root.Retention, root.Rules, p.Trimmed
 	if m.Removed, err = removedFromProto(p.Removed); err != nil {
 		return nil, err
 	}

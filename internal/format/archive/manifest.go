@@ -31,8 +31,9 @@ type Manifest struct {
 	// Intake and Annotations are as of Through as well.
 	Intake      table.Intake
 	Annotations table.Annotations
-	// Retention is the table's rule when the manifest was made.
+	// Retention is the table's rule when the manifest was made, and Rules how often it had changed by then.
 	Retention table.Retention
+	Rules     uint64
 
 	Removed Removed
 	// Trimmed is the last version that retention has dropped from the history, or 0.
@@ -95,7 +96,7 @@ func (m *Manifest) Root(key string) table.Root {
 	return table.Root{
 		Name: m.Name, Schema: m.Schema, LastField: m.LastField, Manifest: key, Through: m.Through,
 		Generation: m.Generation, Dropped: m.Dropped, Intake: m.Intake, Annotations: m.Annotations,
-		Retention: m.Retention, Unerased: m.Unerased(),
+		Retention: m.Retention, Rules: m.Rules, Unerased: m.Unerased(),
 	}
 }
 
@@ -110,7 +111,7 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	root := snap.Root.Before(snap.Tail[taken:])
 	m.Name, m.Schema, m.LastField, m.Through = root.Name, root.Schema, root.LastField, m.Head.Version
 	m.Generation, m.Dropped, m.Annotations = root.Generation, root.Dropped, root.Annotations
-	m.Files, m.Retention = append(m.Files, files...), root.Retention
+	m.Files, m.Retention, m.Rules = append(m.Files, files...), root.Retention, root.Rules
 	if m.Schema.Field(m.Retention.Field) < 0 {
 		m.Retention = table.Retention{} // after a restore another column could get that id
 	}

@@ -152,3 +152,28 @@ func TestAFileIsReadBackWholeOrRefused(t *testing.T) {
 		}
 	}
 }
+
+// A request for an earlier rule is refused only as long as the count never falls.
+func TestRollKeepsTheCountOfRules(t *testing.T) {
+	for name, c := range map[string]struct{ inManifest, inBackup uint64 }{"no backup": {2, 0}, "an earlier build's manifest": {0, 2}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			then, m := w.saved(3), &archive.Manifest{}
+			then.Root.Rules = c.inManifest
+			m.Extend(then, 3, []table.DataFile{{Object: w.newKey("parquet")(), Rows: 3, First: 1, Last: 3}}, archive.NewAddition(then.Tail))
+			key, err := w.archive.Save(t.Context(), m, func() string { return table.NewObjectKey(scans, "manifests", 1, "manifest") })
+			must(t, err)
+			w.objects[key], w.archive = 1, newRoller(w.store, 9).archive // which has to decode it
+			from := &stock{id: scans, objects: w.objects}
+			if c.inBackup != 0 {
+				from.saved = []*table.Snapshot{w.saved(6)}
+				from.saved[0].Root.Rules = c.inBackup
+			}
+			s, err := w.roll(t.Context(), from)
+			must(t, err)
+			if s.Root.Through != 3 || s.Root.Rules != 2 {
+				t.Errorf("the root is %+v", s.Root)
+			}
+		})
+	}
+}

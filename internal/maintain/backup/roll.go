@@ -277,6 +277,10 @@ func (r *roller) assemble(ctx context.Context, s *stock, from *state) (_ *rolled
 	if err := t.apply(from.logged.records); err != nil {
 		return nil, err
 	}
+	for _, saved := range s.saved {
+		// An earlier build's manifest lacks the count. If it fell, a late request for an old rule would fit again.
+		t.Root.Rules = max(t.Root.Rules, saved.Root.Rules)
+	}
 	t.Tail, t.reached = append(slices.Clip(t.Tail), from.logged.records...), t.Head.Version
 	return t, r.findDamage(ctx, t, from.rebuilt)
 }
