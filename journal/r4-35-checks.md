@@ -261,6 +261,78 @@ Five rows that came after `2ad277b8` were judged by reading alone. One of them i
 - A wrong clock in the mixed history, an upgrade beside other faults (P90), moves of pack stores under load (P87), the sharing of an overload (P79), and a level size under retention (P48).
 - Power cuts, slow links, and any store or etcd but the bundled ones.
 
+## Check 7: `d3f6508a`, interrupted
+
+This check was interrupted, and its record of runs was lost. So it is not known which scenarios and seeds it played, or how many held. Git shows this much:
+
+- `ab990edf` added `mixed-history-lost-catalogs`, in which the whole catalog is lost again and again, and cases for two bugs that the check had found.
+  After a lost catalog a repeat could land in two tables (P1 and P59, `a-restore-forgets-which-tables-had-a-name`), and kafka-python slept on after an outage (P72, `kafka-python-sleeps-on-after-an-outage`).
+- `5e5a7a00` took the long mixed histories off the list of expected failures, and named the known issues that they may meet.
+- `50504c88` gave verdicts on [changed tests](2-changed-tests.md#round-4). The evidence for its verdict on `TestASlowNodeLosesItsRoles` was lost too, so check 8 [tried that again](#the-probe-for-a-slow-uploader).
+
+## Check 8: `5ad0b924`
+
+The machine was starved. Load averages were mostly between 130 and 290, and at one look its host was taking 45% of the CPU time away. No run used `IGNORE`.
+
+**It found one loss of data: after a restore, rows expired under a rule that had been lifted.** No other acknowledged write was found lost or doubled, no chain forked, and no read was stale.
+**Of all 59 scenarios, 46 passed and 13 failed.** Five of those stopped early, and so their tables were not judged.
+
+| promise | what happened, and why | found by | its test |
+| --- | --- | --- | --- |
+| P43 | A restore forgot how often a rule had changed, so the late repeat of an old request set a short rule again. | `errands`, 48302 | **[Fixed.](r4-30-restore-let-an-old-rule-back.md)** `late-rule-comes-back-after-a-restore` |
+| P5, P72 | An evicted node stayed out, and its writes waited 17.4 and 23.2 s. Probably each silence that starvation caused began its probation again, as it does in the simulator. | `half-dead` at a load of 141, `sluggish-catalog` at 213 | **[Fixed in part.](r4-34-starved-node-stayed-on-probation.md)** `TestAProbationEndsThoughTheNodesAreShortOfCPU`, `TestVeryStarvedNodesAreExpectedToStayOut` |
+| P74 | Starved nodes were evicted for their silence, and were back in about a second. | `flood` at 155, `classic-outages` at about 220 | **Open,** as in round 2. `TestVeryStarvedNodesAreExpectedToEvictEachOther` |
+| P7 | An engine's delete got 409 because one of its rows had been updated. | 48001, 48002, 48005 | **Open,** as in check 2. |
+| P7 | An HTTP delete got 409 across a restore. | 48601, 48602 | **Open,** as in check 5. |
+| P5, P72 | kafka-python waited over 15 s, beside a paused node or after a restore. It was matched by what the client saw. | 48002, 48003, 48004; 48101, 48602 | **Open,** as in checks 2 and 7. |
+
+The other nine scenarios that failed have no new test.
+
+| scenario | what happened, and why |
+| --- | --- |
+| `unreliable-store`, at a load of 160 to 220 | No write landed for over two minutes, and one table could not be read at the end. The check's own proxy, which shares a Python process with its clients, had fallen behind. In a run that counted them, the nodes sent about 75 requests a second, whether or not the store stalled. After a stall the proxy had 1,000 threads and took fewer than 30. Started again without the proxy, the kept cluster gave that table, and the judge found all its writes right. |
+| `storeless-roles`, `uploader-bad-store`, `uploader-lost-store`, `uploader-and-next`, `slow-roles`, at 150 to 220 | Each waits for a second in which all nodes delegate to one, and none came. The clients got only a few writes a second through some nodes, and nodes avoid an uploader that answers late. That was not traced further. |
+| `uploader-kills` at 260, `packs-one` at about 200 | A few uploads took over 1.1 s. In the first, writes took up to 4.7 s before any fault too. `packs-one` was played twice by accident, and failed so both times. |
+| `one`, at about 200 | Its only node counted three moved heads without a fault, and `classic-outages` one. Probably the holder sent a slow swap again, and its second copy was refused. No client saw that, and it was not proven. |
+
+RERUNS
+
+| history | broke no promise | seeds, with those in bold |
+| --- | --- | --- |
+| `mixed-history-shared-turns`, `-classic-turns`, `-default-settings` | 0 of 3 | 48001, 48002, 48003 |
+| `mixed-history-long-faults` | 0 of 2 | 48004, 48005 (classic) |
+| `mixed-history-disks` | 1 of 2 | 48101, **48102** (classic) |
+| `mixed-history-pack-stores` | 2 of 2 | **48201**, **48202** (classic) |
+| `mixed-history-rollbacks`, with 120 s of load | 2 of 2 | **48501**, **48502** (classic) |
+| `mixed-history-lost-catalogs` | 1 of 3 | 48601, 48602 (classic), **48603** (default epochs) |
+| `errands` | 1 of 2 | **48301** (a wrong clock), 48302 (classic, disks) |
+| `errands-of-engines`, `-of-details`, `-in-a-full-catalog` | 3 of 3 | **48401**, **48701**, **48303** |
+
+All 14 mixed histories met only known issues, and `holds-what-can-be-recomputed-is-not-waited-for` held.
+With the fix, seed 48302 broke no promise. But its kafkajs errand did not run, since its script gives up if a fault cuts its very first connection.
+
+**The changed tests.** The four [rows](2-changed-tests.md#round-4) that awaited a check are as strict or stricter, and 13 copies of rows were removed.
+An excuse of the long histories was wider than its bug and has gone. No run had needed it. A test of the Python client demands its whole receipt again.
+
+**Not checked.**
+
+- Any commit after `5ad0b924`, but for the runs with the two fixes. Most histories had one seed for each way of taking turns.
+- Deadlines on a machine that has enough CPU, and all that check 6 left out.
+
+### The probe for a slow uploader
+
+The old and the new probe of `TestASlowNodeLosesItsRoles` watched the same four runs of its case `uploader 40ms`, at load averages of 120 to 170. The table says when each last saw the slow node in a role. The limit is 5 s.
+
+| run | old probe | new probe |
+| --- | --- | --- |
+| The catalog pauses for 300 ms eight times, after the node has been relieved | 14.3 s, when one peer delegated nothing | 2.6 s |
+| A planted bug: both peers go on preferring the slow node | 20.2 s | 20.2 s |
+| A planted bug: one peer does | 18.9 s | 18.9 s |
+| No other fault | 7.6 s | 7.6 s |
+
+So the old probe was wrong, and the new one caught all that it rightly caught. Neither can tell to whom a peer delegates.
+That probably failed the last run: the two peers were taking turns at uploading, and in one sample they had delegated 6 and 176 writes. So the test can still fail on a starved machine.
+
 ## Fuzzers and foreign parts
 
 On `dfb8b49c`, each of the 32 fuzzers ran for 75 s on four cores and found nothing, and `make test-foreign` passed.
