@@ -185,6 +185,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Some changes were acknowledged without a stamp](r4-30-acknowledged-without-a-stamp.md)
 - [A restore took a lost file's rows from an abandoned history, and passed over a sound input](r4-30-attack-on-lost-files-inputs.md)
 - [An attack on saved marks, notes of pack stores and misplaced manifests](r4-30-attack-on-marks-and-notes.md)
+- [Five faults of restores that are cut short, or lack only maintenance](r4-30-attack-on-restores-in-a-row.md)
 - [Four faults of the version log's watch and gaps](r4-30-attack-on-the-logs-gaps.md)
 - [Five faults of the version log](r4-30-attack-on-the-version-log.md)
 - [`backup` overwrote any file](r4-30-backup-overwrote-any-file.md)
@@ -197,6 +198,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An empty pack store was taken for another, and stopped a restore](r4-30-empty-pack-store-took-anothers-name.md)
 - [Equal writes hid a lost one from a restore](r4-30-equal-writes-hid-a-loss.md)
 - [A flipped bit in the log's last batch dropped acknowledged objects](r4-30-flipped-bit-in-the-last-batch.md)
+- [A full store acknowledged versions without their log](r4-30-full-store-acknowledged-without-the-log.md)
 - [A full store kept its garbage for good](r4-30-full-store-kept-its-garbage.md)
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
@@ -221,6 +223,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [After a restore, a late request brought an old retention rule back](r4-30-restore-let-an-old-rule-back.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
 - [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)
+- [A restore forgot which tables had had a name](r4-30-restore-forgot-former-names.md)
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
 - [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
 - [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)

@@ -31,7 +31,7 @@ type Manifest struct {
 	// Intake and Annotations are as of Through as well.
 	Intake      table.Intake
 	Annotations table.Annotations
-	// Retention is the table's rule when the manifest was made, and Rules how often it had changed by then.
+	// Retention is the table's rule when the manifest was made, and Rules is how often it had changed.
 	Retention table.Retention
 	Rules     uint64
 

@@ -56,6 +56,8 @@ type stock struct {
 	// manifests are those that can be read, by key, and unreadable is the others.
 	manifests  map[string]*archive.Manifest
 	unreadable []string
+	// unfinished are left out of both. They are those of a restore that was cut short, and what it gave up may be back by now.
+	unfinished []string
 }
 
 func (s *stock) lacks(object string) bool {
@@ -105,7 +107,7 @@ func (r *roller) measure(ctx context.Context, s *state) error {
 		}
 	}
 	if isRestore(head.Ticket.Incarnation) && !s.rebuilt {
-		const lookBack = 64 // versions, of which one restore adds at most six
+		const lookBack = 64 // versions, of which one restore adds at most eight
 		archived := &rolled{Snapshot: table.Snapshot{Root: s.manifest.Root(s.key), Head: head}, manifest: s.manifest}
 		for record, err := range r.history(ctx, archived, head.Version-min(head.Version, lookBack)) {
 			if err != nil {
@@ -209,15 +211,22 @@ func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error
 		}
 		return len(s.saved)
 	}
+	// A repair that nothing is known to have followed comes last, since what it gave up may be back.
+	bareRepair := func(s *state) int {
+		if by := s.manifest.Head.Ticket.Incarnation; isRestore(by) && epochOf(s.key) == restoredIn(by) && s.tail == nil && s.logged.records == nil {
+			return 1
+		}
+		return 0
+	}
 	slices.SortFunc(states, func(a, b *state) int {
-		return cmp.Or(b.progress.compare(a.progress), cmp.Compare(source(a), source(b)),
+		return cmp.Or(b.progress.compare(a.progress), cmp.Compare(source(a), source(b)), cmp.Compare(bareRepair(a), bareRepair(b)),
 			cmp.Compare(b.logged.restoredIn, a.logged.restoredIn), cmp.Compare(b.manifest.Through, a.manifest.Through),
 			cmp.Compare(len(b.tail)+len(b.logged.records), len(a.tail)+len(a.logged.records)), cmp.Compare(standing(a), standing(b)), strings.Compare(b.key, a.key))
 	})
 	return states, nil
 }
 
-// readManifests fills in s.manifests and s.unreadable.
+// readManifests fills in s.manifests, s.unreadable and s.unfinished.
 func (r *roller) readManifests(ctx context.Context, s *stock) error {
 	var mu sync.Mutex
 	s.manifests = map[string]*archive.Manifest{}
@@ -236,6 +245,8 @@ func (r *roller) readManifests(ctx context.Context, s *stock) error {
 				s.unreadable = append(s.unreadable, key)
 			case err != nil:
 				return err
+			case r.sources.cutShort(m.Head.Ticket.Incarnation):
+				s.unfinished = append(s.unfinished, key)
 			case m.Through > 0: // or else it is a manifest chunk
 				s.manifests[key] = m
 			}
@@ -322,8 +333,13 @@ func (r *roller) land(t *table.Snapshot) {
 		last = cmp.Or(t.Tail[i].Change.Manifest, last)
 	}
 	if last != t.Root.Manifest {
-		r.extend(t, table.Change{Kind: table.Checkpoint, Manifest: t.Root.Manifest, Through: t.Root.Through, Unerased: t.Root.Unerased})
+		r.skipVersion(t)
 	}
+}
+
+// skipVersion gives t a version that changes nothing: a checkpoint of the manifest that its root has.
+func (r *roller) skipVersion(t *table.Snapshot) {
+	r.extend(t, table.Change{Kind: table.Checkpoint, Manifest: t.Root.Manifest, Through: t.Root.Through, Unerased: t.Root.Unerased})
 }
 
 // extend gives t a version of the restore's own, with a change that its root already has.
