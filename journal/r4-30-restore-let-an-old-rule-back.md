@@ -5,9 +5,10 @@
 **The cause.** A change of the rule is [guarded against late copies](r4-29-late-attempt-undid-a-change.md) by `Root.Rules`, a count that `Turntable-Generation` includes.
 A restore builds a table's root from its manifest, which did not have that count. So it began again at 0, an old header fitted once more, and the repeat of an old request set its rule again.
 
-**The fix.** A manifest keeps the count. A restore also takes it from each backup, since the manifests of earlier builds lack it.
+**The fix.** A manifest keeps the count. [An attack on restores](r4-30-attack-on-restores-in-a-row.md) found the same bug at the same time, and made the same change.
+A restore also takes it from each backup, since the manifests of earlier builds lack it.
 
 **The cost.** A few bytes in the manifest of a table whose rule has changed at format 4. The field is the root's, which every build of format 4 can read.
 A restore with no backup, from a manifest that an earlier build of format 4 wrote, still starts the count again. The table's next checkpoint ends that.
 
-**The tests.** The case `late-rule-comes-back-after-a-restore` and `TestRollKeepsTheCountOfRules` fail without the fix. The checker wrote the fix, and no one else has attacked it.
+**The tests.** The case `late-rule-comes-back-after-a-restore` and `TestRollKeepsTheCountOfRules` fail without the fix. No one else has attacked the part that reads the backups.

@@ -311,7 +311,7 @@ RERUNS
 All 14 mixed histories met only known issues, and `holds-what-can-be-recomputed-is-not-waited-for` held.
 With the fix, seed 48302 broke no promise. But its kafkajs errand did not run, since its script gives up if a fault cuts its very first connection.
 
-**The changed tests.** The four [rows](2-changed-tests.md#round-4) that awaited a check are as strict or stricter, and 13 copies of rows were removed.
+**The changed tests.** The four [rows](2-changed-tests.md#round-4) that awaited a check, and five that came later, are as strict or stricter, and 13 copies of rows were removed.
 An excuse of the long histories was wider than its bug and has gone. No run had needed it. A test of the Python client demands its whole receipt again.
 
 **Not checked.**
