@@ -286,7 +286,7 @@ The machine was starved. Load averages were mostly between 130 and 290, and at o
 | P7 | An HTTP delete got 409 across a restore. | 48601, 48602 | **Open,** as in check 5. |
 | P5, P72 | kafka-python waited over 15 s, beside a paused node or after a restore. It was matched by what the client saw. | 48002, 48003, 48004; 48101, 48602 | **Open,** as in checks 2 and 7. |
 
-The other nine scenarios that failed have no new test.
+The other nine scenarios that failed have no new test. Their causes are probable, and not proven.
 
 | scenario | what happened, and why |
 | --- | --- |
@@ -295,7 +295,17 @@ The other nine scenarios that failed have no new test.
 | `uploader-kills` at 260, `packs-one` at about 200 | A few uploads took over 1.1 s. In the first, writes took up to 4.7 s before any fault too. `packs-one` was played twice by accident, and failed so both times. |
 | `one`, at about 200 | Its only node counted three moved heads without a fault, and `classic-outages` one. Probably the holder sent a slow swap again, and its second copy was refused. No client saw that, and it was not proven. |
 
-RERUNS
+Ten of the 13 were played again, to try the fixes, to play the faults that had not been reached, or to find a cause. A pass then does not undo a failure.
+
+| build, and load | passed | failed |
+| --- | --- | --- |
+| With both fixes, at about 270 | `half-dead`, `sluggish-catalog` | |
+| With both fixes, at 70 to 190 | `storeless-roles`, `uploader-lost-store`, `packs-one` | `unreliable-store`, `uploader-bad-store` and `uploader-and-next` as before. `flood` evicted no one, but met no 429. `slow-roles` found turns on the wrong nodes four times, and an eviction. Those two were not traced. |
+| `5ad0b924`, at 60 to 75 | `uploader-and-next` | `uploader-bad-store` as before, so its faults were never all played. `unreliable-store`, this time on one node alone. |
+| `2ad277b8`, at 60 to 75 | | `unreliable-store`, on all nodes. |
+
+So `unreliable-store` also fails here with the build that passed it in check 6. But **its third failure is not explained**: one node refused writes for 37.7 s after the last fault began, because its probes of the store timed out, while its two peers wrote through the same proxy.
+That may be a bug of the node's. It has no short test, and the scenario should be played on a quiet machine.
 
 | history | broke no promise | seeds, with those in bold |
 | --- | --- | --- |
