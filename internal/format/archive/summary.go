@@ -75,7 +75,7 @@ func (s *slot[T]) age(force bool) (freed int64) {
 
 func (r *run) loadIndex(ctx context.Context) (*pb.SegmentIndex, error) {
 	return r.index.load(ctx, r, func(ctx context.Context) (*pb.SegmentIndex, int64, error) {
-		index, err := r.archive.index(ctx, &r.Segment, r.bucketBytes())
+		index, err := r.readIndex(ctx)
 		if err == nil && (int64(len(index.Lengths)) != bucketsFor(r.Count) || len(index.Fences) != len(r.spans)*spanSize) {
 			err = fmt.Errorf("%s: %w", r.Object, table.ErrMalformed)
 		}
@@ -86,11 +86,12 @@ func (r *run) loadIndex(ctx context.Context) (*pb.SegmentIndex, error) {
 func (r *run) loadBloom(ctx context.Context, i int) (bloom, error) {
 	return r.loadBlock(ctx, &r.bloom[i], func(ctx context.Context) ([][]byte, error) {
 		length := r.bloomBytes() / int64(len(r.bloom))
-		blocks, err := r.archive.read(ctx, r.Object, r.Offset+r.bucketBytes()+int64(i)*length, length)
+		offset := r.Offset + r.bucketBytes() + int64(i)*length
+		blocks, err := r.archive.read(ctx, r.Object, offset, length)
 		if signature := r.signature(); err == nil && signature != nil && !bloom(blocks[0]).mayHold(signature) {
-			return nil, misplaced(r.Object)
+			blocks, err = nil, misplaced(r.Object)
 		}
-		return blocks, err
+		return r.orStandIn(ctx, blocks, err, offset, length)
 	})
 }
 
@@ -101,7 +102,7 @@ func (r *run) loadSpans(ctx context.Context, i int) (spans, error) {
 	}
 	return r.loadBlock(ctx, &r.spans[i], func(ctx context.Context) ([][]byte, error) {
 		offset, length := r.spanBlock(i)
-		return r.archive.readListed(ctx, &r.Segment, checksums, i, offset, length)
+		return r.read(ctx, checksums, i, offset, length)
 	})
 }
 

@@ -20,6 +20,8 @@ type restored struct {
 	already bool           // see LeftOut
 	changes []table.Change // that it has lost
 	saved   []*table.Snapshot
+	// former, if set, is the generation that it had before this restore, whose writes may go on. See table.Renewal.
+	former *uint64
 	// laterManifest says that the store has one which goes further than the table's own.
 	laterManifest bool
 
@@ -107,6 +109,9 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 		if result.DroppedIn == 0 {
 			name = cmp.Or(result.displacedFrom, name)
 		}
+		if len(result.Losses)+len(result.LostChanges) == 0 && result.DroppedIn == 0 && result.displacedFrom == "" {
+			result.former = new(t.Root.Generation)
+		}
 		r.renew(&t.Snapshot, name)
 	case result.Dropped && !t.Root.Erased && slices.ContainsFunc(result.changes, mayUndrop):
 		r.dropAgain(&t.Snapshot)
@@ -117,7 +122,7 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	return nil
 }
 
-// renew gives t a generation that it has never had, by an edit that changes nothing. A reader or a writer that goes on
+// renew gives t a generation that it has never had, by an edit that changes nothing. A reader that goes on
 // from a lost version names a generation of the lost history, and is then told that the table is no longer the same.
 func (r *roller) renew(t *table.Snapshot, oldName string) {
 	unused := r.unusedGeneration(t)

@@ -58,7 +58,7 @@ func (s *Stores) noteIfLost(ctx context.Context, name, key string) error {
 		return err
 	}
 	if e, _ := table.EpochOf(key); e.ClosedAt(s.view.Load().Epoch) {
-		if needed, err := s.config.Needed(ctx); !needed[key] {
+		if needed, err := s.config.Needed(ctx); !needed[key] || s.isSalvaged(ctx)(key) {
 			return err
 		}
 	}
@@ -116,11 +116,14 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 		return ErrAway
 	}
 	var copied atomic.Int64
-	lost := false
+	lost, isSalvaged := false, s.isSalvaged(ctx)
 	var group errgroup.Group // One pack that is lost does not keep the others from being copied.
 	group.SetLimit(copiesAtOnce)
 	for key := range needed {
 		holders, others, everywhere := v.whereIs(key, has)
+		if len(holders) == 0 && isSalvaged(key) {
+			continue
+		}
 		lost = lost || len(others) == Zones
 		if len(holders) < Copies || everywhere {
 			group.Go(func() error {
