@@ -285,6 +285,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
 - [One Arrow write of 35 KB exhausted a node](r4-33-arrow-shared-offsets.md)
 - [A manifest list of 600 bytes stopped every commit on a node, or killed it](r4-33-avro-schema.md)
+- [A stranger killed the bundled catalog with unfinished handshakes](r4-33-catalog-handshakes.md)
 - [An admin of one table exhausted the catalog's memory](r4-33-catalog-memory.md)
 - [An admin of one table filled the catalog for five days](r4-33-catalog-room.md)
 - [Chosen values stalled other tables' loads](r4-33-colliding-values.md)

@@ -4,6 +4,6 @@
 
 **The cause.** The places for handshakes went to whoever came first.
 
-**The fix.** A new connection always gets a place, and the host with most loses its oldest. It costs nothing. The bundled catalog's ports still have no bound on handshakes; no attack on them was tried.
+**The fix.** A new connection always gets a place, and the host with most loses its oldest. It costs nothing. The bundled catalog's ports [have the same bound](r4-33-catalog-handshakes.md).
 
 **The tests.** `TestAStrangerWhoHoldsEveryHandshakeKeepsNoPeerOut`.

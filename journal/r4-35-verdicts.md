@@ -104,7 +104,7 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | After lossless restores, `verify` once called a sound table damaged. | A restore now prefers the manifest that the backup names to another of the same version. It was not seen again. |
 | A damaged `metadata.json` fails loads. | [Fixed.](r4-30-damaged-metadata.md) |
 | `verify` passes an old catalog. | [Fixed.](r4-30-verify-passed-an-old-catalog.md) |
-| A stranger holds the peer port's handshakes. | [Fixed.](r4-33-peer-handshakes.md) The catalog's ports are undecided. |
+| A stranger holds the peer port's handshakes. | [Fixed.](r4-33-peer-handshakes.md) [So are the catalog's ports.](r4-33-catalog-handshakes.md) |
 | One commit is one data file, whatever its footer. | K62. |
 | A write takes a delete's key. | [Fixed.](r4-33-write-took-a-deletes-key.md) |
 | A small gzipped CSV makes millions of rejects, or a token fills the store in another way. | Open: `a-write-token-fills-the-store`. Only a quota for each token would end it, and none was built. |

@@ -26,6 +26,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/turntable-db/turntable/internal/sys/socket"
 )
 
 const (
@@ -81,7 +83,7 @@ func New(c Config) *Mesh {
 // Serve accepts peers' connections in the background, until Close.
 func (m *Mesh) Serve(listener net.Listener) {
 	context.AfterFunc(m.ctx, func() { _ = listener.Close() })
-	waiting := &handshakes{limit: maxHandshakes}
+	waiting := &socket.Handshakes{Limit: maxHandshakes}
 	m.done.Go(func() {
 		for m.ctx.Err() == nil {
 			conn, err := listener.Accept()
@@ -89,7 +91,7 @@ func (m *Mesh) Serve(listener net.Listener) {
 				time.Sleep(firstRedial) // closed, or out of descriptors
 				continue
 			}
-			waiting.begin(conn)
+			waiting.Begin(conn)
 			m.done.Go(func() { m.receive(conn, waiting) })
 		}
 	})
@@ -145,13 +147,13 @@ func (m *Mesh) forget(l *link) {
 	delete(m.links, l.address)
 }
 
-func (m *Mesh) receive(raw net.Conn, waiting *handshakes) {
+func (m *Mesh) receive(raw net.Conn, waiting *socket.Handshakes) {
 	defer context.AfterFunc(m.ctx, func() { _ = raw.Close() })()
 	defer func() { _ = raw.Close() }()
 	in := bufio.NewReaderSize(tls.Server(raw, m.config.ServerTLS), 2048)
 	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout))
 	hello, err := readFrame(in)
-	waiting.end(raw)
+	waiting.End(raw)
 	if err != nil {
 		m.config.Log.Debug("turned away a connection to the peer port", "from", raw.RemoteAddr(), "error", err)
 		return

@@ -20,6 +20,8 @@ const (
 	standingProtocol = "turntable-standing/1"
 	handshakeTimeout = 10 * time.Second
 	maxStandingSize  = 4 << 10
+	// maxHandshakes is for each of the two ports. One may hold some hundred kilobytes before it has shown a certificate.
+	maxHandshakes = 512
 )
 
 // door is a member's client port. It tells the member's standing from the very start, since
@@ -28,6 +30,7 @@ const (
 type door struct {
 	net.Listener
 	standing  func() (standing, error)
+	waiting   socket.Handshakes
 	admitting atomic.Bool
 	clients   chan net.Conn
 	closed    chan struct{}
@@ -40,26 +43,43 @@ func openDoor(address string, config *tls.Config, standing func() (standing, err
 	if err != nil {
 		return nil, err
 	}
-	l := tls.NewListener(plain, config)
-	d := &door{Listener: l, standing: standing, clients: make(chan net.Conn), closed: make(chan struct{})}
+	d := &door{standing: standing, waiting: socket.Handshakes{Limit: maxHandshakes}, clients: make(chan net.Conn), closed: make(chan struct{})}
+	l := tls.NewListener(counting{plain, &d.waiting}, config)
+	d.Listener = l
 	go func() {
 		for {
 			c, err := l.Accept()
-			switch {
-			case errors.Is(err, net.ErrClosed):
+			if err != nil {
 				return
-			case err != nil:
-				time.Sleep(pollInterval) // out of descriptors, most likely
-			default:
-				go d.greet(c.(*tls.Conn))
 			}
+			go d.greet(c.(*tls.Conn))
 		}
 	}()
 	return d, nil
 }
 
+// counting is a listener whose connections begin among the handshakes. It fails only once it is closed.
+type counting struct {
+	net.Listener
+	waiting *socket.Handshakes
+}
+
+func (l counting) Accept() (net.Conn, error) {
+	for {
+		c, err := l.Listener.Accept()
+		if err == nil {
+			l.waiting.Begin(c)
+		}
+		if err == nil || errors.Is(err, net.ErrClosed) {
+			return c, err
+		}
+		time.Sleep(pollInterval) // out of descriptors, most likely
+	}
+}
+
 func (d *door) greet(c *tls.Conn) {
 	err := errors.Join(c.SetDeadline(time.Now().Add(handshakeTimeout)), c.Handshake())
+	d.waiting.End(c.NetConn())
 	switch {
 	case err != nil:
 	case c.ConnectionState().NegotiatedProtocol == standingProtocol:

@@ -3,7 +3,7 @@
 //
 // Read rejoin.go and return.go for how a member decides to start; disk.go, inspect.go and witness.go
 // for what it knows about its disk; sums.go, audit.go and compare.go for how it finds damage to its
-// database; and door.go for its client port.
+// database; and door.go and peers.go for its two ports.
 package etcd
 
 import (
@@ -65,6 +65,8 @@ type Member struct {
 	disk  *disk
 	door  *door
 	grpc  *grpc.Server
+
+	closePeerPort func()
 
 	held      holdings
 	firstTerm uint64 // the first in which it saw the others work without it
@@ -221,7 +223,7 @@ type origin struct {
 func (m *Member) run(from origin) error {
 	c := embed.NewConfig()
 	c.Name, c.Dir = memberName(m.self), m.cfg.Dir
-	c.ListenPeerUrls = []url.URL{*peerURL(m.cfg.Listen)}
+	c.ListenPeerUrls = nil // see peers.go
 	c.AdvertisePeerUrls = []url.URL{*peerURL(m.cfg.Advertise)}
 	c.ListenClientUrls = nil // the door serves clients
 	c.AdvertiseClientUrls = []url.URL{{Scheme: "https", Host: m.cfg.Advertise}}
@@ -252,10 +254,15 @@ func (m *Member) run(from origin) error {
 	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Second, 2*time.Second
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.etcdLog())
 
-	e, err := embed.StartEtcd(c)
+	peerPort, err := listenForPeers(peerURL(m.cfg.Listen).Host, c.PeerTLSInfo)
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
 	}
+	e, err := embed.StartEtcd(c)
+	if err != nil {
+		return fmt.Errorf("starting etcd: %w", errors.Join(err, peerPort.Close()))
+	}
+	m.closePeerPort = servePeers(peerPort, e)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.etcd, m.standing.Running = e, true
@@ -397,6 +404,7 @@ func (m *Member) Close() {
 		impatience := time.AfterFunc(500*time.Millisecond, m.etcd.Server.HardStop)
 		m.etcd.Close()
 		impatience.Stop()
+		m.closePeerPort()
 		if m.witness != nil {
 			_ = m.witness.note() // as in keepWitness
 			m.witness.file.Close()

@@ -69,3 +69,26 @@ func TestBothPortsAdmitOnlyMembers(t *testing.T) {
 		})
 	}
 }
+
+func TestBothPortsBoundTheirHandshakes(t *testing.T) {
+	catalog := etcdtest.Start(t)
+	host, port, _ := net.SplitHostPort(strings.TrimPrefix(catalog.Endpoints[0], "https://"))
+	first, _ := strconv.Atoi(port)
+	for _, port := range []int{first, first + 1} {
+		conns := make([]net.Conn, 600)
+		for i := range conns {
+			conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", net.JoinHostPort(host, strconv.Itoa(port)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			conns[i] = conn
+			t.Cleanup(func() { _ = conn.Close() })
+		}
+		if err := tls.Client(conns[len(conns)-1], catalog.TLS).HandshakeContext(t.Context()); err != nil {
+			t.Errorf("port %d kept a member out: %v", port, err)
+		}
+		if tls.Client(conns[0], catalog.TLS).HandshakeContext(t.Context()) == nil {
+			t.Errorf("port %d has kept all of %d silent connections", port, len(conns))
+		}
+	}
+}

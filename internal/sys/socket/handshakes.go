@@ -1,4 +1,4 @@
-package mesh
+package socket
 
 import (
 	"net"
@@ -7,10 +7,10 @@ import (
 	"sync"
 )
 
-// handshakes bounds the connections that have yet to show a member's certificate. A new one is never
+// Handshakes bounds the connections that have yet to show a member's certificate. A new one is never
 // turned away, or a stranger who held every place could keep a restarted node out. The host with most loses its oldest.
-type handshakes struct {
-	limit int
+type Handshakes struct {
+	Limit int
 
 	mu     sync.Mutex
 	count  int
@@ -22,10 +22,11 @@ func hostOf(conn net.Conn) netip.Addr {
 	return address.AddrPort().Addr()
 }
 
-func (h *handshakes) begin(conn net.Conn) {
+// Begin counts a connection that has just been accepted.
+func (h *Handshakes) Begin(conn net.Conn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.count == h.limit {
+	if h.count == h.Limit {
 		var most []net.Conn
 		for _, conns := range h.byHost {
 			if len(conns) > len(most) {
@@ -42,13 +43,14 @@ func (h *handshakes) begin(conn net.Conn) {
 	h.byHost[host], h.count = append(h.byHost[host], conn), h.count+1
 }
 
-func (h *handshakes) end(conn net.Conn) {
+// End must follow Begin, whether the handshake has succeeded or not.
+func (h *Handshakes) End(conn net.Conn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.remove(conn)
 }
 
-func (h *handshakes) remove(conn net.Conn) {
+func (h *Handshakes) remove(conn net.Conn) {
 	host := hostOf(conn)
 	if i := slices.Index(h.byHost[host], conn); i >= 0 {
 		h.byHost[host], h.count = slices.Delete(h.byHost[host], i, i+1), h.count-1
