@@ -76,3 +76,16 @@ func TestAppendRefusesBytesForAStringAndAnOffsetWithSeconds(t *testing.T) {
 		}
 	}
 }
+
+func TestInListsEachValueAsItIsOrRefuses(t *testing.T) {
+	for want, values := range map[string][]any{
+		"c.in.[1152921504606846976,1073741952,0.1]": {float64(1 << 60), float32(1073741952), float32(0.1)},
+		"not valid UTF-8": {"York", "M\xfcller"},
+		"-00:44:30":       {time.Date(1970, 1, 1, 0, 0, 0, 0, time.FixedZone("MMT", -2670))},
+		"c.in.[]<nil>":    nil,
+	} {
+		if filter, err := In("c", values...); !strings.Contains(fmt.Sprintf("%s%v", filter, err), want) {
+			t.Errorf("%q gave %q and %v, want %s", values, filter, err, want)
+		}
+	}
+}

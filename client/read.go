@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -27,10 +28,15 @@ type Query struct {
 }
 
 // In returns the filter that holds if a column has any of up to 1,000 values. The filters for
-// nulls are "COLUMN.is.null" and "COLUMN.is_not.null".
+// nulls are "COLUMN.is.null" and "COLUMN.is_not.null". Values are spelt, or refused, as by Append, and bytes are for a binary column.
 func In[T any](column string, values ...T) (string, error) {
-	list, err := json.Marshal(append([]T{}, values...))
-	return column + ".in." + string(list), err
+	values = append([]T{}, values...)
+	text, err := json.Marshal(values)
+	list := bytes.NewBuffer(text)
+	if err == nil {
+		err = keepExact(list, 0, values)
+	}
+	return column + ".in." + list.String(), err
 }
 
 func (q Query) values() url.Values {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
 
 	"github.com/turntable-db/turntable/client"
 )
@@ -173,5 +175,72 @@ func TestALongFileDoesNotTakeOverALoadWhoseNoteIsDamaged(t *testing.T) {
 	l.SameFile = true
 	if err := l.Load(t.Context(), []string{file}); err != nil {
 		t.Errorf("as the same file: %v", err)
+	}
+}
+
+// firstBody returns the first write of a file of one column, which goes to a table's column of a type.
+func firstBody(t *testing.T, node parquet.Node, value parquet.Value, kind string, options ...parquet.WriterOption) ([]byte, error) {
+	t.Helper()
+	var out bytes.Buffer
+	w := parquet.NewWriter(&out, append(options, parquet.NewSchema("t", parquet.Group{"v": node}))...)
+	if _, err := w.WriteRows([]parquet.Row{{value.Level(0, 0, 0)}}); err != nil || w.Close() != nil {
+		t.Fatal("the file could not be written:", err)
+	}
+	in, err := openParquet(bytes.NewReader(out.Bytes()), int64(out.Len()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	in.parquet.start(client.Table{Columns: []client.Column{{Name: "v", Type: kind}}}, nil)
+	defer in.parquet.stop()
+	b, err := in.next()
+	return b.body, err
+}
+
+func TestSparksJulianDaysAreRefused(t *testing.T) {
+	const day1500, day1582, micros1900 = -171_655, -141_427, -2_208_988_800_000_000
+	int96, old96 := parquet.Leaf(parquet.Int96Type), parquet.Int96Value(deprecated.Int96{0, 0, 2_440_588 + day1500})
+	for i, c := range []struct {
+		node          parquet.Node
+		value         parquet.Value
+		version, note string
+		refused       bool
+	}{
+		{parquet.Date(), parquet.Int32Value(day1582 - 1), "4.1.4", "legacyDateTime", true},
+		{parquet.Date(), parquet.Int32Value(day1582), "4.1.4", "legacyDateTime", false},
+		{parquet.Date(), parquet.Int32Value(day1500), "4.1.4", "legacyINT96", false},
+		{parquet.Date(), parquet.Int32Value(day1500), "2.4.8", "other", true},
+		{parquet.Date(), parquet.Int32Value(day1500), "3.0.3", "other", false},
+		{int96, old96, "3.0.3", "other", true},
+		{int96, old96, "4.1.4", "legacyINT96", true},
+		{int96, old96, "4.1.4", "legacyDateTime", false},
+		{parquet.Timestamp(parquet.Microsecond), parquet.Int64Value(micros1900 - 1), "4.1.4", "legacyDateTime", true},
+		{parquet.Timestamp(parquet.Microsecond), parquet.Int64Value(micros1900), "4.1.4", "legacyDateTime", false},
+		{parquet.Timestamp(parquet.Millisecond), parquet.Int64Value(micros1900/1000 - 1), "4.1.4", "legacyDateTime", true},
+		{parquet.TimestampAdjusted(parquet.Microsecond, false), parquet.Int64Value(micros1900 - 1), "4.1.4", "legacyDateTime", false},
+	} {
+		_, err := firstBody(t, c.node, c.value, "string",
+			parquet.KeyValueMetadata("org.apache.spark.version", c.version), parquet.KeyValueMetadata("org.apache.spark."+c.note, ""))
+		if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "Julian") {
+			t.Errorf("file %d: %v", i, err)
+		}
+	}
+}
+
+func TestAStringKeepsTheNanosecondsOfAnInt96(t *testing.T) {
+	body, err := firstBody(t, parquet.Leaf(parquet.Int96Type), parquet.Int96Value(deprecated.Int96{123_456_789, 0, 2_440_588}), "string")
+	if want := "1970-01-01T00:00:00.123456789Z"; err != nil || !bytes.Contains(body, []byte(want)) {
+		t.Errorf("the write lacks %s: %q, %v", want, body, err)
+	}
+}
+
+func TestADirectorysValueMustBeText(t *testing.T) {
+	in, err := openText(bufio.NewReader(strings.NewReader(`{"n":1}`)), Dialect{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	in.partitions = partitionsOf("/city=M%FCller/part.ndjson")
+	if err := in.fillPartitions(client.Table{Columns: []client.Column{{Name: "city", Type: "string"}}}); err == nil {
+		b, _ := in.next()
+		t.Errorf("it is sent as %s", b.body)
 	}
 }

@@ -86,6 +86,7 @@ type parquetColumn struct {
 	hasBytes, isFloat bool
 	mayChange         bool                     // the table's column was inferred, and may not keep all of this one's values
 	hasNanos          func(parquet.Value) bool // nil unless it has times in nanoseconds
+	isJulian          func(parquet.Value) bool // nil unless Spark may have stored its old days by that calendar
 	add               func(parquet.Value)
 }
 
@@ -110,7 +111,7 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 		if c.text == nil || c.kind == binaryType.kind && isAnnotatedFixed(file, c.name) {
 			return nil, fmt.Errorf("column %q has a type that no table column can have", field.Name())
 		}
-		c.hasNanos = nanosTest(field.Type())
+		c.hasNanos, c.isJulian = nanosTest(field.Type()), julianTest(file, field.Type())
 		c.hasBytes, c.isFloat = c.kind == "string" || c.kind == "binary", c.kind == "float" || c.kind == "double"
 		f.columns = append(f.columns, c)
 		in.declared = append(in.declared, client.Column{Name: c.name, Type: c.kind})
@@ -210,7 +211,11 @@ func (f *parquetFile) start(t client.Table, partitions []partition) {
 		kind := f.inferred[c.name]
 		c.mayChange = kind != "" && (c.kind != kind || c.hasNanos != nil)
 		if text, ok := to.(*array.StringBuilder); ok && c.kind != "string" {
-			c.add, c.size = func(v parquet.Value) { text.Append(c.sentText(v)) }, textSize
+			spell := c.sentText
+			if c.hasNanos != nil && typeIn(t, c.name) == "string" {
+				spell = c.exactText
+			}
+			c.add, c.size = func(v parquet.Value) { text.Append(spell(v)) }, textSize
 		} else if c.add = appender(to); to.Type().ID() == arrow.DECIMAL128 {
 			c.size = arrow.Decimal128SizeBytes
 		}
@@ -250,6 +255,9 @@ func (f *parquetFile) makeBatch() (b madeBatch) {
 		more := f.sizeOf(row)
 		if b.rows > 0 && size+more > parquetBatchSize {
 			break
+		}
+		if err := f.checkCalendar(row); err != nil {
+			return madeBatch{err: err}
 		}
 		if f.rows == 0 {
 			f.firstRow = f.spell(row)

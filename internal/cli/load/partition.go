@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/format/interchange"
@@ -59,6 +60,9 @@ func (in *input) fillPartitions(t client.Table) error {
 		if kind == "" {
 			return fmt.Errorf("its directory gives a value for the column %q, which %s does not have. "+
 				"Add it with `turntable add-column`, or leave it out with --partition-columns=false", p.column, t.Name)
+		}
+		if !utf8.ValidString(p.value) { // JSON would replace its bytes.
+			return fmt.Errorf("its directory's value for the column %q is not valid UTF-8: %.40q", p.column, p.value)
 		}
 		switch value := p.valueAs(kind); in.format {
 		case client.CSV:
