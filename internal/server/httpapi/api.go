@@ -143,6 +143,7 @@ type handler struct {
 	Config
 	alterer               alter.Alterer
 	reads, deletes, pages *limit.Limit
+	json                  *limit.Limit // see json.go
 	tails                 limit.Fresh[string, table.Snapshot]
 	followers             *follow.Hub
 	gaveWay               prometheus.Counter
@@ -165,6 +166,7 @@ func newHandler(c Config) *handler {
 		reads:    admission.Places("reads", maxReads),
 		deletes:  admission.Places("deletes", maxDeletes),
 		pages:    admission.Places("requests for metrics or pages", 1),
+		json:     limit.New(jsonBytes, 0, errTooMuchJSON).SetSize(jsonBytes, spareJSONBytes),
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{

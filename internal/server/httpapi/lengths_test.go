@@ -30,5 +30,13 @@ func TestANullInANewTokenDoesNotMeanAll(t *testing.T) {
 }
 
 func TestAJSONBodysValuesAreCountedBeforeItIsDecoded(t *testing.T) {
-	serve(t).send(t, "PUT /v1/tables/wide", `{"columns":[`+strings.Repeat("{},", maxJSONCommas+1)+`{}]}`).expect(t, 400, "more than 30000 values")
+	serve(t).send(t, "PUT /v1/tables/wide", `{"columns":[`+strings.Repeat("{},", maxJSONValues+1)+`{}]}`).expect(t, 400, "more than 30000 values")
+}
+
+func TestNestedJSONValuesAreCountedAtBothDoors(t *testing.T) {
+	nested := "[" + strings.Repeat(strings.Repeat(`{"":`, 9000)+"0"+strings.Repeat("}", 9000)+",", 4) + "0]"
+	node := serve(t)
+	for _, request := range []string{"PUT /v1/tables/wide", "POST /iceberg/rw/v1/transactions/commit"} {
+		node.send(t, request, nested).expect(t, 400, "more than 30000 values")
+	}
 }

@@ -147,6 +147,9 @@ func (h *handler) iceberg(w http.ResponseWriter, r *http.Request) error {
 		if err := h.receive(w, r, &b, maxJSONBody, func(int64) error { return nil }); err != nil {
 			return err
 		}
+		if err := h.chargeJSON(r, b.bytes); err != nil {
+			return err
+		}
 		r = r.WithContext(r.Context()) // a copy, since the server goes on using the body
 		r.Body = io.NopCloser(bytes.NewReader(b.bytes))
 	}
@@ -242,6 +245,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 			w.Header().Set(processHeader, strconv.FormatUint(h.Process, 10))
 		}
 		return h.serveWatched(w, r, rt.serve)
+	}
+	if rt.path != rowsPath {
+		return h.holdingJSON(w, r, rt.serve)
 	}
 	return rt.serve(w, r)
 }

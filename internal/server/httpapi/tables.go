@@ -23,8 +23,6 @@ const (
 	jsonType = "application/json"
 	// maxJSONBody has room for the widest schema.
 	maxJSONBody = 1 << 20
-	// maxJSONCommas has too. An element of a list may take a hundred times more memory than its text.
-	maxJSONCommas = 30_000
 )
 
 // shape is the part of a description that says what a row may have.
@@ -219,8 +217,8 @@ func (h *handler) receiveJSON(w http.ResponseWriter, r *http.Request, v any, exa
 	if err := h.stillValid(bearer(r)); err != nil {
 		return err
 	}
-	if bytes.Count(b.bytes, []byte(",")) > maxJSONCommas {
-		return table.Invalidf("the body has more than %d values", maxJSONCommas)
+	if err := h.chargeJSON(r, b.bytes); err != nil {
+		return err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(b.bytes))
 	decoder.DisallowUnknownFields()

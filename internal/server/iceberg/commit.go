@@ -1,7 +1,6 @@
 package iceberg
 
 import (
-	"bytes"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -80,11 +79,7 @@ func (c *commitRequest) requires(kind string) bool {
 	return slices.ContainsFunc(c.Requirements, func(q requirement) bool { return q.Type == kind })
 }
 
-// maxCommas allows for several schemas of the widest table. An element of a list may take a hundred times
-// more memory than its text, so a bound on bytes is not enough.
-const maxCommas = 30_000
-
-// decode reads the body of a request that changes something. The door has received it, and bounded its bytes.
+// decode reads the body of a request that changes something. The door has received it, and charged for the memory that it takes here.
 func decode(r *http.Request, v any) error {
 	if err := callerOf(r.Context()).Authorize(auth.Write, ""); err != nil {
 		return err
@@ -92,8 +87,6 @@ func decode(r *http.Request, v any) error {
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		return err
-	} else if bytes.Count(body, []byte{','}) > maxCommas {
-		return table.Invalidf("the body has more than %d values: do less in one request", maxCommas)
 	}
 	if err := json.Unmarshal(body, v); err != nil {
 		return table.Invalidf("the body is not as Iceberg's REST specification describes it: %v", err)
