@@ -272,6 +272,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
+- [`load` moved Spark's old days, and three more values were changed](r4-32-julian-days-and-filters.md)
 - [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
 - [`load` was right only on the machine that had its notes](r4-32-load-depended-on-its-machine.md)
 - [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
@@ -291,10 +292,12 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Chosen values stalled other tables' loads](r4-33-colliding-values.md)
 - [Ambiguous framing kept its connection, and panics were not contained](r4-33-connections.md)
 - [An empty or null list of tables gave a token for all tables](r4-33-empty-means-all.md)
+- [A write token killed a node with commits that waited](r4-33-decoded-commits.md)
 - [Uploads that were never sent stopped all writes](r4-33-empty-uploads.md)
 - [A read token killed a node with follows, or took all of them](r4-33-follows.md)
 - [A forged pin made `restore` fail for the whole cluster](r4-33-forged-pin.md)
 - [An admin of one table exhausted a node with lists of empty columns](r4-33-json-values.md)
+- [A busy table's swaps exhausted the catalog's memory](r4-33-large-swaps.md)
 - [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
 - [An engine's Parquet file killed or occupied a node](r4-33-parquet-pages.md)
 - [A stranger could keep peers from connecting to a node](r4-33-peer-handshakes.md)

@@ -3,7 +3,7 @@
 //
 // Read rejoin.go and return.go for how a member decides to start; disk.go, inspect.go and witness.go
 // for what it knows about its disk; sums.go, audit.go and compare.go for how it finds damage to its
-// database; and door.go and peers.go for its two ports.
+// database; door.go and peers.go for its two ports; and padding.go for what bounds its memory.
 package etcd
 
 import (
@@ -350,7 +350,7 @@ func complainer(log *slog.Logger) func(message string, args ...any) {
 // runs gRPC through net/http, at a far higher cost for each call.
 func (m *Member) serve() {
 	m.grpc = v3rpc.Server(m.etcd.Server, nil, m.auditor.screenCall,
-		grpc.ChainStreamInterceptor(m.auditor.screenStream),
+		grpc.ChainUnaryInterceptor(m.keepPadding().count), grpc.ChainStreamInterceptor(m.auditor.screenStream),
 		grpc.NumStreamWorkers(256), // their stacks have grown already
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: time.Minute}),

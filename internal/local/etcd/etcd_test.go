@@ -92,3 +92,32 @@ func TestBothPortsBoundTheirHandshakes(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeTransactionsComeWithEntriesInProportion(t *testing.T) {
+	catalog := etcdtest.Start(t)
+	client, err := clientv3.New(clientv3.Config{Endpoints: catalog.Endpoints, TLS: catalog.TLS, Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	const swaps, size, meanEntry = 10, 640 << 10, 16 << 10
+	var last *clientv3.TxnResponse
+	for range swaps {
+		if last, err = client.Txn(t.Context()).Then(clientv3.OpPut("k", strings.Repeat("v", size))).Commit(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		status, err := client.Status(t.Context(), catalog.Endpoints[0])
+		switch {
+		case err != nil:
+			t.Fatal(err)
+		case status.Header.Revision != last.Header.Revision:
+			t.Fatalf("the revision has moved from %d to %d", last.Header.Revision, status.Header.Revision)
+		case status.RaftAppliedIndex >= swaps*size/meanEntry:
+			return
+		case time.Since(began) > 30*time.Second:
+			t.Fatalf("%d KiB are in %d entries of the log", swaps*size>>10, status.RaftAppliedIndex)
+		}
+	}
+}
