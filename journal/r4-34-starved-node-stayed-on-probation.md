@@ -12,6 +12,7 @@ Members allow each other more time when either is short of CPU. A node on probat
 **The cost.** A starved node whose link is also poor may get in sooner, and be evicted again. Nothing changes while ticks are on time.
 
 **The test.** `TestAProbationEndsThoughTheNodesAreShortOfCPU` fails without the fix. The checker wrote the fix, and no one else has attacked it.
+The sweeps of drawn scripts, of lasting faults and of flapping nodes passed with it at `-seeds 10000`, as did the written scripts. The other sweeps were not played to their end.
 
 ## Still open
 
