@@ -348,6 +348,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [What the fixes cost](r4-35-costs.md)
 - [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
 - [An erased update was blamed for rows that a delete had taken](r4-35-erased-update-got-the-blame.md)
+- [The first cases, played again unchanged](r4-35-first-cases-replayed.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [A lost write that was given up hid an update from an engine's delete](r4-35-lost-write-hid-an-update.md)
 - [CI accepted whatever the mixed histories found](r4-35-mixed-histories-could-not-fail.md)
