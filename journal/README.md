@@ -222,6 +222,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The repeat of a creation heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-creation.md)
 - [The repeat of a removal heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-removal.md)
 - [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
+- [After a restore, a late request brought an old retention rule back](r4-30-restore-let-an-old-rule-back.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
 - [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)
 - [A restore forgot which tables had had a name](r4-30-restore-forgot-former-names.md)
@@ -277,6 +278,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The clients changed values before a node could refuse them](r4-32-clients-changed-values.md)
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
+- [`load` moved Spark's old days, and three more values were changed](r4-32-julian-days-and-filters.md)
 - [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
 - [`load` was right only on the machine that had its notes](r4-32-load-depended-on-its-machine.md)
 - [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
@@ -290,15 +292,18 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
 - [One Arrow write of 35 KB exhausted a node](r4-33-arrow-shared-offsets.md)
 - [A manifest list of 600 bytes stopped every commit on a node, or killed it](r4-33-avro-schema.md)
+- [A stranger killed the bundled catalog with unfinished handshakes](r4-33-catalog-handshakes.md)
 - [An admin of one table exhausted the catalog's memory](r4-33-catalog-memory.md)
 - [An admin of one table filled the catalog for five days](r4-33-catalog-room.md)
 - [Chosen values stalled other tables' loads](r4-33-colliding-values.md)
 - [Ambiguous framing kept its connection, and panics were not contained](r4-33-connections.md)
 - [An empty or null list of tables gave a token for all tables](r4-33-empty-means-all.md)
+- [A write token killed a node with commits that waited](r4-33-decoded-commits.md)
 - [Uploads that were never sent stopped all writes](r4-33-empty-uploads.md)
 - [A read token killed a node with follows, or took all of them](r4-33-follows.md)
 - [A forged pin made `restore` fail for the whole cluster](r4-33-forged-pin.md)
 - [An admin of one table exhausted a node with lists of empty columns](r4-33-json-values.md)
+- [A busy table's swaps exhausted the catalog's memory](r4-33-large-swaps.md)
 - [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
 - [An engine's Parquet file killed or occupied a node](r4-33-parquet-pages.md)
 - [A stranger could keep peers from connecting to a node](r4-33-peer-handshakes.md)
@@ -337,6 +342,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A classic node refused writes for 10 s after a read that failed late](r4-34-refusal-after-a-late-failure.md)
 - [Retention stood still while the nodes kept restarting](r4-34-retention-waited-for-a-long-life.md)
 - [A second attack on the fixes for stalls and for the Kafka door](r4-34-second-attack-on-stalls.md)
+- [A node that was short of CPU stayed on probation](r4-34-starved-node-stayed-on-probation.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What a storm of PUTs reported ahead excused a later overspend](r4-34-storm-excused-a-later-overspend.md)
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
@@ -348,6 +354,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [What the fixes cost](r4-35-costs.md)
 - [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
 - [An erased update was blamed for rows that a delete had taken](r4-35-erased-update-got-the-blame.md)
+- [The first cases, played again unchanged](r4-35-first-cases-replayed.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [A lost write that was given up hid an update from an engine's delete](r4-35-lost-write-hid-an-update.md)
 - [CI accepted whatever the mixed histories found](r4-35-mixed-histories-could-not-fail.md)
