@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -242,5 +243,32 @@ func TestADirectorysValueMustBeText(t *testing.T) {
 	if err := in.fillPartitions(client.Table{Columns: []client.Column{{Name: "city", Type: "string"}}}); err == nil {
 		b, _ := in.next()
 		t.Errorf("it is sent as %s", b.body)
+	}
+}
+
+func TestDuckDBsInfinityIsKeptOrRefused(t *testing.T) {
+	const refused = "no column but a string"
+	nanos, micros := parquet.Timestamp(parquet.Nanosecond), parquet.Timestamp(parquet.Microsecond)
+	for i, c := range []struct {
+		node               parquet.Node
+		value              any
+		writer, kind, want string
+	}{
+		{parquet.Date(), int32(math.MaxInt32), "DuckDB", "string", "\x00infinity"},
+		{parquet.Date(), int32(-math.MaxInt32), "DuckDB", "string", "-infinity"},
+		{parquet.Date(), int32(1), "DuckDB", "string", "1970-01-02"},
+		{parquet.Date(), int32(math.MaxInt32), "DuckDB", "", refused},                // It would be rescued.
+		{parquet.Date(), int32(math.MaxInt32), "DuckDB", "date", "\xff\xff\xff\x7f"}, // A node refuses or diverts that row.
+		{micros, int64(-math.MaxInt64), "DuckDB", "string", "-infinity"},
+		{micros, int64(math.MaxInt32), "DuckDB", "string", "1970-01-01T00:35:47.483647Z"},
+		{nanos, int64(math.MaxInt64), "DuckDB", "string", "\x00infinity"},
+		{nanos, int64(math.MaxInt64), "DuckDB", "timestamptz", refused},
+		{nanos, int64(math.MaxInt64), "parquet-cpp-arrow", "string", "2262-04-11T23:47:16.854775807Z"}, // pandas's last time
+		{parquet.Leaf(parquet.Int64Type), int64(math.MaxInt64), "DuckDB", "", "\xff\xff\xff\x7f"},
+	} {
+		body, err := firstBody(t, c.node, parquet.ValueOf(c.value), c.kind, parquet.CreatedBy(c.writer, "v1.5.5", ""))
+		if !strings.Contains(fmt.Sprintf("%s%v", body, err), c.want) {
+			t.Errorf("file %d lacks %q: %v", i, c.want, err)
+		}
 	}
 }

@@ -88,6 +88,8 @@ type parquetColumn struct {
 	hasNanos          func(parquet.Value) bool // nil unless it has times in nanoseconds
 	isJulian          func(parquet.Value) bool // nil unless Spark may have stored its old days by that calendar
 	add               func(parquet.Value)
+
+	mayBeInfinite, mustBeFinite bool // see parquet_infinity.go
 }
 
 type madeBatch struct {
@@ -112,6 +114,7 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 			return nil, fmt.Errorf("column %q has a type that no table column can have", field.Name())
 		}
 		c.hasNanos, c.isJulian = nanosTest(field.Type()), julianTest(file, field.Type())
+		c.mayBeInfinite = mayBeInfinite(file, c.kind)
 		c.hasBytes, c.isFloat = c.kind == "string" || c.kind == "binary", c.kind == "float" || c.kind == "double"
 		f.columns = append(f.columns, c)
 		in.declared = append(in.declared, client.Column{Name: c.name, Type: c.kind})
@@ -210,11 +213,12 @@ func (f *parquetFile) start(t client.Table, partitions []partition) {
 		c, to := &f.columns[i], f.builder.Field(i)
 		kind := f.inferred[c.name]
 		c.mayChange = kind != "" && (c.kind != kind || c.hasNanos != nil)
+		spell := c.sentText
+		if c.hasNanos != nil && typeIn(t, c.name) == "string" {
+			spell = c.exactText
+		}
+		spell = c.guardInfinity(typeIn(t, c.name), spell)
 		if text, ok := to.(*array.StringBuilder); ok && c.kind != "string" {
-			spell := c.sentText
-			if c.hasNanos != nil && typeIn(t, c.name) == "string" {
-				spell = c.exactText
-			}
 			c.add, c.size = func(v parquet.Value) { text.Append(spell(v)) }, textSize
 		} else if c.add = appender(to); to.Type().ID() == arrow.DECIMAL128 {
 			c.size = arrow.Decimal128SizeBytes
@@ -256,7 +260,7 @@ func (f *parquetFile) makeBatch() (b madeBatch) {
 		if b.rows > 0 && size+more > parquetBatchSize {
 			break
 		}
-		if err := f.checkCalendar(row); err != nil {
+		if err := cmp.Or(f.checkCalendar(row), f.checkFinite(row)); err != nil {
 			return madeBatch{err: err}
 		}
 		if f.rows == 0 {
