@@ -278,6 +278,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Large floats gained invented digits](r4-32-floats-gained-digits.md)
 - [Types that `load` had inferred changed values](r4-32-inferred-types-changed-values.md)
 - [`load` moved Spark's old days, and three more values were changed](r4-32-julian-days-and-filters.md)
+- [`load` turned DuckDB's infinity into a day](r4-32-infinite-dates.md)
 - [Python's large frames were invisible to `last_sequence`, and a replay could land twice](r4-32-large-frames-had-other-names.md)
 - [`load` was right only on the machine that had its notes](r4-32-load-depended-on-its-machine.md)
 - [`load` said "loaded nothing" after its own retry](r4-32-load-disowned-its-retry.md)
@@ -303,6 +304,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A forged pin made `restore` fail for the whole cluster](r4-33-forged-pin.md)
 - [An admin of one table exhausted a node with lists of empty columns](r4-33-json-values.md)
 - [A busy table's swaps exhausted the catalog's memory](r4-33-large-swaps.md)
+- [A catalog member that copied an idle catalog never began to serve](r4-33-idle-copy.md)
 - [One lz4 batch overflowed a node's stack](r4-33-lz4-stack.md)
 - [An engine's Parquet file killed or occupied a node](r4-33-parquet-pages.md)
 - [A stranger could keep peers from connecting to a node](r4-33-peer-handshakes.md)

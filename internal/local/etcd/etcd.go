@@ -3,7 +3,8 @@
 //
 // Read rejoin.go and return.go for how a member decides to start; disk.go, inspect.go and witness.go
 // for what it knows about its disk; sums.go, audit.go and compare.go for how it finds damage to its
-// database; door.go and peers.go for its two ports; and padding.go for what bounds its memory.
+// database; door.go and peers.go for its two ports; padding.go for what bounds its memory; and nudge.go
+// for what follows a copy from the leader.
 package etcd
 
 import (
@@ -55,6 +56,8 @@ type Config struct {
 	Quota int64
 	Trust *trust.Trust
 	Log   *slog.Logger
+
+	keptEntries uint64 // of the log, if a test wants fewer
 }
 
 // Member is a running member.
@@ -134,6 +137,7 @@ func start(ctx context.Context, cfg Config, damage error) (_ *Member, err error)
 	}
 	if len(m.cfg.Members) > 1 {
 		m.keepWitness()
+		m.keepNudging()
 	}
 	if err := m.catchUp(ctx); err != nil {
 		return nil, err
@@ -159,6 +163,16 @@ func (m *Member) pause(d time.Duration) bool {
 	case <-m.closing:
 		return false
 	}
+}
+
+// whileOpen returns a context that ends when the member closes.
+func (m *Member) whileOpen() context.Context {
+	open, cancel := context.WithCancel(context.Background())
+	m.chores.Go(func() {
+		<-m.closing
+		cancel()
+	})
+	return open
 }
 
 func (m *Member) resolve() error {
@@ -247,7 +261,7 @@ func (m *Member) run(from origin) error {
 	}
 	// At 15,000 transactions a second etcd's defaults would snapshot every 0.7 s, and send
 	// the whole database to a follower that is a third of a second behind.
-	c.SnapshotCount, c.SnapshotCatchUpEntries = 50_000, 50_000
+	c.SnapshotCount, c.SnapshotCatchUpEntries = 50_000, cmp.Or(m.cfg.keptEntries, 50_000)
 	c.QuotaBackendBytes = cmp.Or(m.cfg.Quota, DefaultQuota)
 	// Nodes compact at every epoch. This is for when they don't.
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "2m"

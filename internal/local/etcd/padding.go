@@ -34,12 +34,7 @@ func (p *padding) count(ctx context.Context, request any, _ *grpc.UnaryServerInf
 }
 
 func (m *Member) keepPadding() *padding {
-	p, server := new(padding), m.etcd.Server
-	open, cancel := context.WithCancel(context.Background())
-	m.chores.Go(func() {
-		<-m.closing
-		cancel()
-	})
+	p, server, open := new(padding), m.etcd.Server, m.whileOpen()
 	m.chores.Go(func() {
 		for m.pause(pollInterval) {
 			for left := p.owed.Swap(0); left > 0 && open.Err() == nil; left -= paddingAtOnce {
