@@ -8,3 +8,6 @@
 | Go's `client.In` listed 1073742000 for the float 1073741952, replaced invalid UTF-8, and dropped the seconds of a zone's offset. So a read or a delete picked other rows. | Only `Append` had [the check](r4-32-clients-changed-values.md). | `In` has it too. `TestInListsEachValueAsItIsOrRefuses`. |
 
 **The cost.** Such a file of Spark's must be written again. A file whose INT96 nanoseconds an earlier release has loaded into a string is refused when it is loaded again.
+
+**The attack,** by reading, found no file that the calendar check refuses beyond those named above, and no new way in which `In` changes a value. A node refuses `In` of `uint8` values, which JSON spells as bytes: give them as `int`.
+[DuckDB's infinity](r4-32-infinite-dates.md) was still changed.

@@ -10,3 +10,6 @@ etcd takes no listener of ours for the port between members, so [we now open and
 Under 19,000 such connections to either port the member peaked at 468 MiB, and a write landed. It costs nothing, and nothing changes on the wire.
 
 **The test.** `TestBothPortsBoundTheirHandshakes`.
+
+**The attack.** The port was read beside etcd's own, and tried with three real members, one of them of 08d015a: leases and hashes through it, a copy for an emptied member in both directions, a port that was taken, stops, and kills of all three.
+It held. The trial found [an older fault of etcd's](r4-33-idle-copy.md).

@@ -11,3 +11,6 @@ Objects and lists count as values too. Under 2,500 such commits the node peaks a
 **The cost.** A node takes about 50 definitions of the widest table at once, or thousands of ordinary commits, and answers 429 beyond that.
 
 **The tests.** The case `write-token-kills-node-with-commits`, and `TestNestedJSONValuesAreCountedAtBothDoors`.
+
+**The attack.** On a real node, 20 definitions of 1,000 columns at once, one through Iceberg, an `in` list of 1,000 values, and rows and a load's note full of commas and brackets all passed.
+While one token's flood got 429, an admin still made tokens and wide tables, and the room was free afterwards. Nothing broke.

@@ -12,3 +12,6 @@ Padding from the node, as for columns, would have put those requests on the way 
 An etcd of your own is not padded, but by default it keeps a tenth as many entries.
 
 **The test.** `TestLargeTransactionsComeWithEntriesInProportion`.
+
+**The attack.** Three real members, one at first of 08d015a, kept equal revisions and hashes through padded transactions, a follower that was paused for 108,000 entries, a kill of all three while padding was owed, and a full quota with its alarm. Nothing broke.
+A transaction that ends in an error is not padded, although it may be in the log. Nodes take no writes while they know the catalog to be full, so that was left.
