@@ -222,6 +222,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The repeat of a creation heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-creation.md)
 - [The repeat of a removal heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-removal.md)
 - [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
+- [After a restore, a late request brought an old retention rule back](r4-30-restore-let-an-old-rule-back.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)
 - [A restore destroyed a newer or a live catalog](r4-30-restore-destroys-live-catalog.md)
 - [A restore forgot which tables had had a name](r4-30-restore-forgot-former-names.md)
@@ -343,6 +344,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A classic node refused writes for 10 s after a read that failed late](r4-34-refusal-after-a-late-failure.md)
 - [Retention stood still while the nodes kept restarting](r4-34-retention-waited-for-a-long-life.md)
 - [A second attack on the fixes for stalls and for the Kafka door](r4-34-second-attack-on-stalls.md)
+- [A node that was short of CPU stayed on probation](r4-34-starved-node-stayed-on-probation.md)
 - [An owner without the store stopped a busy table for 50 s](r4-34-storeless-owner.md)
 - [What a storm of PUTs reported ahead excused a later overspend](r4-34-storm-excused-a-later-overspend.md)
 - [A storm of PUTs was reported too late](r4-34-storm-of-puts-was-underreported.md)
@@ -354,6 +356,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [What the fixes cost](r4-35-costs.md)
 - [An upgrade within format 3 left tables unreadable](r4-35-early-format-3-became-unreadable.md)
 - [An erased update was blamed for rows that a delete had taken](r4-35-erased-update-got-the-blame.md)
+- [The first cases, played again unchanged](r4-35-first-cases-replayed.md)
 - [No test noticed a change to what is stored or sent](r4-35-formats-were-not-pinned.md)
 - [A lost write that was given up hid an update from an engine's delete](r4-35-lost-write-hid-an-update.md)
 - [CI accepted whatever the mixed histories found](r4-35-mixed-histories-could-not-fail.md)
