@@ -11,4 +11,8 @@ A restore also takes it from each backup, since the manifests of earlier builds 
 **The cost.** A few bytes in the manifest of a table whose rule has changed at format 4. The field is the root's, which every build of format 4 can read.
 A restore with no backup, from a manifest that an earlier build of format 4 wrote, still starts the count again. The table's next checkpoint ends that.
 
-**The tests.** The case `late-rule-comes-back-after-a-restore` and `TestRollKeepsTheCountOfRules` fail without the fix. No one else has attacked the part that reads the backups.
+**The tests.** The case `late-rule-comes-back-after-a-restore` and `TestRollKeepsTheCountOfRules` fail without the fix.
+
+**The attack** on the part that reads the backups found nothing. It was by reading alone, since the simulator has no restores, and by someone who had not written it.
+The maximum is taken for every candidate state, after the last place that replaces the root, and a repair copies it into its manifest. A count that is too high, as from a backup of an abandoned history, only refuses old headers:
+the next change counts on from the root, and nothing compares the count with the history. A restore that is known to have lost a change of the rule gives the table a new generation, which no old header fits.

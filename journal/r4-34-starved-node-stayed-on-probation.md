@@ -11,8 +11,11 @@ Members allow each other more time when either is short of CPU. A node on probat
 
 **The cost.** A starved node whose link is also poor may get in sooner, and be evicted again. Nothing changes while ticks are on time.
 
-**The test.** `TestAProbationEndsThoughTheNodesAreShortOfCPU` fails without the fix. The checker wrote the fix, and no one else has attacked it.
+**The test.** `TestAProbationEndsThoughTheNodesAreShortOfCPU` fails without the fix.
 The sweeps of drawn scripts, of lasting faults and of flapping nodes passed with it at `-seeds 10000`, as did the written scripts. The other sweeps were not played to their end.
+
+**The attack,** by someone who had not written the fix, broke no promise. It played 600 drawn scripts with and without the fix. In each, one, or all, of three to five nodes are starved, and an evicted node comes back with links that are slow, flap or lose packets, or flaps itself.
+The fix caused 8% more evictions, and as many writes were acknowledged in all. At worst it halved them, where it let in a starved node whose links were 636 ms slow, and the members then kept it. The six sweeps of `majority_test.go` passed too, with 732 more scripts.
 
 ## Still open
 

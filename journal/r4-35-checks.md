@@ -304,8 +304,8 @@ Ten of the 13 were played again, to try the fixes, to play the faults that had n
 | `5ad0b924`, at 60 to 75 | `uploader-and-next` | `uploader-bad-store` as before, so its faults were never all played. `unreliable-store`, this time on one node alone. |
 | `2ad277b8`, at 60 to 75 | | `unreliable-store`, on all nodes. |
 
-So `unreliable-store` also fails here with the build that passed it in check 6. But **its third failure is not explained**: one node refused writes for 37.7 s after the last fault began, because its probes of the store timed out, while its two peers wrote through the same proxy.
-That may be a bug of the node's. It has no short test, and the scenario should be played on a quiet machine.
+So `unreliable-store` also fails here with the build that passed it in check 6. In its third failure one node refused writes for 37.7 s after the last fault began, because its probes of the store timed out, while its two peers wrote through the same proxy.
+The cause is [the proxy's queue of new connections](#why-one-node-could-not-use-the-store).
 
 | history | broke no promise | seeds, with those in bold |
 | --- | --- | --- |
@@ -328,6 +328,28 @@ An excuse of the long histories was wider than its bug and has gone. No run had 
 
 - Any commit after `5ad0b924`, but for the runs with the two fixes. Most histories had one seed for each way of taking turns.
 - Deadlines on a machine that has enough CPU, and all that check 6 left out.
+
+### Why one node could not use the store
+
+**The check's proxy accepted connections too slowly.** One thread accepts them, and it shares Python's lock with all the check's clients. Four of the proxy's faults close connections, so the nodes need many new ones.
+Once those wait over 2 s in the listen queue, every request on a new connection times out. A connection that was accepted earlier skips the queue. So a node that has kept a few connections goes on writing, and one that has lost its last cannot get another.
+
+In the record of the third failure, no node wrote from 45 to 115 s. Two then wrote on and off, still logging timeouts, and the third only from 160 s. That record has no sockets, so the scenario was played again, unchanged, with a look at them by `ss` every 2 s.
+It failed in the same way at a load of 30 to 40, with one node held up for 26.9 s. From 100 to 143 s, every look showed this:
+
+| | node-1 | node-2 | node-3 |
+| --- | --- | --- | --- |
+| open connections that the proxy had accepted | 0 | 8 | 2 |
+| writes acknowledged between two looks | 0, after 4 at first | 7 to 37 | 6 to 31 |
+
+Meanwhile 214 to 513 connections waited in the listen queue, and the nodes had already hung up on over half of them. Node-1 wrote again as soon as it had one connection. The queue emptied within seconds when the clients stopped.
+
+As a control, the same binary played a copy of the scenario whose only change was that the proxy had a process of its own. At about the same load it passed, with a longest delay of 1.1 s and a queue of at most 119. That was one run.
+The scenario itself has not been changed, and can still fail so.
+
+**The node's part.** Its probes were sent, and each timed out after its own 2 s. It reuses no stalled connection, and it was right to refuse writes.
+But it hangs up after 2 s and dials again, with up to three probes a second each way and no growing pause, and so helps to keep such a queue full.
+A bound on unanswered connections might end that sooner, but could also delay the recovery from an outage. It was not tried, and there is no short test.
 
 ### The probe for a slow uploader
 
