@@ -1,13 +1,12 @@
 package kafka
 
 import (
-	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -25,6 +24,8 @@ import (
 const (
 	// keptWait is how long a peer's answer is waited for. One that is paused is usually evicted sooner.
 	keptWait = 2 * time.Second
+	// lateKeptWait is the least that a round of questions gets, if its request has spent keptWait waiting for an earlier round.
+	lateKeptWait = keptWait / 4
 	// keptGap is the least time between two rounds of questions about one client.
 	keptGap = 20 * time.Millisecond
 	// maxKeptTopics bounds what is kept for one client, and so an answer.
@@ -37,7 +38,11 @@ const (
 )
 
 // clientKey is the same on all of a producer's connections. Producers that share one get the same leaders.
+// Its upper half stands for the token alone.
 type clientKey uint64
+
+// group is one of 1,024 for each token. So made-up client ids neither fill the memory nor touch another token's clients.
+func (k clientKey) group() uint64 { return uint64(k >> 22) }
 
 // partitionSet has, for the checksum of each topic, one bit for each partition.
 type partitionSet = map[uint32]uint32
@@ -51,7 +56,7 @@ type keptPartition struct {
 // keeping is a server's part.
 type keeping struct {
 	asking    limit.Fresh[clientKey, keepers]
-	shedUntil [1024]atomic.Pointer[time.Time] // by the client's key, which may collide
+	shedUntil sync.Map // a time for each group of clients that has been refused
 
 	mu        sync.Mutex
 	clients   map[clientKey]map[uint32]*[Partitions]keptPartition
@@ -91,7 +96,7 @@ func (c *conn) identify(id *string) {
 		id = new("")
 	}
 	host, _, _ := net.SplitHostPort(fmt.Sprint(c.wire.RemoteAddr()))
-	c.client = clientKey(table.Digest(fmt.Appendf(nil, "%x %s %s", c.owner, host, *id)))
+	c.client = clientKey(binary.BigEndian.Uint32(c.owner[:]))<<32 | clientKey(table.Digest(fmt.Appendf(nil, "%x %s %s", c.owner, host, *id))>>32)
 }
 
 // keep is for each batch of a stream whose partition should not move.
@@ -160,14 +165,14 @@ func (c *conn) letAllGo() {
 
 // shed is for a client that has been refused for overload.
 func (k *keeping) shed(client clientKey) {
-	k.shedUntil[client%clientKey(len(k.shedUntil))].Store(new(time.Now().Add(shedWait)))
+	k.shedUntil.Store(client.group(), time.Now().Add(shedWait))
 }
 
 // keepsFrom returns the time from which a client's batches count. Before it the client was free to go elsewhere, and must not be called back.
 func (s *Server) keepsFrom(client clientKey) time.Time {
 	from := *s.joins.absentAt.Load()
-	if shed := s.keeping.shedUntil[client%clientKey(len(s.keeping.shedUntil))].Load(); shed != nil && shed.After(from) {
-		return *shed
+	if shed, ok := s.keeping.shedUntil.Load(client.group()); ok && shed.(time.Time).After(from) {
+		return shed.(time.Time)
 	}
 	return from
 }
@@ -210,25 +215,26 @@ func (s *Server) Receive(from string, m *pb.KeptMessage) error {
 }
 
 // keepers returns what the brokers keep for the client, as far as they say so in time.
-func (c *conn) keepers(ctx context.Context) keepers {
+// It never gives up on a round, which ends by itself. That would lose all the answers, and move every partition.
+func (c *conn) keepers() keepers {
 	if len(c.brokers().since) < 2 || !c.keepsPartitions() {
 		return nil
 	}
-	s, client := c.Server, c.client
-	ctx, cancel := context.WithTimeout(ctx, keptWait+keptWait/4) // An earlier round may have to end first.
-	defer cancel()
-	found, _ := s.keeping.asking.Get(ctx, client, func() (keepers, error) { return s.askPeers(client), nil })
+	s, client, came := c.Server, c.client, time.Now()
+	found, _ := s.keeping.asking.Get(c.ctx, client, func() (keepers, error) {
+		return s.askPeers(client, max(keptWait-time.Since(came), lateKeptWait)), nil
+	})
 	return found
 }
 
 // askPeers repeats its question until each broker has answered or is no longer one.
-func (s *Server) askPeers(client clientKey) keepers {
+func (s *Server) askPeers(client clientKey, wait time.Duration) keepers {
 	k, ask := &s.keeping, &pb.KeptMessage{Serial: rand.Uint64(), Client: uint64(client)}
 	q := &question{answers: keepers{s.Address: s.keptFor(client)}, answered: make(chan struct{}, 1)}
 	k.mu.Lock()
 	k.questions[ask.Serial] = q
 	k.mu.Unlock()
-	again, end := time.Tick(brokersPoll), time.After(keptWait)
+	again, end := time.Tick(brokersPoll), time.After(wait)
 	for send, waits := true, true; waits; {
 		silent := slices.Clone(s.joins.roster.Load().Members)
 		k.mu.Lock()

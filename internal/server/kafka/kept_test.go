@@ -182,3 +182,52 @@ func TestWhatIsKeptForAClientIsBounded(t *testing.T) {
 		t.Error("forgotten streams are kept")
 	}
 }
+
+// A request that comes during a round of questions must wait for the next. Both rounds wait for the silent peer.
+func TestASilentPeerDoesNotMoveWhatOthersKeep(t *testing.T) {
+	t.Parallel()
+	d := newDoors(t, 1)
+	s, asked := d.servers["2"], make(chan struct{}, 1024)
+	send := s.Send
+	s.Send = func(address string, m *pb.KeptMessage) {
+		if address != "3" {
+			send(address, m)
+		} else {
+			asked <- struct{}{}
+		}
+	}
+	_, c, _ := dial(t, d.servers["1"])
+	d.sendToAll(c, -1, 8)
+	d.members.Store(3)
+	_, first, _ := dial(t, s)
+	_, second, _ := dial(t, s)
+	q := &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new("t")}}}
+	if err := first.Send(q); err != nil {
+		t.Fatal(err)
+	}
+	<-asked
+	response, err := second.Call(q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, p := range response.(*kmsg.MetadataResponse).Topics[0].Partitions {
+		if p.Leader != brokerID(member.Member{Kafka: "host:1"}) {
+			t.Errorf("partition %d has moved", p.Partition)
+		}
+	}
+}
+
+func TestOneTokensRefusalsMoveNoPartitionOfAnother(t *testing.T) {
+	d := newDoors(t, 1)
+	s := d.servers["1"]
+	near, c, _ := dial(t, s)
+	d.sendToAll(c, -1, 8)
+	other := &conn{wire: near.wire, token: "other", owner: ownerOf(nil, "other")}
+	for i := range 20_000 {
+		other.client = 0
+		other.identify(new(fmt.Sprint(i)))
+		s.keeping.shed(other.client)
+	}
+	d.members.Store(4)
+	d.expectFirstLeadsAll(true, 8, "after another token's refusals")
+}

@@ -41,7 +41,7 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	}
 	var kept keepers
 	if len(names) > 0 {
-		kept = c.keepers(ctx)
+		kept = c.keepers()
 	}
 	if err := c.Writes.Ready(); err != nil { // The peers' silence may have been this node's.
 		return nil, err
