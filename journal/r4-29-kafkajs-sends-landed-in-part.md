@@ -11,6 +11,9 @@ Both sends come to the same node, since [kafkajs's partitions now stay where the
 
 **The test.** `TestASendDoesNotBeginWhileAnotherIsLandingUnderItsNumbers`.
 
+**The attack.** A second reader found no fault by reading. Every way out of a request releases its numbers or passes them to a write, which always ends.
+A request takes all or none, and holds none of its own while it waits, so two can't wait for each other.
+
 **What stays open.** Two sends can still meet if the first goes on landing after its node has given up learning the outcome or has refused the producer for overload, or if it is read only after the second has itself failed in part. None of these was shown.
 
 Records without keys are not helped (`kafkajs-fails-for-good-after-a-lost-answer`). One idea is untried. kafkajs deals them out in the order in which the metadata lists the partitions, and asks for metadata before each retry.

@@ -111,7 +111,7 @@ func New(c Config) *Server {
 	s.joins.roster.Store(new(roster))
 	s.joins.absentAt.Store(new(time.Now()))
 	s.joins.conns = map[*conn]*roster{}
-	s.keeping.asking.Gap = keptGap
+	s.keeping.asking.Gap, s.keeping.mute = keptGap, map[string]bool{}
 	s.keeping.clients, s.keeping.questions = map[clientKey]map[uint32]*[Partitions]keptPartition{}, map[uint64]*question{}
 	s.reservations.all = map[numbers]chan struct{}{}
 	s.ctx, s.stop = context.WithCancel(context.Background())

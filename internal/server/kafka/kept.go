@@ -3,6 +3,7 @@ package kafka
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -61,6 +62,7 @@ type keeping struct {
 	mu        sync.Mutex
 	clients   map[clientKey]map[uint32]*[Partitions]keptPartition
 	questions map[uint64]*question
+	mute      map[string]bool // the brokers that have let a round run out, and have not answered since
 }
 
 // question is one round of asking the peers.
@@ -204,6 +206,7 @@ func (s *Server) Receive(from string, m *pb.KeptMessage) error {
 	}
 	s.keeping.mu.Lock()
 	defer s.keeping.mu.Unlock()
+	delete(s.keeping.mute, from)
 	if q := s.keeping.questions[m.Serial]; q != nil {
 		q.answers[from] = m.Partitions
 		select {
@@ -227,7 +230,8 @@ func (c *conn) keepers() keepers {
 	return found
 }
 
-// askPeers repeats its question until each broker has answered or is no longer one.
+// askPeers repeats its question until each broker has answered or is no longer one. A mute one is asked only once.
+// An earlier build never answers, and a producer's batches would queue behind one whole wait after another.
 func (s *Server) askPeers(client clientKey, wait time.Duration) keepers {
 	k, ask := &s.keeping, &pb.KeptMessage{Serial: rand.Uint64(), Client: uint64(client)}
 	q := &question{answers: keepers{s.Address: s.keptFor(client)}, answered: make(chan struct{}, 1)}
@@ -235,28 +239,45 @@ func (s *Server) askPeers(client clientKey, wait time.Duration) keepers {
 	k.questions[ask.Serial] = q
 	k.mu.Unlock()
 	again, end := time.Tick(brokersPoll), time.After(wait)
-	for send, waits := true, true; waits; {
-		silent := slices.Clone(s.joins.roster.Load().Members)
-		k.mu.Lock()
-		silent = slices.DeleteFunc(silent, func(m member.Member) bool { _, ok := q.answers[m.Address]; return ok })
-		k.mu.Unlock()
-		if len(silent) == 0 {
+	for send, repeats, ended := true, false, false; ; {
+		silent := k.silent(q, s.joins.roster.Load().Members, repeats, ended)
+		if len(silent) == 0 || ended {
 			break
 		}
 		for i := 0; send && i < len(silent); i++ {
-			s.Send(silent[i].Address, ask)
+			s.Send(silent[i], ask)
 		}
 		select {
 		case <-q.answered:
 			send = false
 		case <-again:
-			send = true
+			send, repeats = true, true
 		case <-end:
-			waits = false
+			ended = true
 		}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	delete(k.questions, ask.Serial)
 	return q.answers
+}
+
+// silent returns the addresses whose answers are still wanted. If the round has ended, they are mute from now on.
+func (k *keeping) silent(q *question, brokers []member.Member, repeats, ended bool) (addresses []string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, m := range brokers {
+		if _, answered := q.answers[m.Address]; !answered && (!repeats || !k.mute[m.Address]) {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	if ended {
+		maps.DeleteFunc(k.mute, func(address string, _ bool) bool {
+			return !slices.ContainsFunc(brokers, func(m member.Member) bool { return m.Address == address })
+		})
+		for _, address := range addresses {
+			k.mute[address] = true
+		}
+	}
+	return addresses
 }

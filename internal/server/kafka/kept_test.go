@@ -231,3 +231,23 @@ func TestOneTokensRefusalsMoveNoPartitionOfAnother(t *testing.T) {
 	d.members.Store(4)
 	d.expectFirstLeadsAll(true, 8, "after another token's refusals")
 }
+
+// An earlier build never answers. If each request waited for it, a producer's batches would queue behind them without end.
+func TestAPeerThatStaysSilentIsWaitedForOnce(t *testing.T) {
+	t.Parallel()
+	d := newDoors(t, 2)
+	s := d.servers["2"]
+	s.brokers()
+	d.lose.Store(1 << 30)
+	s.askPeers(1, time.Millisecond)
+	began := time.Now()
+	if s.askPeers(1, 20*time.Second); time.Since(began) >= 20*time.Second {
+		t.Fatal("it was waited for again")
+	}
+	d.lose.Store(0)
+	s.askPeers(1, time.Minute)
+	d.lose.Store(4)
+	if _, ok := s.askPeers(1, time.Minute)["1"]; !ok {
+		t.Error("it has answered since, but is still not waited for")
+	}
+}
