@@ -69,3 +69,55 @@ func TestBothPortsAdmitOnlyMembers(t *testing.T) {
 		})
 	}
 }
+
+func TestBothPortsBoundTheirHandshakes(t *testing.T) {
+	catalog := etcdtest.Start(t)
+	host, port, _ := net.SplitHostPort(strings.TrimPrefix(catalog.Endpoints[0], "https://"))
+	first, _ := strconv.Atoi(port)
+	for _, port := range []int{first, first + 1} {
+		conns := make([]net.Conn, 600)
+		for i := range conns {
+			conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", net.JoinHostPort(host, strconv.Itoa(port)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			conns[i] = conn
+			t.Cleanup(func() { _ = conn.Close() })
+		}
+		if err := tls.Client(conns[len(conns)-1], catalog.TLS).HandshakeContext(t.Context()); err != nil {
+			t.Errorf("port %d kept a member out: %v", port, err)
+		}
+		if tls.Client(conns[0], catalog.TLS).HandshakeContext(t.Context()) == nil {
+			t.Errorf("port %d has kept all of %d silent connections", port, len(conns))
+		}
+	}
+}
+
+func TestLargeTransactionsComeWithEntriesInProportion(t *testing.T) {
+	catalog := etcdtest.Start(t)
+	client, err := clientv3.New(clientv3.Config{Endpoints: catalog.Endpoints, TLS: catalog.TLS, Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	const swaps, size, meanEntry = 10, 640 << 10, 16 << 10
+	var last *clientv3.TxnResponse
+	for range swaps {
+		if last, err = client.Txn(t.Context()).Then(clientv3.OpPut("k", strings.Repeat("v", size))).Commit(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		status, err := client.Status(t.Context(), catalog.Endpoints[0])
+		switch {
+		case err != nil:
+			t.Fatal(err)
+		case status.Header.Revision != last.Header.Revision:
+			t.Fatalf("the revision has moved from %d to %d", last.Header.Revision, status.Header.Revision)
+		case status.RaftAppliedIndex >= swaps*size/meanEntry:
+			return
+		case time.Since(began) > 30*time.Second:
+			t.Fatalf("%d KiB are in %d entries of the log", swaps*size>>10, status.RaftAppliedIndex)
+		}
+	}
+}
