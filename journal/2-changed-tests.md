@@ -519,11 +519,12 @@ An engineer who made none of them read each one.
 | `TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy` | It became `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`, which demands two copies, also after two more losses. | [Its bug is fixed](r4-30-attack-on-the-version-log.md). Stricter, by the eighth check: the old part is one of the two, a missing copy now fails the test where it skipped it, and the limit of 20 s is the same. It no longer deletes one copy of a needed pack, but empties two stores in turn and demands every such pack again. |
 | `TestAnotherTablesHistoryIsExpectedToPassForTheLostOne`, and the golden list of `TestFieldsStay` | It became `TestAnotherTablesHistoryIsDamage`, which demands the error. The list has two more fields. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Stricter, by the eighth check: the two tables and their keys are the same, and a read and a compaction must now both report damage. The list only gained two lines. |
 | The planted bug `depot-sweep-takes-a-successor` | The bug follows its line. | [That line has changed](r4-30-lost-tokens-went-unnamed.md). The bug and the test that must catch it are the same. As strict, by the eighth check: it still revokes whatever token has the name, and was run and caught. |
-| `TestAFullStoreIsExpectedToGetAStampWithoutTheLog` and `TestAFullStoreHoldsUpNoTableAndGetsItsGapsFilledLater` | They became `TestAStampThatAFullStoreGetsWithoutTheLogSaysSo` and `TestAFullStoreExcusesNoGapAndGetsItFilledLater`. The second demanded an acknowledgment on a full store, and now forbids it. | [That acknowledgment was the bug](r4-30-full-store-acknowledged-without-the-log.md). Stricter on what is acknowledged, by the eighth check: the faults are the same, the skip became a failure, and the gap must still be filled once there is room. That a drop gets 200 on such a store is no longer demanded, which is the fix's recorded cost. |
-| The planted bugs `log-gap-is-not-awaited`, `stamps-earlier-stamp-counts` and `restore-keeps-the-generation`, and the long mixed histories | The bugs follow their lines. The histories are no longer excused for a write in two tables across a lost catalog. | Those lines have changed, and [that bug is fixed](r4-30-restore-forgot-former-names.md). Stricter, by the eighth check: an excuse has gone, and each bug takes out the same rule, and was run and caught. |
-| `TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne` | It became `TestAnotherTablesLargeRunIsDamage`, which demands the error, for keys and for producers. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Stricter, by the eighth check: the old input is one of four, and a lookup and a compaction must both report damage. |
-| `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore` | Its parts are now sound ones, and no longer any three bytes. | [A damaged part is not copied](r4-30-attack-on-the-version-log.md). As strict, by the eighth check: only the parts' bytes changed. |
-| The planted bugs `scan-lost-index-rules-files-out` and `packs-lost-pack-raises-no-suspicion` | One line of context each. | The lines beside the bugs have changed. As strict, by the eighth check: the planted lines are the same, and both were run and caught. |
+| `TestAFullStoreIsExpectedToGetAStampWithoutTheLog` and `TestAFullStoreHoldsUpNoTableAndGetsItsGapsFilledLater` | They became `TestAStampThatAFullStoreGetsWithoutTheLogSaysSo` and `TestAFullStoreExcusesNoGapAndGetsItFilledLater`. The second demanded an acknowledgment on a full store, and now forbids it. | [That acknowledgment was the bug](r4-30-full-store-acknowledged-without-the-log.md). Stricter on what is acknowledged, by the eighth check: the faults are the same, the skip became a failure, and the gap must still be filled once there is room. That a drop gets 200 on such a store is no longer demanded, which is the fix's recorded cost. A second independent check agrees. |
+| The planted bugs `log-gap-is-not-awaited`, `stamps-earlier-stamp-counts` and `restore-keeps-the-generation`, and the long mixed histories | The bugs follow their lines. The histories are no longer excused for a write in two tables across a lost catalog. | Those lines have changed, and [that bug is fixed](r4-30-restore-forgot-former-names.md). Stricter, by the eighth check: an excuse has gone, and each bug takes out the same rule, and was run and caught. A second independent check agrees. |
+| `TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne` | It became `TestAnotherTablesLargeRunIsDamage`, which demands the error, for keys and for producers. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Stricter, by the eighth check: the old input is one of four, and a lookup and a compaction must both report damage. A second independent check agrees. |
+| `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore` | Its parts are now sound ones, and no longer any three bytes. | [A damaged part is not copied](r4-30-attack-on-the-version-log.md). As strict, by the eighth check: only the parts' bytes changed. A second independent check agrees. |
+| The planted bugs `scan-lost-index-rules-files-out` and `packs-lost-pack-raises-no-suspicion` | One line of context each. | The lines beside the bugs have changed. As strict, by the eighth check: the planted lines are the same, and both were run and caught. A second independent check agrees. |
+| The planted bug `restore-trusts-one-that-was-cut-short` | The bug follows its line. | [That line has changed](r4-30-attack-on-restores-in-a-row.md). It was run and caught. Not yet checked independently. |
 | `KNOWN` in the mixed history | Its conflicts across a restore are excused while `http-delete-beside-a-lost-write-gets-a-conflict` is listed, and no longer `http-delete-across-a-move-gets-a-conflict`. It excuses the same findings as before. | [That case's bug is fixed](r4-30-generations-across-a-restore.md), and the new one shows what is left. As strict, by the eighth check's reading: only the case's name changed. |
 | `TestALostOrDamagedIndexIsRebuiltFromTheHistory` | Its last check, that the store has every repaired run, may take up to 15 s to pass. Its damage, its writes and their limits are the same. | It could look at once only because writes waited for the repair, [which was a bug](r4-30-writes-waited-for-a-lost-index.md). By the eighth check's reading, every run must still be sound in the store. It is **looser** on when, and rightly: P13 forbids waiting for that. |
 | The planted bugs `packs-lost-pack-raises-no-suspicion` and `maintain-unreadable-tail-is-ignored` | One line of context in each follows the code. | The bugs and the tests that must catch them are the same. As strict, by the eighth check's reading: the planted lines are the same. |
