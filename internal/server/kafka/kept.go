@@ -1,13 +1,13 @@
 package kafka
 
 import (
-	"context"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -25,6 +25,8 @@ import (
 const (
 	// keptWait is how long a peer's answer is waited for. One that is paused is usually evicted sooner.
 	keptWait = 2 * time.Second
+	// lateKeptWait is the least that a round of questions gets, if its request has spent keptWait waiting for an earlier round.
+	lateKeptWait = keptWait / 4
 	// keptGap is the least time between two rounds of questions about one client.
 	keptGap = 20 * time.Millisecond
 	// maxKeptTopics bounds what is kept for one client, and so an answer.
@@ -37,7 +39,11 @@ const (
 )
 
 // clientKey is the same on all of a producer's connections. Producers that share one get the same leaders.
+// Its upper half stands for the token alone.
 type clientKey uint64
+
+// group is one of 1,024 for each token. So made-up client ids neither fill the memory nor touch another token's clients.
+func (k clientKey) group() uint64 { return uint64(k >> 22) }
 
 // partitionSet has, for the checksum of each topic, one bit for each partition.
 type partitionSet = map[uint32]uint32
@@ -51,11 +57,12 @@ type keptPartition struct {
 // keeping is a server's part.
 type keeping struct {
 	asking    limit.Fresh[clientKey, keepers]
-	shedUntil [1024]atomic.Pointer[time.Time] // by the client's key, which may collide
+	shedUntil sync.Map // a time for each group of clients that has been refused
 
 	mu        sync.Mutex
 	clients   map[clientKey]map[uint32]*[Partitions]keptPartition
 	questions map[uint64]*question
+	mute      map[string]bool // the brokers that have let a round run out, and have not answered since
 }
 
 // question is one round of asking the peers.
@@ -91,7 +98,7 @@ func (c *conn) identify(id *string) {
 		id = new("")
 	}
 	host, _, _ := net.SplitHostPort(fmt.Sprint(c.wire.RemoteAddr()))
-	c.client = clientKey(table.Digest(fmt.Appendf(nil, "%x %s %s", c.owner, host, *id)))
+	c.client = clientKey(binary.BigEndian.Uint32(c.owner[:]))<<32 | clientKey(table.Digest(fmt.Appendf(nil, "%x %s %s", c.owner, host, *id))>>32)
 }
 
 // keep is for each batch of a stream whose partition should not move.
@@ -160,14 +167,14 @@ func (c *conn) letAllGo() {
 
 // shed is for a client that has been refused for overload.
 func (k *keeping) shed(client clientKey) {
-	k.shedUntil[client%clientKey(len(k.shedUntil))].Store(new(time.Now().Add(shedWait)))
+	k.shedUntil.Store(client.group(), time.Now().Add(shedWait))
 }
 
 // keepsFrom returns the time from which a client's batches count. Before it the client was free to go elsewhere, and must not be called back.
 func (s *Server) keepsFrom(client clientKey) time.Time {
 	from := *s.joins.absentAt.Load()
-	if shed := s.keeping.shedUntil[client%clientKey(len(s.keeping.shedUntil))].Load(); shed != nil && shed.After(from) {
-		return *shed
+	if shed, ok := s.keeping.shedUntil.Load(client.group()); ok && shed.(time.Time).After(from) {
+		return shed.(time.Time)
 	}
 	return from
 }
@@ -199,6 +206,7 @@ func (s *Server) Receive(from string, m *pb.KeptMessage) error {
 	}
 	s.keeping.mu.Lock()
 	defer s.keeping.mu.Unlock()
+	delete(s.keeping.mute, from)
 	if q := s.keeping.questions[m.Serial]; q != nil {
 		q.answers[from] = m.Partitions
 		select {
@@ -210,47 +218,66 @@ func (s *Server) Receive(from string, m *pb.KeptMessage) error {
 }
 
 // keepers returns what the brokers keep for the client, as far as they say so in time.
-func (c *conn) keepers(ctx context.Context) keepers {
+// It never gives up on a round, which ends by itself. That would lose all the answers, and move every partition.
+func (c *conn) keepers() keepers {
 	if len(c.brokers().since) < 2 || !c.keepsPartitions() {
 		return nil
 	}
-	s, client := c.Server, c.client
-	ctx, cancel := context.WithTimeout(ctx, keptWait+keptWait/4) // An earlier round may have to end first.
-	defer cancel()
-	found, _ := s.keeping.asking.Get(ctx, client, func() (keepers, error) { return s.askPeers(client), nil })
+	s, client, came := c.Server, c.client, time.Now()
+	found, _ := s.keeping.asking.Get(c.ctx, client, func() (keepers, error) {
+		return s.askPeers(client, max(keptWait-time.Since(came), lateKeptWait)), nil
+	})
 	return found
 }
 
-// askPeers repeats its question until each broker has answered or is no longer one.
-func (s *Server) askPeers(client clientKey) keepers {
+// askPeers repeats its question until each broker has answered or is no longer one. A mute one is asked only once.
+// An earlier build never answers, and a producer's batches would queue behind one whole wait after another.
+func (s *Server) askPeers(client clientKey, wait time.Duration) keepers {
 	k, ask := &s.keeping, &pb.KeptMessage{Serial: rand.Uint64(), Client: uint64(client)}
 	q := &question{answers: keepers{s.Address: s.keptFor(client)}, answered: make(chan struct{}, 1)}
 	k.mu.Lock()
 	k.questions[ask.Serial] = q
 	k.mu.Unlock()
-	again, end := time.Tick(brokersPoll), time.After(keptWait)
-	for send, waits := true, true; waits; {
-		silent := slices.Clone(s.joins.roster.Load().Members)
-		k.mu.Lock()
-		silent = slices.DeleteFunc(silent, func(m member.Member) bool { _, ok := q.answers[m.Address]; return ok })
-		k.mu.Unlock()
-		if len(silent) == 0 {
+	again, end := time.Tick(brokersPoll), time.After(wait)
+	for send, repeats, ended := true, false, false; ; {
+		silent := k.silent(q, s.joins.roster.Load().Members, repeats, ended)
+		if len(silent) == 0 || ended {
 			break
 		}
 		for i := 0; send && i < len(silent); i++ {
-			s.Send(silent[i].Address, ask)
+			s.Send(silent[i], ask)
 		}
 		select {
 		case <-q.answered:
 			send = false
 		case <-again:
-			send = true
+			send, repeats = true, true
 		case <-end:
-			waits = false
+			ended = true
 		}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	delete(k.questions, ask.Serial)
 	return q.answers
+}
+
+// silent returns the addresses whose answers are still wanted. If the round has ended, they are mute from now on.
+func (k *keeping) silent(q *question, brokers []member.Member, repeats, ended bool) (addresses []string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, m := range brokers {
+		if _, answered := q.answers[m.Address]; !answered && (!repeats || !k.mute[m.Address]) {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	if ended {
+		maps.DeleteFunc(k.mute, func(address string, _ bool) bool {
+			return !slices.ContainsFunc(brokers, func(m member.Member) bool { return m.Address == address })
+		})
+		for _, address := range addresses {
+			k.mute[address] = true
+		}
+	}
+	return addresses
 }
