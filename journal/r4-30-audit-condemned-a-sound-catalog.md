@@ -10,3 +10,6 @@ An audit in that moment kept the sums of the deleted records as those of a compa
 **The test.** `TestAnAuditBesideACompactionCondemnsNoSoundDatabase` failed in each of five runs without the fix, within a fraction of a second.
 
 **The cost.** The auditor holds that lock about twenty times a second, for as long as it takes to begin a read. No format has changed.
+
+**The attack.** An engineer who did not write the fix ran audits beside compactions, defragmentations, snapshots and a close, and `beginRead` never deadlocked: it takes the locks in etcd's own order.
+That did show an older fault. Once etcd had stopped by itself, as a removed member's does, the auditor's second read of the closed database never ended, and so the member never closed. The auditor now stops with etcd (`TestAMemberClosesAfterEtcdHasStoppedByItself`).

@@ -17,3 +17,6 @@ and takes the request to name the new one. The holder judges it as any other, so
 
 **The cost.** There is one small setting for each such table, which earlier builds pass over. A request whose generation is over makes one more read of the catalog.
 A writer is no longer told by a 409 that writes may have been lost. Both clients sent the write again on that answer anyway.
+
+**The attack.** An engineer who did not write the fix found no way to land a request twice, in other columns, or on other rows. But a second restore, from a better backup, could give a table its former generation back and keep the note.
+A node that read the note then refused writes with the table's own generation. A restore now drops a note that is not of the generation which it finds (`TestARestoreThatGoesBackOnARenewalDropsItsNote`).

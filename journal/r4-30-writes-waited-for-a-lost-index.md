@@ -11,3 +11,6 @@ The stand-in is used only if it has as many names, spans and bytes as the manife
 
 **The cost.** The history of a lost run is read twice, and a node keeps up to 64 MiB of stand-ins besides the two that it may be making. The first write that needs a run waits while its history is read.
 If lookups need more stand-ins than fit, those are made over and over until the repair lands. No format has changed.
+
+**The attack.** An engineer who did not write the fix read it, and changed nothing. A stand-in needs every version of its run and the listed number of names, so a gap in the history is an error and not a "new".
+Only names from before a history that a restore has given up can be missing from its spans, as they are from a repaired run's, and that restore says so. Tables share the two slots only while their own runs can't be read.
