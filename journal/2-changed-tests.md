@@ -514,21 +514,6 @@ An engineer who made none of them read each one.
 | The planted bugs `member-late-join`, `member-no-hung-probation`, `member-a-restarting-node-counts-against-a-side`, `member-every-node-probes`, `member-trust-any-prober`, `machine-slow-node-stays-fit` and `machine-late-store-makes-no-node-unfit` | Nothing. They follow lines that have changed. | Each takes out the same rule, and the same test catches it. As strict, by the sixth check's reading: each still takes out its own rule. Each was then run for [the attack](r4-34-attack-on-takeovers-and-long-tails.md), and is caught. The two in `machine` have followed their line once more. |
 | `TestAProducerThatStartsAgainLosesNoRowsToALostAnswer`, and in Python `test_a_producer_that_starts_again_is_never_told_of_a_duplicate` and `test_the_repeat_of_an_unknown_outcome_is_told_from_an_earlier_call` | After a lost answer, the receipt may say "duplicate", but not `Former`. The row must still be in the new table, once. | The lost attempt used to go to the former table. [It now lands in the new one](r4-29-former-table-swallowed-a-new-write.md), so its retry is a true duplicate. By the sixth check's reading, as strict on rows, and **looser** on the receipt, rightly: the retry of an attempt that landed is a duplicate (P14). Go still allows that only after a retry. A swallowed write would still fail both on `Former` and on the count of rows. The first Python test had stopped looking at `duplicate` after the lost answer, and the eighth check made it demand the whole receipt again. |
 | The planted bug `log-gap-is-not-awaited`, and the fake catalog in `versionlog` | The bug follows its line. The fake's first catch-up can be made slow, which no earlier test asks for. | [That line has changed](r4-30-attack-on-the-logs-gaps.md). The bug and the test that must catch it are the same. As strict, by the seventh check: the bug still ends the wait for an open gap, and was run and caught. The fake is slow only if `firstTakes` is set, and no line of an earlier test has changed. |
-| `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. The seventh check [tried both probes side by side](r4-35-checks.md#the-probe-for-a-slow-uploader). The old one **was wrong**: a pause of the catalog for 300 ms raised it, though none of 200 ms or less did. The new one is **narrower** on paper, and as strict on every fault that was tried. |
-| The long mixed histories, and the judge | They are no longer expected to fail, and may meet only named known issues. Three kinds of finding that span a restore have names of their own. | Their listing had excused even a lost write. The seventh check made this change, and no one else has checked it. No condition has changed, and the four that CI plays have no restore, so they cannot meet the new excuses. |
-| The planted bug `log-gap-is-not-awaited`, and the fake catalog in `versionlog` | The bug follows its line. The fake's first catch-up can be made slow, which no earlier test asks for. | [That line has changed](r4-30-attack-on-the-logs-gaps.md). The bug and the test that must catch it are the same. Awaits a check. |
-| `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. Not yet checked independently. |
-| `TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy` | It became `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`, which demands two copies, also after two more losses. | [Its bug is fixed](r4-30-attack-on-the-version-log.md). Awaits a check. |
-| `TestAnotherTablesHistoryIsExpectedToPassForTheLostOne`, and the golden list of `TestFieldsStay` | It became `TestAnotherTablesHistoryIsDamage`, which demands the error. The list has two more fields. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Awaits a check. |
-| The planted bug `depot-sweep-takes-a-successor` | The bug follows its line. | [That line has changed](r4-30-lost-tokens-went-unnamed.md). The bug and the test that must catch it are the same. Awaits a check. |
-| `KNOWN` in the mixed history | Its conflicts across a restore are excused while `http-delete-beside-a-lost-write-gets-a-conflict` is listed, and no longer `http-delete-across-a-move-gets-a-conflict`. It excuses the same findings as before. | [That case's bug is fixed](r4-30-generations-across-a-restore.md), and the new one shows what is left. Checked independently: as strict, since the same three kinds are excused, and the new case shows a real 409. It is no stricter, so only the cases, and not the histories, would notice if the fix were undone. |
-| `TestALostOrDamagedIndexIsRebuiltFromTheHistory` | Its last check, that the store has every repaired run, may take up to 15 s to pass. Its damage, its writes and their limits are the same. | It could look at once only because writes waited for the repair, [which was a bug](r4-30-writes-waited-for-a-lost-index.md). Checked independently: sound. The same runs must pass the same check, through an archive without stand-ins, and within the promised limit for a stall. |
-| `TestAFullStoreIsExpectedToGetAStampWithoutTheLog` and `TestAFullStoreHoldsUpNoTableAndGetsItsGapsFilledLater` | They became `TestAStampThatAFullStoreGetsWithoutTheLogSaysSo` and `TestAFullStoreExcusesNoGapAndGetsItFilledLater`. The second demanded an acknowledgment on a full store, and now forbids it. | [That acknowledgment was the bug](r4-30-full-store-acknowledged-without-the-log.md). Not yet checked independently. |
-| The planted bugs `log-gap-is-not-awaited`, `stamps-earlier-stamp-counts` and `restore-keeps-the-generation`, and the long mixed histories | The bugs follow their lines. The histories are no longer excused for a write in two tables across a lost catalog. | Those lines have changed, and [that bug is fixed](r4-30-restore-forgot-former-names.md). Not yet checked independently. |
-| `TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne` | It became `TestAnotherTablesLargeRunIsDamage`, which demands the error, for keys and for producers. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Not yet checked independently. |
-| `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore` | Its parts are now sound ones, and no longer any three bytes. | [A damaged part is not copied](r4-30-attack-on-the-version-log.md). Not yet checked independently. |
-| The planted bugs `scan-lost-index-rules-files-out` and `packs-lost-pack-raises-no-suspicion` | One line of context each. | The lines beside the bugs have changed. Not yet checked independently. |
-| The planted bugs `packs-lost-pack-raises-no-suspicion` and `maintain-unreadable-tail-is-ignored` | One line of context in each follows the code. | The bugs and the tests that must catch them are the same. Checked independently: as strict. Only context has changed, and both are still caught. |
 | `TestASlowNodeLosesItsRoles` | The slow node counts as the uploader only if each of its peers has delegated more than five writes in that half second. Its limit, load and faults are the same. | Its probe was wrong. It compared the peers' delegated uploads, which include repeats, with their answered writes. With the slow node relieved and one peer delegating nothing, that came to 80 of 93, where 89 raise the alarm, so answers that were 100 ms late could raise it. It did so, it seems, in two CI runs, once 12 s after the node had found itself slow. The eighth check [tried both probes side by side](r4-35-checks.md#the-probe-for-a-slow-uploader). The old one **was wrong**: pauses of the catalog for 300 ms raised it while one peer delegated nothing. The new one is **narrower** on paper, and as strict on both bugs that were planted. |
 | The long mixed histories, and the judge | They are no longer expected to fail, and may meet only named known issues. Three kinds of finding that span a restore have names of their own. | Their listing had excused even a lost write. Stricter, by the eighth check: no condition has changed, and the four that CI plays have no restore, so they cannot meet the new excuses. But the excuse for engines' conflicts across a restore was **wider than its bug**. These restores lose no version, and such conflicts [have been fixed](r4-31-commits-across-a-restore.md), so that check removed it. The excuse for kafka-python's wait after a restore is still a little wide, since it has no upper limit. |
 | `TestAPartOfTheVersionLogIsExpectedToStayAtOneCopy` | It became `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore`, which demands two copies, also after two more losses. | [Its bug is fixed](r4-30-attack-on-the-version-log.md). Stricter, by the eighth check: the old part is one of the two, a missing copy now fails the test where it skipped it, and the limit of 20 s is the same. It no longer deletes one copy of a needed pack, but empties two stores in turn and demands every such pack again. |
