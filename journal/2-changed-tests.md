@@ -524,7 +524,7 @@ An engineer who made none of them read each one.
 | `TestAnotherTablesLargeRunIsExpectedToPassForTheLostOne` | It became `TestAnotherTablesLargeRunIsDamage`, which demands the error, for keys and for producers. | [Its bug is fixed](r4-30-misplaced-objects.md), and a new test shows what is left. Stricter, by the eighth check: the old input is one of four, and a lookup and a compaction must both report damage. A second independent check agrees. |
 | `TestThePartsOfTheVersionLogAreCopiedAgainAfterEachLossOfAStore` | Its parts are now sound ones, and no longer any three bytes. | [A damaged part is not copied](r4-30-attack-on-the-version-log.md). As strict, by the eighth check: only the parts' bytes changed. A second independent check agrees. |
 | The planted bugs `scan-lost-index-rules-files-out` and `packs-lost-pack-raises-no-suspicion` | One line of context each. | The lines beside the bugs have changed. As strict, by the eighth check: the planted lines are the same, and both were run and caught. A second independent check agrees. |
-| The planted bug `restore-trusts-one-that-was-cut-short` | The bug follows its line. | [That line has changed](r4-30-attack-on-restores-in-a-row.md). It was run and caught. Not yet checked independently. |
+| The planted bug `restore-trusts-one-that-was-cut-short` | The bug follows its line. | [That line has changed](r4-30-attack-on-restores-in-a-row.md). It was run and caught. As strict, by the reading of an engineer who did not change it: it removes the same branch, and the same test must catch it. |
 | `KNOWN` in the mixed history | Its conflicts across a restore are excused while `http-delete-beside-a-lost-write-gets-a-conflict` is listed, and no longer `http-delete-across-a-move-gets-a-conflict`. It excuses the same findings as before. | [That case's bug is fixed](r4-30-generations-across-a-restore.md), and the new one shows what is left. As strict, by the eighth check's reading: only the case's name changed. |
 | `TestALostOrDamagedIndexIsRebuiltFromTheHistory` | Its last check, that the store has every repaired run, may take up to 15 s to pass. Its damage, its writes and their limits are the same. | It could look at once only because writes waited for the repair, [which was a bug](r4-30-writes-waited-for-a-lost-index.md). By the eighth check's reading, every run must still be sound in the store. It is **looser** on when, and rightly: P13 forbids waiting for that. |
 | The planted bugs `packs-lost-pack-raises-no-suspicion` and `maintain-unreadable-tail-is-ignored` | One line of context in each follows the code. | The bugs and the tests that must catch them are the same. As strict, by the eighth check's reading: the planted lines are the same. |
