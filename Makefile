@@ -12,7 +12,9 @@ CI_TARGETS := lint
 # A test's cluster keeps half a core busy, and two under the race detector. The tests assert
 # deadlines, so only as many run at once as the machine can carry.
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( $(CORES) / 8 + 1 )))
+# A virtual machine on a crowded host has fewer than it shows. Linux counts the time that it was denied as stolen.
+GRANTED_CORES := $(shell awk '/^cpu / { ran = $$2 + $$3 + $$4 + 1; print int($(CORES) * ran / (ran + $$9) + 0.5) }' /proc/stat 2>/dev/null || echo $(CORES))
+TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( $(GRANTED_CORES) * 5 / 4 < $(CORES) && $(GRANTED_CORES) + 4 < $(CORES) ? ($(GRANTED_CORES) + 4) / 8 + 1 : $(CORES) / 8 + 1 )))
 ifeq ($(RACE),true)
 TESTS_AT_ONCE ?= $(shell echo $$(( $(CORES) / 8 + 1 )))
 else

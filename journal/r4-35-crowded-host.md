@@ -1,0 +1,21 @@
+# The tests failed on a crowded host
+
+**How it showed.** `make test RACE=true` failed twice on a virtual machine of 32 cores, of which the host was taking 35 to 45% away. The load average was 110 to 160, where it had been about 75.
+Tests in `test/faults`, `test/operating` and `test/storefaults` missed their deadlines. Both times that included the two of Kafka producers under faults, `TestASlowNodeLosesItsRoles`,
+`TestPromisesHoldWhileTheStoreFails` and two tests of a full catalog. The Kafka and catalog tests passed when four ran at a time.
+
+**The cause** has two parts. The Makefile chose how many clusters run at once by the cores that the machine shows, and not by those that it gets.
+And [this round's fixes cost CPU](r4-35-costs.md). This is `TestKafkaProducersWhileTheHolderIsPaused` under the race detector, with all its processes on two cores, in one run each:
+
+| build | CPU time | longest wait of another writer |
+| --- | --- | --- |
+| `2ad277b8` | 69 s | 13.6 s |
+| `5ad0b924`, with the version log | 78 s | 18.6 s |
+| `c39d3547` | 82 s | 20.2 s |
+
+On one core all three builds fail it.
+
+**What changed.** The Makefile reads the stolen time from `/proc/stat`, and runs fewer packages at once if it is over a fifth. That makes [the suite weaker on such a host](2-changed-tests.md#round-4), and slower.
+
+**Still open.** The system is unchanged, so Kafka producers on a cluster that is short of CPU can wait over 15 s after a fault. Probably it can't work off their backlog, but that was not traced.
+No short test shows it. To see it, run that test with the race detector under `taskset -c 0,1`.
