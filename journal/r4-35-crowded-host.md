@@ -19,3 +19,8 @@ On one core all three builds fail it.
 
 **Still open.** The system is unchanged, so Kafka producers on a cluster that is short of CPU can wait over 15 s after a fault. Probably it can't work off their backlog, but that was not traced.
 No short test shows it. To see it, run that test with the race detector under `taskset -c 0,1`.
+
+On the same host, at a load of 85 to 115 and without the race detector, CI's side-by-side stage failed `TestCutTheHolderOffUnderKafkaProducers` (16.5 s against 15) and `TestCutInHalfUnderKafkaProducers` (16.0 s).
+In three more runs of each they waited 2.2 to 12.6 s, and 1.9 to 10.3 s at `5ad0b924`. The benchmark's producers retry one batch at a time, so a backlog drains by one write's wait for each batch, and the stamps have made that longer.
+That stage also failed `TestManyDeletes`, whose neighbour got only 429, for a reason that was not traced.
+Running fewer targets at once was proposed. An independent reading refused it, because it would hide a broken promise 4 and fix nothing. So CI can still fail on such a host.
