@@ -29,9 +29,10 @@ APT_INSTALL := flock Makefile sh -c 'apt-get update -qq && apt-get install -qq -
 build: ## Build bin/turntable
 	go build -o bin/turntable ./cmd/turntable
 
+# See RaceOptions in test/cluster for the detector's option.
 test: ## Run the tests; RACE=true adds the race detector, to the started processes too
 	go build -race=$(RACE) -o bin/turntable-under-test ./cmd/turntable
-	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable-under-test \
+	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable-under-test GORACE="clear_shadow_mmap_threshold=67108864 $(GORACE)" \
 		go test -race=$(RACE) -count=1 -p $(TEST_PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -timeout 40m $(TEST_FLAGS) ./...
 
 # Under the detector internal/maintain has only one thread, and a node's memory cannot be measured.

@@ -29,6 +29,11 @@ import (
 // binaryVariable names a ready-built command, which saves each package from linking its own.
 const binaryVariable = "TEST_TURNTABLE_BINARY"
 
+// RaceOptions belongs in the environment of every process that a test starts. By default the race
+// detector makes a process sleep for a second as it exits. It also maps its record of each allocation over
+// 64 KiB anew, and the page faults can take a third of a busy node's CPU (journal/r4-35-crowded-host.md).
+const RaceOptions = "GORACE=atexit_sleep_ms=0 clear_shadow_mmap_threshold=67108864"
+
 var buildDir string
 
 // Main runs a package's tests, and removes the command that was built for them.
@@ -101,8 +106,7 @@ func Start(t testing.TB, cfg up.Config) *Cluster {
 	if cfg.OnExit == nil {
 		cfg.OnExit = func(p up.Process, err error) { t.Errorf("%s ended by itself: %v", p.Name, err) }
 	}
-	// By default the race detector makes each process sleep for a second as it exits.
-	cfg.Env = append([]string{"GORACE=atexit_sleep_ms=0"}, cfg.Env...)
+	cfg.Env = append([]string{RaceOptions}, cfg.Env...)
 	t.Cleanup(func() { CheckLogs(t, cfg.Dir) })
 	c, err := up.Start(t.Context(), cfg)
 	if err != nil {

@@ -35,7 +35,7 @@ func (s site) shell() shell {
 
 func (sh shell) command(line string) *exec.Cmd {
 	cmd := exec.CommandContext(sh.t.Context(), cluster.Binary(sh.t), strings.Fields(line)...)
-	cmd.Dir, cmd.Env = sh.dir, []string{"GORACE=atexit_sleep_ms=0"}
+	cmd.Dir, cmd.Env = sh.dir, []string{cluster.RaceOptions}
 	return cmd
 }
 

@@ -244,7 +244,7 @@ func turntable(t testing.TB, env []string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, cluster.Binary(t), args...)
-	cmd.Env = append([]string{"GORACE=atexit_sleep_ms=0"}, env...)
+	cmd.Env = append([]string{cluster.RaceOptions}, env...)
 	out, err := cmd.CombinedOutput()
 	return string(out), err
 }

@@ -24,7 +24,7 @@ func runUp(t *testing.T, dir string, args ...string) (*process, up.Info) {
 	t.Helper()
 	t.Cleanup(func() { cluster.CheckLogs(t, dir) })
 	p := launch(t, append([]string{cluster.Binary(t), "up", "--dir", dir, "--base-port", "0"}, args...),
-		[]string{"GORACE=atexit_sleep_ms=0", "TMPDIR=" + os.TempDir()})
+		[]string{cluster.RaceOptions, "TMPDIR=" + os.TempDir()})
 	awaitLog(t, p.log, "Turntable is up")
 	info, err := up.ReadInfo(dir)
 	must(t, err)

@@ -112,7 +112,7 @@ func (s *site) run(binary string, wantFailure bool, words string, args []string)
 	ctx, cancel := context.WithTimeout(s.t.Context(), 90*time.Second)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, binary, args...)
-	cmd.Env = []string{"GORACE=atexit_sleep_ms=0", "TURNTABLE_SECRET=" + s.Info().Secret}
+	cmd.Env = []string{cluster.RaceOptions, "TURNTABLE_SECRET=" + s.Info().Secret}
 	if out, err := cmd.CombinedOutput(); (err != nil) != wantFailure || !strings.Contains(string(out), words) {
 		return fmt.Errorf("%s %v: got %v and %q, want %q", filepath.Base(binary), args, cmd.ProcessState, out, words)
 	}
