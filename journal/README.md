@@ -289,6 +289,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [More values were changed on their way in](r4-32-more-values-changed-on-the-way.md)
 - [`load` stored wrong numbers from DuckDB's Parquet, and took a shortened file for whole](r4-32-parquet-was-misread.md)
 - [The documented way to reload rejects destroyed them](r4-32-rejects-were-lost-when-reloaded.md)
+- [After a fork, the Python client took other processes' answers](r4-32-python-client-after-a-fork.md)
 - [Five small things that had no case](r4-32-seen-by-hand.md)
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)
 - [One Arrow write of 35 KB exhausted a node](r4-33-arrow-shared-offsets.md)

@@ -35,7 +35,7 @@ class Receipt:
 
 
 class Client:
-    """A cluster, reached through any of the given nodes. Threads may share one."""
+    """A cluster, reached through any of the given nodes. Threads may share one, and forked processes may inherit it."""
 
     def __init__(self, urls, token, *, try_timeout=10.0, retry_for=60.0, ca_file=None):
         """A node may be silent for try_timeout seconds, and a call keeps trying for retry_for."""

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import random
 import threading
 import time
@@ -30,6 +31,19 @@ class _Passing(Exception):
         self.code = code
 
 
+class _Unshared:
+    """What a forked process must not inherit: with its parent's connections it would read others' answers, and a lock may be held."""
+
+    def __init__(self, nodes, ca_file):
+        self.pool = urllib3.PoolManager(num_pools=nodes, maxsize=16, retries=False, ca_certs=ca_file)
+        self.lock = threading.Lock()
+
+
+_forks = []  # This process's depth tells it from an ancestor that had the same id.
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=lambda: _forks.append(None))
+
+
 class Nodes:
     def __init__(self, urls, token, try_timeout, retry_for, ca_file):
         if not urls:
@@ -38,15 +52,19 @@ class Nodes:
             raise ValueError(f"retry_for may be at most {MAX_RETRY_FOR} s, or a late try could double a write")
         self._urls = random.sample([url.rstrip("/") for url in urls], len(urls))
         self._rest_until = dict.fromkeys(self._urls, 0.0)
-        self._lock = threading.Lock()
         self._token = token
         self._epoch, self._heard = 0, None
         self._try_timeout = try_timeout
         self._retry_for = retry_for
-        self._pool = urllib3.PoolManager(num_pools=len(urls), maxsize=16, retries=False, ca_certs=ca_file)
+        self._ca_file = ca_file
+        self._by_process = {}  # An ancestor's entry stays, since discarding its pool would take the pool's locks.
+
+    def _own(self):
+        process = os.getpid(), len(_forks)
+        return self._by_process.get(process) or self._by_process.setdefault(process, _Unshared(len(self._urls), self._ca_file))
 
     def close(self):
-        self._pool.clear()
+        self._own().pool.clear()
 
     def quiet_for(self):
         """Returns the seconds since any node last answered."""
@@ -101,14 +119,14 @@ class Nodes:
 
     def _pick(self):
         """Returns the next node that isn't resting, or else the one whose rest ends first."""
-        with self._lock:
-            self._urls.append(self._urls.pop(0))
+        with self._own().lock:
+            self._urls = self._urls[1:] + self._urls[:1]  # in one step, since another thread may fork
             now = time.monotonic()
             url = min(self._urls, key=lambda u: max(self._rest_until[u], now))
             return url, max(self._rest_until[url] - now, 0)
 
     def _rest(self, url, seconds):
-        with self._lock:
+        with self._own().lock:
             self._rest_until[url] = max(self._rest_until[url], time.monotonic() + seconds)
 
     def _try(self, method, url, headers, body, timeout):
@@ -118,7 +136,7 @@ class Nodes:
             headers, whole = {**headers, "Content-Length": str(len(body))}, memoryview(body)
             body = (whole[at : at + _SEND_BYTES] for at in range(0, len(whole), _SEND_BYTES))
         try:
-            response = self._pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False)
+            response = self._own().pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False)
         except urllib3.exceptions.NewConnectionError as error:
             raise _Passing(str(error), may_land=False) from error
         except urllib3.exceptions.TimeoutError as error:
