@@ -2,6 +2,8 @@
 # readers, a browser, a firewall) each have a file in mk/, whose target installs what it
 # needs and adds itself to CI_TARGETS.
 
+# RACE=true finds data races. That gain was not measured, and no journal entry is about it. Off because a test's cluster then takes about
+# four times the CPU (see CORES below). Turn it on after changing concurrent code; CI always does.
 RACE ?= false
 TEST_FLAGS ?=
 BENCH_FLAGS ?=

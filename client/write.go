@@ -33,6 +33,8 @@ type Write struct {
 	Body   []byte
 	Format Format // NDJSON if empty
 	// Divert keeps each bad row as a Reject, instead of refusing the write. It is not for Arrow.
+	// It lets the good rows land, a gain that was not measured. It is off because success then no longer means that every row is in the
+	// table. Set it if you cannot correct a row and send it again (journal/r3-1-rejects.md).
 	Divert bool
 
 	Key      string

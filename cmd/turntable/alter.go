@@ -46,6 +46,7 @@ func dropCommand() *cobra.Command {
 		Use: "drop TABLE", Short: "Drop a table, which can be brought back until it is erased",
 		Example: "  turntable drop scans", Args: arguments(1, 1), Annotations: namesATable,
 	}, func(ctx context.Context, s *cli.Session, args []string) error { return s.Drop(ctx, args[0], consent) })
+	// See asksFirst, in delete.go.
 	cmd.Flags().BoolVarP(&consent.Yes, "yes", "y", false, "do not ask first")
 	return cmd
 }
@@ -58,6 +59,7 @@ func dropColumnCommand() *cobra.Command {
 	}, func(ctx context.Context, s *cli.Session, args []string) error {
 		return s.DropColumn(ctx, args[0], args[1], consent)
 	})
+	// See asksFirst, in delete.go.
 	cmd.Flags().BoolVarP(&consent.Yes, "yes", "y", false, "do not ask first")
 	return cmd
 }

@@ -78,24 +78,34 @@ func benchCommand() *cobra.Command {
 	return cmd
 }
 
+// registerLoad adds the flags of the load. Its switches are off so that a plain run is the Harrowgate load, and compares with other runs.
+// Each adds something to measure or to check, and has no measured gain of its own. Beside each is when to turn it on.
 func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	c := &f.config
 	flags.Float64Var(&f.scale, "scale", 1, "multiple of the Harrowgate load, which is 3,000 writes/s of about 20 rows")
 	flags.Float64Var(&c.Shape.Rate, "rate", 0, "writes a second over all shards, in place of --scale")
 	flags.IntVar(&c.Shape.Tables, "tables", load.Tables, "how many tables: four hot ones, then a Zipf tail")
+	// To find the limit of one hot table (journal/3-uneven-traffic.md).
 	flags.BoolVar(&f.singleTable, "single-table", false, "send every write to one table")
 	flags.StringVar(&c.TablePrefix, "table-prefix", "bench", "the tables are PREFIX_000, PREFIX_001, ...")
 	flags.StringVar((*string)(&c.Shape.Names), "names", string(load.Mixed), "how writes are named: key, producer or mixed")
+	// Choose kafka to time and check that door (journal/r2-5-kafka.md).
 	flags.StringVar(&c.Door, "door", bench.HTTP, "send the writes by http, or as the batches of idempotent kafka producers")
+	// To check the order of a producer that has several batches in flight. No journal entry covers the flag: see docs/bench.md.
 	flags.IntVar(&c.KafkaProducers, "kafka-producers", 0, "the depots share this many producers, whose batches must land in order (default: one each)")
+	// To see whether a result holds under a load that is less even (journal/3-uneven-traffic.md).
 	flags.StringSliceVar(&f.traffic, "traffic", nil, fmt.Sprintf("make the load uneven, with any of %v", load.AllTraffic))
+	// To include the cost of a token and a TLS connection for each depot (journal/r2-5-connections.md).
 	flags.BoolVar(&f.realDepots, "real-depots", false, "give each depot its own token and connection; a tenth take a second to send each body")
 	flags.IntVar(&c.Shape.Depots, "depots", 0, "how many depots, over all shards; 30,000 by default")
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "how long to measure; with --faults, by default as long as they take")
 	flags.DurationVar(&c.Warmup, "warmup", 10*time.Second, "load before that, which is checked but not timed")
 	flags.DurationVar(&c.GiveUp, "give-up", time.Minute, "how long after it was due a write is still retried")
+	// To measure a cluster that is offered more than it can take (journal/3-overload.md).
 	flags.BoolVar(&c.Overload, "overload", false, "do not retry a write that got 429, to measure goodput")
+	// To see what clients that give up do to an overloaded cluster (journal/r3-2-overload.md).
 	flags.DurationVar(&c.Impatience, "impatience", 0, "hang up on an attempt after this long, and retry at once on a new connection; 5s in a flood")
+	// This and --flood-cpu are for timing the recovery from an overload (journal/r2-4-overload.md, journal/r3-2-overload.md).
 	flags.Float64Var(&c.Flood.Rate, "flood", 0, "send this many writes a second when the warm-up ends, then the usual load again, and time the recovery")
 	flags.BoolVar(&f.floodCPU, "flood-cpu", false, "like --flood, but all nodes share one node's --node-cores for that time")
 	flags.DurationVar(&c.Flood.Length, "flood-length", 0, "how long the flood lasts; 15s by default")
@@ -104,35 +114,48 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.PlainRate, "plain-rate", 200, "plain commits a second, to compare the waits with; their CPU is in the catalog's and the store's")
 	flags.Float64Var(&c.PlainRate, "floor-rate", 200, "")
 	_ = flags.MarkDeprecated("floor-rate", "use --plain-rate") // it exists
+	// To time and check reads while the cluster takes writes (used in journal/6-benchmarks.md).
 	flags.StringSliceVar(&c.Probes, "probes", nil, fmt.Sprintf("time reads beside the load, any of %v", bench.AllProbes))
 	flags.Float64Var(&c.ProbeRate, "probe-rate", 5, "probes of each kind a second; with faults, 50 by default")
+	// To see what deletes and expiry cost writers (journal/r3-5-mistakes.md).
 	flags.DurationVar(&c.Retention, "retention", 0, "keep the four hot tables' rows for so long, and delete a parcel from the hottest once a second")
+	// To time followers, and see what they cost writers (journal/r2-4-followers.md).
 	flags.IntVar(&c.Followers.Count, "followers", 0, "clients that follow a table each, spread over the nodes; what they get is checked and timed")
 	flags.IntVar(&c.Followers.Tables, "followed-tables", 0, "spread the followers over only so many tables, the hottest first (default: all)")
 	flags.StringVar(&c.Followers.Columns, "followed-columns", "", "the columns that followers ask for, such as parcel,depot (default: all)")
 	flags.Uint64Var(&c.Shape.Seed, "seed", 1, "decides the schedule and random faults; the rows are new in every run")
 	flags.StringVar(&f.shard, "shard", "1/1", "send part I of N of the load, and check that part")
+	// For a load too large for each shard to read back. It compares fewer values, and the time that it saves was not measured. No journal
+	// entry covers it: see docs/bench.md.
 	flags.BoolVar(&f.config.ShareReadBack, "share-read-back", false, "with --shard: read back only a share of the rows, so that all shards together read each once")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this moment (RFC 3339), so that shards begin together")
+	// To check the promises, and time the stalls, while parts of the cluster fail (journal/3-stalls.md).
 	flags.StringSliceVar(&f.faults, "faults", nil, "faults to inject after the warm-up, one after another")
 	flags.DurationVar(&f.faultLength, "fault-length", fault.DefaultLength, "how long each fault lasts")
+	// This and --fault-log are for faults that the benchmark cannot inject, as on other machines. No journal entry covers the flags: see
+	// docs/bench.md.
 	flags.BoolVar(&f.outsideFaults, "outside-faults", false, "check as with --faults while someone else injects them")
 	flags.StringVar(&f.faultLog, "fault-log", "", "like --outside-faults, with their times in this file once the load ends")
 }
 
+// registerCluster adds the flags of the cluster. The switches that are "as for up" are explained in up.go.
 func (f *benchFlags) registerCluster(flags *pflag.FlagSet) {
 	flags.IntVar(&f.up.Nodes, "nodes", 3, "nodes to start")
+	// Makes waits resemble those in a cloud. Off because it only adds delay and processes, so there is no gain to measure. Turn it on for
+	// figures to compare with the journal's (journal/1-baseline.md).
 	flags.BoolVar(&f.cloud, "cloud", false, "three catalog members, and latencies of 25ms (store), 5ms (catalog) and 1ms (peers)")
 	flags.IntVar(&f.up.CatalogMembers, "catalog-members", 1, "1, 3 or 5")
 	flags.DurationVar(&f.up.StoreLatency, "store-latency", 0, "as for up")
 	flags.StringVar(&f.up.StoreProfile, "store-profile", "", "as for up; with --cloud, in place of its store latency")
 	flags.IntVar(&f.up.PackStores, "pack-stores", 0, "as for up")
+	// For this and --store-max-mib, see the store's --max-puts, in store.go.
 	flags.Float64Var(&f.up.StoreThrottle.PutsPerSecond, "store-max-puts", 0, "the store answers 503 SlowDown beyond this many PUTs a second")
 	flags.Float64Var(&f.up.StoreThrottle.MiBPerSecond, "store-max-mib", 0, "the same, beyond this many MiB a second")
 	flags.DurationVar(&f.up.CatalogLatency, "catalog-latency", 0, "as for up; with --catalog, added to a plain commit's swap")
 	flags.DurationVar(&f.up.PeerLatency, "peer-latency", 0, "as for up")
 	flags.StringVar(&f.up.Turns, "turns", "", "as for up")
 	flags.StringVar(&f.up.Binary, "binary", "", "another turntable binary to run as the nodes and the catalog; the store is always this one")
+	// See the same flag in up.go.
 	flags.IntVar(&f.up.NodeCores, "node-cores", 0, "confine each node to this many cores of its own, and all else to the rest (Linux)")
 	flags.StringArrayVar(&f.up.NodeArgs, "node-flag", nil, "a flag for every node, such as --node-flag=--turns=classic; may repeat")
 	flags.StringArrayVar(&f.up.NodeEnv, "node-env", nil, "NAME=VALUE for every node's environment; may repeat")

@@ -45,7 +45,13 @@ func catalogCommand() *cobra.Command {
 	flags.StringVar(&cfg.Listen, "listen", "127.0.0.1:7800", "HOST:PORT for nodes; members talk to each other on the next port")
 	flags.StringSliceVar(&cfg.Members, "members", nil, "HOST:PORT of all 1, 3 or 5 members, in the same order on each (default: only this one)")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "this member's entry in --members (default: --listen)")
+	// Gets a member back without its own data, which is no gain to measure. Off because the catalog is a voter short until the copy is
+	// whole. Give it once, for a member whose disk is damaged or another catalog's, or whose machine is gone
+	// (journal/2-forgetful-catalog-members.md, journal/r4-30-catalog-members-deleted-sound-disks.md).
 	flags.BoolVar(&cfg.Replace, "replace", false, "take the place of the member at this position in --members: set the data in --dir aside and copy from the others")
+	// Starts a catalog that would otherwise wait or refuse, which is no gain to measure. Off because an old disk that votes can lose
+	// acknowledged writes. Give it once, if a member will never return and you know that this disk was not rolled back, or to salvage a
+	// database without its log (journal/2-forgetful-catalog-members.md, journal/r4-30-catalog-members-deleted-sound-disks.md).
 	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote without hearing from the others first, or as the only member start without member/wal; loses writes if this disk is old")
 	flags.Int64Var(&cfg.Quota, "quota", etcd.DefaultQuota, "the most bytes that the database may take; give all members the same")
 	secret.registerMember(flags)

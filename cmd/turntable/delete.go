@@ -59,6 +59,8 @@ func retainCommand() *cobra.Command {
 
 // asksFirst adds --yes. The function that it returns says how to get the user's word.
 func asksFirst(cmd *cobra.Command) func() cli.Consent {
+	// Lets a command run unattended, which is no gain to measure. Off because the question is the last check before data is removed. Give
+	// it in scripts. No journal entry covers the flag; journal/r3-1-deletes-and-restore.md has what a delete's question shows.
 	yes := cmd.Flags().BoolP("yes", "y", false, "don't ask first")
 	return func() cli.Consent { return cli.Consent{Yes: *yes, In: cmd.InOrStdin()} }
 }

@@ -23,14 +23,25 @@ func loadCommand() *cobra.Command {
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
 	}
 	cmd.Flags().StringVarP(&options.Table, "table", "t", "", "the table (default: named after the one file)")
+	// Lets rows land that `load` would take for a repeat, which is no gain to measure. Off so that running a load again doubles nothing.
+	// Give it to load a file twice on purpose, or for a new file that looks like an earlier one (journal/r2-1-load-identity.md).
 	cmd.Flags().StringVar(&options.As, "as", "", "a name that sets this load apart, so that files loaded before are loaded again")
 	cmd.Flags().BoolVar(&options.PartitionColumns, "partition-columns", true, "take a directory named COLUMN=VALUE as a column of the files below it")
 	cmd.Flags().StringVar(&options.Delimiter, "delimiter", "", "what separates a CSV file's fields: one character, or tab (default: tab for .tsv and .tab, else a comma)")
 	cmd.Flags().StringArrayVar(&options.Nulls, "null", nil, "a CSV field that stands for null unless it is quoted, such as NA; may repeat")
+	// For divert, see parseOptions in internal/server/httpapi/forms.go.
 	cmd.Flags().StringVar(&options.BadRows, "bad-rows", "refuse", "refuse, to stop at a bad row; or divert, to keep it as a reject and go on (CSV and NDJSON)")
+	// Lets a load finish that would stop at such a value, which is no gain to measure. Off because it changes values to fit a type that no
+	// one chose. Give it if those digits do not matter (journal/r4-32-inferred-types-changed-values.md).
 	cmd.Flags().BoolVar(&options.AllowRounding, "allow-rounding", false, "go on where an inferred type would round a value, drop its nanoseconds or read 007 as 7")
+	// Lets such a pipe load, which is no gain to measure. Off because a program that dies in mid-line looks the same, and 1200 once landed
+	// as 12. Give it if you know that the input is complete (journal/r4-32-load-stored-a-cut-line.md).
 	cmd.Flags().BoolVar(&options.LastLineIsWhole, "last-line-is-whole", false, "take a pipe's last line even if it has no line end")
+	// Lets a copy of a file carry on its load without doubling rows, which is no gain to measure. Off because the rows of a different file
+	// that looks alike could be skipped. Give it if you know that it is a copy (journal/r4-32-load-depended-on-its-machine.md).
 	cmd.Flags().BoolVar(&options.SameFile, "same-file", false, "take a file for the one with its name and first row that was loaded from another place")
+	// Shows the inferred types while they can still be chosen, which is no gain to measure. Off because it loads nothing. Give it before a
+	// first load into a new table. No journal entry covers it.
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only print the columns that a new table would get; needs no cluster")
 	run := func(ctx context.Context, s *cli.Session, paths []string) error {
 		return s.Load(ctx, options, paths, cmd.InOrStdin())

@@ -104,26 +104,47 @@ func nodeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&config.Name, "name", "", "the name that the API shows (default: its peer address)")
 	flags.StringVar(&config.Listen, "listen", "", "the address to serve clients on (default: 127.0.0.1:7400, or the next port that is free)")
+	// Lets Kafka producers write with no broker. One Java producer made 142,000 to 155,000 rows/s, before stamps made writes wait longer
+	// (journal/r2-5-kafka.md). Off because it opens another port. Turn it on if you have such producers, as `up` always does.
 	flags.StringVar(&config.KafkaListen, "kafka-listen", "", "the address to serve Kafka producers on (default: none)")
+	// Lets all nodes share one address for producers. That gain was not measured. Off because only the operator knows the address, and a
+	// node then hangs up to send a producer elsewhere. Set it behind NAT or a load balancer (journal/r3-5-depots.md).
 	flags.StringVar(&config.KafkaAdvertise, "kafka-advertise", "",
 		"the HOST:PORT to which Kafka producers are sent, behind NAT or a load balancer (default: --advertise and the port of --kafka-listen)")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "the address to serve peers on (default: on 127.0.0.1, 600 above the port of --listen)")
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")
 	flags.StringVar(&config.Store, "store", "", "the store: s3://BUCKET[/PREFIX], or http[s]://HOST:PORT[/BUCKET[/PREFIX]]")
+	// Gives engines short-lived store keys that open no more than their token does. That gain was not measured, and it has not run against
+	// Amazon's STS. Off because a store that ignored the session policy would hand out all of a node's rights. Set it if engines use a
+	// store whose STS obeys that policy. The bundled store needs no role (journal/r3-6-store-keys.md).
 	flags.StringVar(&config.EngineRole, "engine-role", "",
 		"the ARN of a role to assume for outside engines' keys, on any store but the bundled one (default: engines bring their own keys)")
+	// With imitated S3 and S3 Express, pack stores took p99 from 101-104 ms to 44-47, and a month's bill from $3,900 to $1,720
+	// (docs/sizing-and-cost.md). That was before stamps, and was not measured again. Off because it needs three more stores in three
+	// zones, and has not run on AWS. Turn it on where zonal storage is quicker or cheaper than the main store
+	// (journal/r3-3-pack-stores.md).
 	flags.StringSliceVar(&config.PackStores, "pack-stores", nil,
 		"three stores for the packs, one in each zone, the same on all nodes; a pack is durable once two have it (default: --store alone)")
 	flags.StringVar(&config.Token, "token", "", "the admin token (default: derived from the secret); set it as TURNTABLE_TOKEN")
+	// Classic turns are plain Ricart-Agrawala. They saved a little of the catalog's CPU, 1.0-1.2 ms a write against 1.3-1.4, but are off
+	// because the hottest table's p99 was 1,324-2,094 ms against 79-85. Those figures are from before groups and stamps. Choose classic
+	// only to compare the two (journal/3-ways-of-taking-turns.md).
 	flags.StringVar(&turns, "turns", string(commit.Shared), "how nodes take turns, the same on all: shared, or classic")
 	registerGroups(flags, &config.Groups)
 	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")
+	// With imitated S3, a budget of 60 took a month's bill from $3,900 to $1,250, and p99 from 101-104 ms to 138-139. With pack stores,
+	// 120 gave $1,060 and 55-58 ms (docs/sizing-and-cost.md). That was before stamps, with which a write waits for two of the budget's
+	// gaps. Off because writes wait longer. Set it on a store that charges by the request (journal/r2-3-uploads.md).
 	flags.Float64Var(&config.PutBudget, "put-budget", 0,
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
 	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
+	// Saves each write a second wait for the store. With imitated S3 the median wait was 73 ms before stamps and 132-145 with them, which
+	// compares two builds, and not this flag (journal/r4-35-costs.md). Off because a catalog that is rolled back or lost can then cost
+	// acknowledged writes. Turn it on, on all nodes, only for a replicated catalog that will never be put back from a snapshot
+	// (journal/r4-30-catalog-rolled-back-by-a-moment.md, journal/r4-30-lost-catalog-costs-the-last-writes.md).
 	flags.BoolVar(&config.TrustCatalog, "trust-catalog", false,
 		"acknowledge without waiting for evidence in the store; quicker, but a catalog that is rolled back by a moment can then lose writes unnoticed, and a lost one costs the last writes")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
@@ -131,11 +152,17 @@ func nodeCommand() *cobra.Command {
 		"the unit of time in which garbage collection waits, the same on all nodes; below the default, keys are remembered for less than the promised 15 minutes")
 	flags.DurationVar(&config.EraseWithin, "erase-within", maintain.DefaultEraseWithin,
 		"how soon the values of removed rows and dropped columns and tables are gone from the store, the same on all nodes; at least 120 epochs")
+	// Lets the cluster's two settings change, which is no gain to measure. Off because one node's mistaken flag would shorten a promise
+	// for all. Give it for one start, after stopping every node (journal/r4-29-one-node-changed-settings.md).
 	flags.BoolVar(&config.ChangeSettings, "change-settings", false,
 		"make this node's --epoch-length and --erase-within the cluster's; refused while a node with others runs")
+	// These two let one machine imitate a cluster's distances. They are off because they only add delay, so there is no gain to measure.
+	// Set them for benchmarks and tests. No journal entry is about them, but journal/1-baseline.md uses them.
 	flags.DurationVar(&config.CatalogLatency, "catalog-latency", 0, "imitate distance: add this to each catalog request")
 	flags.DurationVar(&config.PeerLatency, "peer-latency", 0, "imitate distance: add this to each round trip between nodes")
 	profiles.register(flags)
+	// Lets a node serve other machines without a certificate. What that saves was not measured. Off because tokens and rows could be
+	// overheard. Turn it on behind a proxy that does the TLS. No journal entry covers it: see docs/security.md.
 	flags.BoolVar(&plaintext, "allow-plaintext", false, "serve plain HTTP beyond loopback, where tokens and rows can be overheard")
 	secret.registerMember(flags)
 	etcd.register(flags)

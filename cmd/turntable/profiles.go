@@ -14,6 +14,8 @@ import (
 type profileFlags struct{ address string }
 
 func (p *profileFlags) register(flags *pflag.FlagSet) {
+	// Shows where a server's CPU and memory go, which is no gain to measure. Off because anyone who reaches the port may ask. Turn it on
+	// while you look into a problem. The journal has only a verdict on that risk (K72 in journal/r4-35-verdicts.md).
 	flags.StringVar(&p.address, "debug-listen", "", "an address to serve Go profiles on, without authentication")
 }
 

@@ -42,6 +42,8 @@ func rejectsCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&q.After, "after", 0, "only those of the versions above this")
 	cmd.Flags().Int64Var(&q.Limit, "limit", 0, "at most so many; 0 for all")
 	cmd.Flags().BoolVar(&records, "records", false, "print only the records, each followed by a newline, and CSV below its header")
+	// Turns rejects into rows without losing or doubling any, which is no gain to measure. Off because it writes and deletes, where the
+	// command otherwise only shows. Give it once the table can take those rows (journal/r4-32-rejects-were-lost-when-reloaded.md).
 	cmd.Flags().BoolVar(&resend, "resend", false, "send them again, and delete those that have landed as rows or as new rejects")
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
 		if resend && (records || q.Limit != 0) {

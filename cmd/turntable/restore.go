@@ -74,8 +74,14 @@ func restoreCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd.Flags())
+	// Mends a catalog in place, which is no gain to measure. Off so that a mistaken address changes no catalog that has data. Give it when
+	// the catalog and the store no longer agree, with every node stopped (journal/r4-30-restore-destroys-live-catalog.md).
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "restore into a catalog that is not empty, and keep what is newer there")
+	// Brings back all that is left, which is no gain to measure. Off so that nothing is given up unnoticed. Give it once you have read
+	// what the restore says is lost, and have no copy to put back (journal/r4-30-restore-loses-silently.md).
 	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "go on although something is lost or undone")
+	// Saves setting each rule again, which was not measured. Off because a rule that was lifted in a lost version would take rows at once.
+	// Give it if you know that the restored rules are still the ones that you want (journal/r3-1-deletes-and-restore.md).
 	cmd.Flags().BoolVar(&options.KeepRetention, "keep-retention", false, "confirm the restored retention rules, which are otherwise turned off")
 	registerGroups(cmd.Flags(), &options.Groups)
 	options.Groups, cmd.Flag("groups").Usage = 0, "how many turns the tables are divided among, the same as on all nodes (default: as before)"

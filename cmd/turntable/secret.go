@@ -25,6 +25,8 @@ func (s *secretFlags) register(flags *pflag.FlagSet) {
 // registerMember adds the flags of a command that talks to peers or to the bundled catalog.
 func (s *secretFlags) registerMember(flags *pflag.FlagSet) {
 	s.register(flags)
+	// With these three, members are admitted by your own authority. That gain was not measured. Off because such files must be handed out
+	// and renewed. Give them if you must issue certificates yourself (journal/1-one-secret.md).
 	flags.StringVar(&s.member.Certificate, "member-cert", "", "a certificate to show to nodes and catalog members, instead of one derived from the secret")
 	flags.StringVar(&s.member.Key, "member-key", "", "that certificate's key")
 	flags.StringVar(&s.member.Authority, "member-ca", "", "the authority that signs members' certificates")

@@ -14,6 +14,8 @@ import (
 type servingFlags struct{ files trust.Files }
 
 func (s *servingFlags) register(flags *pflag.FlagSet) {
+	// TLS keeps tokens and rows from being overheard. That gain was not measured; journal/r2-5-connections.md has what it costs. Off
+	// because it needs a certificate that clients trust. Turn it on whenever clients are on other machines.
 	flags.StringVar(&s.files.Certificate, "tls-cert", "", "serve clients over TLS, with this certificate")
 	flags.StringVar(&s.files.Key, "tls-key", "", "that certificate's key")
 }

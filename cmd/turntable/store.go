@@ -67,10 +67,18 @@ func storeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&listen, "listen", "127.0.0.1:7900", "the address to serve S3 on")
 	flags.StringVar(&config.Dir, "dir", "./turntable-store", "where the objects are kept")
+	// Gets the sound objects out of a damaged log, which is no gain to measure. Off because the damaged records' objects are lost. Give it
+	// once, if the store refuses to start and you have no copy of its directory (journal/r4-30-damaged-log-record.md).
 	flags.BoolVar(&config.AcceptLoss, "accept-loss", false, "start although records of the log are damaged, and give up their objects")
+	// This and --store-profile make a benchmark on one machine wait as it would for cloud storage. They are off because they only add
+	// delay, so there is no gain to measure. Set one for benchmarks and tests (journal/r2-3-measuring-cost.md).
 	flags.DurationVar(&config.Latency, "latency", 0, "imitate cloud storage: add this to each request at the median, and five times this at p99")
 	flags.StringVar(&config.Profile, "store-profile", "", "in place of --latency: s3 imitates S3 Standard, and s3-express S3 Express One Zone")
+	// Lets a store with the s3-express profile be a main store, which is no gain to measure. Off because real directory buckets list in no
+	// order (journal/r3-3-pack-stores.md), and tests must meet that. Turn it on for such a main store. No journal entry covers the flag.
 	flags.BoolVar(&config.OrderedListings, "ordered-listings", false, "list in order even with s3-express, as a main store must")
+	// This and --max-mib show how a cluster copes with a store that throttles. They are off because they only refuse requests, so there is
+	// no gain to measure. Set them for tests of overload (journal/r2-4-overload.md).
 	flags.Float64Var(&config.Throttle.PutsPerSecond, "max-puts", 0, "imitate a store that throttles: answer 503 SlowDown beyond this many PUTs a second")
 	flags.Float64Var(&config.Throttle.MiBPerSecond, "max-mib", 0, "the same, beyond this many MiB a second")
 	flags.StringVar(&config.Keys.Access, "access-key", "", "the access key that may read and write")

@@ -65,15 +65,26 @@ func upCommand() *cobra.Command {
 	flags.Int64Var(&cfg.CatalogQuota, "catalog-quota", etcd.DefaultQuota, "the most bytes that the catalog's database may take")
 	flags.StringVar(&cfg.Dir, "dir", up.DefaultDir, "where all data goes, and one log file for each process")
 	flags.IntVar(&cfg.BasePort, "base-port", up.DefaultBasePort, "the first node's HTTP port, and the first of the 1000 that may be used; 0 picks a free one")
+	// See the node's --turns, in node.go.
 	flags.StringVar(&cfg.Turns, "turns", "", "how nodes take turns: classic or shared (default shared)")
+	// For this and --store-profile, see the store's --latency, in store.go.
 	flags.DurationVar(&cfg.StoreLatency, "store-latency", 0, "imitate cloud storage: the median added to a store request, with five times that at p99")
 	flags.StringVar(&cfg.StoreProfile, "store-profile", "", "in place of --store-latency: s3 imitates S3 Standard, and s3-express the latency of S3 Express")
+	// See the node's --pack-stores, in node.go. Here all stores share one machine, so turn it on only to try or to measure them.
 	flags.IntVar(&cfg.PackStores, "pack-stores", 0, "3 keeps the packs in three more stores, which imitate S3 Express if the main store has any latency")
+	// For this and --peer-latency, see the node's flags, in node.go.
 	flags.DurationVar(&cfg.CatalogLatency, "catalog-latency", 0, "round trip added between a node and the catalog")
 	flags.DurationVar(&cfg.PeerLatency, "peer-latency", 0, "round trip added between nodes")
+	// Lets a test cut single links, which is no gain to measure. Off because it needs Linux. Turn it on to cut links with a firewall. No
+	// journal entry covers it: see docs/bench.md.
 	flags.BoolVar(&cfg.OwnAddresses, "own-addresses", false, "give each process its own 127.x.y.z address, so that a firewall can cut any link (Linux)")
+	// Makes nodes behave as on small machines, which is no gain to measure. Off because it needs Linux, and keeps nodes from idle cores.
+	// Set it to measure what a node of that size can carry (journal/r2-3-measuring-cost.md).
 	flags.IntVar(&cfg.NodeCores, "node-cores", 0, "confine each node to this many cores of its own, and the other parts to the rest (Linux)")
+	// See --tls-cert, in serving.go. Off here because `up` listens only on loopback. Turn it on to try or to measure clients over TLS.
 	flags.BoolVar(&cfg.TLS, "tls", false, "serve HTTPS, with a certificate whose authority is in DIR/certs/ca.pem")
+	// Gives a newcomer rows to look at, which is no gain to measure. Off because it makes tables and keeps writing to them. Turn it on for
+	// a first try. No journal entry covers it.
 	flags.BoolVar(&withDemo, "demo", false, "keep a few freight tables filling, so that there is something to look at")
 	secret.register(flags)
 	cmd.MarkFlagsMutuallyExclusive("tls", "demo")

@@ -25,6 +25,7 @@ import (
 const progressGap = 5 * time.Second
 
 // Config describes one run.
+// The switches that are off by default are explained at their flags, in cmd/turntable/bench.go.
 type Config struct {
 	Nodes []Node
 	Token string

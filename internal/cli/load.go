@@ -30,6 +30,7 @@ func tableFor(paths []string) (string, error) {
 }
 
 // LoadOptions is the flags of the command load.
+// The switches that are off by default are explained at their flags, in cmd/turntable/load.go.
 type LoadOptions struct {
 	Table, As, Delimiter           string
 	BadRows                        string // "divert", or else "refuse" or nothing

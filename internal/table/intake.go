@@ -13,6 +13,8 @@ import (
 // if the table has had neither since, so a stale copy can delay a write but never misplace a value.
 type Intake struct {
 	// Rescue, unless it is 0, is the optional json column that takes unknown fields.
+	// It keeps rows that would be refused, a gain that was not measured. Off because a misspelt field then goes unnoticed. Set it if
+	// senders may get new fields before the table does (journal/r3-5-dirty-rows.md).
 	Rescue FieldID
 	// Renamed has the names that columns have had, and that no column has taken since.
 	Renamed []EarlierName

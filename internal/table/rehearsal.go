@@ -6,6 +6,8 @@ import "github.com/turntable-db/turntable/internal/format/pb"
 
 // The tag makes the "next release" that test/upgrade rolls a cluster to. It has one more format
 // than any real release, in which each record has a field that those do not know.
+// That lets upgrades be tested before there is a next release, which is no gain to measure. The tag is off because no real release can
+// read its extra format. Use it, and "hasty" below, only in tests (journal/r2-2-rolling-upgrades.md).
 const rehearsedFormats = 1
 
 // rehearsal is set by the linker. "hasty" makes a faulty release, which does not wait for the

@@ -118,6 +118,11 @@ class Client:
         """Returns the names of the tables that the token may read."""
         return [table["name"] for table in self._json("GET", "/v1/tables")["tables"]]
 
+    # in_pieces lets a frame that landed in part carry on without doubling rows, which is no gain to measure. Off because pieces do not
+    # land together. Pass it when an error's name has it, or if a node finds a frame too large (journal/r2-5-backfill.md,
+    # journal/r4-32-a-frame-landed-in-two-forms.md).
+    # divert lets the good rows land, a gain that was not measured. Off because success then no longer means that every row is in the
+    # table. Pass it if you cannot correct a row and send it again (journal/r3-1-rejects.md).
     def append(self, table, rows, *, key=None, producer=None, sequence=None, in_pieces=False, divert=False, generation=None):
         """Writes rows, all or none, and returns a Receipt once they are durable.
 

@@ -22,6 +22,7 @@ import (
 const Stdin = "-"
 
 // Loader loads files into one table.
+// The switches that are off by default are explained at their flags, in cmd/turntable/load.go.
 type Loader struct {
 	Client *client.Client
 	Table  string

@@ -37,6 +37,7 @@ import (
 const DefaultQuota = 8 << 30
 
 // Config describes one member.
+// The switches that are off by default are explained at their flags, in cmd/turntable/catalog.go.
 type Config struct {
 	Dir string
 	// Listen is the HOST:PORT for clients. Members talk to each other on the next port.

@@ -35,6 +35,7 @@ var EngineAccess = store.Access{
 }
 
 // Config describes a store.
+// The switches that are off by default are explained at their flags, in cmd/turntable/store.go.
 type Config struct {
 	Dir  string
 	Keys Keys

@@ -22,6 +22,7 @@ import (
 )
 
 // Config describes a cluster. Only Dir is needed.
+// The switches that are off by default are explained at their flags, in cmd/turntable/up.go.
 type Config struct {
 	Binary         string // the turntable command; by default the running one
 	StoreBinary    string // by default Binary
@@ -41,6 +42,7 @@ type Config struct {
 	// TLS makes the nodes serve HTTPS, with a certificate that is made in Dir.
 	TLS bool
 	// WithoutNodes starts only the catalog and the store, and writes no cluster.json.
+	// It is for `restore` and tests, and off because such a cluster serves no one. It has no measured gain and no journal entry.
 	WithoutNodes bool
 	// Secret is by default the one kept in Dir, which is made on the first run.
 	Secret string

@@ -26,6 +26,7 @@ const (
 )
 
 // Options are what an operator has confirmed.
+// The switches that are off by default are explained at their flags, in cmd/turntable/restore.go.
 type Options struct {
 	// Overwrite allows a catalog that is not empty.
 	Overwrite bool

@@ -102,9 +102,13 @@ func (h *handler) parseOptions(r *http.Request, f *form) (err error) {
 		}
 		return given == word
 	}
+	// unknown=ignore lets rows land that have fields which are no columns. That gain was not measured. Off because such a field is usually
+	// a misspelling, and its values are dropped. Use it for a sender whose extra fields no one needs (journal/r2-5-what-people-send.md).
 	if relaxed("unknown", "ignore") {
 		f.options = append(f.options, rows.IgnoreUnknown)
 	}
+	// bad_rows=divert lets the good rows land beside a bad one. That gain was not measured over HTTP. Off because a 200 then no longer
+	// means that every row is in the table. Use it for a sender that cannot correct a row and send it again (journal/r3-1-rejects.md).
 	f.diverts = relaxed("bad_rows", "divert")
 	if err != nil || !f.diverts {
 		return err

@@ -24,6 +24,10 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	p := parseParameters(r)
 	q, mediaType := scanQuery(p), accepted(r.Header)
 	q.Generation = r.Header.Get(generationHeader)
+	// follow=true sends new rows as they land. With 5,000 followers they came within 123-128 ms at p99 (docs/benchmarks.md), before reads
+	// waited for stamps. Off because the answer then never ends. Use it in place of polling (journal/r2-4-followers.md).
+	// marks=true lets a follower resume, which is no gain to measure. Off because every reader would have to skip the marks. Use it if the
+	// follower must outlive a broken stream (journal/4-following.md).
 	follow, marks := p.flag("follow"), p.flag("marks")
 	if marks && !follow {
 		p.fail("marks=true needs follow=true")
@@ -31,6 +35,8 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	if follow && mediaType != ndjsonType {
 		p.fail("follow=true needs Accept: %s", ndjsonType)
 	}
+	// Row ids let a broken read go on at the same row. That gain was not measured. Off because they add a column, of about 25 bytes a row.
+	// Ask for them if a read is too long to start again, as the Go client does (journal/r4-31-reads-resumed-by-count.md).
 	if q.WithRowID = r.Header.Get(rowIDsHeader) == "true"; q.WithRowID && follow {
 		p.fail("%s is not for follow=true, which resumes from its marks", rowIDsHeader)
 	}

@@ -79,6 +79,8 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 }
 
 // vend adds keys to a load's answer, if the engine has asked for them.
+// They spare an engine keys of its own, which would open more than its token does. That gain was not measured. Iceberg's protocol leaves
+// it to the engine to ask, and one should unless it has its own keys (journal/r3-6-store-keys.md).
 func (s *Server) vend(r *http.Request, id table.ID, name string, result *loadResult) error {
 	if !strings.Contains(strings.Join(r.Header.Values("X-Iceberg-Access-Delegation"), ","), "vended-credentials") {
 		return nil

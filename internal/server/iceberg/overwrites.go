@@ -27,6 +27,9 @@ import (
 var errUnknownSource = errors.New("the table has changed between Spark's loads of it, and the commit does not say which of them its statement read")
 
 // Two of Spark's settings, which docs/iceberg.md gives, tell what its requests would not show.
+// With both, a TRUNCATE lands beside appenders, and an overwrite with no rows is checked like any other. That gain was not measured. They
+// are off until Spark sends them, since its cache is on by default and a node cannot see that. Set both whenever Spark changes rows with
+// cache-enabled false, and never send the header otherwise (journal/r4-31-truncate-beside-appenders.md).
 const (
 	// cacheHeader repeats the setting cache-enabled.
 	cacheHeader = "X-Turntable-Cache-Enabled"

@@ -51,6 +51,7 @@ import (
 )
 
 // Config is everything that a node is told. It learns of its peers from the catalog.
+// The switches that are off by default are explained at their flags, in cmd/turntable/node.go.
 type Config struct {
 	Name           string // defaults to its peer address
 	Listen         string

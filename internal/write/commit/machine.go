@@ -39,6 +39,7 @@ type Mode string
 
 const (
 	// Classic is plain Ricart-Agrawala: one claim for each swap, of the holder's own writes.
+	// See --turns in cmd/turntable/node.go for why it is not the default.
 	Classic Mode = "classic"
 	// Shared keeps a turn until another claim comes, and swaps everyone's writes in it.
 	Shared Mode = "shared"
