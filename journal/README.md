@@ -205,6 +205,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
 - [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
+- [A rebooted catalog member waited for ever beside one that was copying](r4-30-a-learner-kept-its-lost-leader.md)
 - [Deletes on a slow store got 504 for minutes after it had restarted](r4-30-looks-outlasted-a-store-restart.md)
 - [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)

@@ -37,6 +37,8 @@ type standing struct {
 	Catalog uint64 // etcd's id of the catalog that its disk belongs to, if it knows
 	Members int    // how many members it was told that there are
 	Remains bool   // its disk has data of a catalog, even if Position is empty
+	Copying bool   // it runs as a learner, or did until a moment ago
+	Voters  int    // how many members vote, as far as it knows, if it runs and is not copying
 }
 
 type decision int
@@ -87,13 +89,17 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 		return wait, nil // the silent one may hold the only copy of a write
 	}
 
+	// A learner is no help to a quorum. But it does not know at once that it has been given a vote, so the others must agree.
+	allMayVote := slices.ContainsFunc(all, func(s *standing) bool {
+		return s.Running && !s.Copying && (s.Voters == 0 || s.Voters >= len(all))
+	})
 	running, blank, first := 0, 0, true
 	for i, s := range all {
 		founders = append(founders, s.Process)
 		order := s.Position.compare(me.Position)
-		if s.Running {
+		if s.Running && (!s.Copying || allMayVote) {
 			running++
-		} else if s.Position == (position{}) && !s.Remains {
+		} else if !s.Running && s.Position == (position{}) && !s.Remains {
 			blank++
 		}
 		if ahead := order > 0 || order == 0 && i < self; ahead && !s.Running {
@@ -160,7 +166,15 @@ func (m *Member) currentStanding() (s standing, err error) {
 	defer m.mu.Unlock() // also keeps the log from being read many times at once
 	if s = m.standing; m.etcd != nil {
 		s.Catalog = uint64(m.etcd.Server.Cluster().ID())
-		if s.Led = m.etcd.Server.Lead() != 0; !s.Led {
+		if s.Copying = m.disk.seal() == learning; !s.Copying {
+			for _, member := range m.etcd.Server.Cluster().Members() {
+				if !member.IsLearner {
+					s.Voters++
+				}
+			}
+		}
+		// A learner never calls an election, and so never finds that its leader has gone.
+		if s.Led = !s.Copying && m.etcd.Server.Lead() != 0; !s.Led {
 			var l raftLog
 			l, err = m.disk.readLog()
 			s.Position = l.end

@@ -86,6 +86,22 @@ func TestMemberInDoubtWaitsForASilentOne(t *testing.T) {
 	}
 }
 
+func TestALearnerCountsForAQuorumOnlyIfItMayHaveAVote(t *testing.T) {
+	for voters, want := range map[int]decision{2: resume, 3: wait, 0: wait} {
+		all := []*standing{
+			{Process: "me", Position: position{2, 5}},
+			{Position: position{2, 9}, Running: true, Voters: voters},
+			{Running: true, Copying: true},
+		}
+		if d, _ := decide(0, all); d != want {
+			t.Errorf("with %d voters: decision %d, want %d", voters, d, want)
+		}
+	}
+	if d, _ := decide(0, []*standing{{Process: "me"}, {}, {Running: true, Copying: true}}); d != wait {
+		t.Errorf("beside an unfinished copy: decision %d", d)
+	}
+}
+
 func TestOnlyTheProcessThatWasSeenEmptyJoinsAFounding(t *testing.T) {
 	founder := &standing{Process: "a", Running: true, Founders: []string{"a", "b", "c"}}
 	if d, _ := decide(1, []*standing{founder, {Process: "b"}, nil}); d != found {
