@@ -69,6 +69,10 @@ func New(c Config) (*Client, error) {
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: 90 * time.Second,
 		}}
 	}
+	// After a 301 or 302 net/http would send a GET, whose answer could pass for that to a change.
+	direct := *c.HTTPClient
+	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	c.HTTPClient = &direct
 	client := &Client{config: c, next: rand.IntN(len(c.URLs)), generations: map[string]string{}}
 	for _, raw := range c.URLs {
 		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {

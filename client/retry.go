@@ -199,6 +199,9 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 	if decodeAnswer(response, refusal) != nil || refusal.Code == "" {
 		// A proxy answered, not a node.
 		refusal = &Error{Detail: fmt.Sprintf("%s answered %s", n.url, response.Status)}
+		if to := response.Header.Get("Location"); to != "" {
+			refusal.Detail += fmt.Sprintf(", and redirects are not followed: it leads to %.200q", to)
+		}
 	}
 	refusal.Status = response.StatusCode
 	return parseRetryAfter(response.Header.Get("Retry-After")), refusal

@@ -174,6 +174,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
 - [A Kafka producer without idempotence was reordered when nodes joined](r4-29-plain-producer-reordered.md)
 - [A join moved the partitions of Kafka producers without idempotence](r4-29-kafka-partitions-stay.md)
+- [kafka-python is stuck for good after its delivery timeout](r4-29-kafka-python-after-its-delivery-timeout.md) (open)
 - [One refusal blocked a plain Kafka producer's partition](r4-29-plain-producer-stuck.md)
 - [A repeat got wrong counts, or was refused](r4-29-repeat-got-wrong-counts.md)
 - [A repeat outlived its key, and landed again](r4-29-repeat-outlived-its-key.md)
@@ -205,6 +206,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A full store could not be emptied, and kept nodes from starting](r4-30-full-store.md)
 - [A filter on the drop of a column was ignored](r4-30-ignored-parameters.md)
 - [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
+- [A move of the packs made an old catalog pass for the current one](r4-30-a-move-hid-an-old-catalog.md)
+- [Nodes stayed with a pack store that had been replaced by its copy](r4-30-a-pack-store-replaced-by-its-copy.md)
 - [A rebooted catalog member waited for ever beside one that was copying](r4-30-a-learner-kept-its-lost-leader.md)
 - [Deletes on a slow store got 504 for minutes after it had restarted](r4-30-looks-outlasted-a-store-restart.md)
 - [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
@@ -290,6 +293,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [More values were changed on their way in](r4-32-more-values-changed-on-the-way.md)
 - [`load` stored wrong numbers from DuckDB's Parquet, and took a shortened file for whole](r4-32-parquet-was-misread.md)
 - [The documented way to reload rejects destroyed them](r4-32-rejects-were-lost-when-reloaded.md)
+- [Behind a redirect, commands confirmed changes that were never made](r4-32-redirects-passed-for-success.md)
 - [After a fork, the Python client took other processes' answers](r4-32-python-client-after-a-fork.md)
 - [Five small things that had no case](r4-32-seen-by-hand.md)
 - [A client's token became the admin token](r4-33-a-clients-token-became-admin.md)

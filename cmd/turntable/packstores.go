@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/maintain/backup"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
 )
 
 func packStoresCommand() *cobra.Command {
@@ -50,6 +51,9 @@ func packStoresCommand() *cobra.Command {
 			}
 			if len(now.Unreadable) > 0 {
 				return fmt.Errorf("the catalog's copy of the tables with the ids %v is damaged, so it is not known which packs they need", now.Unreadable)
+			}
+			if err := rollback.Check(ctx, b.catalog, b.store); err != nil { // An old catalog's tails say nothing of the newest packs.
+				return err
 			}
 			return b.packs.Replace(ctx, args[0], args[1], now.Tables)
 		}), with(&cobra.Command{

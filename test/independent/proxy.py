@@ -5,6 +5,8 @@ import contextlib
 import http.client
 import http.server
 import random
+import subprocess
+import sys
 import threading
 import time
 
@@ -19,7 +21,21 @@ def damaged(content):
     return content[:place] + bytes([content[place] ^ 4]) + content[place + 1:]
 
 
-class StoreProxy(http.server.ThreadingHTTPServer):
+class StoreProxy:
+    """It has a process of its own. Beside the clients' threads it would accept connections too slowly, and be a fault that never ends."""
+
+    def __init__(self, store_url):
+        self._process = subprocess.Popen([sys.executable, "-B", __file__, store_url], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.url = self._process.stdout.readline().strip()
+
+    def _set_harm(self, harm):
+        print(harm or "", file=self._process.stdin, flush=True)
+        self._process.stdout.readline()
+
+    harm = property(fset=_set_harm)
+
+
+class Server(http.server.ThreadingHTTPServer):
     """It keeps the Host header, so signatures stay valid."""
 
     request_queue_size = 512
@@ -91,3 +107,11 @@ class SlowLinks:
                 await asyncio.gather(copy(reader, requests, lambda: self.late.get(name, 0)), copy(answers, writer, lambda: 0))
 
         asyncio.run_coroutine_threadsafe(asyncio.start_server(relay, *listen.split(":")), self._loop).result()
+
+
+if __name__ == "__main__":
+    server = Server(sys.argv[1])
+    print(server.url, flush=True)
+    for line in sys.stdin:  # which ends with the scenario
+        server.harm = line.strip() or None
+        print(flush=True)

@@ -118,6 +118,10 @@ func (s *Stores) Replace(ctx context.Context, old, next string, tables []table.S
 	if err != nil {
 		return err
 	}
+	if next != old && vetted[i].Name == v.list[i].Name { // Nodes know a store by its name, and keep their own address for it.
+		return fmt.Errorf("running nodes would take %s for %s, and stay with that one: give an empty store, at a new address. "+
+			"If the store has only moved, change --pack-stores and restart the nodes instead", next, old)
+	}
 	kept, err := packsIn(ctx, slices.Delete(slices.Clone(v.zones), i, i+1)...)
 	if err != nil {
 		return err
@@ -148,6 +152,10 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 		return errors.New("no node has ever started on this catalog; give the first one --pack-stores")
 	}
 	if err := rollback.CheckOwn(ctx, c, main); err != nil {
+		return err
+	}
+	// The move raises the epoch, after which nothing would show that the catalog had gone back.
+	if err := rollback.Check(ctx, c, s.Over(main)); err != nil {
 		return err
 	}
 	if err := s.noteList(ctx, v); err != nil { // An earlier run may have been cut short before its note.
