@@ -47,6 +47,9 @@ type Write struct {
 	// Generation is set in an UnknownOutcomeError, and says which table the write was sent to. A repeat
 	// is looked for in that table first, even if another has taken its name. Save it with the write's name.
 	Generation string
+	// Within ties the parts of one job to one table. It is any generation of that table, and once another
+	// has taken the name, the write fails with the code table_altered.
+	Within string
 }
 
 // Receipt says that a write is durable, and readable on every node.
@@ -142,6 +145,11 @@ func (c *Client) writeToOneTable(ctx context.Context, table string, header http.
 		if w.Generation, err = c.generationToWrite(ctx, table, callersName); err != nil {
 			return receipt, false, err
 		}
+		if w.Within != "" && w.Generation != "" && tableOf(w.Within) != tableOf(w.Generation) {
+			return receipt, false, &Error{
+				Status: http.StatusConflict, Code: "table_altered", Outcome: "not_written", Detail: "another table has taken the name " + table,
+			}
+		}
 	}
 	r := &request{method: http.MethodPost, path: tablePath(table) + "/rows", header: header.Clone(), body: w.Body, into: &receipt}
 	if w.Generation != "" {
@@ -159,6 +167,11 @@ func (c *Client) writeToOneTable(ctx context.Context, table string, header http.
 		return receipt, false, &UnknownOutcomeError{Write: w, Err: err}
 	}
 	return receipt, Code(err) == "table_erased" && !repeat, err
+}
+
+func tableOf(generation string) string {
+	id, _, _ := strings.Cut(generation, ".")
+	return id
 }
 
 // LastSequence returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones

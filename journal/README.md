@@ -174,6 +174,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
 - [A Kafka producer without idempotence was reordered when nodes joined](r4-29-plain-producer-reordered.md)
 - [A join moved the partitions of Kafka producers without idempotence](r4-29-kafka-partitions-stay.md)
+- [A load or a large frame was split over two tables](r4-29-pieces-straddled-two-tables.md)
+- [A repeated delete was refused once its column was renamed](r4-29-repeated-delete-after-a-rename.md)
 - [kafka-python is stuck for good after its delivery timeout](r4-29-kafka-python-after-its-delivery-timeout.md) (open)
 - [One refusal blocked a plain Kafka producer's partition](r4-29-plain-producer-stuck.md)
 - [A repeat got wrong counts, or was refused](r4-29-repeat-got-wrong-counts.md)

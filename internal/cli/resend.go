@@ -140,7 +140,10 @@ func (r *resender) flush(ctx context.Context) error {
 		return nil
 	}
 	r.sequences[p.series]++
-	w := client.Write{Body: p.body, Format: client.NDJSON, Divert: true, Series: p.series, Sequence: r.sequences[p.series], Generation: r.table.Generation}
+	w := client.Write{
+		Body: p.body, Format: client.NDJSON, Divert: true, Series: p.series, Sequence: r.sequences[p.series],
+		Generation: r.table.Generation, Within: r.table.Generation,
+	}
 	if p.form.isCSV {
 		w.Format = client.CSV
 	}

@@ -208,7 +208,7 @@ class Client:
             return {}  # The write is refused too, unless it repeats one that has landed.
 
     def _write_pieces(self, table, frame, own, generation, made_up):
-        name, receipts = {**own, "in_pieces": True}, []
+        name, receipts, sent_to = {**own, "in_pieces": True}, [], []
         # Once its own name has landed, a write is complete, and no piece of it can be new.
         complete = not made_up and self._has_landed(table, own, generation)
 
@@ -219,7 +219,8 @@ class Client:
                 piece = _with_generation(piece, generation)
                 if complete and "series" in piece and self._has_landed(table, _piece_name(own, piece["sequence"]), generation) is False:
                     raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
-                receipts.append(self._write(table, ARROW, frames.piece(frame, start, end), piece))
+                receipts.append(self._write(table, ARROW, frames.piece(frame, start, end), piece, within=sent_to[0] if sent_to else None))
+                sent_to.append(piece.get("generation"))
             except (OutcomeUnknown, Unavailable, Refused) as error:
                 name.update(_with_generation(name, generation or piece.get("generation")))
                 if not start and not isinstance(error, OutcomeUnknown):
@@ -256,16 +257,19 @@ class Client:
             return False
         return True
 
-    def _write(self, table, content_type, body, name, query="", made_up=False):
+    def _write(self, table, content_type, body, name, query="", made_up=False, within=None):
         """Returns a Receipt, and leaves in name the generation that the write was sent to.
 
         All attempts are tied to one generation of one table. The write goes on to the next only if it is sure not to have landed.
+        within is a generation of the only table that it may go to.
         """
         for restarts in self._nodes.restarts():
             generation = name.pop("generation", None)
             repeat = generation is not None and not restarts
             if not repeat:
                 generation = self._generation_to_write(table, made_up)
+            if within and generation and within.partition(".")[0] != generation.partition(".")[0]:
+                raise Refused(409, "table_altered", f"another table has taken the name {table}, and those rows are in the former one")
             name.update(_with_generation({}, generation))
             headers = {"Content-Type": content_type, **_headers_of(name)}
             try:

@@ -81,7 +81,7 @@ func (r *run) send(ctx context.Context, in *input) error {
 // write also reports whether the batch had landed before this call.
 func (r *run) write(ctx context.Context, in *input, b batch, w *watch, sequence uint64) (_ client.Receipt, landedBefore bool, _ error) {
 	receipt, err := r.Client.Write(ctx, r.Table, client.Write{
-		Body: b.body, Format: in.format, Series: w.now.Producer, Sequence: sequence, Divert: r.Divert,
+		Body: b.body, Format: in.format, Series: w.now.Producer, Sequence: sequence, Divert: r.Divert, Within: r.table.Generation,
 	})
 	if err != nil {
 		if _, mayLand := errors.AsType[*client.UnknownOutcomeError](err); sequence == 1 && !mayLand {
@@ -125,6 +125,9 @@ func explain(err error, in *input, b batch) error {
 		}
 		return fmt.Errorf("it starts like an input of this name that was loaded before, but differs somewhere from %s %d on%s. "+
 			"Nothing from there on was loaded now. If it is new data, load all of it with --as NAME", in.unit, b.linesBefore+1, orTable)
+	case "table_altered":
+		return fmt.Errorf("%w\nWhat was loaded before %s %d is in the table that had the name until now. "+
+			"The same command again loads everything into the present one", err, in.unit, b.linesBefore+in.headerLines+1)
 	case "invalid_request":
 		if b.linesBefore > 0 {
 			return fmt.Errorf("%w\nRows before %s %d are loaded. Correct this one and run the same command again",

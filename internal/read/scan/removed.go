@@ -222,9 +222,13 @@ const checkSizeEvery = 256 << 10
 
 // Find returns the ids of the newest version's rows that match the conditions which where gives
 // for that version's root. It does not read a file whose bounds show that all its rows match.
-// generation is as in a Query.
+// generation is as in a Query. If the conditions do not fit the table, the result still says which that is.
 func (s *Scanner) Find(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
 	return s.search(ctx, name, generation, content, where, table.MaxRemovalBytes)
+}
+
+func (r *Result) nothingFound() Found {
+	return Found{Table: r.source.ID, Content: r.source.content, Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
 }
 
 const unboundedIDs = math.MaxInt
@@ -268,7 +272,7 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 			r.selection, err = rows.NewSelection(r.source.Root.Schema, conditions, []string{table.VersionColumn})
 		}
 		if err != nil {
-			return Found{}, err
+			return r.nothingFound(), err
 		}
 		removed := r.removed
 		found, err := r.find(ctx, maxBytes)
@@ -277,7 +281,7 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 }
 
 func (r *Result) find(ctx context.Context, maxBytes int) (Found, error) {
-	found := Found{Table: r.source.ID, Content: r.source.content, Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
+	found := r.nothingFound()
 	found.NextRow = r.source.Head.NextRow
 	whole, err := r.scanner.idsIn(ctx, r.source.manifest.Files, func(f *table.DataFile) bool { return f.Last > r.after && r.selection.MatchesFile(f) })
 	if err != nil {

@@ -136,6 +136,8 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 		switch {
 		case errors.Is(err, scan.ErrAltered) && q.Generation == "":
 			continue
+		case errors.Is(err, table.ErrInvalid) && found.Table != 0 && q.Name != table.Name{}:
+			return r.repeatOfMisfit(ctx, q, found, err)
 		case err != nil:
 			return Result{}, err
 		case first != 0 && found.Table != first:
