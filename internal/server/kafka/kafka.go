@@ -23,6 +23,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -91,6 +92,7 @@ type Server struct {
 	joins        joins
 	keeping      keeping
 	reservations reservations
+	untold       *lru.Cache[writeKey, *begun]
 	listing      limit.Fresh[struct{}, []string]
 	batches      *prometheus.CounterVec
 
@@ -106,6 +108,7 @@ func New(c Config) *Server {
 	}
 	s := &Server{
 		Config: c, ids: producerIDs{catalog: c.Catalog},
+		untold:  lru.New[writeKey, *begun](lru.Config{Bytes: untoldCacheBytes, MaxIdle: untoldFor}),
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}
 	s.joins.roster.Store(new(roster))

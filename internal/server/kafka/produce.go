@@ -141,8 +141,13 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	if err := c.Auth.Authorize(c.token, right, name); err != nil {
 		return err
 	}
-	appending, w.ResumesBefore = true, b.ResumesBefore
+	w.ResumesBefore = b.ResumesBefore
 	b.locked(b.Begin)
+	if records.ProducerID >= 0 && c.rejoin(b, &records, &w) {
+		return nil
+	}
+	appending = true
+	own := b.write
 	release := c.passOn(streamKey{topic, partition, records.ProducerID}, &records)
 	go func() {
 		receipt, err := c.Writes.Append(w)
@@ -154,6 +159,9 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 				c.Log.Warn("a Kafka producer has gone on past batches that no table has: a restore may have lost them",
 					"table", name, "stream", w.Name.Key, "missing_from", b.gap, "missing_before", w.Name.Place().String())
 			}
+		}
+		if own != nil {
+			own.receipt, own.err = receipt, err
 		}
 		b.locked(func() { b.End(receipt, err) })
 		close(b.done)
@@ -234,6 +242,7 @@ func (c *conn) settle(r *reply) (failure *kerr.Error) {
 			p, b := &topic.Partitions[i], rest[0]
 			rest = rest[1:]
 			version, err := b.await(c.ctx, r.deadline)
+			c.noteTold(b, err)
 			if err == nil {
 				p.BaseOffset = int64(version)<<OffsetBits | int64(b.First.Row())%(1<<(OffsetBits-1))
 				c.batches.WithLabelValues("NONE").Inc()

@@ -40,6 +40,10 @@ type batch struct {
 	done    chan struct{} // closed once it has ended
 	gap     string        // the place from which earlier batches are missing, if it resumes its stream past them
 	contest *contest      // its stream's
+
+	// See untold.go. If it has rejoined, write is an earlier try's.
+	write    *begun
+	rejoined bool
 }
 
 // join puts a batch into its stream, and returns the name for its write.
@@ -146,6 +150,9 @@ func (b *batch) await(ctx context.Context, deadline time.Time) (version uint64, 
 	select {
 	case <-b.done:
 	case <-ctx.Done():
+	}
+	if w := b.write; b.rejoined && w.ended() {
+		b.locked(func() { b.End(table.Receipt{Version: w.receipt.Version, Duplicate: true}, w.err) })
 	}
 	b.locked(func() { version, err = b.Tell() })
 	return version, err
