@@ -115,6 +115,9 @@ type Batch struct {
 // failed reports whether the producer has been told of an error, or is sure to be.
 func (b *Batch) failed() bool { return b.state == refused || b.state == ended && b.err != nil }
 
+// abandoned reports whether the batch was told before its write had ended.
+func (b *Batch) abandoned() bool { return errors.Is(b.err, errAbandoned) }
+
 // Join links an idempotent producer's batch to the one before it.
 func (s *Stream) Join(b *Batch, first table.Place, records int64) error {
 	last := s.last
@@ -127,7 +130,8 @@ func (s *Stream) Join(b *Batch, first table.Place, records int64) error {
 		return nil
 	}
 	b.leads, s.oldest = first.Row() == 0 || s.oldest != nil && *s.oldest == first, &first
-	if !b.leads && last != nil && last.failed() && last.First.Before(first) {
+	// The last batch says nothing about this one if it only ran out of time. Its write goes on, and this one can land with it.
+	if !b.leads && last != nil && last.failed() && !last.abandoned() && last.First.Before(first) {
 		return ErrSendAgain // Java's producer sends new batches ahead of those that it has renumbered.
 	}
 	return nil
