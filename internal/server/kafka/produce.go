@@ -142,7 +142,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		return err
 	}
 	w.ResumesBefore = b.ResumesBefore
-	b.locked(b.Begin)
+	b.locked(func() { b.Begin(); w.Unawaited = b.MayFollowGap() })
 	if records.ProducerID >= 0 && c.rejoin(b, &records, &w) {
 		return nil
 	}

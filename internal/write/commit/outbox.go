@@ -158,6 +158,9 @@ func (o *outbox) giveUp() (ended []table.Attempt) {
 		if a.blocked || a.Change.Kind != table.Append {
 			deadline = blockedDeadline
 		}
+		if a.Unawaited {
+			deadline = writeDeadline
+		}
 		if a.state == unexposed {
 			outcome = NotWritten
 		}
