@@ -332,6 +332,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Garbage stayed while no node lived for half an hour](r4-34-garbage-outlived-short-lives.md)
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [The attack on the fixes from fresh seeds, and five more stalls](r4-34-joins-and-takeovers.md)
+- [A Kafka producer's backlog drained one write at a time](r4-34-kafka-backlog-drained-one-by-one.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
 - [Open: kafka-python sleeps on after an outage of all nodes](r4-34-kafka-python-sleeps-on.md)
 - [A Kafka producer waited for the one node that it knew](r4-34-kafka-producer-knew-one-node.md)

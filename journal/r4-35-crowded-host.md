@@ -17,8 +17,7 @@ On one core all three builds fail it.
 
 **What changed.** The Makefile reads the stolen time from `/proc/stat`, and runs fewer packages at once if it is over a fifth. That makes [the suite weaker on such a host](2-changed-tests.md#round-4), and slower.
 
-**Still open.** The system is unchanged, so Kafka producers on a cluster that is short of CPU can wait over 15 s after a fault. Probably it can't work off their backlog, but that was not traced.
-No short test shows it. To see it, run that test with the race detector under `taskset -c 0,1`.
+**The Kafka producers' wait** was [traced later, and mostly fixed](r4-34-kafka-backlog-drained-one-by-one.md).
 
 On the same host, at a load of 85 to 115 and without the race detector, CI's side-by-side stage failed `TestCutTheHolderOffUnderKafkaProducers` (16.5 s against 15) and `TestCutInHalfUnderKafkaProducers` (16.0 s).
 In three more runs of each they waited 2.2 to 12.6 s, and 1.9 to 10.3 s at `5ad0b924`. The benchmark's producers retry one batch at a time, so a backlog drains by one write's wait for each batch, and the stamps have made that longer.
