@@ -155,6 +155,12 @@ func (s *street) note(answer any) {
 	}
 }
 
+func (s *street) hasGot(answer string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.got[answer] > 0
+}
+
 // loops calls do over and over on so many goroutines, without a pause, and with a new number each time.
 func (s *street) loops(clients int, do func(n int)) {
 	var serial atomic.Int64
@@ -201,6 +207,10 @@ func (s *street) beside(expected string, misbehave func()) {
 	s.ctx, stop = context.WithCancel(s.t.Context())
 	misbehave()
 	beside := s.measure("beside the neighbour", *length)
+	// A node gives scans only CPU that is idle, so they may not have ended yet. The depots are judged for that much longer.
+	for began := time.Now(); !s.hasGot(expected) && time.Since(began) < time.Minute; {
+		beside = max(beside, s.measure("while the neighbour waits", *length))
+	}
 	stop()
 	s.running.Wait()
 
