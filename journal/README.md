@@ -221,6 +221,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [Readers saw a version that a rollback could undo unnoticed](r4-30-readers-saw-unstamped-versions.md)
 - [The repeat of a creation heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-creation.md)
 - [The repeat of a removal heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-removal.md)
+- [A longer epoch erased dropped tables and deleted rows early](r4-30-longer-epochs-erased-early.md)
 - [A cluster's prefix kept deletes out of the full store's reserve](r4-30-reserve-depended-on-the-prefix.md)
 - [After a restore, a late request brought an old retention rule back](r4-30-restore-let-an-old-rule-back.md)
 - [A restore changed answers without a word](r4-30-restore-changes-answers.md)

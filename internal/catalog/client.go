@@ -79,6 +79,7 @@ type Client struct {
 	calls    *limit.Limit
 	// storeRestart is nil until one has been seen.
 	storeRestart atomic.Pointer[StoreRestart]
+	calendar     atomic.Pointer[table.Calendar]
 	// tokenPage is a guess at the value of tokenPageKey.
 	tokenPage atomic.Uint64
 	// ids remembers which id each name led to. It is only a guess, which every read checks.

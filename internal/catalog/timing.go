@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,8 +12,11 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// timingSetting holds a Timing. As a setting it is in every backup, and older releases pass over it.
-const timingSetting = "timing"
+// These hold a Timing and a table.Calendar. As settings they are in every backup, and older releases pass over them.
+const (
+	timingSetting   = "timing"
+	calendarSetting = "calendar"
+)
 
 // Timing is the settings on which promises depend. Any one node acts on them for all, by advancing the
 // epoch or erasing a table. So they belong to the cluster, and a node that has others is refused.
@@ -29,11 +33,9 @@ func (t Timing) encode() []byte {
 	return binary.BigEndian.AppendUint64(number(uint64(t.EpochLength)), uint64(t.EraseWithin))
 }
 
-// Timing returns the cluster's, which is zero until a node of this release has started.
-func (c *Client) Timing(ctx context.Context) (Timing, error) {
-	b, err := c.Setting(ctx, timingSetting)
-	if err != nil || b == nil {
-		return Timing{}, err
+func parseTiming(b []byte) (Timing, error) {
+	if b == nil {
+		return Timing{}, nil
 	}
 	if len(b) != 16 {
 		return Timing{}, damaged("the cluster's settings", table.ErrMalformed)
@@ -41,16 +43,82 @@ func (c *Client) Timing(ctx context.Context) (Timing, error) {
 	return Timing{time.Duration(numberAtEnd(b[:8])), time.Duration(numberAtEnd(b))}, nil
 }
 
-// SwapTiming replaces the cluster's Timing if it is still old. After an error the outcome is unknown.
+func encodeCalendar(c table.Calendar) (b []byte) {
+	for _, era := range c {
+		b = slices.Concat(b, number(uint64(era.Until)), number(uint64(era.Length)))
+	}
+	return b
+}
+
+func parseCalendar(b []byte) (c table.Calendar, _ error) {
+	if len(b)%16 != 0 {
+		return nil, damaged("the lengths of past epochs", table.ErrMalformed)
+	}
+	for era := range slices.Chunk(b, 16) {
+		c = append(c, table.Era{Until: table.Epoch(numberAtEnd(era[:8])), Length: time.Duration(numberAtEnd(era))})
+	}
+	return c, nil
+}
+
+// Timing returns the cluster's, which is zero until a node of this release has started. It also brings Calendar up to date.
+func (c *Client) Timing(ctx context.Context) (Timing, error) {
+	resp, err := c.do(ctx, get(settingPrefix+timingSetting), get(settingPrefix+calendarSetting))
+	if err != nil {
+		return Timing{}, err
+	}
+	calendar, err := parseCalendar(valueOf(resp, 1))
+	if err != nil {
+		return Timing{}, err
+	}
+	c.calendar.Store(&calendar)
+	return parseTiming(valueOf(resp, 0))
+}
+
+// Calendar returns the cluster's as Timing last read it. That is the present one while this node is a member: see sameTiming.
+func (c *Client) Calendar() table.Calendar {
+	if known := c.calendar.Load(); known != nil {
+		return *known
+	}
+	return nil
+}
+
+// SwapTiming replaces the cluster's Timing if it is still old, and ends that one's era. After an error the outcome is unknown.
 func (c *Client) SwapTiming(ctx context.Context, old, next Timing) (bool, error) {
-	return c.SwapSetting(ctx, timingSetting, old.encode(), next.encode())
+	const calendarKey = settingPrefix + calendarSetting
+	req := swapOf(settingPrefix+timingSetting, old.encode(), next.encode())
+	if old != (Timing{}) {
+		was, err := c.do(ctx, get(epochKey), get(calendarKey))
+		if err != nil {
+			return false, err
+		}
+		calendar, err := parseCalendar(valueOf(was, 1))
+		if err != nil {
+			return false, err
+		}
+		calendar = calendar.Then(table.Era{Until: table.Epoch(numberAtEnd(valueOf(was, 0))), Length: old.EpochLength})
+		req.Compare = append(req.Compare, is(epochKey, valueOf(was, 0)), is(calendarKey, valueOf(was, 1)))
+		req.Success = append(req.Success, putOrRemove(calendarKey, encodeCalendar(calendar)))
+	}
+	resp, err := c.txn(ctx, callTimeout, req)
+	return err == nil && resp.Succeeded, err
+}
+
+// EndEras is for a restore, whose settings are as of the epoch taken. They may have been changed since,
+// so the length of the epochs from then until the restore is unknown. So is whatever the settings don't say.
+func (all *Contents) EndEras(taken table.Epoch) {
+	timing, _ := parseTiming(all.Settings[timingSetting])
+	calendar, err := parseCalendar(all.Settings[calendarSetting])
+	if err == nil {
+		calendar = calendar.Then(table.Era{Until: taken, Length: timing.EpochLength})
+	}
+	all.Settings[calendarSetting] = encodeCalendar(calendar.Then(table.Era{Until: all.Epoch}))
 }
 
 // sameTiming is the condition on which a node changes the view or the epoch. The settings may have
-// been changed while it was frozen or cut off.
+// been changed while it was frozen or cut off, and even changed back.
 func (c *Client) sameTiming() []*pb.Compare {
 	if c.config.Timing == (Timing{}) {
 		return nil
 	}
-	return []*pb.Compare{is(settingPrefix+timingSetting, c.config.Timing.encode())}
+	return []*pb.Compare{is(settingPrefix+timingSetting, c.config.Timing.encode()), is(settingPrefix+calendarSetting, encodeCalendar(c.Calendar()))}
 }

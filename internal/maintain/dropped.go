@@ -33,18 +33,28 @@ const (
 	maxErasuresAtOnce = 8
 )
 
-// keptEpochs is for how long a dropped table can be brought back. Readers that began before the
-// drop get their grace period from it too.
-func (m *Maintainer) keptEpochs() table.Epoch {
-	threeQuarters := table.Epoch(m.EraseWithin/m.EpochLength) * 3 / 4
-	return max(min(threeQuarters, m.epochsToErase()-erasureEpochs), m.Limits.GraceEpochs+table.OpenEpochs, table.NameEpochs)
+// keptEpochs is for how many epochs of a length a dropped table can be brought back. Readers that began
+// before the drop get their grace period from it too.
+func (m *Maintainer) keptEpochs(length time.Duration) table.Epoch {
+	threeQuarters := table.Epoch(m.EraseWithin/length) * 3 / 4
+	return max(min(threeQuarters, m.epochsToErase(length)-erasureEpochs), m.Limits.GraceEpochs+table.OpenEpochs, table.NameEpochs)
+}
+
+// keptLongEnough reports whether a dropped table's time is over. Each epoch since the drop
+// has used up the share of that time which one of its length does.
+func (m *Maintainer) keptLongEnough(dropped, now table.Epoch) bool {
+	var used float64
+	for n, length := range m.Calendar().Between(dropped, now, m.EpochLength) {
+		used += float64(n) / float64(m.keptEpochs(length))
+	}
+	return used >= 1
 }
 
 // eraseDropped works in the background, since a large table's objects take minutes to delete.
 func (c *collector) eraseDropped(ctx context.Context, snaps []table.Snapshot) {
 	var due []table.Snapshot
 	for _, s := range snaps {
-		if s.Root.Erased || s.Root.Dropped != 0 && s.Epoch >= s.Root.Dropped+c.keptEpochs() {
+		if s.Root.Erased || s.Root.Dropped != 0 && c.keptLongEnough(s.Root.Dropped, s.Epoch) {
 			due = append(due, s)
 		}
 	}

@@ -14,13 +14,13 @@ func TestADroppedTableGoesInTimeAlthoughEpochsRunLate(t *testing.T) {
 			if !NeedsPunctualEpochs(within, length) {
 				longest += hearsOfEpoch
 			}
-			kept := New(Config{EpochLength: length, EraseWithin: within}).keptEpochs()
+			kept := New(Config{EpochLength: length, EraseWithin: within}).keptEpochs(length)
 			if took := time.Duration(kept+shiftEpochs) * longest; took > within {
 				t.Fatalf("with epochs of %v, a table that should go within %v may take %v", length, within, took)
 			}
 		}
 	}
-	if kept := time.Duration(New(Config{}).keptEpochs()) * table.EpochLength; kept != DefaultEraseWithin*3/4 {
+	if kept := time.Duration(New(Config{}).keptEpochs(table.EpochLength)) * table.EpochLength; kept != DefaultEraseWithin*3/4 {
 		t.Errorf("by default a dropped table is kept for %v", kept)
 	}
 }

@@ -45,10 +45,10 @@ func NeedsPunctualEpochs(eraseWithin, epochLength time.Duration) bool {
 	return cmp.Or(eraseWithin, DefaultEraseWithin) < MinEraseEpochs*(epochLength*5/4+hearsOfEpoch)
 }
 
-// epochsToErase is the deadline in epochs that last as long as they can.
-func (m *Maintainer) epochsToErase() table.Epoch {
-	epoch := m.EpochLength * 5 / 4
-	if !NeedsPunctualEpochs(m.EraseWithin, m.EpochLength) {
+// epochsToErase is the deadline in epochs of a length that last as long as they can.
+func (m *Maintainer) epochsToErase(length time.Duration) table.Epoch {
+	epoch := length * 5 / 4
+	if !NeedsPunctualEpochs(m.EraseWithin, length) {
 		epoch += hearsOfEpoch
 	}
 	return table.Epoch(max(m.EraseWithin/epoch, MinEraseEpochs))
@@ -56,8 +56,8 @@ func (m *Maintainer) epochsToErase() table.Epoch {
 
 // periods numbers the periods of a table's erasure. Each table's begin at other times, so that not all rewrite their files at once.
 func (m *Maintainer) periods(id table.ID) archive.Periods {
-	length := (m.epochsToErase() - afterRound) / 3
-	return archive.Periods{Length: length, Offset: table.Epoch(id) * 7919 % length}
+	length := (m.epochsToErase(m.EpochLength) - afterRound) / 3
+	return archive.Periods{Length: length, Offset: table.Epoch(id) * 7919 % length, Changed: m.Calendar().Changed()}
 }
 
 // advanceErasure brings one content of a manifest up to date with the removals in the records that it has just

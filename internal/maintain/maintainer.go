@@ -105,7 +105,9 @@ type Config struct {
 	// Pressed, if set, reports whether some packs have a single copy, or the catalog is nearly full. Checkpoints then come sooner.
 	Pressed func() bool
 	// Crowded, if set, reports whether all writes are refused until tails have become shorter.
-	Crowded     func() bool
+	Crowded func() bool
+	// Calendar, if set, says how long the epochs were before the settings were last changed.
+	Calendar    func() table.Calendar
 	Limits      Limits
 	EpochLength time.Duration
 	Registerer  prometheus.Registerer
@@ -178,6 +180,9 @@ func New(c Config) *Maintainer {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.Hot == nil {
 		c.Hot = func() []table.ID { return nil }
+	}
+	if c.Calendar == nil {
+		c.Calendar = func() table.Calendar { return nil }
 	}
 	partBudget := maxFullPartsAtOnce * c.Limits.PartBytes
 	return &Maintainer{

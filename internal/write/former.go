@@ -76,9 +76,8 @@ func (s *Service) CheckNotLost(ctx context.Context, w *Write, since table.Epoch,
 		return err
 	}
 	mayHave := func(released table.Epoch) bool {
-		now := s.Epoch()
-		passed := now - min(now, released+table.OpenEpochs) // since the last epoch in which the change could land had begun
-		return !released.ClosedAt(since) && (passed == 0 || time.Since(made) >= time.Duration(passed-1)*epochLength)
+		now, closed := s.Epoch(), released+table.OpenEpochs // The change had landed when that epoch began.
+		return !released.ClosedAt(since) && (now <= closed || time.Since(made) >= s.config.Catalog.Calendar().Lasted(closed+1, now, epochLength))
 	}
 	var lost table.Epoch
 	if f := all.Forgotten; made.Before(f.At) && mayHave(f.Epoch) {

@@ -34,12 +34,27 @@ func UnionOf(removals []Removal) table.RowSet {
 }
 
 // Periods divides the epochs. One of Removed.Deleted has the removals of only one period.
-type Periods struct{ Length, Offset table.Epoch }
+type Periods struct {
+	Length, Offset table.Epoch
+	// Changed, unless it is 0, is the last epoch in which the periods may have been others. A list from then has the removals
+	// of one of those, and does not say when its last was. So all that time is period 0, and a whole Length must follow it.
+	Changed table.Epoch
+}
 
-func (p Periods) of(since table.Epoch) table.Epoch { return (since + p.Offset) / p.Length }
+func (p Periods) of(since table.Epoch) table.Epoch {
+	if p.Changed != 0 && since <= p.Changed+1 {
+		return 0
+	}
+	return 1 + (since+p.Offset)/p.Length
+}
 
 // Due reports whether a whole period has passed since that of a RowList's Since.
-func (p Periods) Due(since, now table.Epoch) bool { return since != 0 && p.of(now) >= p.of(since)+2 }
+func (p Periods) Due(since, now table.Epoch) bool {
+	if since != 0 && p.of(since) == 0 {
+		return now > p.Changed+1+p.Length
+	}
+	return since != 0 && p.of(now) >= p.of(since)+2
+}
 
 // Hidden is a manifest's Expired and Erasing while a checkpoint changes them.
 type Hidden struct{ Expired, Erasing table.RowSet }

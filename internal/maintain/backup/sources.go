@@ -214,6 +214,7 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		return len(value) == 0 && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
 	})
 	all.Epoch, err = unusedEpoch(ctx, objects, all.Epoch)
+	all.EndEras(newest.position().Epoch)
 	first := table.Incarnation(all.Epoch) * incarnationsPerEpoch
 	all.View = member.View{ID: uint64(first), Issued: first, Format: report.Format}
 	return all, err

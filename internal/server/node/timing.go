@@ -65,7 +65,7 @@ func (n *Node) tryTiming(ctx context.Context) error {
 	if clusters != (catalog.Timing{}) {
 		n.log.Warn("changed the cluster's settings", "from", clusters.String(), "to", own.String())
 	}
-	return nil
+	return n.checkTiming(ctx) // That reads the new calendar.
 }
 
 // checkTiming also stores the settings again, if a restore from an older backup has left none.
