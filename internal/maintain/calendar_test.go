@@ -60,7 +60,9 @@ func TestDeletedRowsAreKeptForAPeriodAcrossAChangeOfTheSettings(t *testing.T) {
 		period := a.m.periods(a.snap.ID).Length
 		a.snap.Epoch = changed + period
 		a.appendAndRemove(table.Delete, false)
-		a.maintain() // It fails the test if a delete can't be undone for a period.
+		if a.maintain(); a.manifest().Removed.Erased != 0 {
+			t.Errorf("after the change to %v and %v, a delete can't be undone for a period", next.EpochLength, next.EraseWithin)
+		}
 		a.snap.Epoch += 2
 		a.maintain()
 		if erased := a.manifest().Removed.Erased; erased != last {
