@@ -9,6 +9,6 @@ which only it could make work. Had it got past that, it would have counted the l
 **The fix.** A member that is copying says so, and never says that it has a leader. Each other running member says how many voters it knows.
 The learner counts towards a quorum only if one of them may have given it a vote, since it may then be a voter without knowing yet.
 
-**The tests** are the case `rebooted-member-waits-for-ever-beside-a-learner` and `TestALearnerCountsForAQuorumOnlyIfItMayHaveAVote`.
+**The tests** are the cases `rebooted-member-waits-for-ever-beside-a-learner` and `a-learner-counts-towards-a-rebooted-members-quorum`, and `TestALearnerCountsForAQuorumOnlyIfItMayHaveAVote`.
 
 **The cost** is two more fields in what members tell each other. Beside a member of an earlier release, which leaves them out, the wait remains.
