@@ -100,6 +100,9 @@ func (at *backends) enlistPackStores(ctx context.Context, cluster, setting strin
 	if err != nil {
 		return nil, err
 	}
+	if err := at.packs.CheckPlace(ctx, setting, urls); err != nil {
+		return nil, err
+	}
 	list, err := at.packs.Enlist(ctx, cluster, urls)
 	if err != nil {
 		err = fmt.Errorf("%w (if a pack store is lost for good, give --pack-stores with an empty store in its place)", err)
@@ -112,7 +115,10 @@ func (at *backends) countEmptyPackStores(ctx context.Context, cluster, setting s
 	if err != nil {
 		return 0, err
 	}
-	return at.packs.CountEmpty(ctx, cluster, urls)
+	if err := at.packs.CheckPlace(ctx, setting, urls); err != nil {
+		return 0, err
+	}
+	return at.packs.CountEmpty(ctx, cluster, setting, urls)
 }
 
 // startWithoutNodes runs a stopped local cluster's catalog and store, on any free ports.
@@ -160,6 +166,11 @@ func printRestored(w io.Writer, report *backup.Report) error {
 	for _, t := range report.LeftOut {
 		if t.Already {
 			fmt.Fprintf(columns, "\nAs before, %s\n", t)
+		}
+	}
+	for _, f := range report.Foreign {
+		if !f.Used {
+			fmt.Fprintf(columns, "\nNote: %s No node had used it.\n", f)
 		}
 	}
 	for _, loss := range report.Losses() {

@@ -4,7 +4,8 @@
 // refers to, and later its data files. But it deletes only what a newer manifest has replaced,
 // and a manifest describes a table completely. So Restore rolls each table forward to its newest
 // manifest, and takes from the backup only what that lacks. A backup never goes stale.
-// The version log has the versions that came after both (log.go).
+// The version log has the versions that came after both (log.go). A backup or a catalog that comes from
+// a restore on another copy of the store is passed over (lineage.go).
 //
 // A restore first only reads. It chooses each table's newest state (roll.go), and looks in the store for all
 // that this would leave out (table.go, notes.go, deletes.go, packs.go). If there is anything, it stops there

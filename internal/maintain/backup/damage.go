@@ -377,7 +377,17 @@ func (r *roller) forks(ctx context.Context, t *rolled, saved *table.Snapshot) (b
 		}
 		return true, nil
 	}
-	return false, nil
+	// That was before a node's checkpoint, whose manifest this store may never have had. Up to
+	// there t has the same history, unless it ends sooner or a later restore has come in between.
+	through := saved.Root.Through
+	i := slices.IndexFunc(saved.Tail, func(r table.Record) bool { return r.Change.Manifest == saved.Root.Manifest })
+	if through <= t.manifest.Trimmed || i < 0 || isRestore(saved.Tail[i].Ticket.Incarnation) {
+		return false, nil
+	}
+	for record, err := range r.history(ctx, t, through-1) {
+		return restoredIn(record.Ticket.Incarnation) > restoredIn(saved.Tail[i].Ticket.Incarnation), err
+	}
+	return through > t.reached, nil
 }
 
 // accountedFor reports whether a note of a change or a delete, which was begun when its table

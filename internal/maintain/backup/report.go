@@ -17,8 +17,10 @@ type Report struct {
 	FormatRaised bool `json:"format_raised,omitempty"`
 	// LostPacks counts the packs that are newer than the backup, if some of their rows are in no checkpoint.
 	LostPacks int `json:"lost_packs,omitempty"`
-	// EmptyPackStores counts those that are empty, if they are enough to have had all copies of writes after the backup.
+	// EmptyPackStores counts those that are empty or no longer the cluster's, if they are enough to have had all copies of writes after the backup.
 	EmptyPackStores int `json:"empty_pack_stores,omitempty"`
+	// Foreign is the sources that were passed over.
+	Foreign []Foreign `json:"passed_over,omitempty"`
 	// SetAside is the folder of the store that has copies of what was left out.
 	SetAside string `json:"set_aside,omitempty"`
 	// Revoked names the tokens of the backup that have been revoked since, and are not restored.
@@ -70,8 +72,24 @@ type LeftOut struct {
 	Already bool `json:"already,omitempty"`
 }
 
+// Foreign is a catalog or a backup that comes from a restore on another copy of the store, since which this store has gone on.
+type Foreign struct {
+	Source string `json:"source"`
+	// Used says that clients may have used it since, so that passing it over is among the Losses.
+	Used bool `json:"used"`
+}
+
+func (f Foreign) String() string {
+	return f.Source + " is passed over. It comes from a restore on another copy of the store, as in a rehearsal, and this store has gone on since."
+}
+
 // Losses describes all that clients may have been told was saved, and that the restore leaves out or undoes.
 func (r *Report) Losses() (losses []string) {
+	for _, f := range r.Foreign {
+		if f.Used {
+			losses = append(losses, f.String()+" Whatever clients did with that copy is left out, and this store's own history is kept. Check --store.")
+		}
+	}
 	for _, o := range r.Tables {
 		losses = append(losses, o.allLosses()...)
 	}
@@ -81,7 +99,7 @@ func (r *Report) Losses() (losses []string) {
 		}
 	}
 	if r.EmptyPackStores > 0 {
-		losses = append(losses, fmt.Sprintf("%d pack stores are empty, and nodes have run since the backup. "+
+		losses = append(losses, fmt.Sprintf("%d pack stores are empty, or not those that the cluster had last, and nodes have run since the backup. "+
 			"Writes that no checkpoint has, from before or after it, may have had all their copies there.", r.EmptyPackStores))
 	}
 	if r.LostPacks > 0 {

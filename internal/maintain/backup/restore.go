@@ -39,7 +39,7 @@ type Options struct {
 	// PackStores, if set, makes the store lead to the cluster's packs. It is given the last known
 	// table.PackStoresSetting, and returns the one that the catalog is to have.
 	PackStores func(ctx context.Context, cluster, known string) ([]byte, error)
-	// EmptyPackStores, if set, comes before PackStores, and counts the empty ones among those that it would use.
+	// EmptyPackStores, if set, comes before PackStores, and counts those that it would use and that are empty, or not in the known list.
 	EmptyPackStores func(ctx context.Context, cluster, known string) (int, error)
 }
 
@@ -58,6 +58,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, errors.New("no cluster has used this store: check --store")
 	}
 	last := markers[len(markers)-1]
+	given := b
 	if b == nil {
 		b = &Backup{Cluster: last.Cluster}
 	}
@@ -83,13 +84,17 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	case !o.Overwrite:
 		return nil, errors.New("the catalog is not empty: take a backup of it, and then pass --overwrite")
 	}
-	from, err := gather(ctx, c, s, b, markers)
+	from, err := gather(ctx, c, s, given, markers)
 	if err != nil {
 		return nil, err
 	}
+	report.Foreign = from.foreign
 
 	contents, err := from.contents(ctx, s, o, report)
 	if err != nil {
+		return nil, err
+	}
+	if err := from.checkNoneIsForeign(ctx, s); err != nil {
 		return nil, err
 	}
 	if err := from.heedStamps(ctx, c, s, contents.Settings[table.PackStoresSetting] != nil); err != nil {
@@ -122,7 +127,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		}
 	}
 	dropOtherRenewals(contents.Settings, all)
-	lostWrites := len(packs) > 0 || report.EmptyPackStores > 0
+	lostWrites := len(packs) > 0 || report.EmptyPackStores > 0 || slices.ContainsFunc(report.Foreign, func(f Foreign) bool { return f.Used })
 	if err := eachTable(ctx, all, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err
 	}
@@ -145,7 +150,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		}
 	}
 	contents.AddReleases(releases)
-	if err := from.replace(ctx, c, s, contents); err != nil {
+	if err := from.replace(ctx, c, s, contents, len(losses) == 0); err != nil {
 		return nil, err
 	}
 	// This restore may have the same epoch as theirs, so the next could no longer tell that they never counted.

@@ -40,7 +40,12 @@ type sources struct {
 	since   int64    // the revision at which that was read
 	kept    []string // the keys of those under overwrittenPrefix
 	markers []rollback.Marker
+
+	restores map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
+	foreign  []Foreign       // the sources that are not in all
 }
+
+func (s *sources) lastMarker() table.Position { return s.markers[len(s.markers)-1].Position }
 
 func (s *sources) newest() *Backup { return s.all[0] }
 
@@ -52,7 +57,7 @@ func (s *sources) wentOn() bool {
 // mayLackVersions reports whether readers may have seen versions that the newest lacks. They see none without a stamp or a marker.
 func (s *sources) mayLackVersions() bool { return s.wentOn() || s.newest() == s.present && !s.settled }
 
-// gather makes sure that no node runs, and collects the sources.
+// gather makes sure that no node runs, and collects the sources. given may be nil.
 func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup, markers []rollback.Marker) (*sources, error) {
 	if err := CheckNoNodeRuns(ctx, c); err != nil {
 		return nil, err
@@ -68,7 +73,10 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 		}
 		from.all = append(from.all, from.present)
 	}
-	behind := rollback.Behind(state, markers)
+	if err := from.listRestores(ctx, s, state); err != nil {
+		return nil, err
+	}
+	cluster, behind := markers[len(markers)-1].Cluster, rollback.Behind(state, markers) || from.isForeign(from.present)
 	if behind {
 		if err := checkNoMarkersAppear(ctx, s); err != nil {
 			return nil, err
@@ -84,11 +92,20 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 		}
 		if b, err := Parse(file); err != nil {
 			return nil, fmt.Errorf("%s: %w; delete that object to do without it", o.Key, err)
-		} else if b.Cluster == given.Cluster {
+		} else if b.Cluster == cluster {
 			from.all, from.kept = append(from.all, b), append(from.kept, o.Key)
 		}
 	}
-	from.all = append(from.all, given)
+	if given != nil {
+		from.all = append(from.all, given)
+	}
+	view, err := c.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if rest := from.passOverForeign(cluster, isRestore(view.Issued)); len(from.all) == 0 {
+		from.all = []*Backup{rest}
+	}
 	slices.SortStableFunc(from.all, func(a, b *Backup) int {
 		return cmp.Or(cmp.Compare(b.position().Epoch, a.position().Epoch), cmp.Compare(b.position().Revision, a.position().Revision))
 	})
@@ -219,10 +236,10 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	return all, err
 }
 
-// checkPackStores names the loss of writes that have left no trace, because both stores of their packs are empty.
+// checkPackStores names the loss of writes that have left no trace, because both stores of their packs are empty, or not the cluster's.
 // It refuses at once: PackStores would make those stores the cluster's, and a second run would find nothing wrong.
 func (s *sources) checkPackStores(ctx context.Context, o Options, known string, report *Report) error {
-	if o.EmptyPackStores == nil || !s.wentOn() {
+	if o.EmptyPackStores == nil || s.settled && !s.wentOn() {
 		return nil
 	}
 	empty, err := o.EmptyPackStores(ctx, s.newest().Cluster, known)
@@ -236,13 +253,16 @@ func (s *sources) checkPackStores(ctx context.Context, o Options, known string, 
 }
 
 // replace fills the catalog, unless a node has started since the sources were gathered.
-func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.Store, all catalog.Contents) error {
+func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.Store, all catalog.Contents, lossless bool) error {
 	markers, err := rollback.List(ctx, objects)
 	if err != nil {
 		return err
 	}
-	if n := len(markers); n > 0 && s.markers[len(s.markers)-1].Less(markers[n-1].Position) {
+	if n := len(markers); n > 0 && s.lastMarker().Less(markers[n-1].Position) {
 		return errors.New("a node has used the store meanwhile: stop them all, and run this again")
+	}
+	if all.Settings[restoresSetting], err = s.noteRestore(ctx, objects, all.Epoch, lossless); err != nil {
+		return err
 	}
 	if s.present != nil {
 		key := overwrittenPrefix + s.present.Position.String()

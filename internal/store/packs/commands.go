@@ -58,15 +58,34 @@ func (s *Stores) Enlist(ctx context.Context, cluster string, urls []string) ([]b
 	return l.Setting(), s.allThere()
 }
 
-// CountEmpty returns how many of these stores answer, and do not belong to the cluster yet. It changes nothing.
-func (s *Stores) CountEmpty(ctx context.Context, cluster string, urls []string) (n int, _ error) {
+// CountEmpty returns how many of these stores answer, and can have none of the cluster's last packs: they are
+// empty, or have been replaced. known is the last setting that the cluster is known to have had. It changes nothing.
+func (s *Stores) CountEmpty(ctx context.Context, cluster, known string, urls []string) (n int, _ error) {
+	last, _ := ParseList(known) // A damaged one rules out no store.
 	l, err := s.identify(ctx, cluster, urls)
 	for _, m := range l {
-		if m.blank {
+		if m.blank || !m.silent && last != nil && last.index(m.Name) < 0 {
 			n++
 		}
 	}
 	return n, err
+}
+
+// CheckPlace fails if urls are of a time before the packs were moved, so that they would be looked for on the wrong side. known is as for CountEmpty.
+func (s *Stores) CheckPlace(ctx context.Context, known string, urls []string) error {
+	switch {
+	case (known == "") == (len(urls) == 0):
+		return nil
+	case len(urls) == 0:
+		return mismatch("the cluster's packs are in pack stores, so leave --pack-stores out, or give it three, with an empty store in the place of each that is lost")
+	}
+	// An empty setting may also mean that the list is not known. Then the main store has no packs but those of scratchKey.
+	for _, folder := range moving {
+		for _, err := range s.config.Main.List(ctx, folder, folder+table.Position{}.String()+"~") {
+			return cmp.Or(err, mismatch("the cluster's packs are in the main store, so give no --pack-stores"))
+		}
+	}
+	return nil
 }
 
 func (s *Stores) allThere() error {

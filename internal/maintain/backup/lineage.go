@@ -1,0 +1,155 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A restore ends the history that it finds, so whatever follows it outranks all that came before. But that is true only of the
+// history that it has seen. One that was made on a copy of the store, as a rehearsal is, says nothing of what this store has taken since.
+//
+// So each restore leaves a note in its store, which says how far it has seen, and the catalog lists the notes of all the restores
+// that it comes from. If this store lacks one of a source's notes and has nothing later than that restore saw, it is merely an
+// old copy. If it has gone further, the two histories have parted. The source is then foreign, and is passed over.
+
+const (
+	// restoresPrefix holds an empty object for each restore, named EPOCH-SEEN-RANDOM, and a spare of it.
+	restoresPrefix = "restores/"
+	spareSuffix    = ".spare"
+	// restoresSetting has those names, with spaces between them. A restore by an earlier release adds none.
+	restoresSetting = "restores"
+)
+
+func (b *Backup) restores() []string { return strings.Fields(string(b.Settings[restoresSetting])) }
+
+// parseRestore takes a note's name apart.
+func parseRestore(name string) (epoch table.Epoch, seen table.Position) {
+	first, rest, _ := strings.Cut(name, "-")
+	began, _ := table.ParsePosition(first)
+	seen, _ = table.ParsePosition(rest)
+	return began.Epoch, seen
+}
+
+// listRestores fills in s.restores.
+func (s *sources) listRestores(ctx context.Context, objects store.Store, state catalog.State) error {
+	s.restores = map[string]bool{}
+	for o, err := range objects.List(ctx, restoresPrefix, "") {
+		if err != nil {
+			return err
+		}
+		s.restores[strings.TrimSuffix(strings.TrimPrefix(o.Key, restoresPrefix), spareSuffix)] = true
+	}
+	// The store in which the catalog's nodes have left their last marker is the catalog's own, even if it has lost notes.
+	recorded := slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return m.Count > 0 && m.Key() == state.Marker })
+	if s.present != nil && recorded && !rollback.Behind(state, s.markers) {
+		for _, name := range s.present.restores() {
+			s.restores[name] = true
+		}
+	}
+	return nil
+}
+
+// elsewhere returns those of b's restores that were made on another copy of the store.
+func (s *sources) elsewhere(b *Backup) []string {
+	return slices.DeleteFunc(b.restores(), func(name string) bool { return s.restores[name] })
+}
+
+func (s *sources) isForeign(b *Backup) bool {
+	return b != nil && slices.ContainsFunc(s.elsewhere(b), func(name string) bool {
+		_, seen := parseRestore(name)
+		return seen.Less(s.lastMarker())
+	})
+}
+
+// passOverForeign takes the foreign sources out of s.all. unused says that no node has joined the present catalog since its last restore.
+// It returns what stands in for them if there is no other.
+func (s *sources) passOverForeign(cluster string, unused bool) *Backup {
+	rest := &Backup{Cluster: cluster, Settings: map[string][]byte{}}
+	s.all = slices.DeleteFunc(s.all, func(b *Backup) bool {
+		if !s.isForeign(b) {
+			return false
+		}
+		foreign := Foreign{Source: "a backup", Used: true}
+		if b == s.present {
+			foreign = Foreign{Source: "the catalog", Used: !unused || len(s.elsewhere(b)) > 1}
+		}
+		if !foreign.Used { // So its tokens are from this store's history, and it may be all that is left of them.
+			catalog.AddOlderSettings(rest.Settings, b.Settings)
+			rest.Groups = b.Groups
+		}
+		s.foreign = append(s.foreign, foreign)
+		return true
+	})
+	return rest
+}
+
+// checkNoneIsForeign finds a history that has parted from a source's so shortly before its end that only packs show it.
+// The store must lead to the cluster's packs by now, and since the sources have chosen those, it is too late to pass one over.
+func (s *sources) checkNoneIsForeign(ctx context.Context, objects store.Store) error {
+	for _, b := range s.all {
+		for _, name := range s.elsewhere(b) {
+			// Pack stores outlive a main store that is put back, and then have that restore's own packs, from its epoch on.
+			epoch, seen := parseRestore(name)
+			if last, err := lastPack(ctx, objects, seen, epoch); err != nil {
+				return err
+			} else if last != seen {
+				return fmt.Errorf("nothing has been changed: the catalog or the backup comes from a restore on another copy of the store, "+
+					"in epoch %d, and this store has writes which that restore never saw. Check --store. If it is right, "+
+					"restore into an empty catalog, from a backup that was taken with this store or from none", epoch)
+			}
+		}
+	}
+	return nil
+}
+
+// lastPack returns the highest position of a pack above from and before an epoch, or else from.
+func lastPack(ctx context.Context, s store.Store, from table.Position, before table.Epoch) (table.Position, error) {
+	for _, folder := range []string{table.PackPrefix, table.StampPrefix} {
+		for o, err := range s.List(ctx, folder, folder+from.String()+"~") {
+			if err != nil {
+				return from, err
+			}
+			if at, ok := table.ParsePosition(strings.TrimPrefix(o.Key, folder)); ok && at.Epoch < before && from.Less(at) {
+				from = at
+			}
+		}
+	}
+	return from, nil
+}
+
+// noteRestore leaves this restore's note, and returns the restoresSetting. The store also gets
+// the notes that only the sources have, since their history is now its own.
+// lossless says that this restore keeps all that the sources have. Otherwise a better copy of the store may have more of it.
+func (s *sources) noteRestore(ctx context.Context, objects store.Store, epoch table.Epoch, lossless bool) ([]byte, error) {
+	seen := s.lastMarker()
+	if newest := s.newest().position(); lossless && seen.Less(newest) {
+		seen = newest
+	}
+	seen, err := lastPack(ctx, objects, seen, epoch)
+	if err != nil {
+		return nil, err
+	}
+	names := slices.Collect(maps.Keys(s.restores))
+	for _, b := range s.all {
+		names = append(names, b.restores()...)
+	}
+	slices.Sort(names)
+	names = append(slices.Compact(names), fmt.Sprintf("%s-%s-%s", table.Position{Epoch: epoch}, seen, rand.Text()[:12]))
+	for _, name := range names {
+		for _, suffix := range []string{"", spareSuffix} {
+			if err := objects.Put(ctx, restoresPrefix+name+suffix, nil); err != nil {
+				return nil, fmt.Errorf("noting the restore in the store: %w", err)
+			}
+		}
+	}
+	return []byte(strings.Join(names, " ")), nil
+}
