@@ -39,6 +39,7 @@ func (b *backendFlags) register(flags *pflag.FlagSet) {
 type backends struct {
 	catalog    *catalog.Client
 	store      store.Store
+	main       *store.S3
 	packs      *packs.Stores
 	packStores []string // as the user or cluster.json gave them
 	close      func()
@@ -103,7 +104,7 @@ func (b *backendFlags) connect(ctx context.Context, config store.Config) (*backe
 			return store.Open(ctx, other)
 		},
 	})
-	opened := &backends{client, stores.Over(bucket), stores, b.packStores, func() { client.Close(); bucket.Close() }}
+	opened := &backends{client, stores.Over(bucket), bucket, stores, b.packStores, func() { client.Close(); bucket.Close() }}
 	if err := checkFormat(ctx, client, bucket); err != nil {
 		opened.close()
 		return nil, err

@@ -21,6 +21,7 @@ func restoreCommand() *cobra.Command {
 		flags   backendFlags
 		options backup.Options
 		asJSON  bool
+		take    bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore [FILE]",
@@ -32,7 +33,8 @@ func restoreCommand() *cobra.Command {
 			"If that would lose or undo anything, it names each loss, changes nothing, and fails. With --accept-loss it\n" +
 			"goes on: it keeps every row that still has a copy and a known place, and copies what it leaves out to the\n" +
 			"store's set-aside/ folder. That is also how to give up a lost object, so that its table works again.\n\n" +
-			"Pack stores must all answer. Give --pack-stores if one is lost, or has another address.\n\n" +
+			"Pack stores must all answer. Give --pack-stores if one is lost, or has another address.\n" +
+			"To rehearse, use a copy of the store, and copies of the pack stores.\n\n" +
 			"It names each retention rule, and turns it off until you confirm it with `turntable retain`.",
 		Example: "  turntable restore catalog.backup --dir ./turntable-data\n" +
 			"  turntable restore catalog.backup --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
@@ -48,8 +50,8 @@ func restoreCommand() *cobra.Command {
 					return fmt.Errorf("%s: %w", path, err)
 				}
 			}
-			open := flags.open
-			if flags.catalog.urls == nil {
+			open, isLocal := flags.open, flags.catalog.urls == nil
+			if isLocal {
 				local, err := startWithoutNodes(cmd.Context(), &flags)
 				if err != nil {
 					return err
@@ -63,6 +65,9 @@ func restoreCommand() *cobra.Command {
 			}
 			defer at.close()
 			options.PackStores, options.EmptyPackStores = at.enlistPackStores, at.countEmptyPackStores
+			if !take && !isLocal { // A local cluster's stores are all in its directory, and have other ports each time.
+				options.PackStores = at.enlistOwnPackStores
+			}
 			report, err := backup.Restore(cmd.Context(), at.catalog, at.store, saved, options)
 			if err != nil {
 				return err
@@ -77,6 +82,7 @@ func restoreCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "restore into a catalog that is not empty, and keep what is newer there")
 	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "go on although something is lost or undone")
 	cmd.Flags().BoolVar(&options.KeepRetention, "keep-retention", false, "confirm the restored retention rules, which are otherwise turned off")
+	cmd.Flags().BoolVar(&take, "take-pack-stores", false, "use the pack stores although nodes have last used them with a --store at another address")
 	registerGroups(cmd.Flags(), &options.Groups)
 	options.Groups, cmd.Flag("groups").Usage = 0, "how many turns the tables are divided among, the same as on all nodes (default: as before)"
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
@@ -108,6 +114,15 @@ func (at *backends) enlistPackStores(ctx context.Context, cluster, setting strin
 		err = fmt.Errorf("%w (if a pack store is lost for good, give --pack-stores with an empty store in its place)", err)
 	}
 	return list, err
+}
+
+// enlistOwnPackStores also refuses those that go with another copy of the main store.
+func (at *backends) enlistOwnPackStores(ctx context.Context, cluster, setting string) ([]byte, error) {
+	list, err := at.enlistPackStores(ctx, cluster, setting)
+	if err != nil {
+		return nil, err
+	}
+	return list, at.packs.CheckMain(ctx, at.main)
 }
 
 func (at *backends) countEmptyPackStores(ctx context.Context, cluster, setting string) (int, error) {

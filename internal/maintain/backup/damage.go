@@ -332,6 +332,9 @@ func (r *roller) findAbandoned(ctx context.Context, t *rolled) error {
 			t.lose("a backup has versions up to %d which an earlier restore left out. Nodes have since given their numbers to others, which are kept", saved.Head.Version)
 		}
 	}
+	if err := r.findFork(ctx, t); err != nil {
+		return err
+	}
 	own, _ := table.EpochOf(t.Root.Manifest)
 	known := slices.Collect(maps.Values(t.manifests))
 	for _, key := range t.unreadable {

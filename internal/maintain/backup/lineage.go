@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -152,4 +153,35 @@ func (s *sources) noteRestore(ctx context.Context, objects store.Store, epoch ta
 		}
 	}
 	return []byte(strings.Join(names, " ")), nil
+}
+
+// findFork notes a loss if a backup, a manifest or the log has a version that t has differently, with no restore
+// between the two. Nodes have then run on copies of both the catalog and the store, which leaves no note.
+func (r *roller) findFork(ctx context.Context, t *rolled) error {
+	heads := map[table.Head]bool{}
+	for _, saved := range t.saved {
+		heads[saved.Head] = true
+	}
+	for _, m := range t.manifests {
+		heads[m.Head] = true
+	}
+	for _, run := range t.log.runs {
+		heads[run.head()] = true
+	}
+	for _, other := range slices.SortedFunc(maps.Keys(heads), func(a, b table.Head) int { return cmp.Compare(b.Version, a.Version) }) {
+		if other.Version <= t.manifest.Trimmed || other.Version > t.reached || other == t.manifest.Head || isRestore(other.Ticket.Incarnation) {
+			continue
+		}
+		for record, err := range r.history(ctx, t, other.Version-1) {
+			if err != nil {
+				return err
+			}
+			if own := record.Head(); own.Version == other.Version && own != other && restoredIn(own.Ticket.Incarnation) == restoredIn(other.Ticket.Incarnation) {
+				t.lose("there are two versions %d, as when nodes have run on copies of both the catalog and the store. Only the longer history is kept", own.Version)
+				return nil
+			}
+			break
+		}
+	}
+	return nil
 }

@@ -224,6 +224,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
 	n.background.Go(func() { n.packs.NoteLists(n.ctx) })
+	n.background.Go(func() { n.packs.NoteMain(n.ctx, n.bucket) })
 	n.background.Go(func() {
 		n.packs.Run(n.ctx, packs.Node{Epoch: n.writes.Epoch, Keeps: n.ownsClusterJobs, AwaitCheckpoints: n.maintainer.AwaitCheckpoints})
 	})

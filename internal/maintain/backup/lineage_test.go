@@ -1,0 +1,158 @@
+package backup
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func (s *site) copyOfStore() store.Store {
+	other := &store.Memory{}
+	for _, key := range s.keys("") {
+		body, err := s.store.Get(s.t.Context(), key, 0, -1)
+		must(s.t, err)
+		must(s.t, other.Put(s.t.Context(), key, body))
+	}
+	return other
+}
+
+// mark leaves a marker, as nodes do.
+func (s *site) mark() {
+	state, err := s.catalog.State(s.t.Context())
+	must(s.t, err)
+	must(s.t, rollback.Leave(s.t.Context(), s.store, rollback.Marker{Position: state.Position, Cluster: "c", LastTable: scans}))
+}
+
+func (s *site) take() *Backup {
+	b, err := Take(s.t.Context(), s.catalog)
+	must(s.t, err)
+	return b
+}
+
+// restoreOnACopy returns a site whose store has gone on since it was copied, and whose catalog has been restored on that copy.
+func restoreOnACopy(t *testing.T, restores int, marked bool) *running {
+	r := newRunning(t, openCatalog(t))
+	r.append(0)
+	r.mark()
+	other := r.copyOfStore()
+	if r.append(0); marked {
+		r.mark()
+	}
+	for range restores {
+		r.crash()
+		_, err := Restore(t.Context(), r.catalog, other, beforeTheTable, Options{})
+		must(t, err)
+	}
+	return r
+}
+
+func TestACatalogThatWasRestoredOnACopyIsPassedOver(t *testing.T) {
+	r := restoreOnACopy(t, 1, true)
+	if report := r.restore(beforeTheTable, false); len(report.Foreign) != 1 {
+		t.Errorf("the report does not say so: %+v", report)
+	}
+	r.hasAllBut()
+	if report := r.restore(nil, false); report.Foreign != nil {
+		t.Errorf("the store's own restore is passed over: %+v", report)
+	}
+}
+
+func TestWhatMayHaveBeenUsedOnACopyIsNamedAsALoss(t *testing.T) {
+	for restores := 1; restores <= 2; restores++ {
+		r := restoreOnACopy(t, restores, true)
+		b := r.take()
+		if restores == 2 {
+			r.refuses(nil, "the catalog is passed over")
+		}
+		r.loseCatalog()
+		r.refuses(b, "a backup is passed over")
+		r.restore(b, true)
+		r.hasAllBut()
+	}
+}
+
+func TestAHistoryThatOnlyPacksShowIsNotOutrankedEither(t *testing.T) {
+	r := restoreOnACopy(t, 1, false)
+	_, err := Restore(t.Context(), r.catalog, r.store, nil, Options{Overwrite: true, AcceptLoss: true})
+	if err == nil || !strings.Contains(err.Error(), "restore into an empty catalog") {
+		t.Fatalf("want a refusal, got %v", err)
+	}
+	r.loseCatalog()
+	r.restore(beforeTheTable, false)
+	r.hasAllBut()
+}
+
+func TestAnOldCopyOfTheStoreDoesNotOutrankALaterRestore(t *testing.T) {
+	r := newRunning(t, openCatalog(t))
+	r.append(0)
+	r.mark()
+	old := r.copyOfStore()
+	r.crash()
+	r.restore(beforeTheTable, false)
+	b := r.take()
+	r.roller = newRoller(old, 1)
+	for range 2 { // The second time the store has gone on, but from that backup's history.
+		if report := r.restore(b, false); report.Foreign != nil {
+			t.Errorf("passed over: %+v", report.Foreign)
+		}
+		r.hasAllBut()
+	}
+}
+
+func TestALostNoteDoesNotMakeACatalogForeign(t *testing.T) {
+	r := newRunning(t, openCatalog(t))
+	r.append(0)
+	r.crash()
+	r.restore(beforeTheTable, false)
+	r.lose(r.keys(restoresPrefix)[0])
+	if report := r.restore(nil, false); report.Foreign != nil {
+		t.Errorf("with the spare, passed over: %+v", report.Foreign)
+	}
+
+	state, err := r.catalog.State(t.Context())
+	must(t, err)
+	m := rollback.Marker{Position: state.Position, Cluster: "c", LastTable: scans, Count: 1}
+	must(t, rollback.Leave(t.Context(), r.store, m))
+	_, err = r.catalog.RecordMarker(t.Context(), state.Marker, m.Key())
+	must(t, err)
+	r.lose(r.keys(restoresPrefix)...)
+	if report := r.restore(nil, false); report.Foreign != nil {
+		t.Errorf("with its nodes' marker, passed over: %+v", report.Foreign)
+	}
+}
+
+// The store is lost, and the copy on which nodes have run in a rehearsal takes its place.
+func TestABackupsCheckpointedWritesAreNotLeftOutSilently(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	s.checkpoint(0)
+	other, parted := s.copyOfStore(), s.snap
+	s.write(1)
+	s.write(1)
+	s.checkpoint(0)
+	b := s.backup()
+
+	s.roller, s.snap, s.origin = newRoller(other, 5), parted, 5*table.IncarnationsPerEpoch+1
+	s.snap.Tail = slices.Clone(parted.Tail)
+	s.write(1)
+	s.checkpoint(0)
+	s.mark()
+	s.refuses(b, "a backup has versions up to 5")
+}
+
+func TestTwoHistoriesWithNoRestoreBetweenThemAreNamed(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	parted := s.snap
+	s.write(1)
+	b := s.backup()
+	s.snap = parted
+	s.write(2)
+	s.write(2)
+	s.checkpoint(0)
+	s.refuses(b, "there are two versions 2")
+}
