@@ -529,3 +529,4 @@ An engineer who made none of them read each one.
 | `TestALostOrDamagedIndexIsRebuiltFromTheHistory` | Its last check, that the store has every repaired run, may take up to 15 s to pass. Its damage, its writes and their limits are the same. | It could look at once only because writes waited for the repair, [which was a bug](r4-30-writes-waited-for-a-lost-index.md). By the eighth check's reading, every run must still be sound in the store. It is **looser** on when, and rightly: P13 forbids waiting for that. |
 | The planted bugs `packs-lost-pack-raises-no-suspicion` and `maintain-unreadable-tail-is-ignored` | One line of context in each follows the code. | The bugs and the tests that must catch them are the same. As strict, by the eighth check's reading: the planted lines are the same. |
 | `make test` as a whole | Fewer packages run at once if the host has stolen over a fifth of the machine's CPU time since it booted. | [The suite failed twice on such a host.](r4-35-crowded-host.md) Checked independently, by reading: no test's own load, limits or seed changed, and nothing changes on another host. On such a one it is **weaker**, as 4afca28 was: a rise in CPU cost can pass unseen. It fixes neither the rise that there has been, nor `TestASlowNodeLosesItsRoles`, which has also failed at the usual load. |
+| `test/cases/parts/_durability_parts.py` | `restore_anyway` passes `catalog=` and `store=` on to `tool`, and there are two new helpers. | New cases restore into other catalogs and stores. No existing case gives those arguments. Not yet checked. |

@@ -229,6 +229,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [After one restore, the next gave up rows that were in sound files](r4-30-restore-gave-up-sound-rows.md)
 - [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
 - [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
+- [A restore on a copy of the store outranked the store's own history](r4-30-restore-on-a-copy-outranked-the-store.md)
+- [A restore took the wrong pack stores, and a rehearsal deleted the real packs](r4-30-restore-took-the-wrong-pack-stores.md)
 - [A restore overlooked the pack stores, and lost writes silently](r4-30-restore-overlooked-the-pack-stores.md)
 - [A restore gave up rows that were in a lost file's inputs, if any row had been erased](r4-30-restore-passed-over-inputs-with-erased-rows.md)
 - [A revocation was acknowledged that only the catalog knew of](r4-30-revocation-was-not-noted.md)

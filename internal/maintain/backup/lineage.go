@@ -176,7 +176,9 @@ func (r *roller) findFork(ctx context.Context, t *rolled) error {
 			if err != nil {
 				return err
 			}
-			if own := record.Head(); own.Version == other.Version && own != other && restoredIn(own.Ticket.Incarnation) == restoredIn(other.Ticket.Incarnation) {
+			own := record.Head()
+			same := own.Ticket == other.Ticket && own.Time == other.Time && own.NextRow == other.NextRow
+			if !same && own.Version == other.Version && restoredIn(own.Ticket.Incarnation) == restoredIn(other.Ticket.Incarnation) {
 				t.lose("there are two versions %d, as when nodes have run on copies of both the catalog and the store. Only the longer history is kept", own.Version)
 				return nil
 			}
