@@ -230,6 +230,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A restore took what was lost for what had never been](r4-30-restore-loses-silently.md)
 - [A restore exited 0 and left a table that used a damaged manifest](r4-30-restore-overlooked-damage.md)
 - [A restore on a copy of the store outranked the store's own history](r4-30-restore-on-a-copy-outranked-the-store.md)
+- [A restore missed nodes that woke, an erasure, and an old release's revocations](r4-30-restore-missed-what-the-store-did-not-show.md)
 - [A restore took the wrong pack stores, and a rehearsal deleted the real packs](r4-30-restore-took-the-wrong-pack-stores.md)
 - [A restore overlooked the pack stores, and lost writes silently](r4-30-restore-overlooked-the-pack-stores.md)
 - [A restore gave up rows that were in a lost file's inputs, if any row had been erased](r4-30-restore-passed-over-inputs-with-erased-rows.md)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"maps"
 	"strings"
 )
@@ -25,6 +26,17 @@ func AddOlderSettings(settings, older map[string][]byte) {
 			settings[key] = value
 		}
 	}
+}
+
+// Revocations returns the hashes of the tokens that the catalog still lists as revoked.
+func (c *Client) Revocations(ctx context.Context) (hashes []string, _ error) {
+	keys, err := c.Settings(ctx, asSetting(revocationPrefix))
+	for key := range keys {
+		if rest := key[len(asSetting(revocationPrefix)):]; len(rest) > pageDigits {
+			hashes = append(hashes, rest[pageDigits:])
+		}
+	}
+	return hashes, err
 }
 
 // RemoveTokens takes out the tokens with these hashes, and any that settings itself lists as revoked. It returns their names.

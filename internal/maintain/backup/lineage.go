@@ -127,17 +127,13 @@ func lastPack(ctx context.Context, s store.Store, from table.Position, before ta
 	return from, nil
 }
 
-// noteRestore leaves this restore's note, and returns the restoresSetting. The store also gets
+// noteRestore leaves this restore's note, and returns the restoresSetting, which ends in it. The store also gets
 // the notes that only the sources have, since their history is now its own.
 // lossless says that this restore keeps all that the sources have. Otherwise a better copy of the store may have more of it.
 func (s *sources) noteRestore(ctx context.Context, objects store.Store, epoch table.Epoch, lossless bool) ([]byte, error) {
-	seen := s.lastMarker()
+	seen := s.lastPack
 	if newest := s.newest().position(); lossless && seen.Less(newest) {
 		seen = newest
-	}
-	seen, err := lastPack(ctx, objects, seen, epoch)
-	if err != nil {
-		return nil, err
 	}
 	names := slices.Collect(maps.Keys(s.restores))
 	for _, b := range s.all {

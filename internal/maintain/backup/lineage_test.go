@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -155,4 +157,51 @@ func TestTwoHistoriesWithNoRestoreBetweenThemAreNamed(t *testing.T) {
 	s.write(2)
 	s.checkpoint(0)
 	s.refuses(b, "there are two versions 2")
+}
+
+// waking is a store in which a node of another catalog acts just before the restore's own marker is there.
+type waking struct {
+	store.Store
+	wake func()
+}
+
+func (w *waking) Put(ctx context.Context, key string, body []byte) error {
+	if wake := w.wake; wake != nil && strings.HasPrefix(key, "rollback-markers/") {
+		w.wake = nil
+		wake()
+	}
+	return w.Store.Put(ctx, key, body)
+}
+
+func TestARestoreFailsIfNodesHaveWokenWhileItFilledTheCatalog(t *testing.T) {
+	r := newRunning(t, openCatalog(t))
+	defer r.stop()
+	r.append(0)
+	r.mark()
+	next := openCatalog(t)
+	_, err := Restore(t.Context(), next, &waking{r.store, func() { r.append(0) }}, beforeTheTable, Options{})
+	if err == nil || !strings.Contains(err.Error(), "with another catalog meanwhile") {
+		t.Fatalf("want a failure, got %v", err)
+	}
+	r.catalog = next
+	r.restore(beforeTheTable, false)
+	r.hasAllBut()
+}
+
+func TestATableThatTheCatalogNoLongerHasDoesNotComeBackSilently(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	s.checkpoint(0)
+	must(t, s.catalog.Overwrite(t.Context(), catalog.Contents{Cluster: "c", Epoch: 50, LastTable: scans}))
+	s.refuses(nil, "drop it again")
+}
+
+func TestRevocationsThatLeftNoNoteAreNotedLater(t *testing.T) {
+	s, hash := newSite(t, openCatalog(t)), strings.Repeat("a", 64)
+	settings := map[string][]byte{"token/revoked/0000000001" + hash: nil}
+	must(t, s.catalog.Overwrite(t.Context(), catalog.Contents{Cluster: "c", Settings: settings}))
+	must(t, Notes{Catalog: s.catalog, Store: s.store}.EarlierRevocations(t.Context()))
+	if got := s.keys(table.RevokedPrefix); !slices.Equal(got, []string{table.RevokedPrefix + hash}) {
+		t.Errorf("the store has %v", got)
+	}
 }

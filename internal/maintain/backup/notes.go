@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
@@ -95,6 +97,26 @@ func (n Notes) Revoked(ctx context.Context, hash, name string) error {
 		}
 	}(err)
 	return err
+}
+
+// EarlierRevocations notes those that only the catalog has, because they went through a release that left no notes.
+func (n Notes) EarlierRevocations(ctx context.Context) error {
+	hashes, err := n.Catalog.Revocations(ctx)
+	if err != nil || len(hashes) == 0 {
+		return err
+	}
+	noted, err := listRevoked(ctx, n.Store)
+	if err != nil {
+		return err
+	}
+	puts, ctx := errgroup.WithContext(ctx)
+	puts.SetLimit(copiesAtOnce)
+	for _, hash := range hashes {
+		if !noted[hash] {
+			puts.Go(func() error { return n.Store.Put(ctx, table.RevokedPrefix+hash, nil) })
+		}
+	}
+	return puts.Wait()
 }
 
 func listRevoked(ctx context.Context, s store.Store) (map[string]bool, error) {

@@ -97,6 +97,9 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if err := from.checkNoneIsForeign(ctx, s); err != nil {
 		return nil, err
 	}
+	if from.lastPack, err = lastPack(ctx, s, from.lastMarker(), contents.Epoch); err != nil {
+		return nil, err
+	}
 	if err := from.heedStamps(ctx, c, s, contents.Settings[table.PackStoresSetting] != nil); err != nil {
 		return nil, err
 	}

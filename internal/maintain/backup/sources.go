@@ -42,6 +42,8 @@ type sources struct {
 	markers []rollback.Marker
 
 	restores map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
+	lastPack table.Position  // the highest when the restore began to read, or lastMarker
+	behind   bool            // the present catalog is empty or not the latest, so nodes may have another
 	foreign  []Foreign       // the sources that are not in all
 }
 
@@ -76,8 +78,8 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 	if err := from.listRestores(ctx, s, state); err != nil {
 		return nil, err
 	}
-	cluster, behind := markers[len(markers)-1].Cluster, rollback.Behind(state, markers) || from.isForeign(from.present)
-	if behind {
+	cluster := markers[len(markers)-1].Cluster
+	if from.behind = rollback.Behind(state, markers) || from.isForeign(from.present); from.behind {
 		if err := checkNoMarkersAppear(ctx, s); err != nil {
 			return nil, err
 		}
@@ -111,7 +113,7 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 	})
 	// The revision of an old catalog may have been raised past those of the writes that it has forgotten.
 	if from.settled = from.newest().Quiet; from.newest() == from.present {
-		from.settled = !behind
+		from.settled = !from.behind
 	}
 	return from, nil
 }
@@ -252,6 +254,31 @@ func (s *sources) checkPackStores(ctx context.Context, o Options, known string, 
 	return nil
 }
 
+// checkNoNodeWoke follows the restore's marker. Nodes whose own catalog had hung may have gone on just before that marker
+// was there, and acknowledged writes. Within an interval of markers, one of them leaves a marker too, if only its last.
+func (s *sources) checkNoNodeWoke(ctx context.Context, objects store.Store, all catalog.Contents) error {
+	if !s.behind {
+		return nil
+	}
+	select {
+	case <-time.After(markersQuietFor * 3 / 4):
+	case <-ctx.Done():
+	}
+	markers, unlisted := rollback.List(ctx, objects)
+	pack, err := lastPack(ctx, objects, s.lastPack, all.Epoch)
+	if err = cmp.Or(ctx.Err(), unlisted, err); err != nil {
+		return fmt.Errorf("the catalog is restored, but nodes may have used the store with another meanwhile; if any ran, stop them and restore into an empty catalog: %w", err)
+	}
+	if pack == s.lastPack && !slices.ContainsFunc(markers, func(m rollback.Marker) bool { return m.Epoch < all.Epoch && s.lastMarker().Less(m.Position) }) {
+		return nil
+	}
+	// This restore has not seen all of the store's history. Without its note, the next passes its catalog over.
+	names := strings.Fields(string(all.Settings[restoresSetting]))
+	note := restoresPrefix + names[len(names)-1]
+	return errors.Join(errors.New("nodes have used the store with another catalog meanwhile, and the restored catalog may lack their writes. "+
+		"Start no node on it: stop them all, and restore again into an empty catalog"), objects.Delete(ctx, []string{note, note + spareSuffix}))
+}
+
 // replace fills the catalog, unless a node has started since the sources were gathered.
 func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.Store, all catalog.Contents, lossless bool) error {
 	markers, err := rollback.List(ctx, objects)
@@ -285,6 +312,9 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 		if _, err := c.RecordMarker(ctx, "", marker.Key()); err != nil {
 			return fmt.Errorf("the catalog is restored, but does not name the store's marker; run this again with --overwrite: %w", err)
 		}
+	}
+	if err := s.checkNoNodeWoke(ctx, objects, all); err != nil {
+		return err
 	}
 	_ = objects.Delete(ctx, s.kept) // If they stay, the next restore has one more old backup.
 	return nil

@@ -59,6 +59,10 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	if len(saved) == 0 && t.reached == 0 {
 		t.lose("only its creation is known, so it comes back empty. That is right unless it had versions, and the store has lost all of its objects")
 	}
+	// Only an old copy of the store lacks the note of an erasure. A table that an earlier restore has left out looks the same there, so it is kept.
+	if _, gone := r.sources.noted(id); gone && t.Root.Dropped == 0 && r.sources.lastMarker().Epoch < r.sources.newest().position().Epoch {
+		t.lose("the table itself comes back, although the newest backup or catalog no longer had it. If it had been dropped and erased, drop it again")
+	}
 	if err := r.findLostParts(ctx, t); err != nil {
 		return result, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/turntable-db/turntable/internal/maintain/backup"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -28,6 +29,10 @@ func (n *Node) finishUpgrade(ctx context.Context) error {
 		next, err := view.Upgraded(n.me.NewestFormat)
 		if err != nil || next.ID == view.ID {
 			return err
+		}
+		// No member of this view is of the release before, so it can have revoked no more by the time that the view is replaced.
+		if err := (backup.Notes{Catalog: n.catalog, Store: n.bucket}).EarlierRevocations(ctx); err != nil {
+			return fmt.Errorf("%w: noting the revoked tokens in the store: %w", table.ErrUnavailable, err)
 		}
 		taken, err := rollback.RaiseFormat(ctx, n.catalog, n.bucket, next)
 		if err != nil {
