@@ -332,6 +332,9 @@ func (r *roller) findAbandoned(ctx context.Context, t *rolled) error {
 			t.lose("a backup has versions up to %d which an earlier restore left out. Nodes have since given their numbers to others, which are kept", saved.Head.Version)
 		}
 	}
+	if err := r.findFork(ctx, t); err != nil {
+		return err
+	}
 	own, _ := table.EpochOf(t.Root.Manifest)
 	known := slices.Collect(maps.Values(t.manifests))
 	for _, key := range t.unreadable {
@@ -377,7 +380,17 @@ func (r *roller) forks(ctx context.Context, t *rolled, saved *table.Snapshot) (b
 		}
 		return true, nil
 	}
-	return false, nil
+	// That was before a node's checkpoint, whose manifest this store may never have had. Up to
+	// there t has the same history, unless it ends sooner or a later restore has come in between.
+	through := saved.Root.Through
+	i := slices.IndexFunc(saved.Tail, func(r table.Record) bool { return r.Change.Manifest == saved.Root.Manifest })
+	if through <= t.manifest.Trimmed || i < 0 || isRestore(saved.Tail[i].Ticket.Incarnation) {
+		return false, nil
+	}
+	for record, err := range r.history(ctx, t, through-1) {
+		return restoredIn(record.Ticket.Incarnation) > restoredIn(saved.Tail[i].Ticket.Incarnation), err
+	}
+	return through > t.reached, nil
 }
 
 // accountedFor reports whether a note of a change or a delete, which was begun when its table
