@@ -88,6 +88,8 @@ func restoreCommand() *cobra.Command {
 	// Saves setting each rule again, which was not measured. Off because a rule that was lifted in a lost version would take rows at once.
 	// Give it if you know that the restored rules are still the ones that you want (journal/r3-1-deletes-and-restore.md).
 	cmd.Flags().BoolVar(&options.KeepRetention, "keep-retention", false, "confirm the restored retention rules, which are otherwise turned off")
+	// Lets a restore go on that would be refused, which is no gain to measure. Off because a second cluster on the same pack stores deletes
+	// the first one's packs. Give it if the main store has moved or been replaced (journal/r4-30-restore-took-the-wrong-pack-stores.md).
 	cmd.Flags().BoolVar(&take, "take-pack-stores", false, "use the pack stores although nodes have last used them with a --store at another address")
 	registerGroups(cmd.Flags(), &options.Groups)
 	options.Groups, cmd.Flag("groups").Usage = 0, "how many turns the tables are divided among, the same as on all nodes (default: as before)"
