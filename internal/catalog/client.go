@@ -102,7 +102,7 @@ func Open(c Config) (*Client, error) {
 	}
 	client.restored = make(chan struct{})
 	client.closeRestored = sync.OnceFunc(func() { close(client.restored) })
-	client.room.creating = make(chan struct{}, maxCreations)
+	client.room.creating, client.room.busySince = make(chan struct{}, maxCreations), map[string]time.Time{}
 	client.calls = limit.New(clientCalls, readPatience, errQueued).SetSize(clientCalls, clientCalls+clientCalls/2)
 	if c.Held {
 		client.Hold(errStarting)
@@ -149,6 +149,7 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	lastRestore := c.lastRestore.Load()
 	resp, err := c.router.current().kv.Txn(call, ifFormatKnown(ifNotRestored(req, lastRestore)))
 	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+		c.room.full.Store(true)
 		return nil, errFull // etcd may have applied the transaction all the same
 	}
 	if err != nil {

@@ -13,6 +13,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -22,8 +25,10 @@ import (
 // So what clients can pile up is refused early, and the nodes clear an alarm that is raised anyway.
 
 const (
-	// clearShare is what every member's file must be within for the alarm to be cleared.
+	// clearShare is what every member's file is brought within before the alarm is cleared.
 	clearShare = 0.9
+	// refilledShare is more than a file has that has just been brought within clearShare.
+	refilledShare = 0.95
 	// writeShare is how much of the quota may be in use before writes are refused. Each table's tail is bounded,
 	// but their sum is not, and the checkpoints that shorten them need room too.
 	writeShare = 0.75
@@ -39,6 +44,8 @@ const (
 	shortestInterval = 100 * time.Millisecond
 	// reclaimTimeout is enough to copy a database of 8 GiB.
 	reclaimTimeout = 5 * time.Minute
+	// busyPatience is how long a member may seem to be shrinking before it counts as away. Its disk may hang.
+	busyPatience = time.Minute
 )
 
 var errFull = fmt.Errorf("%w: the catalog is full, and takes no writes. The nodes free what they can; if that is not enough, "+
@@ -46,17 +53,21 @@ var errFull = fmt.Errorf("%w: the catalog is full, and takes no writes. The node
 
 var errCrowded = fmt.Errorf("%w: the catalog is nearly full, and takes no writes until checkpoints have made room", table.ErrBusy)
 
+var errShrinking = errors.New("it is busy, most likely because another node is shrinking it")
+
 // room is what a client knows about the catalog's space.
 type room struct {
 	last     atomic.Pointer[pb.StatusResponse]
 	full     atomic.Bool
 	creating chan struct{}
+	// busySince has the members, by URL, that take connections and have not answered since. Only WatchRoom touches it.
+	busySince map[string]time.Time
 }
 
 func quotaOf(s *pb.StatusResponse) int64 { return cmp.Or(s.GetDbSizeQuota(), assumedQuota) }
 
-func (e *endpoint) status(ctx context.Context) (*pb.StatusResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+func (e *endpoint) status(ctx context.Context, timeout time.Duration) (*pb.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{})
 }
@@ -68,7 +79,11 @@ func (c *Client) Size(ctx context.Context) (int64, error) {
 }
 
 func (c *Client) measure(ctx context.Context) (*pb.StatusResponse, error) {
-	status, err := c.router.current().status(ctx)
+	return c.measureWithin(ctx, surveyTimeout)
+}
+
+func (c *Client) measureWithin(ctx context.Context, timeout time.Duration) (*pb.StatusResponse, error) {
+	status, err := c.router.current().status(ctx, timeout)
 	if err == nil {
 		c.room.last.Store(status)
 	}
@@ -134,10 +149,11 @@ func (c *Client) nextLook() time.Duration {
 func (c *Client) WatchRoom(ctx context.Context, compact bool, log *slog.Logger) {
 	var logged string
 	for ctx.Err() == nil {
-		if status, err := c.measure(ctx); err == nil {
+		if status, err := c.measureWithin(ctx, callTimeout); err == nil {
 			full := slices.ContainsFunc(status.Errors, func(e string) bool { return strings.Contains(e, pb.AlarmType_NOSPACE.String()) })
 			c.room.full.Store(full)
 			if !full {
+				clear(c.room.busySince)
 				if logged = ""; c.Crowded() != nil {
 					// etcd counts freed pages as in use until it writes again. Any put will do, and this one only asks for heartbeats.
 					_, _ = c.do(ctx, put(requestKey, nil))
@@ -175,6 +191,12 @@ func (c *Client) reclaim(ctx context.Context, compact bool) error {
 			return fmt.Errorf("member %s: %w", url, err)
 		}
 	}
+	// Every member may have seemed to be away. Or another node has been quicker, and the catalog has filled again.
+	if status, err := c.measureWithin(ctx, callTimeout); err != nil {
+		return err
+	} else if float64(status.DbSize) > refilledShare*float64(quotaOf(status)) {
+		return errors.New("its file still takes nearly all of its quota")
+	}
 	raised, err := c.alarm(ctx, pb.AlarmRequest_GET, 0)
 	for _, a := range raised.GetAlarms() {
 		if err == nil && a.Alarm == pb.AlarmType_NOSPACE {
@@ -200,19 +222,33 @@ func (c *Client) recount(ctx context.Context) {
 	_, _ = c.alarm(ctx, pb.AlarmRequest_DEACTIVATE, noMember)
 }
 
-// shrink brings one member's file within clearShare of its quota, unless the member is away.
+// shrink brings one member's file within clearShare of its quota, unless the member is away. A member
+// answers nothing while it shrinks. So a node that finds another at work gives way, and does not go on to the next member.
 func (c *Client) shrink(ctx context.Context, url string) error {
 	e, err := c.router.dial(url)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = e.conn.Close() }()
-	status, _ := e.status(ctx) // nil if it is away, or another node is shrinking it
-	switch limit := int64(clearShare * float64(quotaOf(status))); {
-	case status.GetDbSize() <= limit:
+	status, err := e.status(ctx, callTimeout)
+	if grpcstatus.Code(err) == codes.DeadlineExceeded && e.conn.GetState() == connectivity.Ready {
+		c.room.busySince[url] = cmp.Or(c.room.busySince[url], time.Now())
+		if time.Since(c.room.busySince[url]) < busyPatience {
+			return errShrinking
+		}
+		return nil
+	}
+	delete(c.room.busySince, url)
+	limit := int64(clearShare * float64(quotaOf(status)))
+	switch {
+	case status.GetDbSize() <= limit: // or it is away
 		return nil
 	case status.DbSizeInUse > limit:
 		return errors.New("nearly all of its quota is in use")
+	}
+	// An answer that had to wait for another node's shrinking has the size from before that.
+	if again, _ := e.status(ctx, callTimeout); again.GetDbSize() <= limit {
+		return errShrinking
 	}
 	_, err = pb.NewMaintenanceClient(e.conn).Defragment(ctx, &pb.DefragmentRequest{})
 	return err

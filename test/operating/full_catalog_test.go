@@ -1,6 +1,7 @@
 package operating
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,8 +16,10 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
@@ -155,18 +158,41 @@ func TestCreatingAndDroppingCannotFillTheCatalog(t *testing.T) {
 	})
 }
 
+// narrowRoomAfter is for a machine so slow that the nodes compact history as fast as clients make it, and rightly
+// refuse nothing. It takes seven eighths of the room for columns, so that it is still the clients' history that uses up the rest.
+func narrowRoomAfter(t *testing.T, etcd etcdClient, wait time.Duration) (undo func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var adding sync.WaitGroup
+	adding.Go(func() {
+		for held := 0; held < smallQuota/4*7/8/ballastBytes; wait = 250 * time.Millisecond {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(wait):
+			}
+			if putBallast(t, etcd, held) == nil {
+				held++
+			}
+		}
+	})
+	t.Cleanup(adding.Wait)
+	return func() { cancel(); adding.Wait(); emptyEtcd(t, etcd) }
+}
+
 // Each change of a column leaves a copy of all the columns in etcd's history, until that is compacted.
 func TestChangingColumnsCannotFillTheCatalog(t *testing.T) {
 	t.Parallel()
-	onEveryCatalog(t, func(t *testing.T, d *depot, _ etcdClient) {
+	onEveryCatalog(t, func(t *testing.T, d *depot, etcd etcdClient) {
 		stop := d.keepWriting()
 		for client := range 4 {
 			d.expect(t, http.StatusCreated, http.MethodPut, fmt.Sprint("/v1/tables/wide", client), widestColumns())
 		}
+		undo := narrowRoomAfter(t, etcd, 20*time.Second)
 		untilRefused(t, func(client, round int) (int, string) {
 			return d.call(http.MethodPatch, fmt.Sprintf("/v1/tables/wide%d/columns/%s", client, longName(round*table.MaxColumns)),
 				fmt.Sprintf(`{"name": %q}`, longName((round+1)*table.MaxColumns)))
 		})
+		undo()
 		cluster.Eventually(t, patience, func() error {
 			if status, answer := d.call(http.MethodPut, "/v1/tables/later", columns); status != http.StatusCreated {
 				return errors.New(answer)
@@ -178,19 +204,38 @@ func TestChangingColumnsCannotFillTheCatalog(t *testing.T) {
 	})
 }
 
-// fillEtcd stands for whatever else can fill a catalog, such as another user of the same etcd.
-// It also takes whatever the nodes free, until they have found nothing more for a while. It returns when
-// the catalog last had room.
+const ballastBytes = 256 << 10
+
+func ballastKey(i int) []byte { return fmt.Appendf(nil, "ballast/%04d", i) }
+
+func putBallast(t *testing.T, etcd etcdClient, i int) error {
+	_, err := etcd.Put(t.Context(), &pb.PutRequest{Key: ballastKey(i), Value: make([]byte, ballastBytes)})
+	return err
+}
+
+// fillEtcd stands for whatever else can fill a catalog, such as another user of the same etcd. It also takes
+// whatever the nodes free, until its own data has over nine tenths of the quota. From then on they can free nothing,
+// however long their work takes. It returns when the catalog last had room.
 func fillEtcd(t *testing.T, etcd etcdClient) time.Time {
+	const enough, freeable = smallQuota * 9 / 10 / ballastBytes, smallQuota * 86 / 100 / ballastBytes
 	lastPut := time.Now()
-	for i := 0; time.Since(lastPut) < refuseWithin; i++ {
-		_, err := etcd.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "ballast/", i), Value: make([]byte, 256<<10)})
-		if errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) {
-			time.Sleep(50 * time.Millisecond)
+	for held := 0; held <= enough || time.Since(lastPut) < refuseWithin; {
+		err := putBallast(t, etcd, held)
+		if err == nil {
+			held, lastPut = held+1, time.Now()
 			continue
 		}
-		must(t, err)
-		lastPut = time.Now()
+		full := errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace)
+		if full && freeable < held && held <= enough {
+			// Whether the nodes can free this depends on what else is there, so it is made certain that they can.
+			held = freeable
+			_, err = etcd.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: ballastKey(held), RangeEnd: []byte("ballast0")})
+		}
+		// A member that is being defragmented lets calls time out.
+		if err != nil && !full && status.Code(err) != codes.Unavailable || time.Since(lastPut) > patience {
+			t.Fatalf("with %d MiB of ballast: %v", held*ballastBytes>>20, err)
+		}
+		time.Sleep(50 * time.Millisecond)
 	}
 	return lastPut
 }
