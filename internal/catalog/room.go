@@ -53,7 +53,11 @@ var errFull = fmt.Errorf("%w: the catalog is full, and takes no writes. The node
 
 var errCrowded = fmt.Errorf("%w: the catalog is nearly full, and takes no writes until checkpoints have made room", table.ErrBusy)
 
-var errShrinking = errors.New("it is busy, most likely because another node is shrinking it")
+// Why a member's file has not been shrunk.
+var (
+	errInUse     = errors.New("nearly all of its quota is in use")
+	errShrinking = errors.New("it is busy, most likely because another node is shrinking it")
+)
 
 // room is what a client knows about the catalog's space.
 type room struct {
@@ -185,9 +189,15 @@ func (c *Client) reclaim(ctx context.Context, compact bool) error {
 	if compact {
 		_ = c.Compact(ctx, c.Revision()) // It fails if another node was first.
 	}
+	// Nodes that have waited for the same member go on at the same moment. The one that has shrunk it needs no pause, and so stays ahead.
+	pause := roomInterval/4 + rand.N(roomInterval)
 	for _, url := range c.config.Endpoints {
-		if err := c.shrink(ctx, url); err != nil {
-			c.recount(ctx)
+		if shrunk, err := c.shrink(ctx, url, pause); shrunk {
+			pause = 0
+		} else if err != nil {
+			if errors.Is(err, errInUse) { // Otherwise another node may be about to clear the alarm, and this would raise one.
+				c.recount(ctx)
+			}
 			return fmt.Errorf("member %s: %w", url, err)
 		}
 	}
@@ -222,34 +232,38 @@ func (c *Client) recount(ctx context.Context) {
 	_, _ = c.alarm(ctx, pb.AlarmRequest_DEACTIVATE, noMember)
 }
 
-// shrink brings one member's file within clearShare of its quota, unless the member is away. A member
+// shrink brings one member's file within clearShare of its quota after a pause, unless the member is away. A member
 // answers nothing while it shrinks. So a node that finds another at work gives way, and does not go on to the next member.
-func (c *Client) shrink(ctx context.Context, url string) error {
+func (c *Client) shrink(ctx context.Context, url string, pause time.Duration) (shrunk bool, err error) {
 	e, err := c.router.dial(url)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer func() { _ = e.conn.Close() }()
 	status, err := e.status(ctx, callTimeout)
 	if grpcstatus.Code(err) == codes.DeadlineExceeded && e.conn.GetState() == connectivity.Ready {
 		c.room.busySince[url] = cmp.Or(c.room.busySince[url], time.Now())
 		if time.Since(c.room.busySince[url]) < busyPatience {
-			return errShrinking
+			return false, errShrinking
 		}
-		return nil
+		return false, nil
 	}
 	delete(c.room.busySince, url)
 	limit := int64(clearShare * float64(quotaOf(status)))
 	switch {
 	case status.GetDbSize() <= limit: // or it is away
-		return nil
+		return false, nil
 	case status.DbSizeInUse > limit:
-		return errors.New("nearly all of its quota is in use")
+		return false, errInUse
 	}
-	// An answer that had to wait for another node's shrinking has the size from before that.
-	if again, _ := e.status(ctx, callTimeout); again.GetDbSize() <= limit {
-		return errShrinking
+	// Another node may begin during the pause. And an answer that has waited for one to end has the size from before.
+	select {
+	case <-ctx.Done():
+	case <-time.After(pause):
+	}
+	if again, _ := e.status(ctx, surveyTimeout+pause); again.GetDbSize() <= limit || again.DbSizeInUse > limit {
+		return false, errShrinking
 	}
 	_, err = pb.NewMaintenanceClient(e.conn).Defragment(ctx, &pb.DefragmentRequest{})
-	return err
+	return err == nil, err
 }
