@@ -261,7 +261,7 @@ func (c *Client) shrink(ctx context.Context, url string, pause time.Duration) (s
 	case <-ctx.Done():
 	case <-time.After(pause):
 	}
-	if again, _ := e.status(ctx, surveyTimeout+pause); again.GetDbSize() <= limit || again.DbSizeInUse > limit {
+	if again, _ := e.status(ctx, callTimeout); again.GetDbSize() <= limit || again.DbSizeInUse > limit {
 		return false, errShrinking
 	}
 	_, err = pb.NewMaintenanceClient(e.conn).Defragment(ctx, &pb.DefragmentRequest{})
