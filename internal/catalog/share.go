@@ -21,8 +21,8 @@ const (
 
 	// entryBytes is how much a change of columns may add to etcd's log for each entry.
 	entryBytes = 4 << 10
-	// paddingAtOnce lets the padding of the widest table share one sync.
-	paddingAtOnce = 64
+	// paddingAtOnce share one sync. More would be quicker, but heartbeats and swaps queue behind them in the catalog.
+	paddingAtOnce = clientCalls / 2
 )
 
 type scopeKey struct{}
