@@ -369,3 +369,4 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The audit condemned a sound catalog member](r4-30-audit-condemned-a-sound-catalog.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)
+- [A full catalog on a machine that is short of CPU](r4-35-full-catalog-on-a-starved-machine.md)
