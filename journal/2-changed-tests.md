@@ -531,3 +531,4 @@ An engineer who made none of them read each one.
 | `make test` as a whole | Fewer packages run at once if the host has stolen over a fifth of the machine's CPU time since it booted. | [The suite failed twice on such a host.](r4-35-crowded-host.md) Checked independently, by reading: no test's own load, limits or seed changed, and nothing changes on another host. On such a one it is **weaker**, as 4afca28 was: a rise in CPU cost can pass unseen. It fixes neither the rise that there has been, nor `TestASlowNodeLosesItsRoles`, which has also failed at the usual load. |
 | `fillEtcd`, in `TestAFullCatalogIsNamedAndRecoversByItself` and `TestAFullCatalogRecoversAfterARestart` | It stopped after 5 s without room, [even if the nodes were still making some](r4-35-full-catalog-on-a-starved-machine.md). It now also goes on until its own data has over nine tenths of the quota, and fails if the nodes leave it without room for 90 s before that. If refused between 86 and 90%, it goes back to 86%. It repeats a put that etcd calls unavailable. The checks still begin 5 s after its last put, and are the same. | Not yet checked. |
 | `TestChangingColumnsCannotFillTheCatalog` | If the renames have not all been refused after 20 s, other data takes up to 14 of the 16 MiB at which they are, until they have been. A slow machine [makes too little history between compactions](r4-35-full-catalog-on-a-starved-machine.md) otherwise. The refusals must still come from the renames' history, within the same 90 s, and no write may be refused. | Not yet checked. |
+| The fake catalog of package `httpapi` | It has the new method `DroppedAs`, which finds nothing, as its `DroppedTables` does. | Not yet checked. |

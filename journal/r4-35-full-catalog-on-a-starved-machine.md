@@ -10,6 +10,7 @@ as a real one does for gigabytes, and a member answers nothing meanwhile.
 | A node passed over the member that another was defragmenting, and began on the next. So all members stood still at once, and reads failed. One member was also defragmented by several nodes in a row. | A node gives way if a member takes connections and does not answer. It pauses and looks again before it defragments. | `TestAMemberThatAnotherNodeHasJustShrunkIsNotShrunkAgain` |
 | A node learned that the catalog was full only by asking for its size. If that timed out, its refusals said "cannot reach the catalog". | Any refused put tells it, and it waits 2 s for the size. | `TestARefusedPutShowsAtOnceThatTheCatalogIsFull` |
 | A change to a wide table sent its padding 64 calls at a time. Heartbeats queued behind four such changes, and nodes refused all writes. | Eight at a time. | `TestPaddingSendsNoMoreAtOnceThanAllClientsMay` |
+| An undrop fetched the columns of every table, 17 MB beside 60 wide dropped ones, and ran out of time. | It leaves out the tables whose short root has another name. | `TestFindingADroppedTableReadsNoOtherDroppedTable` |
 
 Giving way is no lock, since a full etcd can store none. Two nodes that look within one round trip still both defragment, which costs only time.
 
@@ -20,3 +21,7 @@ Giving way is no lock, since a full etcd can store none. Two nodes that look wit
 
 **The cost.** A full catalog recovers about 0.75 s later, and 1.6 s more for each member that is paused or cut off. A member that takes connections and hangs
 holds recovery up for a minute. A change to the widest table takes nine round trips for its padding instead of two, and one to a table with under 36 KiB of columns takes what it did.
+An undrop makes one more call for each 63 tables.
+
+**What is left.** With about a third of a core for a whole cluster under the race detector, calls to the catalog still time out, and
+`TestCreatingAndDroppingCannotFillTheCatalog` cannot make its 60 tables in 90 s.

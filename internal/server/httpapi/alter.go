@@ -68,7 +68,7 @@ func (h *handler) lastDropped(r *http.Request) (table.Snapshot, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
 	defer cancel()
-	dropped, err := h.Catalog.DroppedTables(ctx)
+	dropped, err := h.Catalog.DroppedAs(ctx, name)
 	if err != nil {
 		return table.Snapshot{}, err
 	}

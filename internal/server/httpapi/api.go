@@ -64,6 +64,7 @@ type Catalog interface {
 	StartRevision() int64
 	Tables(ctx context.Context) ([]table.Snapshot, error)
 	DroppedTables(ctx context.Context) ([]table.Snapshot, error)
+	DroppedAs(ctx context.Context, name string) ([]table.Snapshot, error)
 	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
 	alter.Catalog
 	follow.Catalog

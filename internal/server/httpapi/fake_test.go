@@ -300,6 +300,10 @@ func (f *fake) Recall(write.Write) (uint64, error) { return 0, nil }
 
 func (f *fake) Taken(*table.Snapshot, table.Name) (bool, error) { return false, nil }
 
+func (f *fake) DroppedAs(ctx context.Context, _ string) ([]table.Snapshot, error) {
+	return f.DroppedTables(ctx)
+}
+
 func (f *fake) DroppedTables(context.Context) ([]table.Snapshot, error) { return nil, nil }
 
 func (f *fake) PadLog(context.Context, *table.Root) error { return nil }
