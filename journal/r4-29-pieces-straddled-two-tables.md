@@ -9,4 +9,6 @@ If the name has passed on, they stop with `table_altered` and say how much is in
 
 **The test** is the case `pieces-straddle-a-replaced-table`.
 
+A tester found that the first fix stopped a *repeated* frame whose first piece had rightly gone on to the new table, and said that those rows were in the former one. Later pieces now follow that piece (`a-repeated-frame-stops-in-the-table-that-took-the-name`).
+
 **The cost.** Such a job must be run again after a rotation, and its first rows are then in both tables.

@@ -32,5 +32,10 @@ The benchmark and the tests are unchanged. These are the longest waits of other 
 **The cost.** Up to 8 MiB on each node. A batch whose predecessor never comes holds its memory for 20 s instead of 10. A retry that joins a write ends with that write, so it may time out sooner than it would have.
 No format or protocol has changed.
 
+**A tester found two new stalls in this fix,** and both are fixed.
+
+- A retry that joined a write was released as a failed one, which for a paced client sleeps 400 ms in its connection's reader. A producer waited 33 s. Now it is withdrawn without a wait. (`paced-kafka-retries-sleep-one-by-one`)
+- Large batches that waited 20 s filled their node's room, and kept the missing one out for that long. Now a batch waits that long only if half of the room is free. (`waiting-kafka-batches-keep-the-missing-one-out`, among the long cases)
+
 **What is left.** A batch that went only to the failed node still costs its producer one whole write, and the benchmark's producers send a quarter or more of their batches to that node for as long as it is paused.
 Where a write takes about half a second they still fall behind, as the first row shows. That cluster has no CPU to spare even before the fault. Spacing packs 25 ms apart halved their number but gained little (10.3 and 13.1 s), and was not kept.

@@ -213,6 +213,7 @@ class Client:
         complete = not made_up and self._has_landed(table, own, generation)
 
         def send(start, end, piece, or_own=False):
+            nonlocal generation
             try:
                 if or_own and self._has_landed(table, piece, generation) is False:
                     piece = dict(own)
@@ -221,6 +222,7 @@ class Client:
                     raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
                 receipts.append(self._write(table, ARROW, frames.piece(frame, start, end), piece, within=sent_to[0] if sent_to else None))
                 sent_to.append(piece.get("generation"))
+                generation = generation and sent_to[-1]  # That one may be over, and the piece have gone on to the next.
             except (OutcomeUnknown, Unavailable, Refused) as error:
                 name.update(_with_generation(name, generation or piece.get("generation")))
                 if not start and not isinstance(error, OutcomeUnknown):

@@ -38,7 +38,9 @@ type standing struct {
 	Members int    // how many members it was told that there are
 	Remains bool   // its disk has data of a catalog, even if Position is empty
 	Copying bool   // it runs as a learner, or did until a moment ago
-	Voters  int    // how many members vote, as far as it knows, if it runs and is not copying
+
+	ID     uint64   // etcd's id of it, if it runs
+	Voters []uint64 // the ids of those who vote, as far as it knows, if it runs and is not copying
 }
 
 type decision int
@@ -90,14 +92,16 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 	}
 
 	// A learner is no help to a quorum. But it does not know at once that it has been given a vote, so the others must agree.
-	allMayVote := slices.ContainsFunc(all, func(s *standing) bool {
-		return s.Running && !s.Copying && (s.Voters == 0 || s.Voters >= len(all))
-	})
+	mayVote := func(learner *standing) bool {
+		return slices.ContainsFunc(all, func(s *standing) bool {
+			return s.Running && !s.Copying && (s.Voters == nil || slices.Contains(s.Voters, learner.ID))
+		})
+	}
 	running, blank, first := 0, 0, true
 	for i, s := range all {
 		founders = append(founders, s.Process)
 		order := s.Position.compare(me.Position)
-		if s.Running && (!s.Copying || allMayVote) {
+		if s.Running && (!s.Copying || mayVote(s)) {
 			running++
 		} else if !s.Running && s.Position == (position{}) && !s.Remains {
 			blank++
@@ -165,11 +169,11 @@ func (m *Member) currentStanding() (s standing, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock() // also keeps the log from being read many times at once
 	if s = m.standing; m.etcd != nil {
-		s.Catalog = uint64(m.etcd.Server.Cluster().ID())
+		s.Catalog, s.ID = uint64(m.etcd.Server.Cluster().ID()), uint64(m.etcd.Server.MemberID())
 		if s.Copying = m.disk.seal() == learning; !s.Copying {
 			for _, member := range m.etcd.Server.Cluster().Members() {
 				if !member.IsLearner {
-					s.Voters++
+					s.Voters = append(s.Voters, uint64(member.ID))
 				}
 			}
 		}

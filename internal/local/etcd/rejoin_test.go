@@ -87,14 +87,17 @@ func TestMemberInDoubtWaitsForASilentOne(t *testing.T) {
 }
 
 func TestALearnerCountsForAQuorumOnlyIfItMayHaveAVote(t *testing.T) {
-	for voters, want := range map[int]decision{2: resume, 3: wait, 0: wait} {
+	for _, c := range []struct {
+		voters []uint64
+		want   decision
+	}{{[]uint64{1, 2}, resume}, {[]uint64{1, 2, 3}, resume}, {[]uint64{1, 2, 4}, wait}, {nil, wait}} {
 		all := []*standing{
 			{Process: "me", Position: position{2, 5}},
-			{Position: position{2, 9}, Running: true, Voters: voters},
-			{Running: true, Copying: true},
+			{Position: position{2, 9}, Running: true, Voters: c.voters},
+			{Running: true, Copying: true, ID: 4},
 		}
-		if d, _ := decide(0, all); d != want {
-			t.Errorf("with %d voters: decision %d, want %d", voters, d, want)
+		if d, _ := decide(0, all); d != c.want {
+			t.Errorf("with the voters %v: decision %d, want %d", c.voters, d, c.want)
 		}
 	}
 	if d, _ := decide(0, []*standing{{Process: "me"}, {}, {Running: true, Copying: true}}); d != wait {

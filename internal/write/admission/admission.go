@@ -111,13 +111,26 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 // Release ends a write, which has landed or not. It may be repeated. A paced write that fails takes as long as a
 // refusal, since its client's allowance would otherwise let it fail far more often than anyone can write.
 func (a *Account) Release(w *Write, landed bool) {
+	if w.bytes != 0 && w.endTurn != nil && !landed {
+		time.Sleep(queueTime - time.Since(w.began))
+	}
+	a.release(w, landed)
+}
+
+// Withdraw ends a write that has turned out to be needless. It has not failed, so it does not wait.
+func (a *Account) Withdraw(w *Write) { a.release(w, false) }
+
+// HalfFree reports whether writes in progress hold at most half of their room.
+func (a *Account) HalfFree() (free bool) {
+	a.locked(func() { free = a.gate.room.Total() <= maxBytes/2 })
+	return free
+}
+
+func (a *Account) release(w *Write, landed bool) {
 	if w.bytes == 0 {
 		return
 	}
 	if w.endTurn != nil {
-		if !landed {
-			time.Sleep(queueTime - time.Since(w.began))
-		}
 		w.endTurn()
 	}
 	now := time.Now()
