@@ -531,3 +531,4 @@ An engineer who made none of them read each one.
 | `make test` as a whole | Fewer packages run at once if the host has stolen over a fifth of the machine's CPU time since it booted. | [The suite failed twice on such a host.](r4-35-crowded-host.md) Checked independently, by reading: no test's own load, limits or seed changed, and nothing changes on another host. On such a one it is **weaker**, as 4afca28 was: a rise in CPU cost can pass unseen. It fixes neither the rise that there has been, nor `TestASlowNodeLosesItsRoles`, which has also failed at the usual load. |
 | The store's proxy in `test/independent`, for `unreliable-store` and `uploader-bad-store` | It runs in a process of its own. Its harms, the loads and the limits are the same. | Beside the clients' threads it accepted connections too slowly, which was [a fault that never ended](r4-35-checks.md#why-one-node-could-not-use-the-store). Not yet checked. |
 | Every test under the race detector | `GORACE` has `clear_shadow_mmap_threshold`, so the detector clears its record of a large allocation in place, and does not map it anew. | [The page faults took over a quarter of a busy cluster's CPU.](r4-35-crowded-host.md) Not yet checked. |
+| `test/cases/parts/_durability_parts.py` | `restore_anyway` passes `catalog=` and `store=` on to `tool`, and there are two new helpers. | New cases restore into other catalogs and stores. No existing case gives those arguments. Not yet checked. |

@@ -40,7 +40,14 @@ type sources struct {
 	since   int64    // the revision at which that was read
 	kept    []string // the keys of those under overwrittenPrefix
 	markers []rollback.Marker
+
+	restores map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
+	lastPack table.Position  // the highest when the restore began to read, or lastMarker
+	behind   bool            // the present catalog is empty or not the latest, so nodes may have another
+	foreign  []Foreign       // the sources that are not in all
 }
+
+func (s *sources) lastMarker() table.Position { return s.markers[len(s.markers)-1].Position }
 
 func (s *sources) newest() *Backup { return s.all[0] }
 
@@ -52,7 +59,7 @@ func (s *sources) wentOn() bool {
 // mayLackVersions reports whether readers may have seen versions that the newest lacks. They see none without a stamp or a marker.
 func (s *sources) mayLackVersions() bool { return s.wentOn() || s.newest() == s.present && !s.settled }
 
-// gather makes sure that no node runs, and collects the sources.
+// gather makes sure that no node runs, and collects the sources. given may be nil.
 func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup, markers []rollback.Marker) (*sources, error) {
 	if err := CheckNoNodeRuns(ctx, c); err != nil {
 		return nil, err
@@ -68,8 +75,11 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 		}
 		from.all = append(from.all, from.present)
 	}
-	behind := rollback.Behind(state, markers)
-	if behind {
+	if err := from.listRestores(ctx, s, state); err != nil {
+		return nil, err
+	}
+	cluster := markers[len(markers)-1].Cluster
+	if from.behind = rollback.Behind(state, markers) || from.isForeign(from.present); from.behind {
 		if err := checkNoMarkersAppear(ctx, s); err != nil {
 			return nil, err
 		}
@@ -84,17 +94,26 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 		}
 		if b, err := Parse(file); err != nil {
 			return nil, fmt.Errorf("%s: %w; delete that object to do without it", o.Key, err)
-		} else if b.Cluster == given.Cluster {
+		} else if b.Cluster == cluster {
 			from.all, from.kept = append(from.all, b), append(from.kept, o.Key)
 		}
 	}
-	from.all = append(from.all, given)
+	if given != nil {
+		from.all = append(from.all, given)
+	}
+	view, err := c.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if rest := from.passOverForeign(cluster, isRestore(view.Issued)); len(from.all) == 0 {
+		from.all = []*Backup{rest}
+	}
 	slices.SortStableFunc(from.all, func(a, b *Backup) int {
 		return cmp.Or(cmp.Compare(b.position().Epoch, a.position().Epoch), cmp.Compare(b.position().Revision, a.position().Revision))
 	})
 	// The revision of an old catalog may have been raised past those of the writes that it has forgotten.
 	if from.settled = from.newest().Quiet; from.newest() == from.present {
-		from.settled = !behind
+		from.settled = !from.behind
 	}
 	return from, nil
 }
@@ -219,10 +238,10 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	return all, err
 }
 
-// checkPackStores names the loss of writes that have left no trace, because both stores of their packs are empty.
+// checkPackStores names the loss of writes that have left no trace, because both stores of their packs are empty, or not the cluster's.
 // It refuses at once: PackStores would make those stores the cluster's, and a second run would find nothing wrong.
 func (s *sources) checkPackStores(ctx context.Context, o Options, known string, report *Report) error {
-	if o.EmptyPackStores == nil || !s.wentOn() {
+	if o.EmptyPackStores == nil || s.settled && !s.wentOn() {
 		return nil
 	}
 	empty, err := o.EmptyPackStores(ctx, s.newest().Cluster, known)
@@ -235,14 +254,42 @@ func (s *sources) checkPackStores(ctx context.Context, o Options, known string, 
 	return nil
 }
 
+// checkNoNodeWoke follows the restore's marker. Nodes whose own catalog had hung may have gone on just before that marker
+// was there, and acknowledged writes. Within an interval of markers, one of them leaves a marker too, if only its last.
+func (s *sources) checkNoNodeWoke(ctx context.Context, objects store.Store, all catalog.Contents) error {
+	if !s.behind {
+		return nil
+	}
+	select {
+	case <-time.After(markersQuietFor * 3 / 4):
+	case <-ctx.Done():
+	}
+	markers, unlisted := rollback.List(ctx, objects)
+	pack, err := lastPack(ctx, objects, s.lastPack, all.Epoch)
+	if err = cmp.Or(ctx.Err(), unlisted, err); err != nil {
+		return fmt.Errorf("the catalog is restored, but nodes may have used the store with another meanwhile; if any ran, stop them and restore into an empty catalog: %w", err)
+	}
+	if pack == s.lastPack && !slices.ContainsFunc(markers, func(m rollback.Marker) bool { return m.Epoch < all.Epoch && s.lastMarker().Less(m.Position) }) {
+		return nil
+	}
+	// This restore has not seen all of the store's history. Without its note, the next passes its catalog over.
+	names := strings.Fields(string(all.Settings[restoresSetting]))
+	note := restoresPrefix + names[len(names)-1]
+	return errors.Join(errors.New("nodes have used the store with another catalog meanwhile, and the restored catalog may lack their writes. "+
+		"Start no node on it: stop them all, and restore again into an empty catalog"), objects.Delete(ctx, []string{note, note + spareSuffix}))
+}
+
 // replace fills the catalog, unless a node has started since the sources were gathered.
-func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.Store, all catalog.Contents) error {
+func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.Store, all catalog.Contents, lossless bool) error {
 	markers, err := rollback.List(ctx, objects)
 	if err != nil {
 		return err
 	}
-	if n := len(markers); n > 0 && s.markers[len(s.markers)-1].Less(markers[n-1].Position) {
+	if n := len(markers); n > 0 && s.lastMarker().Less(markers[n-1].Position) {
 		return errors.New("a node has used the store meanwhile: stop them all, and run this again")
+	}
+	if all.Settings[restoresSetting], err = s.noteRestore(ctx, objects, all.Epoch, lossless); err != nil {
+		return err
 	}
 	if s.present != nil {
 		key := overwrittenPrefix + s.present.Position.String()
@@ -265,6 +312,9 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 		if _, err := c.RecordMarker(ctx, "", marker.Key()); err != nil {
 			return fmt.Errorf("the catalog is restored, but does not name the store's marker; run this again with --overwrite: %w", err)
 		}
+	}
+	if err := s.checkNoNodeWoke(ctx, objects, all); err != nil {
+		return err
 	}
 	_ = objects.Delete(ctx, s.kept) // If they stay, the next restore has one more old backup.
 	return nil
