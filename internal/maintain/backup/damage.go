@@ -43,10 +43,10 @@ func (d *damage) lose(format string, args ...any) {
 }
 
 // findDamage gives t a manifest that lists only what the store has, and notes what that costs.
-func (r *roller) findDamage(ctx context.Context, t *rolled, rebuilt bool) error {
+func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 	t.manifest, t.strays = t.manifest.Clone(), map[string]table.RowSet{}
-	if rebuilt {
-		if err := r.adoptFiles(ctx, t); err != nil {
+	if from.rebuilt {
+		if err := r.adoptFiles(ctx, t, t.lastBefore(from.saved)); err != nil {
 			return err
 		}
 	}
@@ -218,6 +218,11 @@ func (r *roller) findLostWrites(ctx context.Context, t *rolled) error {
 // standIn makes up for the lost manifest of a saved table, from the tail that follows it and the last one before it.
 // That gives all but the history, and what the versions in between added and removed. See adoptFiles.
 func (s *stock) standIn(saved *table.Snapshot) *archive.Manifest {
+	return s.lastBefore(saved).StandIn(saved)
+}
+
+// lastBefore returns the newest usable manifest before that of a saved table, or an empty one.
+func (s *stock) lastBefore(saved *table.Snapshot) *archive.Manifest {
 	next, m := &saved.Tail[0], &archive.Manifest{}
 	for _, earlier := range s.manifests {
 		if earlier.Through < saved.Root.Through && earlier.Through > m.Through && !next.Ticket.Less(earlier.Head.Ticket) &&
@@ -225,11 +230,12 @@ func (s *stock) standIn(saved *table.Snapshot) *archive.Manifest {
 			m = earlier
 		}
 	}
-	return m.StandIn(saved)
+	return m
 }
 
 // adoptFiles gives a stand-in the data files that the lost manifest must have listed. Each says which rows it has.
-func (r *roller) adoptFiles(ctx context.Context, t *rolled) error {
+// earlier is the manifest that the stand-in was made from.
+func (r *roller) adoptFiles(ctx context.Context, t *rolled, earlier *archive.Manifest) error {
 	t.needsRepair = true
 	t.lose("the store has lost %s, or it is damaged. The rows are taken from the data files, but its history now starts after version %d, "+
 		"and a repeat of a write up to there may land again", t.Root.Manifest, t.manifest.Through)
@@ -257,10 +263,19 @@ func (r *roller) adoptFiles(ctx context.Context, t *rolled) error {
 		if err != nil {
 			return err
 		}
-		if n := live - of.Head.Rows; n > 0 {
-			t.lose("at least %d rows that had been deleted are back", n)
-		} else if n < 0 {
-			t.lose("at least %d rows are in no data file, and rows that had been deleted may be back", -n)
+		// It is known how many rows were deleted since the earlier manifest, but not which. So one that is back
+		// cancels one that is lost in the table's count, and the rows that no file has are counted by themselves.
+		was := earlier.Of(content).Head
+		undeleted := was.Rows + of.Head.NextRow.Earlier().Len() - was.NextRow.Earlier().Len()
+		absent, deleted := undeleted-live, undeleted-of.Head.Rows
+		if deleted > absent {
+			t.lose("at least %d rows that had been deleted are back", deleted-absent)
+		}
+		if absent > deleted {
+			t.lose("at least %d rows are in no data file, and rows that had been deleted may be back", absent-deleted)
+		} else if absent > 0 {
+			t.lose("%d rows are in no data file. They are lost, unless they are among the %d that were deleted after version %d. "+
+				"For each that is lost, one of those is back", absent, deleted, earlier.Through)
 		}
 	}
 	return nil

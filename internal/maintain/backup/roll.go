@@ -304,7 +304,7 @@ func (r *roller) assemble(ctx context.Context, s *stock, from *state) (_ *rolled
 		t.Root.Rules = max(t.Root.Rules, saved.Root.Rules)
 	}
 	t.Tail, t.reached = append(slices.Clip(t.Tail), from.logged.records...), t.Head.Version
-	return t, r.findDamage(ctx, t, from.rebuilt)
+	return t, r.findDamage(ctx, t, from)
 }
 
 // apply brings t's root and head forward.
