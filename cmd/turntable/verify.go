@@ -42,6 +42,7 @@ func verifyCommand() *cobra.Command {
 				older = nil
 			}
 			var unreadable error
+			reports := verify.Tables(cmd.Context(), at.catalog, at.store, names)
 			if len(names) == 0 {
 				all, err := at.catalog.Tables(cmd.Context())
 				if errors.Is(err, catalog.ErrUnreadable) {
@@ -49,15 +50,17 @@ func verifyCommand() *cobra.Command {
 				} else if err != nil {
 					return err
 				}
-				for i := range all {
-					names = append(names, all[i].Root.Name)
-				}
+				reports = verify.Listed(cmd.Context(), at.catalog, at.store, all)
 			}
-			damaged := 0
-			for report, err := range verify.Tables(cmd.Context(), at.catalog, at.store, names) {
-				if err != nil {
+			checked, damaged := 0, 0
+			for report, err := range reports {
+				if errors.Is(err, verify.ErrDropped) {
+					fmt.Fprintln(cmd.ErrOrStderr(), err)
+					continue
+				} else if err != nil {
 					return err
 				}
+				checked++
 				if len(report.Problems) > 0 {
 					damaged++
 				}
@@ -66,7 +69,7 @@ func verifyCommand() *cobra.Command {
 				}
 			}
 			if damaged > 0 {
-				return errors.Join(fmt.Errorf("found problems in %d of %d tables", damaged, len(names)), unreadable, older)
+				return errors.Join(fmt.Errorf("found problems in %d of %d tables", damaged, checked), unreadable, older)
 			}
 			return errors.Join(unreadable, older)
 		},

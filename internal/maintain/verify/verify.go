@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 
@@ -41,8 +42,17 @@ type Report struct {
 	Problems []string `json:"problems"`
 }
 
+// Catalog is what a check needs of *catalog.Client.
+type Catalog interface {
+	scan.Catalog
+	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
+}
+
+// ErrDropped says that a table was dropped after it had been listed, and has not been checked.
+var ErrDropped = errors.New("not checked, since it has been dropped meanwhile")
+
 type checker struct {
-	catalog scan.Catalog
+	catalog Catalog
 	store   store.Store
 	archive *archive.Archive
 	snap    table.Snapshot
@@ -69,7 +79,49 @@ func (w watched) Get(ctx context.Context, key string, offset, length int64) ([]b
 }
 
 // Tables checks several tables at once, and yields their reports in order.
-func Tables(ctx context.Context, catalog scan.Catalog, s store.Store, names []string) iter.Seq2[Report, error] {
+func Tables(ctx context.Context, catalog Catalog, s store.Store, names []string) iter.Seq2[Report, error] {
+	return inOrder(ctx, names, func(ctx context.Context, i int) (Report, error) { return Table(ctx, catalog, s, names[i]) })
+}
+
+// Listed is Tables for those that the catalog has listed. Each is checked whatever its name is by then, or else yields ErrDropped.
+func Listed(ctx context.Context, catalog Catalog, s store.Store, tables []table.Snapshot) iter.Seq2[Report, error] {
+	names := make([]string, len(tables))
+	for i := range tables {
+		names[i] = tables[i].Root.Name
+	}
+	return inOrder(ctx, names, func(ctx context.Context, i int) (Report, error) {
+		report, err := checkListed(ctx, catalog, s, &tables[i])
+		if err != nil || len(report.Problems) > 0 {
+			// The objects of a dropped table may go at any time.
+			if now, failed := catalog.ReadID(ctx, tables[i].ID, math.MaxUint64); errors.Is(failed, table.ErrNotFound) || failed == nil && now.Root.Dropped != 0 {
+				return Report{}, ErrDropped
+			}
+		}
+		return report, err
+	})
+}
+
+func checkListed(ctx context.Context, catalog Catalog, s store.Store, listed *table.Snapshot) (Report, error) {
+	name := listed.Root.Name
+	snap, err := catalog.Read(ctx, name, 0)
+	if err == nil && snap.ID == listed.ID {
+		return check(ctx, catalog, s, name, snap)
+	} else if err != nil && !errors.Is(err, table.ErrNotFound) {
+		return Report{}, err
+	}
+	if snap, err = catalog.ReadID(ctx, listed.ID, 0); err != nil {
+		return Report{}, err
+	} else if snap.Root.Dropped != 0 {
+		return Report{}, ErrDropped
+	}
+	report, err := check(ctx, catalog, s, snap.Root.Name, snap)
+	if snap.Root.Generation == listed.Root.Generation { // so it has had that name all along
+		report.Problems = append(report.Problems, fmt.Sprintf("the name does not lead to this table, which has the id %d", snap.ID))
+	}
+	return report, err
+}
+
+func inOrder(ctx context.Context, names []string, one func(context.Context, int) (Report, error)) iter.Seq2[Report, error] {
 	return func(yield func(Report, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		checks, started := make([]sync.WaitGroup, len(names)), 0
@@ -83,7 +135,7 @@ func Tables(ctx context.Context, catalog scan.Catalog, s store.Store, names []st
 		for i, name := range names {
 			for ; started < min(i+maxTablesAtOnce, len(names)); started++ {
 				next := started
-				checks[next].Go(func() { reports[next], errs[next] = Table(ctx, catalog, s, names[next]) })
+				checks[next].Go(func() { reports[next], errs[next] = one(ctx, next) })
 			}
 			if checks[i].Wait(); errs[i] != nil {
 				errs[i] = fmt.Errorf("%s: %w", name, errs[i])
@@ -97,12 +149,16 @@ func Tables(ctx context.Context, catalog scan.Catalog, s store.Store, names []st
 
 // Table checks the newest version of a table, and so all before it. An error means that
 // the check could not be made; what it finds is in the report.
-func Table(ctx context.Context, catalog scan.Catalog, s store.Store, name string) (Report, error) {
+func Table(ctx context.Context, catalog Catalog, s store.Store, name string) (Report, error) {
 	name = table.CanonicalName(name)
 	snap, err := catalog.Read(ctx, name, 0)
 	if err != nil {
 		return Report{}, err
 	}
+	return check(ctx, catalog, s, name, snap)
+}
+
+func check(ctx context.Context, catalog Catalog, s store.Store, name string, snap table.Snapshot) (Report, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	s = watched{s, giveUp}
@@ -147,7 +203,7 @@ func (c *checker) checkTail(ctx context.Context) error {
 				problem := c.checkWrite(ctx, &w)
 				if errors.Is(problem, store.ErrNotFound) {
 					// A pack may go, if its version has been archived since this check began.
-					if now, err := c.catalog.Read(ctx, c.snap.Root.Name, c.snap.Head.Version); err != nil || now.Root.Through >= r.Version {
+					if now, err := c.catalog.ReadID(ctx, c.snap.ID, c.snap.Head.Version); err != nil || now.Root.Through >= r.Version {
 						return err
 					}
 				}
