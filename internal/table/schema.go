@@ -136,6 +136,18 @@ var engineColumns = []string{
 	"_file", "_pos", "_deleted", "_partition", "_spec_id", "_row_id", "_last_updated_sequence_number",
 	"_change_type", "_change_ordinal", "_commit_snapshot_id", // in a changelog
 	"__filename", "__fragment_index", "__batch_index", "__last_in_fragment", // PyArrow's, and so PyIceberg's
+	sparkOperation,
+}
+
+// sparkOperation is where Spark's UPDATE and MERGE note what they do to each row. If the table has a column of that name, they store the note in it.
+const sparkOperation = "__row_operation"
+
+// CheckSparkColumnName refuses the name of a column whose values Spark cannot be trusted to write. A table may have one from before the name was reserved.
+func CheckSparkColumnName(name string) error {
+	if folded(name) == sparkOperation {
+		return Invalidf("Spark may put values of its own into a column called %q: rename the column, and load the table again", name)
+	}
+	return nil
 }
 
 // CheckColumnName refuses a reserved name for a new or renamed column. Root.Apply does not,

@@ -61,6 +61,8 @@ func AddRow(b *rows.Builder, columns table.Schema, row []Value) (err error) {
 type ParquetOptions struct {
 	// Ignore reports whether a file may have a column with this id that is not asked for. It may be nil.
 	Ignore func(table.FieldID) bool
+	// CheckName may refuse the file for the name that it gives to a column that is asked for. It may be nil.
+	CheckName func(string) error
 	// Own says that Turntable wrote the file, so that its footer and any encoding are safe to decode.
 	Own bool
 	// Interrupt is called before each piece of the file is read, since any number of pages may lie between
@@ -174,6 +176,11 @@ func (in *parquetInput) open(body []byte) error {
 			return fmt.Errorf("it has the column %q twice", in.columns[place].Name)
 		case place >= 0 && !storedAs(in.columns[place].Type, c):
 			return fmt.Errorf("column %q is %s, but the file has %s (%s)", in.columns[place].Name, in.columns[place].Type, c.PhysicalType(), c.LogicalType())
+		}
+		if place >= 0 && in.CheckName != nil {
+			if err := in.CheckName(c.Name()); err != nil {
+				return err
+			}
 		}
 		in.places = append(in.places, place)
 	}

@@ -234,6 +234,7 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 	c := rebase.Commit{
 		Store: y.cfg.Statements.Store, IDs: y.cfg.Statements.IDs, Bucket: y.url(""), Table: t.ID,
 		Staging: y.stagingPrefix(ctx, t.ID), List: y.last().ManifestList, Rewrites: y.rewrites(), Refreshes: y.last().isJavas(),
+		Sparks: y.has((*snapshotMetadata).isSparks),
 	}
 	name := folderOf(y.list)
 	if y.table != t.ID || !viewName.MatchString(name) {

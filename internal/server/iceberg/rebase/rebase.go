@@ -64,6 +64,8 @@ type Commit struct {
 	// Refreshes says that the engine loads the table again before it commits, so that its files may have been
 	// written for an earlier view than Parent. The caller must then judge the commit by Change.Folders.
 	Refreshes bool
+	// Sparks says that a statement of Spark's wrote the files.
+	Sparks bool
 	// OnlyAppends says that Parent is not known, and that the snapshot is said to keep all of its files.
 	OnlyAppends bool
 }

@@ -208,6 +208,9 @@ func (c *Change) read(ctx context.Context, f file, columns table.Schema, last ta
 	var position int64
 	work := 0
 	options := interchange.ParquetOptions{Own: ours, Ignore: func(id table.FieldID) bool { return id <= last || id >= firstReservedField }}
+	if c.Sparks && !ours {
+		options.CheckName = table.CheckSparkColumnName // The file's name for it counts, since the column may have been renamed since.
+	}
 	options.Interrupt = func() error { limit.Yield(ctx); return ctx.Err() }
 	err = interchange.ReadParquet(body, columns, options, func(row []interchange.Value) error {
 		position, work = position+1, work+sizeOf(row)
