@@ -380,4 +380,8 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A restore asks for `--accept-loss` without cause](r4-30-restore-asks-without-cause.md)
 - [The audit condemned a sound catalog member](r4-30-audit-condemned-a-sound-catalog.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
+- [Spark overwrote a column called `__row_operation`](r4-31-spark-overwrote-a-column.md)
+- [Deleted rows that came back hid lost ones from a restore](r4-30-deleted-rows-hid-lost-ones.md)
+- [`verify` stopped at a table that was renamed or dropped](r4-30-verify-stopped-at-a-renamed-table.md)
+- [An old Sarama fails records that it should retry](r4-34-old-sarama-fails-records.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)

@@ -108,3 +108,13 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | One commit is one data file, whatever its footer. | K62. |
 | A write takes a delete's key. | [Fixed.](r4-33-write-took-a-deletes-key.md) |
 | A small gzipped CSV makes millions of rejects, or a token fills the store in another way. | Open: `a-write-token-fills-the-store`. Only a quota for each token would end it, and none was built. |
+
+## Leads that testers left without a case
+
+| lead | verdict |
+| --- | --- |
+| Spark overwrites a column called `__row_operation`. | [Fixed.](r4-31-spark-overwrote-a-column.md) |
+| Other names that engines use inside do the same. | No bug. That entry lists those that were tried. They give the right rows, or an error of Spark's own. |
+| A restore does not name lost rows if as many were deleted. | [Fixed.](r4-30-deleted-rows-hid-lost-ones.md) |
+| `verify` stops at a table that is renamed or dropped. | [Fixed.](r4-30-verify-stopped-at-a-renamed-table.md) |
+| Sarama fails records with `KAFKA_STORAGE_ERROR`. | [A bug of Sarama before 1.43.3.](r4-34-old-sarama-fails-records.md) The document now says so. |
