@@ -538,3 +538,4 @@ An engineer who made none of them read each one.
 | `TestChangingColumnsCannotFillTheCatalog` | If the renames have not all been refused after 20 s, other data takes up to 14 of the 16 MiB at which they are, until they have been. A slow machine [makes too little history between compactions](r4-35-full-catalog-on-a-starved-machine.md) otherwise. The refusals must still come from the renames' history, within the same 90 s, and no write may be refused. | Not yet checked. |
 | The fake catalog of package `httpapi` | It has the new method `DroppedAs`, which finds nothing, as its `DroppedTables` does. | Not yet checked. |
 | The tests of `test/neighbours` | If the neighbour has not had its expected answer after the 5 s of measuring, the load and the measuring go on until it has, for a minute at most. | That answer only shows that the neighbour does what the test says. [Nothing promises it within 5 s](r4-35-crowded-host.md), and `TestManyDeletes` failed where there was no idle CPU. Checked independently. Accepted for `TestManyDeletes`: its 5 s measured the host's idle CPU and guard no promise, and the depots are judged by the same limits throughout. Refused for the other tests: none was shown to be wrong, and a flooded table that acknowledges nothing for a minute would now pass, so they must keep their 5 s. |
+| `test/cases/parts/_durability_parts.py` | `restore_anyway` passes `catalog=` and `store=` on to `tool`, and there are two new helpers. | New cases restore into other catalogs and stores. No existing case gives those arguments. Not yet checked. |
