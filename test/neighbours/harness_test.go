@@ -57,6 +57,8 @@ type street struct {
 	ask func(order) result
 	// connectEachTime makes the depots open a new connection for each write.
 	connectEachTime bool
+	// grace is how much longer the neighbour may need for its expected answer. The depots are judged meanwhile.
+	grace time.Duration
 	// neighbour may do anything, with a token of its own.
 	neighbour *cluster.Caller
 	// from is where its own sockets are dialled from. If it is nil, that is the depots' address.
@@ -207,8 +209,7 @@ func (s *street) beside(expected string, misbehave func()) {
 	s.ctx, stop = context.WithCancel(s.t.Context())
 	misbehave()
 	beside := s.measure("beside the neighbour", *length)
-	// A node gives scans only CPU that is idle, so they may not have ended yet. The depots are judged for that much longer.
-	for began := time.Now(); !s.hasGot(expected) && time.Since(began) < time.Minute; {
+	for began := time.Now(); !s.hasGot(expected) && time.Since(began) < s.grace; {
 		beside = max(beside, s.measure("while the neighbour waits", *length))
 	}
 	stop()

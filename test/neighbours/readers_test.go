@@ -93,6 +93,7 @@ func TestAChangeDoesNotLoseItsStampBehindItsOwnClientsListings(t *testing.T) {
 func TestManyDeletes(t *testing.T) {
 	s := start(t, up.Config{})
 	s.halves("searched", 10)
+	s.grace = time.Minute // The searches share only CPU that is idle, and all end together.
 	s.beside("200", func() {
 		s.loops(200, func(n int) { s.send(http.MethodDelete, rowsOf("searched")+fmt.Sprint("?where=c0.eq.a", n), "") })
 	})
