@@ -365,6 +365,41 @@ The old and the new probe of `TestASlowNodeLosesItsRoles` watched the same four 
 So the old probe was wrong, and the new one caught all that it rightly caught. Neither can tell to whom a peer delegates.
 That probably failed the last run: the two peers were taking turns at uploading, and in one sample they had delegated 6 and 176 writes. So the test can still fail on a starved machine.
 
+## Check 9: `89c682f8`
+
+Load averages were between 45 and 200, and at first the host took a quarter of the CPU time away. Up to seven scenarios, or two mixed histories, shared seven cores. No run used `IGNORE`, and none that failed was played again unchanged.
+
+**No acknowledged write was lost or doubled, no chain forked, and no read was stale. Of all 59 scenarios, 57 passed.** Their longest delay was 8.9 s, in `classic-holder-cut`.
+
+| promise | what happened, and why | found by | its test |
+| --- | --- | --- | --- |
+| P72 | No node wrote from 78 s until the clients stopped, 40 s after the last fault began. Their requests to the store timed out, as they did when [the proxy's queue](#why-one-node-could-not-use-the-store) was full. The sockets were not looked at. A copy of the scenario whose proxy had a process of its own passed at the same load, with a longest delay of 0.8 s. | `unreliable-store`, at a load of 130 | **Open,** as in check 8. |
+| P72, and as P57 and P58 | kafka-python's records waited 16.8 s after the last of four outages. 348 more, of two partitions, had neither landed nor failed when the clients were stopped, 17 s after it. Other writers waited 4 s at most after an outage. In a copy with `reconnect_backoff_max_ms=1000`, all were delivered, and waited 3.5 s at most. | 51601 | **Open,** as in check 7. `kafka-python-sleeps-on-after-an-outage`. The history excuses the wait but not the missing verdicts, and so failed. |
+| as P53 | A history had a drop that no client had asked for. An undrop had got no answer, and was lost with the catalog. Since `2705bf3e`, `restore` then adds an undrop and a drop of its own, to give the table a new generation and a new deadline. The table stayed dropped, as its client had last seen it. | 51602, and that copy of 51601 | None. The judge knows of no alterations by a restore, and was not changed. |
+| none | A node that had been 60 ms late still counted as slow about 20 s after that ended, and the scenario waits 15 s. It had lost its roles in time (P76). A node stays slow for 10 s after it last was behind, and must then come 10 ms closer than before. Its links still passed through the check's relays, whose scatter probably kept it behind. That was not proven. | `slow-roles`, at a load of 160 to 190 | None. |
+
+| history | broke no promise | seeds, with those in bold |
+| --- | --- | --- |
+| `mixed-history-shared-turns`, `-classic-turns`, `-default-settings` | 3 of 3 | **51001**, **51002**, **51003** |
+| `mixed-history-long-faults` | 2 of 2 | **51004**, **51005** (classic) |
+| `mixed-history-disks` | 2 of 2 | **51101**, **51102** (classic) |
+| `mixed-history-pack-stores` | 2 of 2 | **51201**, **51202** (classic) |
+| `mixed-history-rollbacks`, with 120 s of load | 2 of 2 | **51501**, **51502** (classic) |
+| `mixed-history-lost-catalogs` | 0 of 2 | 51601, 51602 (classic) |
+| `mixed-history-moved-packs` | 1 of 1 | **51701** |
+
+**New checks.** Each was played once, with shared turns, and held. None has been tried against a forgery, and only the first was kept.
+
+- **P87:** `mixed-history-moved-packs` moved the packs six times between the main store and new pack stores, beside faults of nodes. Five moves were first killed, at a moment that was left to chance, and each old pack store was destroyed at once.
+- **P90** (seed 51901): the mixed history's HTTP clients ran while five nodes of `08d015a` were upgraded, and one was put back and upgraded again, each beside a fault of another node. `finish-upgrade` ran beside a dead node. Seconds after it, the catalog was lost, and restored without a backup.
+- **P48** (seed 51801): a table with a rule of 10 s took steady writes for 660 epochs, while nodes were killed and paused. From the first minute on, the store held 310 to 470 objects and 2.6 to 3.5 MB. The catalog and memory were not measured.
+
+**Not checked.**
+
+- Any commit after `89c682f8`. Each history had at most one seed for each way of taking turns, and the errands were not played.
+- A wrong clock, the sharing of an overload (P79), time travel by time (P67), and Kafka and engines during an upgrade.
+- Power cuts, and any store or etcd but the bundled ones.
+
 ## Fuzzers and foreign parts
 
 On `dfb8b49c`, each of the 32 fuzzers ran for 75 s on four cores and found nothing, and `make test-foreign` passed.
