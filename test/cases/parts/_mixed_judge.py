@@ -391,7 +391,10 @@ class Judge:
         for table in self.tables.values():
             for version, entry in table.history.items():
                 if entry["kind"] in ALTERATIONS:
-                    self.check("P53", "alteration-with-a-stale-generation", asked[table.id, version], lambda: f"{table.id}: {entry}")
+                    # A restore answers an undrop that it has lost with an undrop and a drop of its own.
+                    pair = [(one.get("kind"), one.get("node")) for one in (table.history.get(version - 1, {}), entry)]
+                    cause = version - (pair == [("undrop_table", "restore"), ("drop_table", "restore")])
+                    self.check("P53", "alteration-with-a-stale-generation", asked[table.id, cause], lambda: f"{table.id}: {entry}")
 
     def rejects(self):
         for event in [event for event in self.events["rejects"] if event["status"] == 200 and event["table"] in self.tables]:
