@@ -16,9 +16,9 @@ Profiles of the nodes showed no one place that wasted CPU. The stamps and the ve
 
 1. A node remembers a write whose producer has been told of an error, and gives a retry of the same batch the outcome of that write (`internal/server/kafka/untold.go`).
 2. A batch that only ran out of time turns away no later one, unless that follows it directly on its connection.
-3. A batch that may follow a gap waits at the holder for 20 s, like any write. Its producer has had an answer after 2 s in any case.
+3. A batch that may follow a gap was kept for 20 s. That was undone: see below.
 
-The benchmark and the tests are unchanged. These are the longest waits of other writers, in seconds, one for each run:
+The benchmark and the tests are unchanged. These are the longest waits of other writers, in seconds, one for each run, while all three parts were in:
 
 | fault, and all that the cluster and the load had | before | after |
 | --- | --- | --- |
@@ -27,15 +27,15 @@ The benchmark and the tests are unchanged. These are the longest waits of other 
 | the same, with six loops | 29.1, 25.8 | 13.2, 15.0 |
 | the holder is cut off; one core, six loops | 20.6, 16.7 | 7.5, 3.6 |
 
-**The tests.** `TestARetryGetsTheOutcomeOfTheWriteThatTimedOut`, `TestABatchIsNotTurnedAwayBecauseAnEarlierOneRanOutOfTime` and `TestABlockedWriteThatNoOneAwaitsOutlastsAPeersFailure`.
+**The tests.** `TestARetryGetsTheOutcomeOfTheWriteThatTimedOut` and `TestABatchIsNotTurnedAwayBecauseAnEarlierOneRanOutOfTime`.
 
-**The cost.** Up to 8 MiB on each node. A batch whose predecessor never comes holds its memory for 20 s instead of 10. A retry that joins a write ends with that write, so it may time out sooner than it would have.
+**The cost.** Up to 8 MiB on each node. A retry that joins a write ends with that write, so it may time out sooner than it would have.
 No format or protocol has changed.
 
-**A tester found two new stalls in this fix,** and both are fixed.
+**A tester found three new stalls in this fix,** and all are gone.
 
 - A retry that joined a write was released as a failed one, which for a paced client sleeps 400 ms in its connection's reader. A producer waited 33 s. Now it is withdrawn without a wait. (`paced-kafka-retries-sleep-one-by-one`)
-- Large batches that waited 20 s filled their node's room, and kept the missing one out for that long. Now a batch waits that long only if half of the room is free. (`waiting-kafka-batches-keep-the-missing-one-out`, among the long cases)
+- Large batches that waited 20 s filled their node's room, and kept the missing one out for that long. Small ones held a paced client's allowance, and so kept its loader out. The third part is therefore undone, and a producer that is over 10 s behind still has to write each batch again. (`waiting-kafka-batches-keep-the-missing-one-out` and `a-waiting-kafka-batch-keeps-a-loader-out`, among the long cases)
 
 **What is left.** A batch that went only to the failed node still costs its producer one whole write, and the benchmark's producers send a quarter or more of their batches to that node for as long as it is paused.
 Where a write takes about half a second they still fall behind, as the first row shows. That cluster has no CPU to spare even before the fault. Spacing packs 25 ms apart halved their number but gained little (10.3 and 13.1 s), and was not kept.

@@ -209,7 +209,6 @@ type Write struct {
 	// ResumesBefore is commit.Entry's. The door must know that the write is in no table, and that at
 	// some time after the version before this one, it was the oldest that its sender still waited for.
 	ResumesBefore uint64
-	Unawaited     bool // see commit.Entry
 }
 
 // Prepare finds the table with a canonical name, and has parse make rows for its columns.
@@ -230,7 +229,7 @@ func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Roo
 func (s *Service) Append(w Write) (table.Receipt, error) {
 	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
-		ResumesBefore: w.ResumesBefore, Began: w.Began, Unawaited: w.Unawaited,
+		ResumesBefore: w.ResumesBefore, Began: w.Began,
 		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
 	}}
 	began := time.Since(s.started)

@@ -39,7 +39,7 @@ type standing struct {
 	Remains bool   // its disk has data of a catalog, even if Position is empty
 	Copying bool   // it runs as a learner, or did until a moment ago
 
-	ID     uint64   // etcd's id of it, if it runs
+	ID     uint64   // etcd's id of it, if it knows
 	Voters []uint64 // the ids of those who vote, as far as it knows, if it runs and is not copying
 }
 
@@ -117,12 +117,29 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 		return found, founders
 	case me.Position == position{}:
 		return wait, nil
-	case first || running <= len(all)/2:
+	case first || running <= len(all)/2 && !beyondBareQuorum(me, all):
 		// The best log of all has every committed write. Members in doubt join it only up to
 		// a bare quorum, so no one can be elected without its vote. The rest wait for a leader.
 		return resume, nil
 	}
 	return wait, nil
+}
+
+// beyondBareQuorum reports whether some running member could do with fewer votes than there would be with me.
+// While members are being replaced, fewer vote than there are, and a quorum is smaller.
+func beyondBareQuorum(me *standing, all []*standing) bool {
+	return slices.ContainsFunc(all, func(s *standing) bool {
+		if s.Running && !s.Copying && s.ID != 0 && s.Voters == nil {
+			return true // it is starting, and will soon tell
+		}
+		running := 0
+		for _, other := range all {
+			if other.Running && slices.Contains(s.Voters, other.ID) {
+				running++
+			}
+		}
+		return slices.Contains(s.Voters, me.ID) && running > len(s.Voters)/2
+	})
 }
 
 // firstStanding inspects the disk. damage is what was found wrong with it while the member last ran.
@@ -136,7 +153,7 @@ func (m *Member) firstStanding(damage error) (_ standing, err error) {
 	if err != nil {
 		return s, fmt.Errorf("the log in %s is damaged (with other members up, start with --replace): %w", m.cfg.Dir, err)
 	}
-	s.Catalog = m.held.catalog
+	s.Catalog, s.ID = m.held.catalog, m.held.member
 	switch {
 	case m.salvaging():
 		return s, nil

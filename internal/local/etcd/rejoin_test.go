@@ -105,6 +105,20 @@ func TestALearnerCountsForAQuorumOnlyIfItMayHaveAVote(t *testing.T) {
 	}
 }
 
+func TestABareQuorumIsOfThoseWhoVote(t *testing.T) {
+	voters := []uint64{1, 2, 3}
+	all := []*standing{
+		{Process: "me", ID: 1, Position: position{2, 5}},
+		{ID: 2, Position: position{2, 9}, Running: true, Voters: voters},
+		{ID: 3, Position: position{2, 5}, Running: true, Voters: voters},
+		{ID: 4, Running: true, Copying: true},
+		{},
+	}
+	if d, _ := decide(0, all); d != wait {
+		t.Errorf("it could elect a leader without the best log: decision %d", d)
+	}
+}
+
 func TestOnlyTheProcessThatWasSeenEmptyJoinsAFounding(t *testing.T) {
 	founder := &standing{Process: "a", Running: true, Founders: []string{"a", "b", "c"}}
 	if d, _ := decide(1, []*standing{founder, {Process: "b"}, nil}); d != found {

@@ -142,8 +142,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		return err
 	}
 	w.ResumesBefore = b.ResumesBefore
-	roomy := c.Account.HalfFree() // Batches that wait long for a missing one must leave it room.
-	b.locked(func() { b.Begin(); w.Unawaited = roomy && b.MayFollowGap() })
+	b.locked(b.Begin)
 	if records.ProducerID >= 0 && c.rejoin(b, &records, &w) {
 		c.Account.Withdraw(charge)
 		return nil

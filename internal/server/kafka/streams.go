@@ -145,9 +145,6 @@ func (b *batch) locked(do func()) {
 // await returns what to tell the producer. It is called in the order in which the batches came.
 func (b *batch) await(ctx context.Context, deadline time.Time) (version uint64, err error) {
 	b.locked(func() { deadline = b.came.Add(b.Patience(deadline.Sub(b.came))) })
-	if b.rejoined && deadline.Sub(b.came) > rejoinedWait {
-		deadline = b.came.Add(rejoinedWait)
-	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	select {

@@ -21,8 +21,6 @@ const (
 	untoldCacheBytes, untoldBytes = 8 << 20, 512
 	// untoldFor is for how long after it began a write answers retries. It is too short for a producer's epochs to go round.
 	untoldFor = 30 * time.Second
-	// rejoinedWait bounds how long a retry waits for an untold write, as a write of its own would if it were blocked.
-	rejoinedWait = 10 * time.Second
 )
 
 // writeKey is the same for two batches only if one is a retry of the other, and the holder would judge both alike.

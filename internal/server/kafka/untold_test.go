@@ -39,9 +39,7 @@ func timedOut(t *testing.T) (*Server, *slow, producer.Batch) {
 	t.Cleanup(func() { close(writes.open) })
 	b := sample(ownerOf(nil, "token").sign(1<<50), 4)
 	expectAnswer(t, s, b, time.Second, kerr.RequestTimedOut.Code, 0)
-	if w := <-writes.begun; !w.Unawaited {
-		t.Error("its write would be given up before a peer's failure is over")
-	}
+	<-writes.begun
 	return s, writes, b
 }
 

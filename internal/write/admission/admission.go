@@ -120,12 +120,6 @@ func (a *Account) Release(w *Write, landed bool) {
 // Withdraw ends a write that has turned out to be needless. It has not failed, so it does not wait.
 func (a *Account) Withdraw(w *Write) { a.release(w, false) }
 
-// HalfFree reports whether writes in progress hold at most half of their room.
-func (a *Account) HalfFree() (free bool) {
-	a.locked(func() { free = a.gate.room.Total() <= maxBytes/2 })
-	return free
-}
-
 func (a *Account) release(w *Write, landed bool) {
 	if w.bytes == 0 {
 		return

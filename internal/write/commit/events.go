@@ -164,8 +164,6 @@ type Entry struct {
 	Hold time.Duration
 	// Waited is how much of its deadline the write has spent in earlier packs. It stays on its origin.
 	Waited time.Duration
-	// Unawaited says that no client waits long for this write's answer, so it is not given up early if it is blocked. It stays on its origin too.
-	Unawaited bool
 }
 
 // LengthensTail reports whether a table whose tail is too long must do without the entry.

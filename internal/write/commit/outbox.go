@@ -158,9 +158,6 @@ func (o *outbox) giveUp() (ended []table.Attempt) {
 		if a.blocked || a.Change.Kind != table.Append {
 			deadline = blockedDeadline
 		}
-		if a.Unawaited {
-			deadline = writeDeadline
-		}
 		if a.state == unexposed {
 			outcome = NotWritten
 		}

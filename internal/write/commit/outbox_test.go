@@ -80,18 +80,6 @@ func TestOnlyAWriteThatItsHolderCallsBlockedOrAChangeIsGivenUpEarly(t *testing.T
 	r.check(len(r.groups[0].outbox.attempts) == 1, "those are kept behind the slow one")
 }
 
-func TestABlockedWriteThatNoOneAwaitsOutlastsAPeersFailure(t *testing.T) {
-	r := newOrigin(t)
-	e := r.write(scans, func(e *Entry) { e.Unawaited = true })
-	r.submit(e)
-	for range writeDeadline / time.Second {
-		r.check(len(r.results) == 0, "it is given up early")
-		r.hear(3, e, Blocked)
-		r.wait(time.Second)
-	}
-	r.check(r.outcome(e) == Unknown, "it is never given up")
-}
-
 func TestAFencedNodeSettlesItsWritesAndDoesNothingElse(t *testing.T) {
 	r := newHolder(t)
 	swapped, queued := r.write(scans), r.write(scans)

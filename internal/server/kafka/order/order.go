@@ -229,16 +229,13 @@ func (b *Batch) End(r table.Receipt, err error) {
 	}
 }
 
-// MayFollowGap reports whether the batch before this one may be missing. Then this one is told within gapWait.
-func (b *Batch) MayFollowGap() bool { return b.previous == nil && !b.leads }
-
 // Patience returns how long after it came the batch must be told, whether or not it has ended,
 // given how long its request allows. The batch before it must have been told.
 func (b *Batch) Patience(allowed time.Duration) time.Duration {
 	switch {
 	case b.state != underWay || b.previous != nil && b.previous.state == refused:
 		return 0
-	case b.MayFollowGap():
+	case b.previous == nil && !b.leads:
 		return min(allowed, gapWait)
 	}
 	return allowed
