@@ -32,7 +32,7 @@ const (
 
 func (m *Member) pedigree() pedigree {
 	switch {
-	case m.disk.seal() == learning:
+	case m.disk.seal() == learning || m.disk.seal() == filled:
 		return copied
 	case m.held.summed:
 		return summed

@@ -29,8 +29,13 @@ type disk struct {
 	lock *os.File
 }
 
-// learning is the seal of a disk that a learner is filling. It has promised nothing yet.
-const learning = "learning"
+// The seals of a disk that is being copied from the others. Neither vouches for it.
+const (
+	// learning is that of a disk that a learner is filling. It has promised nothing yet.
+	learning = "learning"
+	// filled is that of a copy whose member has asked for a vote, and has not served yet. Its log counts like any other.
+	filled = "filled"
+)
 
 func openDisk(dir string, tr *trust.Trust) (*disk, error) {
 	d, pem := &disk{dir: dir, name: tr.Name()}, tr.PEM()

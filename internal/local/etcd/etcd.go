@@ -58,7 +58,8 @@ type Config struct {
 	Trust *trust.Trust
 	Log   *slog.Logger
 
-	keptEntries uint64 // of the log, if a test wants fewer
+	keptEntries uint64       // of the log, if a test wants fewer
+	onceItVotes func() error // lets a test hold or end a start before the member serves
 }
 
 // Member is a running member.
@@ -142,6 +143,11 @@ func start(ctx context.Context, cfg Config, damage error) (_ *Member, err error)
 	}
 	if err := m.catchUp(ctx); err != nil {
 		return nil, err
+	}
+	if cfg.onceItVotes != nil {
+		if err := cfg.onceItVotes(); err != nil {
+			return nil, err
+		}
 	}
 	if err := m.compare(ctx, m.pedigree()); err != nil {
 		return nil, err
@@ -340,7 +346,13 @@ func (m *Member) tryCatchUp(ctx context.Context) error {
 	switch {
 	case err != nil:
 	case s.IsLearner():
-		_, err = s.PromoteMember(ctx, uint64(s.MemberID()))
+		// The seal comes first, since the others may count on this log before the member hears of its vote.
+		if m.disk.seal() != filled {
+			err = m.disk.setSeal(filled)
+		}
+		if err == nil {
+			_, err = s.PromoteMember(ctx, uint64(s.MemberID()))
+		}
 	case m.moved:
 		// A later learner replays the log, and must end up with the new address too.
 		_, err = s.UpdateMember(ctx, membership.Member{

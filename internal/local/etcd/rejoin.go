@@ -166,7 +166,8 @@ func (m *Member) currentStanding() (s standing, err error) {
 	defer m.mu.Unlock() // also keeps the log from being read many times at once
 	if s = m.standing; m.etcd != nil {
 		s.Catalog = uint64(m.etcd.Server.Cluster().ID())
-		if s.Copying = m.disk.seal() == learning; !s.Copying {
+		self := m.etcd.Server.Cluster().Member(m.etcd.Server.MemberID())
+		if s.Copying = m.disk.seal() == learning || self != nil && self.IsLearner; !s.Copying {
 			for _, member := range m.etcd.Server.Cluster().Members() {
 				if !member.IsLearner {
 					s.Voters++
@@ -250,7 +251,7 @@ func (m *Member) resume() error {
 		return err
 	}
 	// The witness is about to follow the log. If that is in doubt, it must stay so until it has caught up.
-	if len(m.cfg.Members) > 1 && !m.disk.vouched() {
+	if len(m.cfg.Members) > 1 && !m.disk.vouched() && m.disk.seal() != filled {
 		if err := m.disk.distrust(); err != nil {
 			return err
 		}

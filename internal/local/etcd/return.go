@@ -131,6 +131,8 @@ func (m *Member) becomeLearner(ctx context.Context, client *clientv3.Client, lis
 		aside = partialDisk
 	case m.held.catalog != list.Header.ClusterId:
 		aside = keptForGood()
+	case m.held.damage != nil && m.disk.seal() == filled:
+		aside = partialDisk // a bad copy must not displace the member's own disk
 	case m.held.damage != nil:
 		aside = damagedDisk
 	}
