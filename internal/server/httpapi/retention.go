@@ -35,8 +35,9 @@ func retentionOf(root *table.Root) *retention {
 	return &retention{root.Schema[i].Name, keep}
 }
 
-// planRetention takes a rule, or null for none. It returns the zero Change if the table has that already.
-// Unless seen is empty, it must be the table's state, so that a late request cannot undo a later one.
+// planRetention takes a rule, or null for none. Unless seen is empty, it must be the table's state, so that a late request
+// cannot undo a later one. A request with that state makes a version even if the table has its rule already, since that is what
+// turns away an earlier one that is still on its way. Any other request for the present rule, such as a repeat, gets the zero Change.
 func planRetention(text json.RawMessage, snap *table.Snapshot, seen string) (table.Change, error) {
 	root, change := &snap.Root, table.Change{Kind: table.SetRetention, Rules: snap.Root.Rules + 1}
 	var rule *retention
@@ -59,10 +60,13 @@ func planRetention(text json.RawMessage, snap *table.Snapshot, seen string) (tab
 			change.Retention.NextRow[c] = snap.Head.Of(c).NextRow
 		}
 	}
+	if seen == scan.StateOf(snap) {
+		return change, nil
+	}
 	if change.Retention.Field == root.Retention.Field && change.Retention.Keep == root.Retention.Keep {
 		return table.Change{}, nil
 	}
-	if seen != "" && seen != scan.StateOf(snap) {
+	if seen != "" {
 		return change, fmt.Errorf("%w: its retention rule has been changed", scan.ErrAltered)
 	}
 	return change, nil
