@@ -71,7 +71,10 @@ func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
 // HasLostPeers reports whether a node is alone in a cluster that has had others. That happens for a moment
 // whenever they start or stop in turn. It then owns every table, and no peer can outvote its clock.
 func HasLostPeers(view *member.View, name string) bool {
-	return len(view.Members) == 1 && slices.ContainsFunc(view.Departures, func(d member.Departure) bool { return d.Name != name })
+	return len(view.Members) == 1 && slices.ContainsFunc(view.Departures, func(d member.Departure) bool {
+		// Nodes may share a name. But two incarnations that were members at once are not one node's restarts.
+		return d.Name != name || d.Issued > d.Incarnation || d.Incarnation > view.Members[0].Incarnation
+	})
 }
 
 func (m *Maintainer) tendOwnRemovals(ctx context.Context, view *member.View, self table.Incarnation) error {
