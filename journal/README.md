@@ -168,8 +168,10 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [kafkajs's sends took each other's numbers, and failed](r4-29-kafkajs-sends-took-each-others-numbers.md)
 - [Two of kafkajs's sends could each land in part, and block each other](r4-29-kafkajs-sends-landed-in-part.md)
 - [A late first attempt undid a later change](r4-29-late-attempt-undid-a-change.md)
+- [A late rule landed after `retain --off`](r4-29-late-rule-followed-retain-off.md)
 - [Open: librdkafka doubles a record after its own timeout](r4-29-librdkafka-doubles-after-a-timeout.md)
 - [One wrong clock expired young rows for good](r4-29-one-clock-expired-young-rows.md)
+- [Nodes of one name did not wait for each other's clocks](r4-29-namesakes-skipped-the-wait.md)
 - [One node's flags shortened a promise for the whole cluster](r4-29-one-node-changed-settings.md)
 - [Healthy pipelined requests were refused as too late](r4-29-pipeline-was-too-late.md)
 - [A Kafka producer without idempotence was reordered when nodes joined](r4-29-plain-producer-reordered.md)
@@ -211,6 +213,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A move of the packs made an old catalog pass for the current one](r4-30-a-move-hid-an-old-catalog.md)
 - [Nodes stayed with a pack store that had been replaced by its copy](r4-30-a-pack-store-replaced-by-its-copy.md)
 - [A rebooted catalog member waited for ever beside one that was copying](r4-30-a-learner-kept-its-lost-leader.md)
+- [A catalog member that had just been given its vote denied its log](r4-30-promoted-member-denied-its-log.md)
 - [Deletes on a slow store got 504 for minutes after it had restarted](r4-30-looks-outlasted-a-store-restart.md)
 - [A lost catalog cost the last writes](r4-30-lost-catalog-costs-the-last-writes.md)
 - [One lost list of removed rows cost the whole table](r4-30-lost-list-ends-table.md)
@@ -224,6 +227,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A commit that was refused on an old store landed later](r4-30-old-store-refused-a-commit.md)
 - [An old, empty or copied store took writes](r4-30-old-store.md)
 - [Pack stores never copied a pack again, and two empty ones took writes](r4-30-pack-stores-lose-copies.md)
+- [A node with its own addresses for two silent pack stores ended at its start](r4-30-silent-pack-stores-ended-a-start.md)
 - [Readers saw a version that a rollback could undo unnoticed](r4-30-readers-saw-unstamped-versions.md)
 - [The repeat of a creation heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-creation.md)
 - [The repeat of a removal heard that it was done, before the store had a stamp](r4-30-repeat-heard-of-an-unstamped-removal.md)

@@ -108,3 +108,13 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | One commit is one data file, whatever its footer. | K62. |
 | A write takes a delete's key. | [Fixed.](r4-33-write-took-a-deletes-key.md) |
 | A small gzipped CSV makes millions of rejects, or a token fills the store in another way. | Open: `a-write-token-fills-the-store`. Only a quota for each token would end it, and none was built. |
+
+## Suspicions from a last reading
+
+| suspicion | verdict |
+| --- | --- |
+| A catalog member votes while its seal says that it is learning. | [Fixed.](r4-30-promoted-member-denied-its-log.md) |
+| A late rule lands after a `retain` that changed nothing. | [Fixed.](r4-29-late-rule-followed-retain-off.md) |
+| A late change lands after another request that changed nothing: for the present name, type or rescue column, or for a column that is there. | No bug, by reading. A change whose outcome is unknown may still land. A late name, type or rescue column removes no value, and adding a column does not withdraw a drop of it. |
+| Nodes that share a name skip a lone node's wait. | [Fixed.](r4-29-namesakes-skipped-the-wait.md) |
+| A node ends at its start if two pack stores are silent at its own addresses. | [Fixed.](r4-30-silent-pack-stores-ended-a-start.md) |

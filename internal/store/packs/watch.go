@@ -111,7 +111,11 @@ func (s *Stores) Admit(ctx context.Context, state catalog.State) error {
 		}
 	}
 	guessed := given.nameTheSilent(l)
-	if len(given) != len(l) || slices.ContainsFunc(given, func(m Member) bool { return l.index(m.Name) < 0 }) {
+	unknown := slices.DeleteFunc(slices.Clone(given), func(m Member) bool { return l.index(m.Name) >= 0 })
+	if len(given) == len(l) && len(unknown) > 0 && s.mayOnlyBeAway(ctx, state.Cluster, l, unknown) {
+		return fmt.Errorf("%v in --pack-stores did not answer, so it is not known whether they are among the cluster's, %v", unknown.URLs(), l.URLs())
+	}
+	if len(given) != len(l) || len(unknown) > 0 {
 		return mismatch("the cluster's pack stores are %v, and --pack-stores has %v; `turntable pack-stores` changes the cluster's", l.URLs(), given.URLs())
 	}
 	if err := s.adopt(state, given); err != nil {
@@ -126,6 +130,20 @@ func (s *Stores) Admit(ctx context.Context, state catalog.State) error {
 		return s.mend(ctx, v) // If nothing is lost, the next try lets another empty store join.
 	}
 	return nil
+}
+
+// mayOnlyBeAway reports whether the unknown stores may be the cluster's, at other addresses than those in known. Their silence
+// counts against them only if as many of the cluster's answer as a node needs, and they are still silent after that.
+func (s *Stores) mayOnlyBeAway(ctx context.Context, cluster string, known, unknown List) bool {
+	if slices.ContainsFunc(unknown, func(m Member) bool { return !m.silent }) {
+		return false
+	}
+	answering := func(urls []string) List {
+		l, _ := s.identify(ctx, cluster, urls) // The catalog's addresses need not lead to its stores from here.
+		return slices.DeleteFunc(l, func(m Member) bool { return m.silent })
+	}
+	return len(answering(known.URLs())) < Copies ||
+		slices.ContainsFunc(answering(s.config.URLs), func(m Member) bool { return slices.Contains(unknown.URLs(), m.URL) })
 }
 
 // nameTheSilent takes a store that does not answer for the one of known that the two others are not. It returns that name, or "".
