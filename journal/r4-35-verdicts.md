@@ -118,3 +118,13 @@ The P numbers are those of [the list of promises](../test/independent/promises.m
 | A restore does not name lost rows if as many were deleted. | [Fixed.](r4-30-deleted-rows-hid-lost-ones.md) |
 | `verify` stops at a table that is renamed or dropped. | [Fixed.](r4-30-verify-stopped-at-a-renamed-table.md) |
 | Sarama fails records with `KAFKA_STORAGE_ERROR`. | [A bug of Sarama before 1.43.3.](r4-34-old-sarama-fails-records.md) The document now says so. |
+
+## Suspicions from a last reading
+
+| suspicion | verdict |
+| --- | --- |
+| A catalog member votes while its seal says that it is learning. | [Fixed.](r4-30-promoted-member-denied-its-log.md) |
+| A late rule lands after a `retain` that changed nothing. | [Fixed.](r4-29-late-rule-followed-retain-off.md) |
+| A late change lands after another request that changed nothing: for the present name, type or rescue column, or for a column that is there. | No bug, by reading. A change whose outcome is unknown may still land. A late name, type or rescue column removes no value, and adding a column does not withdraw a drop of it. |
+| Nodes that share a name skip a lone node's wait. | [Fixed.](r4-29-namesakes-skipped-the-wait.md) |
+| A node ends at its start if two pack stores are silent at its own addresses. | [Fixed.](r4-30-silent-pack-stores-ended-a-start.md) |
