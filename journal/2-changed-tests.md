@@ -539,3 +539,4 @@ An engineer who made none of them read each one.
 | `TestManyDeletes` | If the neighbour has not had its expected answer after the 5 s of measuring, the load and the measuring go on until it has, for a minute at most. | That answer only shows that the neighbour does what the test says. [Nothing promises it within 5 s](r4-35-crowded-host.md), and `TestManyDeletes` failed where there was no idle CPU. Checked independently. Accepted for `TestManyDeletes`: its 5 s measured the host's idle CPU and guard no promise, and the depots are judged by the same limits throughout. Refused for the other tests: none was shown to be wrong, and a flooded table that acknowledges nothing for a minute would now pass, so they keep their 5 s. |
 | The mixed history's check of P53 | A drop by `restore` passes if it directly follows an undrop by `restore`, and a client had asked for that undrop. | The judge wanted a client's request behind each alteration, and did not know [this pair](r4-35-checks.md), with which a restore gives a table whose undrop is lost a new deadline. Not yet checked. |
 | The planted bugs `members-found-over-remains` and `restore-ignores-other-nodes` | The bugs follow their lines. | Those lines have changed. The bugs and the tests that must catch them are the same. Not yet checked. |
+| The planted bug `members-delete-unknown-disk` | One line of context follows the code. | The bug and the test that must catch it are the same. Not yet checked. |
