@@ -529,5 +529,5 @@ An engineer who made none of them read each one.
 | `TestALostOrDamagedIndexIsRebuiltFromTheHistory` | Its last check, that the store has every repaired run, may take up to 15 s to pass. Its damage, its writes and their limits are the same. | It could look at once only because writes waited for the repair, [which was a bug](r4-30-writes-waited-for-a-lost-index.md). By the eighth check's reading, every run must still be sound in the store. It is **looser** on when, and rightly: P13 forbids waiting for that. |
 | The planted bugs `packs-lost-pack-raises-no-suspicion` and `maintain-unreadable-tail-is-ignored` | One line of context in each follows the code. | The bugs and the tests that must catch them are the same. As strict, by the eighth check's reading: the planted lines are the same. |
 | `make test` as a whole | Fewer packages run at once if the host has stolen over a fifth of the machine's CPU time since it booted. | [The suite failed twice on such a host.](r4-35-crowded-host.md) Checked independently, by reading: no test's own load, limits or seed changed, and nothing changes on another host. On such a one it is **weaker**, as 4afca28 was: a rise in CPU cost can pass unseen. It fixes neither the rise that there has been, nor `TestASlowNodeLosesItsRoles`, which has also failed at the usual load. |
-| The store's proxy in `test/independent`, for `unreliable-store` and `uploader-bad-store` | It runs in a process of its own. Its harms, the loads and the limits are the same. | Beside the clients' threads it accepted connections too slowly, which was [a fault that never ended](r4-35-checks.md#why-one-node-could-not-use-the-store). Not yet checked. |
-| Every test under the race detector | `GORACE` has `clear_shadow_mmap_threshold`, so the detector clears its record of a large allocation in place, and does not map it anew. | [The page faults took over a quarter of a busy cluster's CPU.](r4-35-crowded-host.md) Not yet checked. |
+| The store's proxy in `test/independent`, for `unreliable-store` and `uploader-bad-store` | It runs in a process of its own. Its harms, the loads and the limits are the same. | Beside the clients' threads it accepted connections too slowly, which was [a fault that never ended](r4-35-checks.md#why-one-node-could-not-use-the-store). Checked independently, and as strict: no limit, timing, load or seed changed. When run, each of the eight harms hit about a fifth of the requests, and none was hit before or after. Only the unplanned stall is gone, so no scenario shows how nodes recover behind a store that accepts connections slowly. |
+| Every test under the race detector | `GORACE` has `clear_shadow_mmap_threshold`, so the detector clears its record of a large allocation in place, and does not map it anew. | [The page faults took over a quarter of a busy cluster's CPU.](r4-35-crowded-host.md) Checked independently: no test's limit, timing, load or seed changed, nor anything without the detector. It is as strict on races: with the option and without, it caught all 16 that were planted in buffers of 4 KB to 40 MB on reused memory, and reported no false one. As with 4afca28, the CPU that it saves makes deadlines under the detector easier to meet, and it fixes nothing in the system; the check did not measure that saving. |
