@@ -62,7 +62,9 @@ func (s *Session) Resend(ctx context.Context, name string, after uint64) (err er
 	if err := errors.Join(os.Remove(spool.Name()), r.save(ctx, after, spool)); err != nil {
 		return err
 	}
-	if err := r.sendAll(ctx, spool); err != nil {
+	if err := r.sendAll(ctx, spool); client.Code(err) == "table_altered" {
+		return fmt.Errorf("%w\nRun the same command again to carry on, with the table's new name if it has one: no record is lost, and none will land twice", err)
+	} else if err != nil {
 		return fmt.Errorf("%w\nRun the same command again to carry on: no record is lost, and none will land twice", err)
 	}
 	return s.show(r, func() error {

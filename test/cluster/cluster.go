@@ -31,7 +31,7 @@ const binaryVariable = "TEST_TURNTABLE_BINARY"
 
 // RaceOptions belongs in the environment of every process that a test starts. By default the race
 // detector makes a process sleep for a second as it exits. It also maps its record of each allocation over
-// 64 KiB anew, and the page faults can take a third of a busy node's CPU (journal/r4-35-crowded-host.md).
+// 64 KiB anew, and the page faults can take over a quarter of a busy node's CPU (journal/r4-35-crowded-host.md).
 const RaceOptions = "GORACE=atexit_sleep_ms=0 clear_shadow_mmap_threshold=67108864"
 
 var buildDir string
