@@ -448,6 +448,8 @@ An engineer who made none of them read each one.
 | `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. Checked. As strict together: the first has its old fault and its 30 s, and the second has the dropped assertion. |
 | `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. Checked. As strict: only the numbers changed, and `--accept-loss`, which has its own row. |
 | `TestADroppedTableGoesInTimeAlthoughEpochsRunLate` | It passes the length of an epoch to `keptEpochs`, which now takes one. | It demands what it did. Not yet checked. |
+| `TestEachChangeOfTheSettingsEndsAnEra` | It expects an era for each of the three changes, where two of the same length were one. | Joining them [held erasure off](r4-30-longer-epochs-erased-early.md). Not yet checked. |
+| `TestARestoreCountsOnlyTheEpochsWhoseLengthItKnows` | It leaves the note that a node leaves when it shortens the epochs. | Without one, the restore now knows their length. It demands what it did. Not yet checked. |
 | `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. Checked independently: only the flag was added. |
 | `TestARevokedTokenStaysRevoked`, and the simulator | The first checks the error that `Notes.Revoked` now returns. The simulator has an option for stamps, which its existing runs leave off. | [Stamps](r4-30-catalog-rolled-back-by-a-moment.md). Checked. Stricter: one more error is checked. Without the option, the simulator's gate, packs and random draws are as before. Its new poor links excuse a side only in the new scripts that have them. |
 | `internal/table/batch_test.go` | `StampedDigest` has one more argument, which its calls give as false. Rows were added for true. | The pinned digest and the earlier rows demand what they did. Checked, and as strict: the pinned digest and every earlier row are unchanged. |

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -27,8 +28,28 @@ func TestEachChangeOfTheSettingsEndsAnEra(t *testing.T) {
 		must(t, c.AdvanceEpoch(ctx, table.Epoch(i+1)))
 		old = next
 	}
-	want := table.Calendar{{Until: 2, Length: time.Second}, {Until: 4, Length: 2 * time.Second}}
+	want := table.Calendar{{Until: 2, Length: time.Second}, {Until: 3, Length: 2 * time.Second}, {Until: 4, Length: 2 * time.Second}}
 	if timing, err := c.Timing(ctx); err != nil || timing != old || !slices.Equal(c.Calendar(), want) {
 		t.Errorf("the cluster has %v and the eras %v: %v", timing, c.Calendar(), err)
+	}
+}
+
+func TestAChangeFromNoSettingsLeavesThePastUnknown(t *testing.T) {
+	for now, want := range map[table.Epoch]table.Calendar{1: nil, 3: {{Until: 3}}} {
+		c, ctx := open(t), t.Context()
+		_, _, err := c.Propose(ctx, member.Propose{Next: member.View{ID: 1}})
+		must(t, err)
+		for e := table.Epoch(1); e < now; e++ {
+			must(t, c.AdvanceEpoch(ctx, e))
+		}
+		next := catalog.Timing{EpochLength: time.Minute, EraseWithin: 9 * time.Hour}
+		if swapped, err := c.ChangeTiming(ctx, catalog.Timing{}, next, func(table.Epoch) error { return io.EOF }); swapped || err == nil {
+			t.Fatal("the settings were changed unannounced")
+		}
+		_, err = c.ChangeTiming(ctx, catalog.Timing{}, next, nil)
+		must(t, err)
+		if timing, err := c.Timing(ctx); err != nil || timing != next || !slices.Equal(c.Calendar(), want) {
+			t.Errorf("in epoch %d the cluster has %v and the eras %v: %v", now, timing, c.Calendar(), err)
+		}
 	}
 }

@@ -84,32 +84,53 @@ func (c *Client) Calendar() table.Calendar {
 
 // SwapTiming replaces the cluster's Timing if it is still old, and ends that one's era. After an error the outcome is unknown.
 func (c *Client) SwapTiming(ctx context.Context, old, next Timing) (bool, error) {
-	const calendarKey = settingPrefix + calendarSetting
-	req := swapOf(settingPrefix+timingSetting, old.encode(), next.encode())
 	if old != (Timing{}) {
-		was, err := c.do(ctx, get(epochKey), get(calendarKey))
-		if err != nil {
-			return false, err
-		}
-		calendar, err := parseCalendar(valueOf(was, 1))
-		if err != nil {
-			return false, err
-		}
-		calendar = calendar.Then(table.Era{Until: table.Epoch(numberAtEnd(valueOf(was, 0))), Length: old.EpochLength})
-		req.Compare = append(req.Compare, is(epochKey, valueOf(was, 0)), is(calendarKey, valueOf(was, 1)))
-		req.Success = append(req.Success, putOrRemove(calendarKey, encodeCalendar(calendar)))
+		return c.ChangeTiming(ctx, old, next, nil)
 	}
+	resp, err := c.txn(ctx, callTimeout, swapOf(settingPrefix+timingSetting, nil, next.encode()))
+	return err == nil && resp.Succeeded, err
+}
+
+// ChangeTiming is SwapTiming, but also ends an era if old is zero. The length of its epochs is then unknown.
+// announce, if set, must succeed first. It is given the only epoch in which the change can land.
+func (c *Client) ChangeTiming(ctx context.Context, old, next Timing, announce func(table.Epoch) error) (bool, error) {
+	const calendarKey = settingPrefix + calendarSetting
+	was, err := c.do(ctx, get(epochKey), get(calendarKey))
+	if err != nil {
+		return false, err
+	}
+	calendar, err := parseCalendar(valueOf(was, 1))
+	if err != nil {
+		return false, err
+	}
+	now := table.Epoch(numberAtEnd(valueOf(was, 0)))
+	if announce != nil {
+		if err := announce(now); err != nil {
+			return false, err
+		}
+	}
+	if old != (Timing{}) || now > 1 { // A new cluster has no past.
+		calendar = calendar.Then(table.Era{Until: now, Length: old.EpochLength})
+	}
+	req := swapOf(settingPrefix+timingSetting, old.encode(), next.encode())
+	req.Compare = append(req.Compare, is(epochKey, valueOf(was, 0)), is(calendarKey, valueOf(was, 1)))
+	req.Success = append(req.Success, putOrRemove(calendarKey, encodeCalendar(calendar)))
 	resp, err := c.txn(ctx, callTimeout, req)
 	return err == nil && resp.Succeeded, err
 }
 
-// EndEras is for a restore, whose settings are as of the epoch taken. They may have been changed since,
-// so the length of the epochs from then until the restore is unknown. So is whatever the settings don't say.
-func (all *Contents) EndEras(taken table.Epoch) {
+// EpochLength returns the one that the settings have, or 0.
+func (all *Contents) EpochLength() time.Duration {
 	timing, _ := parseTiming(all.Settings[timingSetting])
+	return timing.EpochLength
+}
+
+// EndEras is for a restore, which knows that the epochs before known were no shorter than its settings say.
+// The length of those from then until the restore is unknown. So is whatever the settings don't say.
+func (all *Contents) EndEras(known table.Epoch) {
 	calendar, err := parseCalendar(all.Settings[calendarSetting])
 	if err == nil {
-		calendar = calendar.Then(table.Era{Until: taken, Length: timing.EpochLength})
+		calendar = calendar.Then(table.Era{Until: known, Length: all.EpochLength()})
 	}
 	all.Settings[calendarSetting] = encodeCalendar(calendar.Then(table.Era{Until: all.Epoch}))
 }

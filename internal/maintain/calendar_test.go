@@ -70,3 +70,19 @@ func TestDeletedRowsAreKeptForAPeriodAcrossAChangeOfTheSettings(t *testing.T) {
 		}
 	}
 }
+
+func TestFurtherChangesOfTheSettingsNeitherHoldErasureOffNorHastenIt(t *testing.T) {
+	const changed, second = 1000, 1100
+	for _, between := range []time.Duration{table.EpochLength, table.EpochLength / 2, 0} {
+		calendar := table.Calendar{}.Then(table.Era{Until: changed, Length: table.EpochLength}).Then(table.Era{Until: second + 2, Length: between})
+		m := New(Config{EpochLength: table.EpochLength, Calendar: func() table.Calendar { return calendar }})
+		p := m.periods(1)
+		due := second + 2 + p.Length - table.Epoch((second-changed)*between/table.EpochLength)
+		if p.Due(changed, due-1) || !p.Due(changed, due) {
+			t.Errorf("after epochs of %v, rows from before the first change do not fall due in epoch %d", between, due)
+		}
+		if p.Due(changed+2, second+3+p.Length) || !p.Due(changed+2, second+4+p.Length) {
+			t.Errorf("after epochs of %v, rows from between the changes do not fall due a period after the second", between)
+		}
+	}
+}

@@ -57,7 +57,7 @@ func (m *Maintainer) epochsToErase(length time.Duration) table.Epoch {
 // periods numbers the periods of a table's erasure. Each table's begin at other times, so that not all rewrite their files at once.
 func (m *Maintainer) periods(id table.ID) archive.Periods {
 	length := (m.epochsToErase(m.EpochLength) - afterRound) / 3
-	return archive.Periods{Length: length, Offset: table.Epoch(id) * 7919 % length, Changed: m.Calendar().Changed()}
+	return archive.Periods{Length: length, Offset: table.Epoch(id) * 7919 % length, Past: m.Calendar(), EpochLength: m.EpochLength}
 }
 
 // advanceErasure brings one content of a manifest up to date with the removals in the records that it has just

@@ -35,9 +35,6 @@ func (c Calendar) Then(e Era) Calendar {
 	if e.Until <= c.Changed() {
 		return c
 	}
-	if n := len(c); n > 0 && c[n-1].Length == e.Length {
-		c = c[:n-1]
-	}
 	if c = append(slices.Clip(c), e); len(c) > maxEras {
 		c[1].Length, c = min(c[0].Length, c[1].Length), c[1:]
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,22 +37,28 @@ func UnionOf(removals []Removal) table.RowSet {
 // Periods divides the epochs. One of Removed.Deleted has the removals of only one period.
 type Periods struct {
 	Length, Offset table.Epoch
-	// Changed, unless it is 0, is the last epoch in which the periods may have been others. A list from then has the removals
-	// of one of those, and does not say when its last was. So all that time is period 0, and a whole Length must follow it.
-	Changed table.Epoch
+	// Past has the eras in which the periods may have been others. A list from one of them does not say when its last removal
+	// was. So each era counts as one period, and must be followed by as much time as Length epochs of EpochLength take.
+	Past        table.Calendar
+	EpochLength time.Duration
+}
+
+// eraOf returns -1 for the present. An era has the removals of the epoch in which it ended, and a Since is one more than that.
+func (p Periods) eraOf(since table.Epoch) int {
+	return slices.IndexFunc(p.Past, func(era table.Era) bool { return since <= era.Until+1 })
 }
 
 func (p Periods) of(since table.Epoch) table.Epoch {
-	if p.Changed != 0 && since <= p.Changed+1 {
-		return 0
+	if era := p.eraOf(since); era >= 0 {
+		return table.Epoch(era)
 	}
-	return 1 + (since+p.Offset)/p.Length
+	return table.Epoch(len(p.Past)) + (since+p.Offset)/p.Length
 }
 
 // Due reports whether a whole period has passed since that of a RowList's Since.
 func (p Periods) Due(since, now table.Epoch) bool {
-	if since != 0 && p.of(since) == 0 {
-		return now > p.Changed+1+p.Length
+	if era := p.eraOf(since); since != 0 && era >= 0 {
+		return p.Past.Lasted(p.Past[era].Until+2, now, p.EpochLength) >= time.Duration(p.Length)*p.EpochLength
 	}
 	return since != 0 && p.of(now) >= p.of(since)+2
 }

@@ -20,6 +20,7 @@ func TestARestoreCountsOnlyTheEpochsWhoseLengthItKnows(t *testing.T) {
 	old.Position.Epoch = 11
 	old.Settings, err = s.catalog.Settings(ctx, "")
 	must(t, err)
+	must(t, NoteShorterEpochs(ctx, s.store, 11, time.Second))
 	must(t, rollback.Leave(ctx, s.store, rollback.Marker{Cluster: "c", Position: table.Position{Epoch: 500}}))
 
 	for b, want := range map[*Backup]time.Duration{old: 10 * time.Minute, nil: 0} {
@@ -30,5 +31,52 @@ func TestARestoreCountsOnlyTheEpochsWhoseLengthItKnows(t *testing.T) {
 		if got := s.catalog.Calendar().Lasted(1, 500, time.Hour); got != want {
 			t.Errorf("the epochs before the restore count for %v, not %v", got, want)
 		}
+	}
+}
+
+func TestARestoreCountsTheEpochsSinceItsBackupUntilTheyMayHaveBeenShorter(t *testing.T) {
+	s, ctx := newSite(t, openCatalog(t)), t.Context()
+	s.write(1)
+	s.checkpoint(0)
+	_, err := s.catalog.SwapTiming(ctx, catalog.Timing{}, catalog.Timing{EpochLength: time.Minute, EraseWithin: 9 * time.Hour})
+	must(t, err)
+	old := s.backup()
+	old.Position.Epoch = 11
+	old.Settings, err = s.catalog.Settings(ctx, "")
+	must(t, err)
+	restoreIn := func(now table.Epoch, want time.Duration) {
+		t.Helper()
+		must(t, rollback.Leave(ctx, s.store, rollback.Marker{Cluster: "c", Position: table.Position{Epoch: now}}))
+		s.loseCatalog()
+		s.restore(old, true)
+		_, err := s.catalog.Timing(ctx)
+		must(t, err)
+		if got := s.catalog.Calendar().Lasted(1, now, time.Hour); got != want {
+			t.Errorf("the epochs before %d count for %v, not %v", now, got, want)
+		}
+	}
+	must(t, NoteShorterEpochs(ctx, s.store, 10, time.Second)) // before the backup
+	must(t, NoteShorterEpochs(ctx, s.store, 20, time.Minute)) // from longer ones
+	restoreIn(501, 500*time.Minute)
+	restoreIn(900, 500*time.Minute) // The backup does not know what settings the first restore had.
+	must(t, NoteShorterEpochs(ctx, s.store, 101, time.Second))
+	s.lose(s.keys(shorterEpochsPrefix + "101-")[0])
+	restoreIn(1000, 100*time.Minute)
+}
+
+// An open bug: only a backup, or the old catalog, says how long the epochs were. So a dropped table's time begins again.
+func TestARestoreWithoutABackupIsExpectedToCountNoPastEpoch(t *testing.T) {
+	s, ctx := newSite(t, openCatalog(t)), t.Context()
+	s.write(1)
+	s.checkpoint(0)
+	_, err := s.catalog.SwapTiming(ctx, catalog.Timing{}, catalog.Timing{EpochLength: time.Minute, EraseWithin: 9 * time.Hour})
+	must(t, err)
+	must(t, rollback.Leave(ctx, s.store, rollback.Marker{Cluster: "c", Position: table.Position{Epoch: 500}}))
+	s.loseCatalog()
+	s.restore(nil, true)
+	_, err = s.catalog.Timing(ctx)
+	must(t, err)
+	if got := s.catalog.Calendar().Lasted(1, 500, time.Minute); got != 0 {
+		t.Errorf("they count for %v: if that is right, take the bug out of the README's known issues", got)
 	}
 }

@@ -232,8 +232,12 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	maps.DeleteFunc(all.Settings, func(key string, value []byte) bool {
 		return len(value) == 0 && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
 	})
+	known, err := s.noShorterUntil(ctx, objects, all.EpochLength())
+	if err != nil {
+		return all, err
+	}
 	all.Epoch, err = unusedEpoch(ctx, objects, all.Epoch)
-	all.EndEras(newest.position().Epoch)
+	all.EndEras(known)
 	first := table.Incarnation(all.Epoch) * incarnationsPerEpoch
 	all.View = member.View{ID: uint64(first), Issued: first, Format: report.Format}
 	return all, err
