@@ -448,7 +448,6 @@ An engineer who made none of them read each one.
 | `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. Checked. As strict together: the first has its old fault and its 30 s, and the second has the dropped assertion. |
 | `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. Checked. As strict: only the numbers changed, and `--accept-loss`, which has its own row. |
 | `TestADroppedTableGoesInTimeAlthoughEpochsRunLate` | It passes the length of an epoch to `keptEpochs`, which now takes one. | It demands what it did. Checked independently, and accepted: the old call no longer compiles, the argument is the length that the function used before, and every limit is the same. |
-| `TestADroppedTableGoesInTimeAlthoughEpochsRunLate` | It passes the length of an epoch to `keptEpochs`, which now takes one. | It demands what it did. Not yet checked. |
 | `TestEachChangeOfTheSettingsEndsAnEra` | It expects an era for each of the three changes, where two of the same length were one. | Joining them [held erasure off](r4-30-longer-epochs-erased-early.md). Not yet checked. |
 | `TestARestoreCountsOnlyTheEpochsWhoseLengthItKnows` | It leaves the note that a node leaves when it shortens the epochs. | Without one, the restore now knows their length. It demands what it did. Not yet checked. |
 | `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. Checked independently: only the flag was added. |
