@@ -533,7 +533,7 @@ An engineer who made none of them read each one.
 | The store's proxy in `test/independent`, for `unreliable-store` and `uploader-bad-store` | It runs in a process of its own. Its harms, the loads and the limits are the same. | Beside the clients' threads it accepted connections too slowly, which was [a fault that never ended](r4-35-checks.md#why-one-node-could-not-use-the-store). Not yet checked. |
 | Every test under the race detector | `GORACE` has `clear_shadow_mmap_threshold`, so the detector clears its record of a large allocation in place, and does not map it anew. | [The page faults took over a quarter of a busy cluster's CPU.](r4-35-crowded-host.md) Not yet checked. |
 | `test/cases/parts/_durability_parts.py` | `restore_anyway` passes `catalog=` and `store=` on to `tool`, and there are two new helpers. | New cases restore into other catalogs and stores. No existing case gives those arguments. Not yet checked. |
-| `fillEtcd`, in `TestAFullCatalogIsNamedAndRecoversByItself` and `TestAFullCatalogRecoversAfterARestart` | It stopped after 5 s without room, [even if the nodes were still making some](r4-35-full-catalog-on-a-starved-machine.md). It now also goes on until its own data has over nine tenths of the quota, and fails if the nodes leave it without room for 90 s before that. If refused between 86 and 90%, it goes back to 86%. It repeats a put that etcd calls unavailable. The checks still begin 5 s after its last put, and are the same. | Not yet checked. |
-| `TestChangingColumnsCannotFillTheCatalog` | If the renames have not all been refused after 20 s, other data takes up to 14 of the 16 MiB at which they are, until they have been. A slow machine [makes too little history between compactions](r4-35-full-catalog-on-a-starved-machine.md) otherwise. The refusals must still come from the renames' history, within the same 90 s, and no write may be refused. | Not yet checked. |
-| The fake catalog of package `httpapi` | It has the new method `DroppedAs`, which finds nothing, as its `DroppedTables` does. | Not yet checked. |
+| `fillEtcd`, in `TestAFullCatalogIsNamedAndRecoversByItself` and `TestAFullCatalogRecoversAfterARestart` | It stopped after 5 s without room, [even if the nodes were still making some](r4-35-full-catalog-on-a-starved-machine.md). It now also goes on until its own data has over nine tenths of the quota, and fails if the nodes leave it without room for 90 s before that. If refused between 86 and 90%, it goes back to 86%. It repeats a put that etcd calls unavailable. The checks still begin 5 s after its last put, and are the same. | Checked by tfix5: the old helper was wrong, since it could stop while room was still to be freed, and the nodes then rightly took writes. The 5 s to refuse and the 15 s to resume are unchanged, and the catalog is at least as full. Only the setup waits longer, and it fails where it cannot fill. |
+| `TestChangingColumnsCannotFillTheCatalog` | If the renames have not all been refused after 20 s, other data takes up to 14 of the 16 MiB at which they are, until they have been. A slow machine [makes too little history between compactions](r4-35-full-catalog-on-a-starved-machine.md) otherwise. The refusals must still come from the renames' history, within the same 90 s, and no write may be refused. | Checked by tfix5: the old test was wrong to demand a refusal where compaction keeps up. For 20 s it is the old test, and the ballast alone is under the limit, so renames that are never refused still fail it. No limit is looser, and writes have less room than before. |
+| The fake catalog of package `httpapi` | It has the new method `DroppedAs`, which finds nothing, as its `DroppedTables` does. | Checked by tfix5: the interface needs the method, and no assertion, limit or workload changes. |
 | `TestManyDeletes` | If the neighbour has not had its expected answer after the 5 s of measuring, the load and the measuring go on until it has, for a minute at most. | That answer only shows that the neighbour does what the test says. [Nothing promises it within 5 s](r4-35-crowded-host.md), and `TestManyDeletes` failed where there was no idle CPU. Checked independently. Accepted for `TestManyDeletes`: its 5 s measured the host's idle CPU and guard no promise, and the depots are judged by the same limits throughout. Refused for the other tests: none was shown to be wrong, and a flooded table that acknowledges nothing for a minute would now pass, so they keep their 5 s. |
