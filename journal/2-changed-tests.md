@@ -533,9 +533,9 @@ An engineer who made none of them read each one.
 | The planted bugs `packs-lost-pack-raises-no-suspicion` and `maintain-unreadable-tail-is-ignored` | One line of context in each follows the code. | The bugs and the tests that must catch them are the same. As strict, by the eighth check's reading: the planted lines are the same. |
 | `make test` as a whole | Fewer packages run at once if the host has stolen over a fifth of the machine's CPU time since it booted. | [The suite failed twice on such a host.](r4-35-crowded-host.md) Checked independently, by reading: no test's own load, limits or seed changed, and nothing changes on another host. On such a one it is **weaker**, as 4afca28 was: a rise in CPU cost can pass unseen. It fixes neither the rise that there has been, nor `TestASlowNodeLosesItsRoles`, which has also failed at the usual load. |
 | `test/cases/parts/_durability_parts.py` | `restore_anyway` passes `catalog=` and `store=` on to `tool`, and there are two new helpers. | New cases restore into other catalogs and stores. No existing case gives those arguments. Not yet checked. |
-| `fillEtcd`, in `TestAFullCatalogIsNamedAndRecoversByItself` and `TestAFullCatalogRecoversAfterARestart` | It stopped after 5 s without room, [even if the nodes were still making some](r4-35-full-catalog-on-a-starved-machine.md). It now also goes on until its own data has over nine tenths of the quota, and fails if the nodes leave it without room for 90 s before that. If refused between 86 and 90%, it goes back to 86%. It repeats a put that etcd calls unavailable. The checks still begin 5 s after its last put, and are the same. | Checked by tfix5: the old helper was wrong, since it could stop while room was still to be freed, and the nodes then rightly took writes. The 5 s to refuse and the 15 s to resume are unchanged, and the catalog is at least as full. Only the setup waits longer, and it fails where it cannot fill. |
-| `TestChangingColumnsCannotFillTheCatalog` | If the renames have not all been refused after 20 s, other data takes up to 14 of the 16 MiB at which they are, until they have been. A slow machine [makes too little history between compactions](r4-35-full-catalog-on-a-starved-machine.md) otherwise. The refusals must still come from the renames' history, within the same 90 s, and no write may be refused. | Checked by tfix5: the old test was wrong to demand a refusal where compaction keeps up. For 20 s it is the old test, and the ballast alone is under the limit, so renames that are never refused still fail it. No limit is looser, and writes have less room than before. |
-| The fake catalog of package `httpapi` | It has the new method `DroppedAs`, which finds nothing, as its `DroppedTables` does. | Checked by tfix5: the interface needs the method, and no assertion, limit or workload changes. |
+| `fillEtcd`, in `TestAFullCatalogIsNamedAndRecoversByItself` and `TestAFullCatalogRecoversAfterARestart` | It stopped after 5 s without room, [even if the nodes were still making some](r4-35-full-catalog-on-a-starved-machine.md). It now also goes on until its own data has over nine tenths of the quota, and fails if the nodes leave it without room for 90 s before that. If refused between 86 and 90%, it goes back to 86%. It repeats a put that etcd calls unavailable. The checks still begin 5 s after its last put, and are the same. | Checked independently: the old helper was wrong, since it could stop while room was still to be freed, and the nodes then rightly took writes. The 5 s to refuse and the 15 s to resume are unchanged, and the catalog is at least as full. Only the setup waits longer, and it fails where it cannot fill. |
+| `TestChangingColumnsCannotFillTheCatalog` | If the renames have not all been refused after 20 s, other data takes up to 14 of the 16 MiB at which they are, until they have been. A slow machine [makes too little history between compactions](r4-35-full-catalog-on-a-starved-machine.md) otherwise. The refusals must still come from the renames' history, within the same 90 s, and no write may be refused. | Checked independently: the old test was wrong to demand a refusal where compaction keeps up. For 20 s it is the old test, and the ballast alone is under the limit, so renames that are never refused still fail it. No limit is looser, and writes have less room than before. |
+| The fake catalog of package `httpapi` | It has the new method `DroppedAs`, which finds nothing, as its `DroppedTables` does. | Checked independently: the interface needs the method, and no assertion, limit or workload changes. |
 | `TestManyDeletes` | If the neighbour has not had its expected answer after the 5 s of measuring, the load and the measuring go on until it has, for a minute at most. | That answer only shows that the neighbour does what the test says. [Nothing promises it within 5 s](r4-35-crowded-host.md), and `TestManyDeletes` failed where there was no idle CPU. Checked independently. Accepted for `TestManyDeletes`: its 5 s measured the host's idle CPU and guard no promise, and the depots are judged by the same limits throughout. Refused for the other tests: none was shown to be wrong, and a flooded table that acknowledges nothing for a minute would now pass, so they keep their 5 s. |
 | The mixed history's check of P53 | A drop by `restore` passes if it directly follows an undrop by `restore`, and a client had asked for that undrop. | The judge wanted a client's request behind each alteration, and did not know [this pair](r4-35-checks.md), with which a restore gives a table whose undrop is lost a new deadline. Not yet checked. |
 | The planted bugs `members-found-over-remains` and `restore-ignores-other-nodes` | The bugs follow their lines. | Those lines have changed. The bugs and the tests that must catch them are the same. Not yet checked. |

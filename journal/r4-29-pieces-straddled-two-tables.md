@@ -10,5 +10,6 @@ If the name has passed on, they stop with `table_altered` and say how much is in
 **The test** is the case `pieces-straddle-a-replaced-table`.
 
 A tester found that the first fix stopped a *repeated* frame whose first piece had rightly gone on to the new table, and said that those rows were in the former one. Later pieces now follow that piece (`a-repeated-frame-stops-in-the-table-that-took-the-name`).
+Another found that if that piece's answer was lost, the error still named the former table, so the piece could land twice. It now names the one that the piece went to (`an-error-names-the-table-that-a-frame-has-left`).
 
 **The cost.** Such a job must be run again after a rotation, and its first rows are then in both tables.

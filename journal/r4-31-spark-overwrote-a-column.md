@@ -14,3 +14,5 @@ None gave a wrong value. Spark fails by itself for a MERGE beside `__row_from_so
 
 **The cost.** Spark's INSERT into such a table is refused too, since a MERGE that only inserted may look the same. Its DELETE, other engines and HTTP writes work.
 A repeat of the `PUT` that created such a table now gets 400. Values that were overwritten earlier are not found.
+
+Another tester showed the same with a dotless i in that name, which Java takes for a plain one. Reserved names are now compared as Java does (`TestReservedNamesAreComparedAsJavaDoes`).

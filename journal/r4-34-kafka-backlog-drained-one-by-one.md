@@ -34,7 +34,9 @@ No format or protocol has changed.
 
 **A tester found three new stalls in this fix,** and all are gone.
 
-- A retry that joined a write was released as a failed one, which for a paced client sleeps 400 ms in its connection's reader. A producer waited 33 s. Now it is withdrawn without a wait. (`paced-kafka-retries-sleep-one-by-one`)
+- A retry that joined a write was released as a failed one, which for a paced client sleeps 400 ms in its connection's reader. A producer waited 33 s. Now it is withdrawn without a wait. (`paced-kafka-retries-sleep-one-by-one`, among the long cases)
+  Another tester found the same for a retry that had landed in the table's predecessor, which is now withdrawn too. That took 47 to 49 s, and now 9 to 27 s in two runs.
+  **The rest is open:** each batch of a paced client waits 0.3 to 0.7 s for its turn behind that client's large bodies, in the connection's reader. (`paced-kafka-retries-sleep-after-a-rotation`, which is expected to fail)
 - Large batches that waited 20 s filled their node's room, and kept the missing one out for that long. Small ones held a paced client's allowance, and so kept its loader out. The third part is therefore undone, and a producer that is over 10 s behind still has to write each batch again. (`waiting-kafka-batches-keep-the-missing-one-out` and `a-waiting-kafka-batch-keeps-a-loader-out`, among the long cases)
 
 **What is left.** A batch that went only to the failed node still costs its producer one whole write, and the benchmark's producers send a quarter or more of their batches to that node for as long as it is paused.

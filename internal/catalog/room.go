@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,8 @@ const (
 	reclaimTimeout = 5 * time.Minute
 	// busyPatience is how long a member may seem to be shrinking before it counts as away. Its disk may hang.
 	busyPatience = time.Minute
+	// absentAfter is how many connections in a row a member that is being shrunk may fail to take.
+	absentAfter = 3
 )
 
 var errFull = fmt.Errorf("%w: the catalog is full, and takes no writes. The nodes free what they can; if that is not enough, "+
@@ -251,7 +254,7 @@ func (c *Client) shrink(ctx context.Context, url string, pause time.Duration) (s
 	delete(c.room.busySince, url)
 	limit := int64(clearShare * float64(quotaOf(status)))
 	switch {
-	case status.GetDbSize() <= limit: // or it is away
+	case status.GetDbSize() <= limit || status.Leader == 0: // It may be away, or cut off from the others, and then frees nothing.
 		return false, nil
 	case status.DbSizeInUse > limit:
 		return false, errInUse
@@ -264,6 +267,31 @@ func (c *Client) shrink(ctx context.Context, url string, pause time.Duration) (s
 	if again, _ := e.status(ctx, callTimeout); again.GetDbSize() <= limit || again.DbSizeInUse > limit {
 		return false, errShrinking
 	}
-	_, err = pb.NewMaintenanceClient(e.conn).Defragment(ctx, &pb.DefragmentRequest{})
+	call, giveUp := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer giveUp()
+	watching.Go(func() { c.awaitAbsence(call, url); giveUp() })
+	if _, err = pb.NewMaintenanceClient(e.conn).Defragment(call, &pb.DefragmentRequest{}); call.Err() != nil {
+		return false, ctx.Err()
+	}
 	return err == nil, err
+}
+
+// awaitAbsence returns when ctx ends, or a member has taken no connection for several tries in a row. One that is only busy still does.
+func (c *Client) awaitAbsence(ctx context.Context, url string) {
+	for missed := 0; missed < absentAfter; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(roomInterval):
+		}
+		missed++
+		if e, err := c.router.dial(url); err == nil {
+			if _, _ = e.status(ctx, callTimeout); e.conn.GetState() == connectivity.Ready {
+				missed = 0
+			}
+			_ = e.conn.Close()
+		}
+	}
 }

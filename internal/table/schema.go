@@ -131,6 +131,9 @@ func (s Schema) Index(name string) int {
 // folded is a column's name as DuckDB and Spark see it. To them "a" and "A" are one column.
 func folded(name string) string { return strings.ToLower(name) }
 
+// foldedByJava also takes such letters as the dotless i for their plain ones, as equalsIgnoreCase does.
+func foldedByJava(name string) string { return folded(strings.ToUpper(name)) }
+
 // engineColumns are the columns that Iceberg engines add to a table's own. They can't read a table that has one already.
 var engineColumns = []string{
 	"_file", "_pos", "_deleted", "_partition", "_spec_id", "_row_id", "_last_updated_sequence_number",
@@ -144,7 +147,7 @@ const sparkOperation = "__row_operation"
 
 // CheckSparkColumnName refuses the name of a column whose values Spark cannot be trusted to write. A table may have one from before the name was reserved.
 func CheckSparkColumnName(name string) error {
-	if folded(name) == sparkOperation {
+	if foldedByJava(name) == sparkOperation {
 		return Invalidf("Spark may put values of its own into a column called %q: rename the column, and load the table again", name)
 	}
 	return nil
@@ -153,7 +156,7 @@ func CheckSparkColumnName(name string) error {
 // CheckColumnName refuses a reserved name for a new or renamed column. Root.Apply does not,
 // since it also replays versions from before a name was reserved.
 func CheckColumnName(name string) error {
-	if strings.HasPrefix(folded(name), "_turntable") || slices.Contains(engineColumns, folded(name)) {
+	if strings.HasPrefix(folded(name), "_turntable") || slices.Contains(engineColumns, foldedByJava(name)) {
 		return Invalidf("the column name %q is reserved for Turntable or for Iceberg engines", name)
 	}
 	return nil

@@ -224,7 +224,7 @@ class Client:
                 sent_to.append(piece.get("generation"))
                 generation = generation and sent_to[-1]  # That one may be over, and the piece have gone on to the next.
             except (OutcomeUnknown, Unavailable, Refused) as error:
-                name.update(_with_generation(name, generation or piece.get("generation")))
+                name.update(_with_generation(name, piece.get("generation") or generation))
                 if not start and not isinstance(error, OutcomeUnknown):
                     raise
                 if isinstance(error, Refused):

@@ -134,6 +134,10 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	}
 	w.Name = writeName
 	if records.ProducerID >= 0 && !c.route(b, &records, &w) {
+		var landed bool
+		if b.locked(func() { landed = b.Landed() }); landed {
+			c.Account.Withdraw(charge)
+		}
 		close(b.done)
 		return nil
 	}

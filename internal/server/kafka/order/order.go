@@ -115,6 +115,9 @@ type Batch struct {
 // failed reports whether the producer has been told of an error, or is sure to be.
 func (b *Batch) failed() bool { return b.state == refused || b.state == ended && b.err != nil }
 
+// Landed reports whether the batch is known to be in a table.
+func (b *Batch) Landed() bool { return b.state == ended && b.err == nil }
+
 // abandoned reports whether the batch was told before its write had ended.
 func (b *Batch) abandoned() bool { return errors.Is(b.err, errAbandoned) }
 
