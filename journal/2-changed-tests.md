@@ -539,6 +539,7 @@ An engineer who made none of them read each one.
 | `TestManyDeletes` | If the neighbour has not had its expected answer after the 5 s of measuring, the load and the measuring go on until it has, for a minute at most. | That answer only shows that the neighbour does what the test says. [Nothing promises it within 5 s](r4-35-crowded-host.md), and `TestManyDeletes` failed where there was no idle CPU. Checked independently. Accepted for `TestManyDeletes`: its 5 s measured the host's idle CPU and guard no promise, and the depots are judged by the same limits throughout. Refused for the other tests: none was shown to be wrong, and a flooded table that acknowledges nothing for a minute would now pass, so they keep their 5 s. |
 | The mixed history's check of P53 | A drop by `restore` passes if it directly follows an undrop by `restore`, and a client had asked for that undrop. | The judge wanted a client's request behind each alteration, and did not know [this pair](r4-35-checks.md), with which a restore gives a table whose undrop is lost a new deadline. Not yet checked. |
 | The planted bugs `members-found-over-remains` and `restore-ignores-other-nodes` | The bugs follow their lines. | Those lines have changed. The bugs and the tests that must catch them are the same. Not yet checked. |
+| The planted bugs `restore-distrusts-earlier-files` and `restore-trusts-abandoned-files` | The bugs follow their line, which now calls `cover`. | [That line has changed.](r4-30-erased-rows-came-back.md) The bugs and the test that must catch them are the same. Not yet checked. |
 | The planted bug `members-delete-unknown-disk` | One line of context follows the code. | The bug and the test that must catch it are the same. Not yet checked. |
 | The store's proxy in `test/independent`, for `unreliable-store` and `uploader-bad-store` | It runs in a process of its own. Its harms, the loads and the limits are the same. | Beside the clients' threads it accepted connections too slowly, which was [a fault that never ended](r4-35-checks.md#why-one-node-could-not-use-the-store). Checked independently, and as strict: no limit, timing, load or seed changed. When run, each of the eight harms hit about a fifth of the requests, and none was hit before or after. Only the unplanned stall is gone, so no scenario shows how nodes recover behind a store that accepts connections slowly. |
 | Every test under the race detector | `GORACE` has `clear_shadow_mmap_threshold`, so the detector clears its record of a large allocation in place, and does not map it anew. | [The page faults took over a quarter of a busy cluster's CPU.](r4-35-crowded-host.md) Checked independently: no test's limit, timing, load or seed changed, nor anything without the detector. It is as strict on races: with the option and without, it caught all 16 that were planted in buffers of 4 KB to 40 MB on reused memory, and reported no false one. As with 4afca28, the CPU that it saves makes deadlines under the detector easier to meet, and it fixes nothing in the system; the check did not measure that saving. |

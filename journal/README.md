@@ -387,6 +387,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [Spark overwrote a column called `__row_operation`](r4-31-spark-overwrote-a-column.md)
 - [Deleted rows that came back hid lost ones from a restore](r4-30-deleted-rows-hid-lost-ones.md)
+- [A restore brought erased rows back from garbage](r4-30-erased-rows-came-back.md)
 - [`verify` stopped at a table that was renamed or dropped](r4-30-verify-stopped-at-a-renamed-table.md)
 - [An old Sarama fails records that it should retry](r4-34-old-sarama-fails-records.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)

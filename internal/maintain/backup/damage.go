@@ -136,11 +136,13 @@ func rowsIn(files []table.DataFile) (n int64) {
 	return n
 }
 
+func furthestFirst(a, b table.DataFile) int {
+	return cmp.Or(cmp.Compare(a.FirstRow, b.FirstRow), cmp.Compare(b.EndRow(), a.EndRow()), cmp.Compare(b.Rows, a.Rows))
+}
+
 // tile returns some of files that do not overlap, in order. It prefers those that reach furthest.
 func tile(files []table.DataFile) (tiles []table.DataFile) {
-	slices.SortStableFunc(files, func(a, b table.DataFile) int {
-		return cmp.Or(cmp.Compare(a.FirstRow, b.FirstRow), cmp.Compare(b.EndRow(), a.EndRow()), cmp.Compare(b.Rows, a.Rows))
-	})
+	slices.SortStableFunc(files, furthestFirst)
 	for _, f := range files {
 		if n := len(tiles); n == 0 || f.FirstRow >= tiles[n-1].EndRow() {
 			tiles = append(tiles, f)
@@ -246,23 +248,33 @@ func (r *roller) adoptFiles(ctx context.Context, t *rolled, earlier *archive.Man
 	for _, content := range table.Contents {
 		of := t.manifest.Of(content)
 		files := slices.DeleteFunc(of.Files, func(f table.DataFile) bool { return t.lacks(f.Object) })
+		gone, vague, err := r.goneBy(ctx, t, earlier, content)
+		if err != nil {
+			return err
+		}
+		whole := map[string]table.DataFile{}
+		for _, f := range slices.Concat(files, found) {
+			whole[f.Object] = f
+		}
 		var doubtful []table.DataFile
 		for _, f := range found {
-			if f.Last > t.manifest.Through || f.FirstRow.Content() != content || f.EndRow() > of.Head.NextRow {
+			wanted := table.RowRange(f.FirstRow, f.EndRow()).Without(gone)
+			if f.Last > t.manifest.Through || f.FirstRow.Content() != content || f.EndRow() > of.Head.NextRow || wanted.IsEmpty() {
 				continue
 			}
 			t.strays[f.Object] = table.RowSet{}
 			if r.mayBeAbandoned(t, f.Object) {
-				doubtful = append(doubtful, f)
+				doubtful = append(doubtful, span(f, wanted))
 			} else {
-				files = append(files, f)
+				files = append(files, span(f, wanted))
 			}
 		}
-		of.Files = fillGaps(tile(files), doubtful)
-		live, _, err := r.liveRows(ctx, of)
+		of.Files = fillGaps(cover(files), doubtful)
+		stored, live, err := r.takeSpans(ctx, t, of, whole, gone)
 		if err != nil {
 			return err
 		}
+		live -= t.surplusIn(vague, of.Files, stored)
 		// It is known how many rows were deleted since the earlier manifest, but not which. So one that is back
 		// cancels one that is lost in the table's count, and the rows that no file has are counted by themselves.
 		was := earlier.Of(content).Head
@@ -292,12 +304,18 @@ func (r *roller) liveRows(ctx context.Context, m *archive.Manifest) (live int64,
 		all.AddSet(ids)
 	}
 	stored = all.Finish()
+	live, err := r.countLive(ctx, m, stored)
+	return live, stored, err
+}
+
+// countLive counts those of some rows that m does not list as removed.
+func (r *roller) countLive(ctx context.Context, m *archive.Manifest, stored table.RowSet) (int64, error) {
 	removed, err := r.archive.RemovedAt(ctx, m, m.Head.Version+1)
-	live = stored.Len()
+	live := stored.Len()
 	for _, set := range removed {
 		live -= set.And(stored).Len()
 	}
-	return live, stored, err
+	return live, err
 }
 
 // unlisted describes the data files of t that none of some manifests lists.
