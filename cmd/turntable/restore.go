@@ -65,8 +65,10 @@ func restoreCommand() *cobra.Command {
 			}
 			defer at.close()
 			options.PackStores, options.EmptyPackStores = at.enlistPackStores, at.countEmptyPackStores
-			if !take && !isLocal { // A local cluster's stores are all in its directory, and have other ports each time.
-				options.PackStores = at.enlistOwnPackStores
+			if !isLocal { // A local cluster's stores are all in its directory, and have other ports each time.
+				options.PackStores = func(ctx context.Context, cluster, setting string) ([]byte, error) {
+					return at.enlistOwnPackStores(ctx, cluster, setting, take)
+				}
 			}
 			report, err := backup.Restore(cmd.Context(), at.catalog, at.store, saved, options)
 			if err != nil {
@@ -124,11 +126,15 @@ func (at *backends) enlistPackStores(ctx context.Context, cluster, setting strin
 	return list, err
 }
 
-// enlistOwnPackStores also refuses those that go with another copy of the main store.
-func (at *backends) enlistOwnPackStores(ctx context.Context, cluster, setting string) ([]byte, error) {
+// enlistOwnPackStores also refuses those that go with another copy of the main store, unless they
+// are to be taken, and those that may be copies themselves, unless the operator has named them.
+func (at *backends) enlistOwnPackStores(ctx context.Context, cluster, setting string, take bool) ([]byte, error) {
 	list, err := at.enlistPackStores(ctx, cluster, setting)
-	if err != nil {
-		return nil, err
+	if err == nil && at.packStores == nil {
+		err = at.packs.CheckInUse(ctx)
+	}
+	if err != nil || take {
+		return list, err
 	}
 	return list, at.packs.CheckMain(ctx, at.main)
 }

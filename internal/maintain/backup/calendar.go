@@ -44,7 +44,7 @@ func (s *sources) noShorterUntil(ctx context.Context, objects store.Store, lengt
 	}
 	for name := range s.restores {
 		if !slices.Contains(s.newest().restores(), name) { // That restore may have brought back other settings, or none.
-			_, seen := parseRestore(name)
+			_, seen, _ := parseRestore(name)
 			until = min(until, seen.Epoch)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,9 +22,11 @@ import (
 // So each restore leaves a note in its store, which says how far it has seen, and the catalog lists the notes of all the restores
 // that it comes from. If this store lacks one of a source's notes and has nothing later than that restore saw, it is merely an
 // old copy. If it has gone further, the two histories have parted. The source is then foreign, and is passed over.
+// But a store cannot go further while its nodes are down, so one that seems old may be the real one beside a rehearsal: see doubt.
 
 const (
-	// restoresPrefix holds an empty object for each restore, named EPOCH-SEEN-RANDOM, and a spare of it.
+	// restoresPrefix holds an empty object for each restore, named EPOCH-SEEN-MARKER-RANDOM, and a spare of it.
+	// SEEN counts packs, and MARKER does not: pack stores outlive a main store, and say nothing of how old that is.
 	restoresPrefix = "restores/"
 	spareSuffix    = ".spare"
 	// restoresSetting has those names, with spaces between them. A restore by an earlier release adds none.
@@ -33,11 +36,16 @@ const (
 func (b *Backup) restores() []string { return strings.Fields(string(b.Settings[restoresSetting])) }
 
 // parseRestore takes a note's name apart.
-func parseRestore(name string) (epoch table.Epoch, seen table.Position) {
+func parseRestore(name string) (epoch table.Epoch, seen, marker table.Position) {
 	first, rest, _ := strings.Cut(name, "-")
 	began, _ := table.ParsePosition(first)
 	seen, _ = table.ParsePosition(rest)
-	return began.Epoch, seen
+	_, rest, _ = strings.Cut(rest, "-")
+	marker, ok := table.ParsePosition(rest)
+	if !ok {
+		marker = seen
+	}
+	return began.Epoch, seen, marker
 }
 
 // listRestores fills in s.restores.
@@ -66,9 +74,32 @@ func (s *sources) elsewhere(b *Backup) []string {
 
 func (s *sources) isForeign(b *Backup) bool {
 	return b != nil && slices.ContainsFunc(s.elsewhere(b), func(name string) bool {
-		_, seen := parseRestore(name)
-		return seen.Less(s.lastMarker())
+		_, _, marker := parseRestore(name)
+		return marker.Less(s.lastMarker())
 	})
+}
+
+// usedElsewhere reports whether nodes have made versions in b after a restore on another copy of the store.
+func (s *sources) usedElsewhere(b *Backup) bool {
+	return slices.ContainsFunc(s.elsewhere(b), func(name string) bool {
+		epoch, _, _ := parseRestore(name)
+		// A later restore has hidden whose the last versions were, and an erased table has left none.
+		return epoch < b.RestoredIn || epoch < b.Position.Epoch || slices.ContainsFunc(b.Tables, func(t table.Snapshot) bool {
+			by := t.Head.Ticket.Incarnation
+			return !isRestore(by) && restoredIn(by) >= epoch
+		})
+	})
+}
+
+// doubt reports whether a source that is not foreign has been used with another copy of the store. Either this store is old, or
+// that was a rehearsal while the real nodes were down, and nothing tells which. So it is a loss to follow that source,
+// and the restore is refused if the operator has given a backup that speaks for the other history. given may be nil.
+func (s *sources) doubt(given *Backup) (bool, error) {
+	if given != nil && slices.Contains(s.all, s.present) && s.usedElsewhere(s.present) && len(s.elsewhere(given)) == 0 {
+		return true, errors.New("nothing has been changed: the catalog comes from a restore on another copy of the store, and nodes have used it since. " +
+			"If that was a rehearsal, restore into an empty catalog. If the catalog is the real one and this store is an old copy, run this again without the backup")
+	}
+	return slices.ContainsFunc(s.all, s.usedElsewhere), nil
 }
 
 // passOverForeign takes the foreign sources out of s.all. unused says that no node has joined the present catalog since its last restore.
@@ -99,7 +130,7 @@ func (s *sources) checkNoneIsForeign(ctx context.Context, objects store.Store) e
 	for _, b := range s.all {
 		for _, name := range s.elsewhere(b) {
 			// Pack stores outlive a main store that is put back, and then have that restore's own packs, from its epoch on.
-			epoch, seen := parseRestore(name)
+			epoch, seen, _ := parseRestore(name)
 			if last, err := lastPack(ctx, objects, seen, epoch); err != nil {
 				return err
 			} else if last != seen {
@@ -131,16 +162,19 @@ func lastPack(ctx context.Context, s store.Store, from table.Position, before ta
 // the notes that only the sources have, since their history is now its own.
 // lossless says that this restore keeps all that the sources have. Otherwise a better copy of the store may have more of it.
 func (s *sources) noteRestore(ctx context.Context, objects store.Store, epoch table.Epoch, lossless bool) ([]byte, error) {
-	seen := s.lastPack
-	if newest := s.newest().position(); lossless && seen.Less(newest) {
+	seen, marker, newest := s.lastPack, s.lastMarker(), s.newest().position()
+	if lossless && seen.Less(newest) {
 		seen = newest
+	}
+	if lossless && marker.Less(newest) {
+		marker = newest
 	}
 	names := slices.Collect(maps.Keys(s.restores))
 	for _, b := range s.all {
 		names = append(names, b.restores()...)
 	}
 	slices.Sort(names)
-	names = append(slices.Compact(names), fmt.Sprintf("%s-%s-%s", table.Position{Epoch: epoch}, seen, rand.Text()[:12]))
+	names = append(slices.Compact(names), fmt.Sprintf("%s-%s-%s-%s", table.Position{Epoch: epoch}, seen, marker, rand.Text()[:12]))
 	for _, name := range names {
 		for _, suffix := range []string{"", spareSuffix} {
 			if err := objects.Put(ctx, restoresPrefix+name+suffix, nil); err != nil {

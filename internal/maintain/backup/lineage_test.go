@@ -205,3 +205,25 @@ func TestRevocationsThatLeftNoNoteAreNotedLater(t *testing.T) {
 		t.Errorf("the store has %v", got)
 	}
 }
+
+func TestWhatWasUsedOnACopyIsNotFollowedSilentlyByAStoreThatStoodStill(t *testing.T) {
+	r := newRunning(t, openCatalog(t))
+	r.append(0)
+	r.mark()
+	r.crash()
+	other := r.copyOfStore()
+	for range 2 { // The second hides whether nodes have used the first.
+		_, err := Restore(t.Context(), r.catalog, other, beforeTheTable, Options{Overwrite: true})
+		must(t, err)
+	}
+	_, err := Restore(t.Context(), r.catalog, r.store, beforeTheTable, Options{Overwrite: true, AcceptLoss: true})
+	if err == nil || !strings.Contains(err.Error(), "If that was a rehearsal") {
+		t.Fatalf("want a refusal, got %v", err)
+	}
+	r.refuses(nil, "If that was a rehearsal")
+	b := r.take()
+	r.loseCatalog()
+	r.refuses(b, "If that was a rehearsal")
+	r.restore(b, true)
+	r.hasAllBut()
+}

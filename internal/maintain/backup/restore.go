@@ -90,6 +90,9 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, err
 	}
 	report.Foreign = from.foreign
+	if report.OtherCopy, err = from.doubt(given); err != nil {
+		return nil, err
+	}
 
 	contents, err := from.contents(ctx, s, o, report)
 	if err != nil {

@@ -80,12 +80,44 @@ func (s *Stores) CheckPlace(ctx context.Context, known string, urls []string) er
 		return mismatch("the cluster's packs are in pack stores, so leave --pack-stores out, or give it three, with an empty store in the place of each that is lost")
 	}
 	// An empty setting may also mean that the list is not known. Then the main store has no packs but those of scratchKey.
-	for _, folder := range moving {
-		for _, err := range s.config.Main.List(ctx, folder, folder+table.Position{}.String()+"~") {
-			return cmp.Or(err, mismatch("the cluster's packs are in the main store, so give no --pack-stores"))
+	newest, err := newestPack(ctx, s.config.Main, table.Position{})
+	if err != nil || newest == (table.Position{}) {
+		return err
+	}
+	// Or the main store is a copy from before the move. Then the pack stores have packs that are later than all that it has.
+	markers, err := rollback.List(ctx, s.config.Main)
+	if err != nil {
+		return err
+	}
+	if n := len(markers); n > 0 && newest.Less(markers[n-1].Position) {
+		newest = markers[n-1].Position
+	}
+	for _, url := range urls {
+		bucket, err := s.config.Open(url)
+		if err != nil {
+			return err
+		}
+		defer bucket.Close()
+		if later, err := newestPack(ctx, bucket, newest); err != nil || later != newest {
+			return err
 		}
 	}
-	return nil
+	return mismatch("the cluster's packs are in the main store, and these pack stores have no later ones, so give no --pack-stores")
+}
+
+// newestPack returns the highest position of a pack above from, or else from.
+func newestPack(ctx context.Context, s store.Store, from table.Position) (table.Position, error) {
+	for _, folder := range moving {
+		for o, err := range s.List(ctx, folder, folder+from.String()+"~") {
+			if err != nil {
+				return from, err
+			}
+			if at, ok := table.ParsePosition(strings.TrimPrefix(o.Key, folder)); ok && from.Less(at) {
+				from = at
+			}
+		}
+	}
+	return from, nil
 }
 
 func (s *Stores) allThere() error {

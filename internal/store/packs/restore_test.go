@@ -38,8 +38,8 @@ func TestStoresThatHaveBeenReplacedCountAsEmpty(t *testing.T) {
 }
 
 func TestPacksAreNotLookedForOnTheWrongSideOfAMove(t *testing.T) {
-	main, three := &store.Memory{}, []string{"a", "b", "c"}
-	s := packs.New(packs.Config{Main: main})
+	main := &store.Memory{}
+	s, three, _ := enlisted(t, main)
 	check(t, s.CheckPlace(t.Context(), "", three)) // as when the list is not known
 	check(t, main.Put(t.Context(), table.StampPrefix+table.Position{Epoch: 1}.String()+"-1", nil))
 	check(t, errors.Join(s.CheckPlace(t.Context(), "", nil), s.CheckPlace(t.Context(), "a list", three)))
@@ -65,4 +65,19 @@ func TestPackStoresKnowTheirMainStoreFromACopy(t *testing.T) {
 		}
 	}
 	check(t, s.CheckMain(t.Context(), objectstest.Client(t, url, objectstest.Keys)))
+}
+
+func TestPackStoresAreTakenBesideAMainStoreFromBeforeTheMove(t *testing.T) {
+	main := &store.Memory{}
+	s, urls, _ := enlisted(t, main)
+	stamp := func(in store.Store, e table.Epoch) {
+		check(t, in.Put(t.Context(), table.StampPrefix+table.Position{Epoch: e}.String()+"-1", nil))
+	}
+	stamp(main, 1)
+	stamp(objectstest.Client(t, urls[2], objectstest.Keys), 5)
+	check(t, s.CheckPlace(t.Context(), "", urls))
+	check(t, rollback.Leave(t.Context(), main, rollback.Marker{Position: table.Position{Epoch: 9}, Cluster: "ours"}))
+	if err := s.CheckPlace(t.Context(), "", urls); !errors.Is(err, rollback.ErrMismatch) {
+		t.Errorf("what a move back has left behind is taken for the cluster's packs: %v", err)
+	}
 }

@@ -126,6 +126,9 @@ func (s *Stores) Admit(ctx context.Context, state catalog.State) error {
 		v.zones[i].guessed.Store(true)
 	}
 	s.lookAtAll(ctx, s.tend)
+	if err := s.checkNoneIsTaken(ctx); err != nil {
+		return err
+	}
 	if v = s.view.Load(); s.Ready() != nil && v.list.emptied() && s.config.Needed != nil {
 		return s.mend(ctx, v) // If nothing is lost, the next try lets another empty store join.
 	}
