@@ -18,3 +18,13 @@ Nor were two histories with no restore between them, which come of nodes that ru
 A rehearsal's catalog needs `--accept-loss` even if its nodes took no write. So does a backup of a restored cluster, if the store has lost both objects of a note.
 
 **What it does not cover.** A restore by an earlier release has left no note, and is trusted as before. A fork with no restore is seen only in a backup, in a manifest, or in the log from the newest source's epoch on.
+
+## Holes in that fix
+
+| how it showed | the cause | the fix, and its tests |
+| --- | --- | --- |
+| A tester rehearsed while the real nodes were down, and then restored over the rehearsal's catalog. A trial delete or drop took the real rows, without a word. | A store whose nodes are down cannot go further, so it passed for an old copy. | Nothing tells the two apart. Following a source that nodes have used on another copy is now named as a loss, and is refused if the given backup is of this store's history. The case `a-rehearsal-while-the-nodes-are-down-outranks-the-store`, and `TestWhatWasUsedOnACopyIsNotFollowedSilentlyByAStoreThatStoodStill`. |
+| Reading the code found a twin, with no node: the rehearsal's copy is incomplete, and its restore gives rows up. | The same. | The note says that the restore had losses, and the same rule applies. `TestWhatARehearsalGaveUpOnAnIncompleteCopyIsNotGivenUpSilently`. |
+| With pack stores, a tester restored on an old main store and then on the right one. That left none of 21 rows. | The note counted the packs, which outlive the main store, so the first restore seemed to have seen everything. | The note also has the main store's last marker, and that decides. The case `with-pack-stores-a-restore-on-an-old-store-outranks-the-right-one`. |
+
+**The cost.** If the store really is a copy from before the last restore, `restore` needs `--accept-loss`, and with `--overwrite` it takes no backup from before that restore.

@@ -29,6 +29,8 @@ const (
 	// SEEN counts packs, and MARKER does not: pack stores outlive a main store, and say nothing of how old that is.
 	restoresPrefix = "restores/"
 	spareSuffix    = ".spare"
+	// lossySuffix ends the name if that restore has given something up, which another copy of the store may still have.
+	lossySuffix = "-lossy"
 	// restoresSetting has those names, with spaces between them. A restore by an earlier release adds none.
 	restoresSetting = "restores"
 )
@@ -79,12 +81,13 @@ func (s *sources) isForeign(b *Backup) bool {
 	})
 }
 
-// usedElsewhere reports whether nodes have made versions in b after a restore on another copy of the store.
+// usedElsewhere reports whether a restore on another copy of the store has given up some of b's history, or nodes have added to it since.
 func (s *sources) usedElsewhere(b *Backup) bool {
 	return slices.ContainsFunc(s.elsewhere(b), func(name string) bool {
 		epoch, _, _ := parseRestore(name)
 		// A later restore has hidden whose the last versions were, and an erased table has left none.
-		return epoch < b.RestoredIn || epoch < b.Position.Epoch || slices.ContainsFunc(b.Tables, func(t table.Snapshot) bool {
+		hidden := epoch < b.RestoredIn || epoch < b.Position.Epoch
+		return hidden || strings.HasSuffix(name, lossySuffix) || slices.ContainsFunc(b.Tables, func(t table.Snapshot) bool {
 			by := t.Head.Ticket.Incarnation
 			return !isRestore(by) && restoredIn(by) >= epoch
 		})
@@ -96,7 +99,7 @@ func (s *sources) usedElsewhere(b *Backup) bool {
 // and the restore is refused if the operator has given a backup that speaks for the other history. given may be nil.
 func (s *sources) doubt(given *Backup) (bool, error) {
 	if given != nil && slices.Contains(s.all, s.present) && s.usedElsewhere(s.present) && len(s.elsewhere(given)) == 0 {
-		return true, errors.New("nothing has been changed: the catalog comes from a restore on another copy of the store, and nodes have used it since. " +
+		return true, errors.New("nothing has been changed: the catalog comes from a restore on another copy of the store, and may not have this store's history. " +
 			"If that was a rehearsal, restore into an empty catalog. If the catalog is the real one and this store is an old copy, run this again without the backup")
 	}
 	return slices.ContainsFunc(s.all, s.usedElsewhere), nil
@@ -175,6 +178,9 @@ func (s *sources) noteRestore(ctx context.Context, objects store.Store, epoch ta
 	}
 	slices.Sort(names)
 	names = append(slices.Compact(names), fmt.Sprintf("%s-%s-%s-%s", table.Position{Epoch: epoch}, seen, marker, rand.Text()[:12]))
+	if !lossless {
+		names[len(names)-1] += lossySuffix
+	}
 	for _, name := range names {
 		for _, suffix := range []string{"", spareSuffix} {
 			if err := objects.Put(ctx, restoresPrefix+name+suffix, nil); err != nil {

@@ -227,3 +227,18 @@ func TestWhatWasUsedOnACopyIsNotFollowedSilentlyByAStoreThatStoodStill(t *testin
 	r.restore(b, true)
 	r.hasAllBut()
 }
+
+func TestWhatARehearsalGaveUpOnAnIncompleteCopyIsNotGivenUpSilently(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	s.checkpoint(0)
+	s.mark()
+	b, other := s.backup(), s.copyOfStore()
+	must(t, other.Delete(t.Context(), slices.DeleteFunc(s.keys(""), func(key string) bool { return !strings.HasSuffix(key, ".parquet") })))
+	_, err := Restore(t.Context(), s.catalog, other, b, Options{Overwrite: true, AcceptLoss: true})
+	must(t, err)
+	_, err = Restore(t.Context(), s.catalog, s.store, b, Options{Overwrite: true, AcceptLoss: true})
+	if err == nil || !strings.Contains(err.Error(), "If that was a rehearsal") {
+		t.Fatalf("want a refusal, got %v", err)
+	}
+}

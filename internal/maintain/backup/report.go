@@ -21,7 +21,7 @@ type Report struct {
 	EmptyPackStores int `json:"empty_pack_stores,omitempty"`
 	// Foreign is the sources that were passed over.
 	Foreign []Foreign `json:"passed_over,omitempty"`
-	// OtherCopy says that the restore follows a source which nodes have used with another copy of the store.
+	// OtherCopy says that the restore follows a source which has been changed on another copy of the store.
 	OtherCopy bool `json:"follows_another_copy,omitempty"`
 	// SetAside is the folder of the store that has copies of what was left out.
 	SetAside string `json:"set_aside,omitempty"`
@@ -93,7 +93,7 @@ func (r *Report) Losses() (losses []string) {
 		}
 	}
 	if r.OtherCopy {
-		losses = append(losses, "the catalog or the backup comes from a restore on another copy of the store, and what nodes did there replaces this store's own history. "+
+		losses = append(losses, "the catalog or the backup comes from a restore on another copy of the store, and what was done there replaces this store's own history. "+
 			"That is right if this store is an old copy. If that was a rehearsal, do not accept this: restore into an empty catalog, from a backup of the real cluster or from none.")
 	}
 	for _, o := range r.Tables {
