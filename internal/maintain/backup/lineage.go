@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -50,8 +51,11 @@ func parseRestore(name string) (epoch table.Epoch, seen, marker table.Position) 
 	return began.Epoch, seen, marker
 }
 
-// listRestores fills in s.restores.
-func (s *sources) listRestores(ctx context.Context, objects store.Store, state catalog.State) error {
+// listRestores fills in s.restores and s.lastOwnPack. The store must not lead to the pack stores yet.
+func (s *sources) listRestores(ctx context.Context, objects store.Store, state catalog.State) (err error) {
+	if s.lastOwnPack, err = lastPack(ctx, objects, s.lastMarker(), math.MaxUint32); err != nil {
+		return err
+	}
 	s.restores = map[string]bool{}
 	for o, err := range objects.List(ctx, restoresPrefix, "") {
 		if err != nil {
@@ -76,8 +80,8 @@ func (s *sources) elsewhere(b *Backup) []string {
 
 func (s *sources) isForeign(b *Backup) bool {
 	return b != nil && slices.ContainsFunc(s.elsewhere(b), func(name string) bool {
-		_, _, marker := parseRestore(name)
-		return marker.Less(s.lastMarker())
+		_, seen, marker := parseRestore(name)
+		return marker.Less(s.lastMarker()) || seen.Less(s.lastOwnPack)
 	})
 }
 
@@ -127,7 +131,7 @@ func (s *sources) passOverForeign(cluster string, unused bool) *Backup {
 	return rest
 }
 
-// checkNoneIsForeign finds a history that has parted from a source's so shortly before its end that only packs show it.
+// checkNoneIsForeign finds a history that has parted from a source's so shortly before its end that only the pack stores show it.
 // The store must lead to the cluster's packs by now, and since the sources have chosen those, it is too late to pass one over.
 func (s *sources) checkNoneIsForeign(ctx context.Context, objects store.Store) error {
 	for _, b := range s.all {

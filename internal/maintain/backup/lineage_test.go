@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -77,9 +78,36 @@ func TestWhatMayHaveBeenUsedOnACopyIsNamedAsALoss(t *testing.T) {
 	}
 }
 
+// withPackStores lists no packs until it is told of its pack stores.
+type withPackStores struct {
+	store.Store
+	told bool
+}
+
+func (w *withPackStores) List(ctx context.Context, prefix, after string) iter.Seq2[store.Object, error] {
+	if table.IsPack(prefix) && !w.told {
+		return new(store.Memory).List(ctx, prefix, after)
+	}
+	return w.Store.List(ctx, prefix, after)
+}
+
+func (w *withPackStores) tell(context.Context, string, string) ([]byte, error) {
+	w.told = true
+	return nil, nil
+}
+
+func TestPacksInTheMainStoreShowThatItHasGoneOn(t *testing.T) {
+	r := restoreOnACopy(t, 1, false)
+	if report := r.restore(beforeTheTable, false); len(report.Foreign) != 1 {
+		t.Errorf("the catalog is not passed over: %+v", report)
+	}
+	r.hasAllBut()
+}
+
 func TestAHistoryThatOnlyPacksShowIsNotOutrankedEither(t *testing.T) {
 	r := restoreOnACopy(t, 1, false)
-	_, err := Restore(t.Context(), r.catalog, r.store, nil, Options{Overwrite: true, AcceptLoss: true})
+	objects := &withPackStores{Store: r.store}
+	_, err := Restore(t.Context(), r.catalog, objects, nil, Options{Overwrite: true, AcceptLoss: true, PackStores: objects.tell})
 	if err == nil || !strings.Contains(err.Error(), "restore into an empty catalog") {
 		t.Fatalf("want a refusal, got %v", err)
 	}

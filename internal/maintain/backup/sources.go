@@ -41,10 +41,11 @@ type sources struct {
 	kept    []string // the keys of those under overwrittenPrefix
 	markers []rollback.Marker
 
-	restores map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
-	lastPack table.Position  // the highest when the restore began to read, or lastMarker
-	behind   bool            // the present catalog is empty or not the latest, so nodes may have another
-	foreign  []Foreign       // the sources that are not in all
+	restores    map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
+	lastPack    table.Position  // the highest when the restore began to read, or lastMarker
+	lastOwnPack table.Position  // the same, but in the main store alone
+	behind      bool            // the present catalog is empty or not the latest, so nodes may have another
+	foreign     []Foreign       // the sources that are not in all
 }
 
 func (s *sources) lastMarker() table.Position { return s.markers[len(s.markers)-1].Position }
