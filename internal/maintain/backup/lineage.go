@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -21,11 +23,15 @@ import (
 // So each restore leaves a note in its store, which says how far it has seen, and the catalog lists the notes of all the restores
 // that it comes from. If this store lacks one of a source's notes and has nothing later than that restore saw, it is merely an
 // old copy. If it has gone further, the two histories have parted. The source is then foreign, and is passed over.
+// But a store cannot go further while its nodes are down, so one that seems old may be the real one beside a rehearsal: see doubt.
 
 const (
-	// restoresPrefix holds an empty object for each restore, named EPOCH-SEEN-RANDOM, and a spare of it.
+	// restoresPrefix holds an empty object for each restore, named EPOCH-SEEN-MARKER-RANDOM, and a spare of it.
+	// SEEN counts packs, and MARKER does not: pack stores outlive a main store, and say nothing of how old that is.
 	restoresPrefix = "restores/"
 	spareSuffix    = ".spare"
+	// lossySuffix ends the name if that restore has given something up, which another copy of the store may still have.
+	lossySuffix = "-lossy"
 	// restoresSetting has those names, with spaces between them. A restore by an earlier release adds none.
 	restoresSetting = "restores"
 )
@@ -33,15 +39,23 @@ const (
 func (b *Backup) restores() []string { return strings.Fields(string(b.Settings[restoresSetting])) }
 
 // parseRestore takes a note's name apart.
-func parseRestore(name string) (epoch table.Epoch, seen table.Position) {
+func parseRestore(name string) (epoch table.Epoch, seen, marker table.Position) {
 	first, rest, _ := strings.Cut(name, "-")
 	began, _ := table.ParsePosition(first)
 	seen, _ = table.ParsePosition(rest)
-	return began.Epoch, seen
+	_, rest, _ = strings.Cut(rest, "-")
+	marker, ok := table.ParsePosition(rest)
+	if !ok {
+		marker = seen
+	}
+	return began.Epoch, seen, marker
 }
 
-// listRestores fills in s.restores.
-func (s *sources) listRestores(ctx context.Context, objects store.Store, state catalog.State) error {
+// listRestores fills in s.restores and s.lastOwnPack. The store must not lead to the pack stores yet.
+func (s *sources) listRestores(ctx context.Context, objects store.Store, state catalog.State) (err error) {
+	if s.lastOwnPack, err = lastPack(ctx, objects, s.lastMarker(), math.MaxUint32); err != nil {
+		return err
+	}
 	s.restores = map[string]bool{}
 	for o, err := range objects.List(ctx, restoresPrefix, "") {
 		if err != nil {
@@ -66,9 +80,33 @@ func (s *sources) elsewhere(b *Backup) []string {
 
 func (s *sources) isForeign(b *Backup) bool {
 	return b != nil && slices.ContainsFunc(s.elsewhere(b), func(name string) bool {
-		_, seen := parseRestore(name)
-		return seen.Less(s.lastMarker())
+		_, seen, marker := parseRestore(name)
+		return marker.Less(s.lastMarker()) || seen.Less(s.lastOwnPack)
 	})
+}
+
+// usedElsewhere reports whether a restore on another copy of the store has given up some of b's history, or nodes have added to it since.
+func (s *sources) usedElsewhere(b *Backup) bool {
+	return slices.ContainsFunc(s.elsewhere(b), func(name string) bool {
+		epoch, _, _ := parseRestore(name)
+		// A later restore has hidden whose the last versions were, and an erased table has left none.
+		hidden := epoch < b.RestoredIn || epoch < b.Position.Epoch
+		return hidden || strings.HasSuffix(name, lossySuffix) || slices.ContainsFunc(b.Tables, func(t table.Snapshot) bool {
+			by := t.Head.Ticket.Incarnation
+			return !isRestore(by) && restoredIn(by) >= epoch
+		})
+	})
+}
+
+// doubt reports whether a source that is not foreign has been used with another copy of the store. Either this store is old, or
+// that was a rehearsal while the real nodes were down, and nothing tells which. So it is a loss to follow that source,
+// and the restore is refused if the operator has given a backup that speaks for the other history. given may be nil.
+func (s *sources) doubt(given *Backup) (bool, error) {
+	if given != nil && slices.Contains(s.all, s.present) && s.usedElsewhere(s.present) && len(s.elsewhere(given)) == 0 {
+		return true, errors.New("nothing has been changed: the catalog comes from a restore on another copy of the store, and may not have this store's history. " +
+			"If that was a rehearsal, restore into an empty catalog. If the catalog is the real one and this store is an old copy, run this again without the backup")
+	}
+	return slices.ContainsFunc(s.all, s.usedElsewhere), nil
 }
 
 // passOverForeign takes the foreign sources out of s.all. unused says that no node has joined the present catalog since its last restore.
@@ -93,13 +131,13 @@ func (s *sources) passOverForeign(cluster string, unused bool) *Backup {
 	return rest
 }
 
-// checkNoneIsForeign finds a history that has parted from a source's so shortly before its end that only packs show it.
+// checkNoneIsForeign finds a history that has parted from a source's so shortly before its end that only the pack stores show it.
 // The store must lead to the cluster's packs by now, and since the sources have chosen those, it is too late to pass one over.
 func (s *sources) checkNoneIsForeign(ctx context.Context, objects store.Store) error {
 	for _, b := range s.all {
 		for _, name := range s.elsewhere(b) {
 			// Pack stores outlive a main store that is put back, and then have that restore's own packs, from its epoch on.
-			epoch, seen := parseRestore(name)
+			epoch, seen, _ := parseRestore(name)
 			if last, err := lastPack(ctx, objects, seen, epoch); err != nil {
 				return err
 			} else if last != seen {
@@ -131,16 +169,22 @@ func lastPack(ctx context.Context, s store.Store, from table.Position, before ta
 // the notes that only the sources have, since their history is now its own.
 // lossless says that this restore keeps all that the sources have. Otherwise a better copy of the store may have more of it.
 func (s *sources) noteRestore(ctx context.Context, objects store.Store, epoch table.Epoch, lossless bool) ([]byte, error) {
-	seen := s.lastPack
-	if newest := s.newest().position(); lossless && seen.Less(newest) {
+	seen, marker, newest := s.lastPack, s.lastMarker(), s.newest().position()
+	if lossless && seen.Less(newest) {
 		seen = newest
+	}
+	if lossless && marker.Less(newest) {
+		marker = newest
 	}
 	names := slices.Collect(maps.Keys(s.restores))
 	for _, b := range s.all {
 		names = append(names, b.restores()...)
 	}
 	slices.Sort(names)
-	names = append(slices.Compact(names), fmt.Sprintf("%s-%s-%s", table.Position{Epoch: epoch}, seen, rand.Text()[:12]))
+	names = append(slices.Compact(names), fmt.Sprintf("%s-%s-%s-%s", table.Position{Epoch: epoch}, seen, marker, rand.Text()[:12]))
+	if !lossless {
+		names[len(names)-1] += lossySuffix
+	}
 	for _, name := range names {
 		for _, suffix := range []string{"", spareSuffix} {
 			if err := objects.Put(ctx, restoresPrefix+name+suffix, nil); err != nil {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -77,9 +78,36 @@ func TestWhatMayHaveBeenUsedOnACopyIsNamedAsALoss(t *testing.T) {
 	}
 }
 
+// withPackStores lists no packs until it is told of its pack stores.
+type withPackStores struct {
+	store.Store
+	told bool
+}
+
+func (w *withPackStores) List(ctx context.Context, prefix, after string) iter.Seq2[store.Object, error] {
+	if table.IsPack(prefix) && !w.told {
+		return new(store.Memory).List(ctx, prefix, after)
+	}
+	return w.Store.List(ctx, prefix, after)
+}
+
+func (w *withPackStores) tell(context.Context, string, string) ([]byte, error) {
+	w.told = true
+	return nil, nil
+}
+
+func TestPacksInTheMainStoreShowThatItHasGoneOn(t *testing.T) {
+	r := restoreOnACopy(t, 1, false)
+	if report := r.restore(beforeTheTable, false); len(report.Foreign) != 1 {
+		t.Errorf("the catalog is not passed over: %+v", report)
+	}
+	r.hasAllBut()
+}
+
 func TestAHistoryThatOnlyPacksShowIsNotOutrankedEither(t *testing.T) {
 	r := restoreOnACopy(t, 1, false)
-	_, err := Restore(t.Context(), r.catalog, r.store, nil, Options{Overwrite: true, AcceptLoss: true})
+	objects := &withPackStores{Store: r.store}
+	_, err := Restore(t.Context(), r.catalog, objects, nil, Options{Overwrite: true, AcceptLoss: true, PackStores: objects.tell})
 	if err == nil || !strings.Contains(err.Error(), "restore into an empty catalog") {
 		t.Fatalf("want a refusal, got %v", err)
 	}
@@ -203,5 +231,42 @@ func TestRevocationsThatLeftNoNoteAreNotedLater(t *testing.T) {
 	must(t, Notes{Catalog: s.catalog, Store: s.store}.EarlierRevocations(t.Context()))
 	if got := s.keys(table.RevokedPrefix); !slices.Equal(got, []string{table.RevokedPrefix + hash}) {
 		t.Errorf("the store has %v", got)
+	}
+}
+
+func TestWhatWasUsedOnACopyIsNotFollowedSilentlyByAStoreThatStoodStill(t *testing.T) {
+	r := newRunning(t, openCatalog(t))
+	r.append(0)
+	r.mark()
+	r.crash()
+	other := r.copyOfStore()
+	for range 2 { // The second hides whether nodes have used the first.
+		_, err := Restore(t.Context(), r.catalog, other, beforeTheTable, Options{Overwrite: true})
+		must(t, err)
+	}
+	_, err := Restore(t.Context(), r.catalog, r.store, beforeTheTable, Options{Overwrite: true, AcceptLoss: true})
+	if err == nil || !strings.Contains(err.Error(), "If that was a rehearsal") {
+		t.Fatalf("want a refusal, got %v", err)
+	}
+	r.refuses(nil, "If that was a rehearsal")
+	b := r.take()
+	r.loseCatalog()
+	r.refuses(b, "If that was a rehearsal")
+	r.restore(b, true)
+	r.hasAllBut()
+}
+
+func TestWhatARehearsalGaveUpOnAnIncompleteCopyIsNotGivenUpSilently(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	s.write(1)
+	s.checkpoint(0)
+	s.mark()
+	b, other := s.backup(), s.copyOfStore()
+	must(t, other.Delete(t.Context(), slices.DeleteFunc(s.keys(""), func(key string) bool { return !strings.HasSuffix(key, ".parquet") })))
+	_, err := Restore(t.Context(), s.catalog, other, b, Options{Overwrite: true, AcceptLoss: true})
+	must(t, err)
+	_, err = Restore(t.Context(), s.catalog, s.store, b, Options{Overwrite: true, AcceptLoss: true})
+	if err == nil || !strings.Contains(err.Error(), "If that was a rehearsal") {
+		t.Fatalf("want a refusal, got %v", err)
 	}
 }
