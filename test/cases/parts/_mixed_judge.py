@@ -395,6 +395,8 @@ class Judge:
                     pair = [(one.get("kind"), one.get("node")) for one in (table.history.get(version - 1, {}), entry)]
                     cause = version - (pair == [("undrop_table", "restore"), ("drop_table", "restore")])
                     self.check("P53", "alteration-with-a-stale-generation", asked[table.id, cause], lambda: f"{table.id}: {entry}")
+                    if cause != version:
+                        self.check("P49", "alteration-lost", all(event["status"] in UNSURE for event in asked[table.id, cause]), lambda: f"{table.id}: an acknowledged undrop was undone: {entry}")
 
     def rejects(self):
         for event in [event for event in self.events["rejects"] if event["status"] == 200 and event["table"] in self.tables]:
