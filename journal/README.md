@@ -212,6 +212,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A delete that outlasted its marker had a sound store refused](r4-30-late-delete-made-the-store-old.md)
 - [A move of the packs made an old catalog pass for the current one](r4-30-a-move-hid-an-old-catalog.md)
 - [Nodes stayed with a pack store that had been replaced by its copy](r4-30-a-pack-store-replaced-by-its-copy.md)
+- [Open: an empty catalog member can exit at its start](r4-30-an-empty-member-exits.md)
 - [A rebooted catalog member waited for ever beside one that was copying](r4-30-a-learner-kept-its-lost-leader.md)
 - [A catalog member that had just been given its vote denied its log](r4-30-promoted-member-denied-its-log.md)
 - [Deletes on a slow store got 504 for minutes after it had restarted](r4-30-looks-outlasted-a-store-restart.md)
@@ -387,6 +388,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [The audit condemned a sound catalog member](r4-30-audit-condemned-a-sound-catalog.md)
 - [The systemd unit could not start the store](r4-35-systemd-store.md)
 - [Spark overwrote a column called `__row_operation`](r4-31-spark-overwrote-a-column.md)
+- [Spark took two columns for one](r4-31-spark-took-two-columns-for-one.md)
 - [Deleted rows that came back hid lost ones from a restore](r4-30-deleted-rows-hid-lost-ones.md)
 - [A restore brought erased rows back from garbage](r4-30-erased-rows-came-back.md)
 - [`verify` stopped at a table that was renamed or dropped](r4-30-verify-stopped-at-a-renamed-table.md)

@@ -14,5 +14,7 @@ The learner counts towards a quorum only if one of them may have given it a vote
 The first fix only counted the voters. A tester showed that with five members, one that has missed the replacement still counts the learner's former self. That is `rebooted-members-wait-for-ever-beside-a-learner-and-a-laggard`, among the long cases.
 The tester also showed that it let a catalog of five go back, after three bad disks and a cut. While two members are being replaced only three vote, and a member in doubt joined two that were a quorum already.
 It now waits if any running member knows a quorum of running voters without it (`TestABareQuorumIsOfThoseWhoVote`, and the long case `old-member-votes-beside-two-that-are-being-replaced`).
+Another tester showed that this rule could hold a member back for ever, on the word of one that had missed later promotions. That word no longer counts if the member's own database is later and has no such quorum
+(the long case `rebooted-members-wait-for-ever-beside-one-that-knows-three-voters`).
 
 **The cost** is three more fields in what members tell each other. Beside a member of an earlier release, which leaves them out, the wait remains.

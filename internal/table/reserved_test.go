@@ -12,3 +12,12 @@ func TestReservedNamesAreComparedAsJavaDoes(t *testing.T) {
 		t.Error("Spark may write it")
 	}
 }
+
+func TestNamesThatJavaTakesForOneAreRefused(t *testing.T) {
+	for _, pair := range [][2]string{{"sinir", "s\u0131n\u0131r"}, {"\u00b5g", "\u03bcg"}} {
+		s := Schema{{Name: pair[0], Type: Type{Primitive: Long}}, {Name: pair[1], Type: Type{Primitive: Long}}}
+		if s.Validate() == nil || s.CheckTwins() == nil {
+			t.Errorf("%q are allowed", pair)
+		}
+	}
+}

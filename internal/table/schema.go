@@ -153,6 +153,29 @@ func CheckSparkColumnName(name string) error {
 	return nil
 }
 
+// Twins finds names that Spark takes for one, although the table does not. A table may have them from before they were refused.
+type Twins map[string]string
+
+// Add fails if name is the twin of an earlier one.
+func (t Twins) Add(name string) error {
+	if other, seen := t[foldedByJava(name)]; seen && other != name {
+		return Invalidf("Spark takes the columns %q and %q for one, so their names must differ by more than case", other, name)
+	}
+	t[foldedByJava(name)] = name
+	return nil
+}
+
+// CheckTwins fails if Spark takes two of the columns for one.
+func (s Schema) CheckTwins() error {
+	twins := Twins{}
+	for _, c := range s {
+		if err := twins.Add(c.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // CheckColumnName refuses a reserved name for a new or renamed column. Root.Apply does not,
 // since it also replays versions from before a name was reserved.
 func CheckColumnName(name string) error {
@@ -172,7 +195,7 @@ func (s Schema) Validate() error {
 		if err := cmp.Or(c.validate(i), CheckColumnName(c.Name)); err != nil {
 			return err
 		}
-		name := folded(c.Name)
+		name := foldedByJava(c.Name)
 		if seen[name] {
 			return Invalidf("column %q is listed twice; names must differ by more than case", c.Name)
 		}

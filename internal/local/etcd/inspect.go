@@ -3,6 +3,7 @@ package etcd
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -20,6 +21,8 @@ import (
 type holdings struct {
 	raftLog
 	members []uint64 // the raft ids that the database knows
+	voters  []uint64 // those of them that vote
+	applied uint64   // the last entry of the log that the database has applied
 	removed int      // how many more it has known
 	sums    *sums    // of the database's records
 	summed  bool     // the records were checked against earlier sums
@@ -36,6 +39,7 @@ func (d *disk) inspect() (h holdings, err error) {
 	h.sums = &sums{}
 	h.raftLog, err = d.readLog()
 	applied, damage := d.readDatabase(&h)
+	h.applied = applied
 	spare := filepath.Join(datadir.ToSnapDir(d.dir), fmt.Sprintf("%016x.snap.db", h.snapshot))
 	h.remains = h.end != (position{}) || h.sums.through > 0 || damage != nil && d.hasDatabase() || exists(d.runFile(replacedDisk))
 	h.salvageable = !d.hasLog() && damage == nil && h.sums.through > 0 && !exists(d.runFile(replacedDisk))
@@ -88,9 +92,13 @@ func (d *disk) readDatabase(h *holdings) (applied uint64, err error) {
 					r.compacted = int64(binary.BigEndian.Uint64(v))
 				}
 			})
-			each(schema.Members.Name(), func(k, _ []byte) {
+			each(schema.Members.Name(), func(k, v []byte) {
 				id, _ := types.IDFromString(string(k)) // 0 is no member's id
 				h.members = append(h.members, uint64(id))
+				var member struct{ IsLearner bool }
+				if json.Unmarshal(v, &member) == nil && !member.IsLearner {
+					h.voters = append(h.voters, uint64(id))
+				}
 			})
 			each(schema.MembersRemoved.Name(), func(_, _ []byte) { h.removed++ })
 			each(schema.Key.Name(), func(k, v []byte) { r.revisions, r.values = append(r.revisions, k), append(r.values, v) })

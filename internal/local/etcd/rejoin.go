@@ -41,6 +41,10 @@ type standing struct {
 
 	ID     uint64   // etcd's id of it, if it knows
 	Voters []uint64 // the ids of those who vote, as far as it knows, if it runs and is not copying
+
+	// What its own database said at the start. The others are not told.
+	applied    uint64
+	heldVoters []uint64
 }
 
 type decision int
@@ -128,17 +132,22 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 // beyondBareQuorum reports whether some running member could do with fewer votes than there would be with me.
 // While members are being replaced, fewer vote than there are, and a quorum is smaller.
 func beyondBareQuorum(me *standing, all []*standing) bool {
+	quorumWithoutMe := func(voters []uint64) bool {
+		running := 0
+		for _, other := range all {
+			if other.Running && slices.Contains(voters, other.ID) {
+				running++
+			}
+		}
+		return slices.Contains(voters, me.ID) && running > len(voters)/2
+	}
 	return slices.ContainsFunc(all, func(s *standing) bool {
 		if s.Running && !s.Copying && s.ID != 0 && s.Voters == nil {
 			return true // it is starting, and will soon tell
 		}
-		running := 0
-		for _, other := range all {
-			if other.Running && slices.Contains(s.Voters, other.ID) {
-				running++
-			}
-		}
-		return slices.Contains(s.Voters, me.ID) && running > len(s.Voters)/2
+		// One that is behind me can't get my vote, but I can get its vote. So my voters count, if they are the later ones.
+		behind := s.Position.compare(me.Position) < 0 && s.Position.Index < me.applied
+		return quorumWithoutMe(s.Voters) && (!behind || quorumWithoutMe(me.heldVoters))
 	})
 }
 
@@ -153,7 +162,7 @@ func (m *Member) firstStanding(damage error) (_ standing, err error) {
 	if err != nil {
 		return s, fmt.Errorf("the log in %s is damaged (with other members up, start with --replace): %w", m.cfg.Dir, err)
 	}
-	s.Catalog, s.ID = m.held.catalog, m.held.member
+	s.Catalog, s.ID, s.applied, s.heldVoters = m.held.catalog, m.held.member, m.held.applied, m.held.voters
 	switch {
 	case m.salvaging():
 		return s, nil

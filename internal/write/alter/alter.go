@@ -155,6 +155,9 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 	if errors.Is(err, table.ErrExists) {
 		return root, ErrColumnExists
 	}
+	if err == nil && before.Schema.CheckTwins() == nil {
+		err = root.Schema.CheckTwins()
+	}
 	// New columns take room in the catalog, and so does a new name, whose namespace stays.
 	if err == nil && (!change.Kind.KeepsColumns() || root.Name != before.Name) {
 		err = a.Catalog.CheckRoom(ctx)

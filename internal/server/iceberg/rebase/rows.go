@@ -55,6 +55,11 @@ func countRows(files []file) (n int64) {
 // Rows returns the ids of the rows that the commit removes, all of which the engine has seen, and the rows that
 // it adds, with the columns of root. Those are read as they are asked for.
 func (c *Change) Rows(ctx context.Context, root *table.Root) (removed table.RowSet, added iter.Seq2[rows.File, error], _ error) {
+	if c.Sparks { // Its conditions may have gone by the wrong column too.
+		if err := root.Schema.CheckTwins(); err != nil {
+			return removed, nil, err
+		}
+	}
 	deleted, err := c.readDeleted(ctx)
 	if err != nil {
 		return removed, nil, err
@@ -209,7 +214,8 @@ func (c *Change) read(ctx context.Context, f file, columns table.Schema, last ta
 	work := 0
 	options := interchange.ParquetOptions{Own: ours, Ignore: func(id table.FieldID) bool { return id <= last || id >= firstReservedField }}
 	if c.Sparks && !ours {
-		options.CheckName = table.CheckSparkColumnName // The file's name for it counts, since the column may have been renamed since.
+		twins := table.Twins{} // The file's names count, since a column may have been renamed since.
+		options.CheckName = func(name string) error { return errors.Join(table.CheckSparkColumnName(name), twins.Add(name)) }
 	}
 	options.Interrupt = func() error { limit.Yield(ctx); return ctx.Err() }
 	err = interchange.ReadParquet(body, columns, options, func(row []interchange.Value) error {
