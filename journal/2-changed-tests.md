@@ -448,8 +448,8 @@ An engineer who made none of them read each one.
 | `TestCheckpointsGoOnWhenOnlyTheOwnerHasLostTheStore` | It no longer demands that the owner stay the owner. `TestAStandbyStepsInForAnOwnerThatCannotStoreACheckpoint` demands that, with the same limits. | Keeping such an owner was the bug. The standby is still tested, under a fault that no probe shows. Checked. As strict together: the first has its old fault and its 30 s, and the second has the dropped assertion. |
 | `test/upgrade` | It expects formats 4 and 5, where it had 3 and 4. | It goes from this release to a rehearsed next one, and this release has a new format. Checked. As strict: only the numbers changed, and `--accept-loss`, which has its own row. |
 | `TestADroppedTableGoesInTimeAlthoughEpochsRunLate` | It passes the length of an epoch to `keptEpochs`, which now takes one. | It demands what it did. Checked independently, and accepted: the old call no longer compiles, the argument is the length that the function used before, and every limit is the same. |
-| `TestEachChangeOfTheSettingsEndsAnEra` | It expects an era for each of the three changes, where two of the same length were one. | Joining them [held erasure off](r4-30-longer-epochs-erased-early.md). Not yet checked. |
-| `TestARestoreCountsOnlyTheEpochsWhoseLengthItKnows` | It leaves the note that a node leaves when it shortens the epochs. | Without one, the restore now knows their length. It demands what it did. Not yet checked. |
+| `TestEachChangeOfTheSettingsEndsAnEra` | It expects an era for each of the three changes, where two of the same length were one. | Joining them [held erasure off](r4-30-longer-epochs-erased-early.md). Checked: it is right, and as strict. It still compares the whole calendar, and the time that it adds up to is the same. |
+| `TestARestoreCountsOnlyTheEpochsWhoseLengthItKnows` | It leaves the note that a node leaves when it shortens the epochs. | Without one, the restore now knows their length. It demands what it did. Checked: it is right, and as strict. A node leaves the note before the change can land, and the next test in its file demands the count without one. |
 | `startIn` in `test/alter` | Its nodes have `--change-settings`. | Three tests start a directory again with other epochs, which now needs that flag. They demand what they did. Checked independently: only the flag was added. |
 | `TestARevokedTokenStaysRevoked`, and the simulator | The first checks the error that `Notes.Revoked` now returns. The simulator has an option for stamps, which its existing runs leave off. | [Stamps](r4-30-catalog-rolled-back-by-a-moment.md). Checked. Stricter: one more error is checked. Without the option, the simulator's gate, packs and random draws are as before. Its new poor links excuse a side only in the new scripts that have them. |
 | `internal/table/batch_test.go` | `StampedDigest` has one more argument, which its calls give as false. Rows were added for true. | The pinned digest and the earlier rows demand what they did. Checked, and as strict: the pinned digest and every earlier row are unchanged. |
@@ -538,8 +538,8 @@ An engineer who made none of them read each one.
 | `TestManyDeletes` | If the neighbour has not had its expected answer after the 5 s of measuring, the load and the measuring go on until it has, for a minute at most. | That answer only shows that the neighbour does what the test says. [Nothing promises it within 5 s](r4-35-crowded-host.md), and `TestManyDeletes` failed where there was no idle CPU. Checked independently. Accepted for `TestManyDeletes`: its 5 s measured the host's idle CPU and guard no promise, and the depots are judged by the same limits throughout. Refused for the other tests: none was shown to be wrong, and a flooded table that acknowledges nothing for a minute would now pass, so they keep their 5 s. |
 | The mixed history's check of P53 | A drop by `restore` passes if it directly follows an undrop by `restore`, and a client had asked for that undrop. | The judge wanted a client's request behind each alteration, and did not know [this pair](r4-35-checks.md), with which a restore gives a table whose undrop is lost a new deadline. Not yet checked. |
 | The planted bugs `members-found-over-remains` and `restore-ignores-other-nodes` | The bugs follow their lines. | Those lines have changed. The bugs and the tests that must catch them are the same. Not yet checked. |
-| The planted bugs `restore-distrusts-earlier-files` and `restore-trusts-abandoned-files` | The bugs follow their line, which now calls `cover`. | [That line has changed.](r4-30-erased-rows-came-back.md) The bugs and the test that must catch them are the same. Not yet checked. |
-| The planted bug `members-delete-unknown-disk` | One line of context follows the code. | The bug and the test that must catch it are the same. Not yet checked. |
+| The planted bugs `restore-distrusts-earlier-files` and `restore-trusts-abandoned-files` | The bugs follow their line, which now calls `cover`. | [That line has changed.](r4-30-erased-rows-came-back.md) The bugs and the test that must catch them are the same. Checked: both plant the same faults as before, and that test still catches each. |
+| The planted bug `members-delete-unknown-disk` | One line of context follows the code. | The bug and the test that must catch it are the same. Checked: only the context differs, and the patch applies. |
 | The store's proxy in `test/independent`, for `unreliable-store` and `uploader-bad-store` | It runs in a process of its own. Its harms, the loads and the limits are the same. | Beside the clients' threads it accepted connections too slowly, which was [a fault that never ended](r4-35-checks.md#why-one-node-could-not-use-the-store). Checked independently, and as strict: no limit, timing, load or seed changed. When run, each of the eight harms hit about a fifth of the requests, and none was hit before or after. Only the unplanned stall is gone, so no scenario shows how nodes recover behind a store that accepts connections slowly. |
 | Every test under the race detector | `GORACE` has `clear_shadow_mmap_threshold`, so the detector clears its record of a large allocation in place, and does not map it anew. | [The page faults took over a quarter of a busy cluster's CPU.](r4-35-crowded-host.md) Checked independently: no test's limit, timing, load or seed changed, nor anything without the detector. It is as strict on races: with the option and without, it caught all 16 that were planted in buffers of 4 KB to 40 MB on reused memory, and reported no false one. As with 4afca28, the CPU that it saves makes deadlines under the detector easier to meet, and it fixes nothing in the system; the check did not measure that saving. |
 | `test/cases/parts/_durability_parts.py` | `restore_anyway` passes `catalog=` and `store=` on to `tool`, and there are two new helpers. | New cases restore into other catalogs and stores. No existing case gives those arguments. Checked independently, by reading: as strict. With no such argument `tool` gets the same call as before, only new cases give one, and the new helpers change nothing that an old case uses. |
