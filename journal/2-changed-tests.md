@@ -536,10 +536,6 @@ An engineer who made none of them read each one.
 | `TestChangingColumnsCannotFillTheCatalog` | If the renames have not all been refused after 20 s, other data takes up to 14 of the 16 MiB at which they are, until they have been. A slow machine [makes too little history between compactions](r4-35-full-catalog-on-a-starved-machine.md) otherwise. The refusals must still come from the renames' history, within the same 90 s, and no write may be refused. | Checked independently: the old test was wrong to demand a refusal where compaction keeps up. For 20 s it is the old test, and the ballast alone is under the limit, so renames that are never refused still fail it. No limit is looser, and writes have less room than before. |
 | The fake catalog of package `httpapi` | It has the new method `DroppedAs`, which finds nothing, as its `DroppedTables` does. | Checked independently: the interface needs the method, and no assertion, limit or workload changes. |
 | `TestManyDeletes` | If the neighbour has not had its expected answer after the 5 s of measuring, the load and the measuring go on until it has, for a minute at most. | That answer only shows that the neighbour does what the test says. [Nothing promises it within 5 s](r4-35-crowded-host.md), and `TestManyDeletes` failed where there was no idle CPU. Checked independently. Accepted for `TestManyDeletes`: its 5 s measured the host's idle CPU and guard no promise, and the depots are judged by the same limits throughout. Refused for the other tests: none was shown to be wrong, and a flooded table that acknowledges nothing for a minute would now pass, so they keep their 5 s. |
-| The planted bugs `restore-distrusts-earlier-files` and `restore-trusts-abandoned-files` | The bugs follow their line, which now calls `cover`. | [That line has changed.](r4-30-erased-rows-came-back.md) The bugs and the test that must catch them are the same. Not yet checked. |
-| The planted bug `members-delete-unknown-disk` | One line of context follows the code. | The bug and the test that must catch it are the same. Not yet checked. |
-| The mixed history's check of P53 | A drop by `restore` passes if it directly follows an undrop by `restore`, and a client had asked for that undrop. | The judge wanted a client's request behind each alteration, and did not know [this pair](r4-35-checks.md), with which a restore gives a table whose undrop is lost a new deadline. Not yet checked. |
-| The planted bugs `members-found-over-remains` and `restore-ignores-other-nodes` | The bugs follow their lines. | Those lines have changed. The bugs and the tests that must catch them are the same. Not yet checked. |
 | The planted bugs `restore-distrusts-earlier-files` and `restore-trusts-abandoned-files` | The bugs follow their line, which now calls `cover`. | [That line has changed.](r4-30-erased-rows-came-back.md) The bugs and the test that must catch them are the same. Checked: both plant the same faults as before, and that test still catches each. |
 | The planted bug `members-delete-unknown-disk` | One line of context follows the code. | The bug and the test that must catch it are the same. Checked: only the context differs, and the patch applies. |
 | The store's proxy in `test/independent`, for `unreliable-store` and `uploader-bad-store` | It runs in a process of its own. Its harms, the loads and the limits are the same. | Beside the clients' threads it accepted connections too slowly, which was [a fault that never ended](r4-35-checks.md#why-one-node-could-not-use-the-store). Checked independently, and as strict: no limit, timing, load or seed changed. When run, each of the eight harms hit about a fifth of the requests, and none was hit before or after. Only the unplanned stall is gone, so no scenario shows how nodes recover behind a store that accepts connections slowly. |
