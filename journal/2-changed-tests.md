@@ -543,5 +543,5 @@ An engineer who made none of them read each one.
 | The store's proxy in `test/independent`, for `unreliable-store` and `uploader-bad-store` | It runs in a process of its own. Its harms, the loads and the limits are the same. | Beside the clients' threads it accepted connections too slowly, which was [a fault that never ended](r4-35-checks.md#why-one-node-could-not-use-the-store). Checked independently, and as strict: no limit, timing, load or seed changed. When run, each of the eight harms hit about a fifth of the requests, and none was hit before or after. Only the unplanned stall is gone, so no scenario shows how nodes recover behind a store that accepts connections slowly. |
 | Every test under the race detector | `GORACE` has `clear_shadow_mmap_threshold`, so the detector clears its record of a large allocation in place, and does not map it anew. | [The page faults took over a quarter of a busy cluster's CPU.](r4-35-crowded-host.md) Checked independently: no test's limit, timing, load or seed changed, nor anything without the detector. It is as strict on races: with the option and without, it caught all 16 that were planted in buffers of 4 KB to 40 MB on reused memory, and reported no false one. As with 4afca28, the CPU that it saves makes deadlines under the detector easier to meet, and it fixes nothing in the system; the check did not measure that saving. |
 | `test/cases/parts/_durability_parts.py` | `restore_anyway` passes `catalog=` and `store=` on to `tool`, and there are two new helpers. | New cases restore into other catalogs and stores. No existing case gives those arguments. Checked independently, by reading: as strict. With no such argument `tool` gets the same call as before, only new cases give one, and the new helpers change nothing that an old case uses. |
-| `TestPacksAreNotLookedForOnTheWrongSideOfAMove` | Its three pack stores are real and have no packs, where they were only names. It expects the same. | The check now [looks into them](r4-30-restore-took-the-wrong-pack-stores.md#holes-in-those-fixes). Not yet checked. |
-| `TestAHistoryThatOnlyPacksShowIsNotOutrankedEither` | Its packs appear only once the pack stores are chosen. It expects the same refusal. | With packs in the main store [the restore now succeeds](r4-30-restore-on-a-copy-outranked-the-store.md#holes-in-that-fix) and keeps every row, which `TestPacksInTheMainStoreShowThatItHasGoneOn` checks. Not yet checked. |
+| `TestPacksAreNotLookedForOnTheWrongSideOfAMove` | Its three pack stores are real and have no packs, where they were only names. It expects the same. | The check now [looks into them](r4-30-restore-took-the-wrong-pack-stores.md#holes-in-those-fixes). Checked independently: right, and as strict. Its calls and expectations are unchanged. It fails if the three are taken beside a main store with packs, or refused beside one with none. Pack stores that have only older packs are left to `TestPackStoresAreTakenBesideAMainStoreFromBeforeTheMove`. |
+| `TestAHistoryThatOnlyPacksShowIsNotOutrankedEither` | Its packs appear only once the pack stores are chosen. It expects the same refusal. | With packs in the main store [the restore now succeeds](r4-30-restore-on-a-copy-outranked-the-store.md#holes-in-that-fix) and keeps every row, which `TestPacksInTheMainStoreShowThatItHasGoneOn` checks. Checked independently: right, and as strict. The real `restore` too sees no pack store until it has chosen them. The test fails without `checkNoneIsForeign`, and the new one fails if the main store's packs don't count. The former call, with no backup and `AcceptLoss`, was also run on packs in the main store, and kept every row. |
