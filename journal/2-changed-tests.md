@@ -545,4 +545,4 @@ An engineer who made none of them read each one.
 | `TestAHistoryThatOnlyPacksShowIsNotOutrankedEither` | Its packs appear only once the pack stores are chosen. It expects the same refusal. | With packs in the main store [the restore now succeeds](r4-30-restore-on-a-copy-outranked-the-store.md#holes-in-that-fix) and keeps every row, which `TestPacksInTheMainStoreShowThatItHasGoneOn` checks. Not yet checked. |
 | The mixed history's check of P53 | A drop by `restore` passes if it directly follows an undrop by `restore`, and a client had asked for that undrop. | The judge wanted a client's request behind each alteration, and did not know [this pair](r4-35-checks.md), with which a restore gives a table whose undrop is lost a new deadline. Checked independently. Refused as first written: it also passed an undrop that had been acknowledged and that the restore undid, which the old check caught. It is as strict with the checker's addition, that no request for that undrop was acknowledged (P49). The record that used to fail passes, and fails again once its undrop is marked as acknowledged. |
 | The planted bugs `members-found-over-remains` and `restore-ignores-other-nodes` | The bugs follow their lines. | Those lines have changed. The bugs and the tests that must catch them are the same. Checked independently, and accepted: each takes out the same rule as before, and its test passes without it and fails with it. |
-| The mixed history's check of P49 | It also fails if that undrop had been acknowledged. | The independent check of the row on P53 asked for it, and wrote it. Not yet checked. |
+| The mixed history's check of P49 | It also fails if that undrop had been acknowledged. | The independent check of the row on P53 asked for it, and wrote it. Checked independently, by reading, and accepted: the two lines only add a failure, for that pair alone, unless every request for the undrop ended without a sure answer. No other check, limit, load or seed changed. |
