@@ -8,4 +8,4 @@
 
 **The tests** are the case `spark-copies-a-column-into-its-twin` and `TestNamesThatJavaTakesForOneAreRefused`.
 
-**The cost.** Such pairs can no longer be made. Spark's reads of a table that has one may still take one column for the other.
+**The cost.** Such pairs can no longer be made, and repeating the `PUT` that made such a table gets 400. Spark's reads of a table that has one may still take one column for the other.

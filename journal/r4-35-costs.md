@@ -67,6 +67,17 @@ These are rough medians in ms, from two runs on a busy machine, with three nodes
 
 ‡ The host kept this run waiting for a CPU for 269 s in all, and the others for 1 to 9 s.
 
+`4558cb9c` is the last commit that was timed, and no later one touches the write path. These are runs of 30 s with cloud latency, after 10 s of warm-up:
+
+| | `08d015a` | `4558cb9c` |
+| --- | --- | --- |
+| median | 42, 40, 40 | 68, 66, 66 |
+| p99 on the hottest table | 64, 61, 63 | 96, 97, 92 |
+| p99 over all tables | 65, 62, 63 | 98, 98, 95 |
+| calls to the catalog for a write | 0.19 to 0.20 | 0.27 to 0.28 |
+| CPU seconds of the whole machine | 357, 340, 336 | 425, 408, 419 |
+| the bill for a month | $3,860 to $3,870 | $3,980 to $3,990 |
+
 The highest load, the stall at a failure, pack stores and budgets were not measured again. Nor was the wait that later fixes added to [reads of fresh rows](r4-30-readers-saw-unstamped-versions.md), which is one more pack,
 or to [uploads to a store that is neither the bundled one nor Amazon's](r4-30-store-restart-went-unseen.md).
 

@@ -38,6 +38,7 @@ type standing struct {
 	Members int    // how many members it was told that there are
 	Remains bool   // its disk has data of a catalog, even if Position is empty
 	Copying bool   // it runs as a learner, or did until a moment ago
+	Asked   bool   // it has asked for its vote, and may have been given it
 
 	ID     uint64   // etcd's id of it, if it knows
 	Voters []uint64 // the ids of those who vote, as far as it knows, if it runs and is not copying
@@ -95,6 +96,14 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 		return wait, nil // the silent one may hold the only copy of a write
 	}
 
+	// One that has asked for its vote may have helped to commit before it heard of that. If its log is the best, the others would elect without it.
+	for _, learner := range all {
+		asGood := func(s *standing) bool { return !s.Copying && s.Position.compare(learner.Position) >= 0 }
+		if learner.Copying && learner.Asked && !slices.ContainsFunc(all, asGood) {
+			return wait, nil
+		}
+	}
+
 	// A learner is no help to a quorum. But it does not know at once that it has been given a vote, so the others must agree.
 	mayVote := func(learner *standing) bool {
 		return slices.ContainsFunc(all, func(s *standing) bool {
@@ -141,13 +150,13 @@ func beyondBareQuorum(me *standing, all []*standing) bool {
 		}
 		return slices.Contains(voters, me.ID) && running > len(voters)/2
 	}
-	return slices.ContainsFunc(all, func(s *standing) bool {
+	return quorumWithoutMe(me.heldVoters) || slices.ContainsFunc(all, func(s *standing) bool {
 		if s.Running && !s.Copying && s.ID != 0 && s.Voters == nil {
 			return true // it is starting, and will soon tell
 		}
 		// One that is behind me can't get my vote, but I can get its vote. So my voters count, if they are the later ones.
 		behind := s.Position.compare(me.Position) < 0 && s.Position.Index < me.applied
-		return quorumWithoutMe(s.Voters) && (!behind || quorumWithoutMe(me.heldVoters))
+		return !behind && quorumWithoutMe(s.Voters)
 	})
 }
 
@@ -204,6 +213,7 @@ func (m *Member) currentStanding() (s standing, err error) {
 				}
 			}
 		}
+		s.Asked = m.disk.seal() == filled
 		// A learner never calls an election, and so never finds that its leader has gone.
 		if s.Led = !s.Copying && m.etcd.Server.Lead() != 0; !s.Led {
 			var l raftLog

@@ -119,6 +119,26 @@ func TestABareQuorumIsOfThoseWhoVote(t *testing.T) {
 	}
 }
 
+func TestNoMemberInDoubtElectsWithoutTheBestLog(t *testing.T) {
+	for name, all := range map[string][]*standing{
+		"a learner has it, and may have been given its vote": {
+			{Process: "me", ID: 1, Position: position{2, 5}},
+			{ID: 2, Position: position{2, 5}, Running: true, Voters: []uint64{1, 2}},
+			{ID: 3, Position: position{2, 9}, Running: true, Copying: true, Asked: true},
+		},
+		"my old disk knows only three voters": {
+			{Process: "me", ID: 1, Position: position{2, 5}, applied: 5, heldVoters: []uint64{1, 2, 3}},
+			{ID: 2, Position: position{2, 9}, Running: true, Voters: []uint64{1, 2, 3, 4, 5}},
+			{ID: 3, Position: position{2, 5}, Running: true, Voters: []uint64{1, 2, 3, 6}},
+			{}, {},
+		},
+	} {
+		if d, _ := decide(0, all); d != wait {
+			t.Errorf("%s: decision %d", name, d)
+		}
+	}
+}
+
 func TestOnlyTheProcessThatWasSeenEmptyJoinsAFounding(t *testing.T) {
 	founder := &standing{Process: "a", Running: true, Founders: []string{"a", "b", "c"}}
 	if d, _ := decide(1, []*standing{founder, {Process: "b"}, nil}); d != found {
