@@ -352,6 +352,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A holder that got only small packets from the store kept its turn for ever](r4-34-holder-with-small-packets.md)
 - [The attack on the fixes from fresh seeds, and five more stalls](r4-34-joins-and-takeovers.md)
 - [One member's fault kept a full catalog full](r4-34-one-member-kept-the-catalog-full.md)
+- [A node on a crowded machine stayed on one core](r4-34-crowded-node-stayed-on-one-core.md)
 - [A Kafka producer's backlog drained one write at a time](r4-34-kafka-backlog-drained-one-by-one.md)
 - [Open: a paused node holds Kafka producers for their own timeouts](r4-34-kafka-paused-node.md)
 - [Open: kafka-python sleeps on after an outage of all nodes](r4-34-kafka-python-sleeps-on.md)

@@ -67,7 +67,7 @@ These are rough medians in ms, from two runs on a busy machine, with three nodes
 
 ‡ The host kept this run waiting for a CPU for 269 s in all, and the others for 1 to 9 s.
 
-`4558cb9c` is the last commit that was timed, and no later one touches the write path. These are runs of 30 s with cloud latency, after 10 s of warm-up:
+`4558cb9c` is the last commit that was timed. Of the later ones, only [that for a crowded machine](r4-34-crowded-node-stayed-on-one-core.md) can bear on writes. These are runs of 30 s with cloud latency, after 10 s of warm-up:
 
 | | `08d015a` | `4558cb9c` |
 | --- | --- | --- |

@@ -25,6 +25,10 @@ const (
 	strainedAbove, strainLooks = 0.5, 40
 	hungryAbove                = 8000 // writes a second, over the same time
 	pressedFor                 = 2 * time.Second
+	// On a crowded machine one thread never gets widenAbove of a core, however much work waits for it. That shows
+	// in looks that come late. A process that is nearly idle has no use for more threads even then.
+	crowdedAbove, crowdedFor = 20 * time.Millisecond, 15 * time.Second
+	idleBelow                = 0.1
 )
 
 // Cores is how many cores the process was given.
@@ -109,9 +113,11 @@ func Run(ctx context.Context) { run(ctx, cpuTime) }
 func run(ctx context.Context, cpuTime func() time.Duration) {
 	var heap collector
 	var strain, appetite float64
+	var crowdedUntil time.Time
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	for used, looked := cpuTime(), time.Now(); ; {
+		var late time.Duration
 		select {
 		case <-ctx.Done():
 			return
@@ -121,15 +127,19 @@ func run(ctx context.Context, cpuTime func() time.Duration) {
 			state.Unlock()
 			heap.fit(true)
 			continue
-		case <-ticker.C:
+		case due := <-ticker.C:
+			late = time.Since(due)
 		}
 		nowUsed, now := cpuTime(), time.Now()
 		share := float64(nowUsed-used) / float64(now.Sub(looked))
 		used, looked = nowUsed, now
 		pressed := now.UnixNano() < pressedUntil.Load()
+		if late > crowdedAbove && share > idleBelow {
+			crowdedUntil = now.Add(crowdedFor)
+		}
 		state.Lock()
 		state.width = widthFor(state.width, share)
-		setNarrow(state.busy == 0 && !pressed && (share < narrowBelow || state.narrow && share <= widenAbove))
+		setNarrow(state.busy == 0 && !pressed && now.After(crowdedUntil) && (share < narrowBelow || state.narrow && share <= widenAbove))
 		state.Unlock()
 		strain += (min(share, 1) - strain) / strainLooks
 		strained.Store(strain > strainedAbove)

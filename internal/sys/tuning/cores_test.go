@@ -38,6 +38,29 @@ func TestAProcessThatFillsItsCoresGetsAllOfThem(t *testing.T) {
 	}
 }
 
+// The process is told that it gets a third of a core, and each look is late.
+func TestAProcessThatIsKeptWaitingLeavesItsOneCore(t *testing.T) {
+	given := Cores
+	Cores, state.width = 32, leastWidth
+	setNarrow(true)
+	t.Cleanup(func() {
+		Cores, state.width = given, given
+		setNarrow(false)
+	})
+	began := time.Now()
+	start(t, func(ctx context.Context) {
+		run(ctx, func() time.Duration {
+			time.Sleep(2 * lookEvery)
+			return time.Since(began) / 3
+		})
+	})
+	for deadline := time.Now().Add(time.Minute); runtime.GOMAXPROCS(0) == 1; time.Sleep(lookEvery) {
+		if time.Now().After(deadline) {
+			t.Fatal("it stayed on one core")
+		}
+	}
+}
+
 func TestAnIdleProcessNarrowsAndLongWorkWidensIt(t *testing.T) {
 	awaitNarrow := func() {
 		t.Helper()
