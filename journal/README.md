@@ -246,6 +246,9 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A restore missed nodes that woke, an erasure, and an old release's revocations](r4-30-restore-missed-what-the-store-did-not-show.md)
 - [A restore took the wrong pack stores, and a rehearsal deleted the real packs](r4-30-restore-took-the-wrong-pack-stores.md)
 - [A restore overlooked the pack stores, and lost writes silently](r4-30-restore-overlooked-the-pack-stores.md)
+- [A restore overlooked the packs in a main store from before a move](r4-30-restore-overlooked-the-main-stores-packs.md)
+- [Open: a restore overlooks pack stores that nothing names](r4-30-pack-stores-that-nothing-names.md)
+- [Open: a node can be refused beside a pack store that has moved](r4-30-a-node-is-refused-beside-a-moved-pack-store.md)
 - [A restore gave up rows that were in a lost file's inputs, if any row had been erased](r4-30-restore-passed-over-inputs-with-erased-rows.md)
 - [A revocation was acknowledged that only the catalog knew of](r4-30-revocation-was-not-noted.md)
 - [The bundled store reported rot as a passing fault](r4-30-rot-as-500.md)

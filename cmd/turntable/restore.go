@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -70,14 +71,18 @@ func restoreCommand() *cobra.Command {
 					return at.enlistOwnPackStores(ctx, cluster, setting, take)
 				}
 			}
-			report, err := backup.Restore(cmd.Context(), at.catalog, at.store, saved, options)
+			strays := at.packs.WithStrays(at.store)
+			options.FindStrays, options.CopyStrays = strays.Find, strays.CopyAll
+			report, err := backup.Restore(cmd.Context(), at.catalog, strays, saved, options)
 			if err != nil {
 				return err
 			}
 			if asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			} else {
+				err = printRestored(cmd.OutOrStdout(), report)
 			}
-			return printRestored(cmd.OutOrStdout(), report)
+			return errors.Join(err, strays.DeleteOriginals(cmd.Context()))
 		},
 	}
 	flags.register(cmd.Flags())

@@ -19,6 +19,8 @@ type Report struct {
 	LostPacks int `json:"lost_packs,omitempty"`
 	// EmptyPackStores counts those that are empty or no longer the cluster's, if they are enough to have had all copies of writes after the backup.
 	EmptyPackStores int `json:"empty_pack_stores,omitempty"`
+	// StrayPacks counts the packs with rows that the main store has and the pack stores lack. They are kept, but show that the main store is old.
+	StrayPacks int `json:"stray_packs,omitempty"`
 	// Foreign is the sources that were passed over.
 	Foreign []Foreign `json:"passed_over,omitempty"`
 	// OtherCopy says that the restore follows a source which has been changed on another copy of the store.
@@ -103,6 +105,10 @@ func (r *Report) Losses() (losses []string) {
 		if !t.Already {
 			losses = append(losses, t.String())
 		}
+	}
+	if r.StrayPacks > 0 {
+		losses = append(losses, fmt.Sprintf("the main store has %d packs that the pack stores lack, so it may be a copy from before the packs were moved. "+
+			"Those packs are used, but writes that were checkpointed after that copy was made may be missing.", r.StrayPacks))
 	}
 	if r.EmptyPackStores > 0 {
 		losses = append(losses, fmt.Sprintf("%d pack stores are empty, or not those that the cluster had last, and nodes have run since the backup. "+

@@ -42,6 +42,10 @@ type Options struct {
 	PackStores func(ctx context.Context, cluster, known string) ([]byte, error)
 	// EmptyPackStores, if set, comes before PackStores, and counts those that it would use and that are empty, or not in the known list.
 	EmptyPackStores func(ctx context.Context, cluster, known string) (int, error)
+	// FindStrays, if set, follows PackStores. It makes the store show the packs that are left in the main store, and returns Report.StrayPacks.
+	FindStrays func(ctx context.Context) (int, error)
+	// CopyStrays, if set, brings those packs to the pack stores. A restore that is refused does not call it.
+	CopyStrays func(ctx context.Context) error
 }
 
 // Restore fills the catalog from the store, from b unless that is nil, and from what the catalog holds now.
@@ -128,13 +132,19 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, &LossError{losses}
 	}
 
+	if o.CopyStrays != nil {
+		if err := o.CopyStrays(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if len(losses) > 0 {
 		if report.SetAside, err = r.setAside(ctx, all, packs); err != nil {
 			return nil, fmt.Errorf("setting aside what is left out: %w", err)
 		}
 	}
 	dropOtherRenewals(contents.Settings, all)
-	lostWrites := len(packs) > 0 || report.EmptyPackStores > 0 || slices.ContainsFunc(report.Foreign, func(f Foreign) bool { return f.Used })
+	lostWrites := len(packs) > 0 || report.EmptyPackStores > 0 || report.StrayPacks > 0 ||
+		slices.ContainsFunc(report.Foreign, func(f Foreign) bool { return f.Used })
 	if err := eachTable(ctx, all, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err
 	}

@@ -230,6 +230,11 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 			return all, err
 		}
 	}
+	if o.FindStrays != nil {
+		if report.StrayPacks, err = o.FindStrays(ctx); err != nil {
+			return all, err
+		}
+	}
 	maps.DeleteFunc(all.Settings, func(key string, value []byte) bool {
 		return len(value) == 0 && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
 	})
