@@ -14,3 +14,6 @@ The first attempt copied the packs before it judged them. If the main store had 
 
 **The cost** is two listings of the main store in each restore with pack stores, and the field `stray_packs` in its report. If a move was cut short at its last step and never run again, a later restore asks for `--accept-loss` without cause.
 A restore that is killed just before its last step leaves the originals, which `pack-stores move` with the same stores deletes.
+
+**What is left.** If the old main store has no such pack, and the later writes have been checkpointed and their packs collected, the restore leaves them out without a word, as it did before.
+An attack on this fix showed that (the long case `restore-overlooks-that-the-main-store-is-old`, which is expected to fail). No fix was tried, for lack of time.
