@@ -249,6 +249,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A restore overlooked the pack stores, and lost writes silently](r4-30-restore-overlooked-the-pack-stores.md)
 - [A restore overlooked the packs in a main store from before a move](r4-30-restore-overlooked-the-main-stores-packs.md)
 - [Open: a restore overlooks pack stores that nothing names](r4-30-pack-stores-that-nothing-names.md)
+- [Open: a second restore prefers the main store's history to the pack stores'](r4-30-second-restore-prefers-the-main-store.md)
 - [Open: a node can be refused beside a pack store that has moved](r4-30-a-node-is-refused-beside-a-moved-pack-store.md)
 - [A restore gave up rows that were in a lost file's inputs, if any row had been erased](r4-30-restore-passed-over-inputs-with-erased-rows.md)
 - [A revocation was acknowledged that only the catalog knew of](r4-30-revocation-was-not-noted.md)
