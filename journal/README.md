@@ -213,6 +213,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A move of the packs made an old catalog pass for the current one](r4-30-a-move-hid-an-old-catalog.md)
 - [Nodes stayed with a pack store that had been replaced by its copy](r4-30-a-pack-store-replaced-by-its-copy.md)
 - [Open: an empty catalog member can exit at its start](r4-30-an-empty-member-exits.md)
+- [Open: a power cut at a promotion stops the catalog](r4-30-a-power-cut-at-a-promotion.md)
 - [Open: a learner that is ahead after a power cut stops the catalog](r4-30-a-learner-ahead-stops-the-catalog.md)
 - [Open: a lost manifest after a restore undoes earlier deletes](r4-30-lost-manifest-after-a-restore.md)
 - [Catalog members in doubt elected a leader without the best log](r4-30-members-elected-without-the-best-log.md)
