@@ -213,7 +213,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A move of the packs made an old catalog pass for the current one](r4-30-a-move-hid-an-old-catalog.md)
 - [Nodes stayed with a pack store that had been replaced by its copy](r4-30-a-pack-store-replaced-by-its-copy.md)
 - [Open: an empty catalog member can exit at its start](r4-30-an-empty-member-exits.md)
-- [Open: a power cut at a promotion stops the catalog](r4-30-a-power-cut-at-a-promotion.md)
+- [A power cut at a promotion stopped the catalog](r4-30-a-power-cut-at-a-promotion.md)
 - [Open: a learner that is ahead after a power cut stops the catalog](r4-30-a-learner-ahead-stops-the-catalog.md)
 - [Open: a lost manifest after a restore undoes earlier deletes](r4-30-lost-manifest-after-a-restore.md)
 - [Catalog members in doubt elected a leader without the best log](r4-30-members-elected-without-the-best-log.md)
@@ -251,7 +251,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [A restore overlooked the pack stores, and lost writes silently](r4-30-restore-overlooked-the-pack-stores.md)
 - [A restore overlooked the packs in a main store from before a move](r4-30-restore-overlooked-the-main-stores-packs.md)
 - [Open: a restore overlooks pack stores that nothing names](r4-30-pack-stores-that-nothing-names.md)
-- [Open: a second restore prefers the main store's history to the pack stores'](r4-30-second-restore-prefers-the-main-store.md)
+- [A second restore preferred the main store's history to the pack stores'](r4-30-second-restore-prefers-the-main-store.md)
 - [Open: a node can be refused beside a pack store that has moved](r4-30-a-node-is-refused-beside-a-moved-pack-store.md)
 - [A restore gave up rows that were in a lost file's inputs, if any row had been erased](r4-30-restore-passed-over-inputs-with-erased-rows.md)
 - [A revocation was acknowledged that only the catalog knew of](r4-30-revocation-was-not-noted.md)

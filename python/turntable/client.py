@@ -220,7 +220,8 @@ class Client:
                 piece = _with_generation(piece, generation)
                 if complete and "series" in piece and self._has_landed(table, _piece_name(own, piece["sequence"]), generation) is False:
                     raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
-                receipts.append(self._write(table, ARROW, frames.piece(frame, start, end), piece, within=sent_to[0] if sent_to else None))
+                piece["within"] = sent_to[0] if sent_to else None
+                receipts.append(self._write(table, ARROW, frames.piece(frame, start, end), piece))
                 sent_to.append(piece.get("generation"))
                 generation = generation and sent_to[-1]  # That one may be over, and the piece have gone on to the next.
             except (OutcomeUnknown, Unavailable, Refused) as error:
@@ -259,12 +260,13 @@ class Client:
             return False
         return True
 
-    def _write(self, table, content_type, body, name, query="", made_up=False, within=None):
+    def _write(self, table, content_type, body, name, query="", made_up=False):
         """Returns a Receipt, and leaves in name the generation that the write was sent to.
 
         All attempts are tied to one generation of one table. The write goes on to the next only if it is sure not to have landed.
-        within is a generation of the only table that it may go to.
+        A piece's name also has, as within, a generation of the only table that it may go to.
         """
+        within = name.pop("within", None)
         for restarts in self._nodes.restarts():
             generation = name.pop("generation", None)
             repeat = generation is not None and not restarts

@@ -150,7 +150,8 @@ func beyondBareQuorum(me *standing, all []*standing) bool {
 		}
 		return slices.Contains(voters, me.ID) && running > len(voters)/2
 	}
-	return quorumWithoutMe(me.heldVoters) || slices.ContainsFunc(all, func(s *standing) bool {
+	outdone := slices.ContainsFunc(all, func(s *standing) bool { return s.Position.compare(me.Position) > 0 })
+	return outdone && quorumWithoutMe(me.heldVoters) || slices.ContainsFunc(all, func(s *standing) bool {
 		if s.Running && !s.Copying && s.ID != 0 && s.Voters == nil {
 			return true // it is starting, and will soon tell
 		}

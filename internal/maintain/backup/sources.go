@@ -234,6 +234,11 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		if report.StrayPacks, err = o.FindStrays(ctx); err != nil {
 			return all, err
 		}
+		if report.StrayPacks > 0 && len(s.restores) > 0 {
+			return all, errors.New("nothing has been changed: the main store has packs that the pack stores lack, and has been restored before, " +
+				"so they may be of a second history. To keep the pack stores' history, restore with a copy of the main store from before that restore, " +
+				"or move the folders " + table.PackPrefix + " and " + table.StampPrefix + " out of this one. If those packs are only from before a move, copy them to two pack stores")
+		}
 	}
 	maps.DeleteFunc(all.Settings, func(key string, value []byte) bool {
 		return len(value) == 0 && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)

@@ -1,6 +1,6 @@
 """P1 and P88: a restore keeps the acknowledged writes, or says truly what it gives up. A main store from before a move is restored without the pack stores by mistake,
 and takes one write. The operator restores again with them. That keeps the one write, gives up the pack stores' twenty as probably never acknowledged, and copies the
-second history into the pack stores. So not even a clean copy of the old main store brings the twenty back. With the argument `control` there is no such write."""
+second history into the pack stores. So not even a clean copy of the old main store brings the twenty back."""
 from _durability_parts import *
 from harness import *
 
@@ -25,8 +25,7 @@ def case():
     must(tool(c, "restore", "b"))
     set_flag(c, "--pack-stores", None)
     start(c)
-    if "control" not in sys.argv:
-        write(c, "t", 100)
+    write(c, "t", 100)
     stop(c)
     lose_catalog(c)
     restore_anyway(c, "b", "--pack-stores", ",".join(stores))
