@@ -27,3 +27,7 @@ In three more runs of each they waited 2.2 to 12.6 s, and 1.9 to 10.3 s at `5ad0
 That stage also failed `TestManyDeletes`, whose neighbour got only 429. Its 48 searches need about 20 s of CPU together, take turns at what is idle, and so all end at about the same time. With under four idle cores none had ended when the test stopped after 5 s.
 The depots, which the test is about, were served throughout. [The test now waits](2-changed-tests.md#round-4) for that answer.
 Running fewer targets at once was proposed. An independent reading refused it, because it would hide a broken promise 4 and fix nothing. So CI can still fail on such a host.
+
+**After those changes** and [those for a full catalog](r4-35-full-catalog-on-a-starved-machine.md), `make test RACE=true` took 16 minutes on a host that took 10 to 15% away, with other tests' clusters beside it and a load of up to 130.
+Two tests still failed. One was `TestASlowNodeLosesItsRoles`, which led to [one more fix](r4-34-crowded-node-stayed-on-one-core.md). The other was `TestPromisesHoldWhileTheStoreFails`, whose nodes got no answers through
+the test's proxy for over 15 s after the fault. Its writes had waited up to a second even before the fault, so the cause is probably the lack of CPU, but that was not shown. The side-by-side stage missed no deadline.
