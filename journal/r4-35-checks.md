@@ -400,6 +400,43 @@ Load averages were between 45 and 200, and at first the host took a quarter of t
 - A wrong clock, the sharing of an overload (P79), time travel by time (P67), and Kafka and engines during an upgrade.
 - Power cuts, and any store or etcd but the bundled ones.
 
+## Check 10: `15988739`
+
+Load averages were between 55 and 230. Eleven scenarios and three mixed histories, later fewer, shared 16 cores, which was too many: those cores were hardly ever idle. No run used `IGNORE`.
+
+**No acknowledged write was lost or doubled, no chain forked, and no read was stale. Of all 59 scenarios, 53 passed.** Their longest delay was 12.1 s, in `old-catalog`. The six that failed ran to their ends, and their tables were judged.
+
+| promise | what happened, and why | found by | its test |
+| --- | --- | --- | --- |
+| P72 | No node wrote from 30 to 135 s, and one was held up for 32.2 s after the last fault began. Their requests to the store timed out, as when [the proxy's queue](#why-one-node-could-not-use-the-store) was full, although the proxy now has a process of its own. The sockets were not looked at. In one more run, to look at them, the queue stayed short and the scenario passed, so the cause is not proven. | `unreliable-store`, at a load of 120 to 190 | **Open,** as in check 8. |
+| P74 | Four nodes were evicted because their peers could not hear them, with no fault of theirs. The three whose return was looked up were back in about a second. Probably they were starved. `calm-then-rough` had no flood at the time, and also counted moved heads. | `calm-then-rough`, `filling-flood` (two) and `slow-roles`, at about 180 | **Open,** as in check 8. `TestVeryStarvedNodesAreExpectedToEvictEachOther` |
+| P5 | kafka-python's records waited for all the 18 s in which two of three nodes were dead, and 34 s in all. Other writers waited 4.7 s at most. The third node had been evicted, and rejoined within a second of the kill, so the producer probably knew only the other two. Such an order of faults stranded a producer in three runs of three, and the kill alone in none of six. | 61003 | **Open.** `kafka-producer-stranded-beside-a-silent-node`. The history does not excuse it, and so failed. |
+| P7 | An engine's delete got 409 because one of its rows had been updated. | 61003, 61005, 61603 | **Open,** as in check 2. |
+| P7 | Requests got 409 across a restore. | 61601 | **Open,** as in check 5. |
+| P72 | kafka-python waited over 15 s after a restore. | 61601, 61603 | **Open,** as in check 7. |
+
+| scenario | what else failed, and why |
+| --- | --- |
+| `slow-roles`, at 100 to 225 | The slow node lost its turn all three times, but the turn then moved between two other nodes. Each time one of those had counted itself as slow, probably for lack of CPU. |
+| `uploader-and-next`, at 224 | Two of 14 nodes had an upload of over 1.1 s, and at most 2 s, while two others were cut from the store. That was not traced. |
+| `uploaders-split`, at about 130 | Before its last fault it waited in vain for two nodes that each upload over 30 packs a second, so that fault struck the only one. That was not traced. |
+
+| history | broke no promise | seeds, with those in bold |
+| --- | --- | --- |
+| `mixed-history-shared-turns`, `-classic-turns`, `-default-settings` | 2 of 3 | **61001**, **61002**, 61003 |
+| `mixed-history-long-faults` | 1 of 2 | **61004**, 61005 (classic) |
+| `mixed-history-disks` | 2 of 2 | **61101**, **61102** (classic) |
+| `mixed-history-pack-stores` | 2 of 2 | **61201**, **61202** (classic; stopped for lack of time after it had saved its record, which was then judged) |
+| `mixed-history-rollbacks`, with 120 s of load | 2 of 2 | **61501**, **61502** (classic) |
+| `mixed-history-lost-catalogs` | 1 of 3 | 61601, **61602** (classic), 61603 (default epochs) |
+| `mixed-history-moved-packs` | 2 of 2 | **61701**, **61702** (classic) |
+
+**Not checked.**
+
+- Any commit after `15988739`. Each history had one seed for each way of taking turns, or two, and the errands were not played.
+- A catalog member that is cut off under the mixed history's load. Its fault "cut a member off" has no effect, because the members dial each other from 127.0.0.1. Only the long cases about members cut them apart.
+- Deadlines on a machine that has enough CPU, an upgrade under load, and all that check 9 left out.
+
 ## Fuzzers and foreign parts
 
 On `dfb8b49c`, each of the 32 fuzzers ran for 75 s on four cores and found nothing, and `make test-foreign` passed.
