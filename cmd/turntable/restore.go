@@ -222,6 +222,9 @@ func printRestored(w io.Writer, report *backup.Report) error {
 	for _, name := range report.LostNamespaces {
 		fmt.Fprintf(columns, "\nThe namespace %q has lost its properties, which are not in the backup. If it has no tables, it is gone.\n", name)
 	}
+	if report.Migrated {
+		fmt.Fprintf(columns, "\nThe cluster has been raised from format 3 to format %d. Releases without that format are refused.\n", report.Format)
+	}
 	if report.FormatRaised {
 		fmt.Fprintf(columns, "\nThe cluster is now at format %d, which only the store knew of. Releases without that format are refused.\n", report.Format)
 	}

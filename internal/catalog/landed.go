@@ -45,26 +45,24 @@ func broughtIn(versions []table.Version) (packs, objects []string) {
 	return packs, objects
 }
 
-// listLanded returns one operation that lists those of a swap. Before table.FormatGuarded no marker
-// would clear the lists, so it then does nothing. etcd counts it as up to five.
-func listLanded(s *table.Swap) *pb.RequestOp {
+// listLanded returns up to four operations that list those of a swap.
+func listLanded(s *table.Swap) (ops []*pb.RequestOp) {
 	packs, objects := broughtIn(s.Versions)
 	objects = slices.DeleteFunc(objects, func(key string) bool { return mayBeCollected(key, s.Oldest) })
-	before := &pb.TxnRequest{Compare: []*pb.Compare{is(formatReachedKey(table.FormatGuarded), nil)}}
 	list := func(prefix string, keys []string) {
 		if len(keys) == 0 {
 			return
 		}
 		slices.Sort(keys)
 		ofGroup, sequence := prefix+string(number(uint64(s.Group))), s.Head().Sequence
-		before.Failure = append(before.Failure, put(ofGroup+string(number(sequence)), []byte(strings.Join(slices.Compact(keys), "\n"))))
+		ops = append(ops, put(ofGroup+string(number(sequence)), []byte(strings.Join(slices.Compact(keys), "\n"))))
 		if sequence > maxLanded {
-			before.Failure = append(before.Failure, remove(ofGroup, ofGroup+string(number(sequence-maxLanded))))
+			ops = append(ops, remove(ofGroup, ofGroup+string(number(sequence-maxLanded))))
 		}
 	}
 	list(landedPacksPrefix, packs)
 	list(landedObjectsPrefix, objects)
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: before}}
+	return ops
 }
 
 // mayBeCollected is for a removal's marker, which alone can land long after its epoch has closed, as when its node has been paused.

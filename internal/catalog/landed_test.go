@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -13,12 +12,9 @@ import (
 func TestTheListsOfLandedObjectsAreBoundedAndFitInTheLargestSwap(t *testing.T) {
 	ctx, c := t.Context(), open(t)
 	var head table.GroupHead
-	var view uint64
-	reach := func(f table.Format) {
-		view++
-		_, _, err := c.Propose(ctx, member.Propose{Next: member.View{ID: view, Format: f}})
-		must(t, err)
-	}
+	const view = 1
+	_, _, err := c.Propose(ctx, member.Propose{Next: member.View{ID: view, Format: table.FormatGuarded}})
+	must(t, err)
 	land := func(name string, withPart bool) int64 {
 		t.Helper()
 		writes := []table.Write{{File: table.File{Object: table.PackPrefix + name}}}
@@ -52,10 +48,6 @@ func TestTheListsOfLandedObjectsAreBoundedAndFitInTheLargestSwap(t *testing.T) {
 		}
 	}
 
-	reach(table.FormatGuarded - 1)
-	land("0", true)
-	expect(fmt.Sprint("before format ", table.FormatGuarded))
-	reach(table.FormatGuarded)
 	first := land("1", true)
 	land("2", true)
 	must(t, c.ForgetLanded(ctx, first))

@@ -24,10 +24,10 @@ const (
 func putChange() *pb.RequestOp { return put(changeKey, nil) }
 
 // LastChange returns what a stamp must have to cover all that clients may have been told of so far: the revision of
-// the last swap or putChange, with the present epoch. It is zero before table.FormatGuarded, which has no stamps.
+// the last swap or putChange, with the present epoch.
 func (c *Client) LastChange(ctx context.Context) (table.Position, error) {
-	resp, err := c.do(ctx, getAll(groupPrefix), get(changeKey), get(epochKey), get(formatReachedKey(table.FormatGuarded)))
-	if err != nil || len(found(resp, 3)) == 0 {
+	resp, err := c.do(ctx, getAll(groupPrefix), get(changeKey), get(epochKey))
+	if err != nil {
 		return table.Position{}, err
 	}
 	return table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 2))), Revision: max(lastChange(resp, 0), lastChange(resp, 1))}, nil

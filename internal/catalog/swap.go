@@ -62,7 +62,7 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 			addNaming(req, v)
 		}
 	}
-	req.Success = append(req.Success, listLanded(s))
+	req.Success = append(req.Success, listLanded(s)...)
 	resp, err := c.txn(ctx, callTimeout, req)
 	if err != nil {
 		return table.NotRefused, s.Head(), err

@@ -36,7 +36,7 @@ type reach struct {
 
 func (c *collector) newReach(ctx context.Context, e table.Epoch) *reach {
 	r := &reach{epoch: e, keys: map[string]bool{}, uncopied: map[string][]table.File{}}
-	if view, _, _ := c.Node.Standing(); view != nil && view.Format.Allows(table.FormatGuarded) {
+	if view, _, _ := c.Node.Standing(); view != nil {
 		r.overdue = c.periods(0).Length
 	}
 	r.copies = sync.OnceValues(func() (map[string]int64, error) {

@@ -36,7 +36,7 @@ func (m *Maintainer) PacksOfTails(ctx context.Context) (map[string][]table.File,
 // Keeping those instead would let one table without checkpoints hold on to the rows of all others.
 func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snapshot, e table.Epoch) error {
 	view, _, _ := c.Node.Standing()
-	if !c.SaveTails || view == nil || !view.Format.Allows(table.FormatGuarded) {
+	if !c.SaveTails || view == nil {
 		return nil
 	}
 	var saved, last uint64

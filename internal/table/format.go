@@ -20,14 +20,14 @@ const (
 	// FormatTagged gave ids to tables, columns and rows, and tags to every stored form.
 	FormatTagged Format = 2 + iota
 	// FormatShortRoots stores a root without its columns when they stay, and the number of groups.
+	// This build reads it, but raises such a cluster to OldestFormat before it joins or restores it.
 	FormatShortRoots
 	// FormatGuarded has the evidence by which late requests, old disks and restores are noticed.
-	// docs/upgrading.md lists what it adds.
 	FormatGuarded
 )
 
 // OldestFormat is the lowest that this build can run at.
-const OldestFormat = FormatShortRoots
+const OldestFormat = FormatGuarded
 
 // NewestFormat returns the highest that this build can run at.
 func NewestFormat() Format { return FormatGuarded + rehearsedFormats }
@@ -38,7 +38,7 @@ func (f Format) Allows(feature Format) bool { return f >= feature }
 // ErrUnsupportedFormat means that this build must keep away from a cluster's data.
 var ErrUnsupportedFormat = errors.New("this release of Turntable can't use it, and has left it as it was")
 
-// Check reports why this build cannot use something that is at format f. what names the thing.
+// Check reports why this build cannot open something that is at format f. what names the thing.
 func (f Format) Check(what string) error {
 	switch {
 	case f > NewestFormat():
@@ -46,9 +46,6 @@ func (f Format) Check(what string) error {
 			what, NewestFormat(), ErrUnsupportedFormat)
 	case f <= FormatTagged: // no release upgrades from it
 		return fmt.Errorf("%s %w", what, ErrOldFormat)
-	case f < OldestFormat:
-		return fmt.Errorf("%s is at format %d, so %w. First finish the upgrade to format %d with the release before this one",
-			what, f, ErrUnsupportedFormat, OldestFormat)
 	}
 	return nil
 }

@@ -276,9 +276,6 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 	if table.StartOf(ctx).TooLongBefore(oldest) {
 		return 0, table.ErrTooLate
 	}
-	if !s.Status().View.Format.Allows(table.FormatGuarded) {
-		c.Rules = 0
-	}
 	if name := c.Releases(); name != "" {
 		if err := s.config.Catalog.NoteFormerTable(ctx, name, id, oldest); err != nil {
 			return 0, err
@@ -299,7 +296,7 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 // LeaveSpare stores the table.SpareKey that an entry needs, if any. It vouches for all of the entry's objects, so those are then looked for.
 func (s *Service) LeaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
 	objects := table.SparedObjects(c, parts)
-	if len(objects) == 0 || !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
+	if len(objects) == 0 || !s.config.AwaitStamps {
 		return nil
 	}
 	err := s.config.Store.Put(ctx, table.SpareKey(objects[0]), nil) // one entry has one

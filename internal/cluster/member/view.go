@@ -40,6 +40,7 @@ const (
 	BrokenLink   Reason = "its link to one member is broken"
 	Outnumbered  Reason = "more nodes were cut off from the members than were members"
 	SmallerSide  Reason = "it was on the smaller side of a cut"
+	OldFormat    Reason = "it was not running when the cluster was raised from format 3"
 )
 
 // Departure tells operators who left, and why.
@@ -155,4 +156,15 @@ func (v View) Upgraded(own table.Format) (View, error) {
 	next := v.without(nil, "")
 	next.Format = target
 	return next, nil
+}
+
+// Migrated returns the next view, which is at table.OldestFormat and has no members. by names the node that proposes it.
+func (v View) Migrated(by string) View {
+	all := map[table.Incarnation]Reason{}
+	for _, m := range v.Members {
+		all[m.Incarnation] = OldFormat
+	}
+	next := v.without(all, by)
+	next.Format = table.OldestFormat
+	return next
 }

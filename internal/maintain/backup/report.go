@@ -15,6 +15,8 @@ type Report struct {
 	Format  table.Format `json:"format"`
 	// FormatRaised says that only the store knew of that format, so the release before is now refused.
 	FormatRaised bool `json:"format_raised,omitempty"`
+	// Migrated says that the cluster was at format 3, which the restore has raised.
+	Migrated bool `json:"migrated,omitempty"`
 	// LostPacks counts the packs that are newer than the backup, if some of their rows are in no checkpoint.
 	LostPacks int `json:"lost_packs,omitempty"`
 	// EmptyPackStores counts those that are empty or no longer the cluster's, if they are enough to have had all copies of writes after the backup.

@@ -80,6 +80,9 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if err := report.Format.Check("the cluster"); err != nil {
 		return nil, err
 	}
+	if !report.Format.Allows(table.OldestFormat) {
+		report.Format, report.FormatRaised, report.Migrated = table.OldestFormat, false, true
+	}
 	switch {
 	case b.Cluster != last.Cluster:
 		return nil, fmt.Errorf("the backup is of cluster %s, but the store holds cluster %s", b.Cluster, last.Cluster)

@@ -314,6 +314,9 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 		}
 		s.kept = append(s.kept, key)
 	}
+	if err := rollback.LeaveFormat(ctx, objects, all.View.Format); err != nil { // The restore may raise it.
+		return err
+	}
 	if err := c.Overwrite(ctx, all); err != nil {
 		return err
 	}
@@ -324,13 +327,14 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 		return fmt.Errorf("the catalog is restored, but the store has not been told; run this again with --overwrite: %w", err)
 	}
 	// And so does every copy of the store that was made before now. A node that has started meanwhile has recorded its own.
-	if all.View.Format.Allows(table.FormatGuarded) {
-		if _, err := c.RecordMarker(ctx, "", marker.Key()); err != nil {
-			return fmt.Errorf("the catalog is restored, but does not name the store's marker; run this again with --overwrite: %w", err)
-		}
+	if _, err := c.RecordMarker(ctx, "", marker.Key()); err != nil {
+		return fmt.Errorf("the catalog is restored, but does not name the store's marker; run this again with --overwrite: %w", err)
 	}
 	if err := s.checkNoNodeWoke(ctx, objects, all); err != nil {
 		return err
+	}
+	if err := (Notes{Catalog: c, Store: objects}).EarlierRevocations(ctx); err != nil {
+		return fmt.Errorf("the catalog is restored, but the store lacks notes of its revoked tokens; run this again with --overwrite: %w", err)
 	}
 	_ = objects.Delete(ctx, s.kept) // If they stay, the next restore has one more old backup.
 	return nil

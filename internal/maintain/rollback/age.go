@@ -11,7 +11,6 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/store"
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 // This file tells the right store from a snapshot or a copy of it, which have the cluster's id too.
@@ -20,8 +19,6 @@ import (
 // store that has that one, and recorded only if the catalog still names that one. So the recorded markers form one
 // chain, and only a store that has taken part in all of it has the last. Every upload and delete requires that marker.
 // Each has a spare, since the loss of one empty object would otherwise make the right store look old, and stop the cluster.
-//
-// A release before table.FormatGuarded would delete the recorded marker as an old one, so none is recorded until then.
 
 // answerPatience is how long a starting node waits for the members to record a marker, before it takes them for dead.
 const answerPatience, answerPoll = 2 * time.Second, 20 * time.Millisecond
@@ -39,7 +36,7 @@ func recordedIn(state catalog.State) Marker {
 // nextMarker returns the marker that follows the recorded one.
 func nextMarker(state catalog.State) Marker {
 	m := Marker{Position: state.Position, LastTable: state.LastTable, Cluster: state.Cluster}
-	if state.Format.Allows(table.FormatGuarded) {
+	if state.Joined {
 		m.Count = recordedIn(state).Count + 1
 	}
 	return m
@@ -144,7 +141,7 @@ func (g *Guard) proveShared(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if view.Format.Allows(table.FormatGuarded) && slices.ContainsFunc(view.Members, func(m member.Member) bool { return m.Address != g.Address }) {
+	if slices.ContainsFunc(view.Members, func(m member.Member) bool { return m.Address != g.Address }) {
 		if err := g.awaitFreshMarker(ctx); err != nil && !catalog.IsFull(err) {
 			return err
 		}

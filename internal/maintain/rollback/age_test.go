@@ -124,14 +124,19 @@ func TestAMemberAnswersARequestForAMarker(t *testing.T) {
 	await(t, "a fresh marker", func() bool { return recorded(t, c) > before })
 }
 
-// An earlier release would delete it in time.
-func TestNoMarkerIsRecordedBeforeTheUpgradeIsFinished(t *testing.T) {
+func TestFormat3IsRaisedOnlyOnTheClustersOwnStore(t *testing.T) {
 	t.Parallel()
 	etcd, c, bucket := founded(t, table.FormatShortRoots)
-	g := guard(t, etcd, bucket)
-	must(t, g.Admit(t.Context()))
-	if g.Tend(t.Context()); recorded(t, c) != "" {
-		t.Errorf("%s was recorded", recorded(t, c))
+	before := keysOf(t, bucket)
+	for s, want := range map[*store.Memory]error{{}: rollback.ErrMismatch, bucket: table.ErrUnsupportedFormat} {
+		g := guard(t, etcd, s)
+		g.Migrate = func(context.Context) error { return table.ErrUnsupportedFormat }
+		if err := g.Admit(t.Context()); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+	if after := keysOf(t, bucket); recorded(t, c) != "" || !slices.Equal(before, after) {
+		t.Errorf("the refused node has recorded %q, and left %q in the store", recorded(t, c), after)
 	}
 }
 

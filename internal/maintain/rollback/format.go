@@ -2,14 +2,9 @@ package rollback
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"path"
-	"slices"
-	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -58,85 +53,8 @@ func CheckStore(ctx context.Context, s store.Store) error {
 	f, err := StoreFormat(ctx, s, member.View{})
 	if err == nil && f <= table.FormatTagged {
 		return f.Check("the store")
-	} else if err == nil && !f.Allows(table.FormatGuarded) {
-		_, err = checkLineage(ctx, s)
 	}
 	return err
-}
-
-// checkLineage refuses the store of a build that had format 3 before data files got their lineage columns. Neither
-// build can read the other's files, and nothing else in the store tells them apart. One file is enough, but there may be none.
-func checkLineage(ctx context.Context, s store.Store) (found bool, _ error) {
-	for o, err := range s.List(ctx, table.TablesPrefix, "") {
-		if err != nil {
-			return false, err
-		}
-		if _, ours := table.EpochOf(o.Key); !ours || path.Base(path.Dir(o.Key)) != table.DataFolder || path.Ext(o.Key) != ".parquet" {
-			continue
-		}
-		var unread error
-		_, err := rows.GroupsOf(o.Size, func(offset, length int64) (b []byte, _ error) {
-			b, unread = s.Get(ctx, o.Key, offset, length)
-			return b, unread
-		})
-		switch {
-		case err == nil:
-			return true, nil
-		case errors.Is(err, rows.ErrNoLineage):
-			return true, fmt.Errorf("the store, whose file %s lacks the lineage columns, %w", o.Key, table.ErrOldFormat)
-		case unread != nil && !errors.Is(unread, store.ErrNotFound) && !errors.Is(unread, store.ErrDamaged):
-			return false, unread
-		} // A file that is gone or damaged says nothing.
-	}
-	return false, nil
-}
-
-// checkBuild keeps a node out of a cluster of format 3 until that has shown that its data files have lineage columns, or will have.
-func (g *Guard) checkBuild(ctx context.Context) error {
-	if found, err := checkLineage(ctx, g.Store); found || err != nil {
-		return err
-	}
-	view, err := g.Catalog.View(ctx)
-	if err != nil {
-		return err
-	}
-	return checkMembers(view, g.Address, func(members []member.Member) map[string]time.Time {
-		told := g.Clocks(ctx, members)
-		for _, m := range members {
-			if _, answered := told[m.Address]; !answered && g.Stopped(ctx, m.Address) {
-				told[m.Address] = time.Now() // It can make no file and may never come back, so it passes.
-			}
-		}
-		return told
-	})
-}
-
-// checkMembers goes by two things that came after the lineage columns, and before the first release of format 3:
-// a departure has the highest incarnation, and a member that is asked tells the time.
-func checkMembers(view member.View, self string, clocks func([]member.Member) map[string]time.Time) error {
-	errEarly := fmt.Errorf("the cluster, whose nodes are of a build from before the first release of format 3, %w", table.ErrOldFormat)
-	if n := len(view.Departures); n > 0 {
-		if view.Departures[n-1].Issued == 0 {
-			return errEarly
-		}
-		return nil
-	}
-	older := slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool {
-		return m.Address == self || m.NewestFormat.Allows(table.FormatGuarded)
-	})
-	if len(older) == 0 {
-		return nil
-	}
-	var silent error
-	told := clocks(older)
-	for _, m := range older {
-		if clock, answered := told[m.Address]; !answered {
-			silent = fmt.Errorf("the cluster has no data file yet, and %s has not said which build it runs; start that node again, or any node with the release before", m.Name)
-		} else if clock.IsZero() {
-			return errEarly
-		}
-	}
-	return silent
 }
 
 // StoreFormat returns the highest format that the store's objects may be in. known is a view that

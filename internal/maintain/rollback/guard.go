@@ -14,14 +14,13 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
-	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
 	// interval bounds how much a rewind can lose unnoticed, if no stamp shows it and every node is killed with it.
-	// One node then makes a listing and two PUTs, or one before table.FormatGuarded.
+	// One node then makes a listing and two PUTs.
 	interval   = 2 * time.Second
 	retryPause = 100 * time.Millisecond
 	timeout    = 10 * time.Second
@@ -59,10 +58,8 @@ type Guard struct {
 	Require func(key string)
 	// Vet, if set, may refuse the store for a new cluster.
 	Vet func(context.Context) error
-	// Clocks asks members for the time, and returns their answers by address. It is needed only beside nodes of format 3.
-	Clocks func(context.Context, []member.Member) map[string]time.Time
-	// Stopped reports whether an address is known to have no node. It is needed as Clocks is.
-	Stopped func(ctx context.Context, address string) bool
+	// Migrate raises a cluster's format to table.OldestFormat. It is called once the catalog and the store are known to belong together.
+	Migrate func(context.Context) error
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
 	// Stamps says that acknowledgments wait for stamps, without which CheckLastObjects would take a lost pack for an old store.
@@ -114,12 +111,9 @@ func (g *Guard) admit(ctx context.Context) error {
 		return err
 	}
 	if before.Cluster == "" { // otherwise the catalog has said which format the cluster is at
-		err = CheckStore(ctx, g.Store)
-	} else if before.Format == table.FormatShortRoots {
-		err = g.checkBuild(ctx)
-	}
-	if err != nil {
-		return err
+		if err := CheckStore(ctx, g.Store); err != nil {
+			return err
+		}
 	}
 	if before.Cluster != "" && g.Packs != nil {
 		if err := g.Packs.Admit(ctx, before); err != nil {
@@ -155,6 +149,11 @@ func (g *Guard) admit(ctx context.Context) error {
 	}
 	if g.Stamps {
 		if err := CheckLastObjects(ctx, g.Catalog, g.Store, true); err != nil {
+			return err
+		}
+	}
+	if state.Format == table.FormatShortRoots {
+		if err := g.Migrate(ctx); err != nil {
 			return err
 		}
 	}
@@ -307,7 +306,7 @@ func (g *Guard) keepUp(ctx context.Context) {
 				time.Sleep(answerDelay + mathrand.N(2*answerDelay))
 			}
 		}
-		if state, err := g.Catalog.State(ctx); err == nil && state.Cluster == g.cluster && state.Format.Allows(table.FormatGuarded) {
+		if state, err := g.Catalog.State(ctx); err == nil && state.Cluster == g.cluster && state.Joined {
 			g.learn(recordedIn(state))
 			_, age := g.requirement()
 			due = due || state.MarkerRequest > recordedIn(state).Revision || min(age, time.Since(tended)) > standIn

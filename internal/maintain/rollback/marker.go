@@ -40,7 +40,7 @@ type Marker struct {
 	// no other lasting trace in the store, and a restore must not give its id to another.
 	LastTable table.ID
 	Cluster   string
-	// Count is one more than that of the marker which the catalog had recorded, or zero before table.FormatGuarded.
+	// Count is one more than that of the marker which the catalog had recorded, or zero until a node has joined, and at format 3.
 	// Unlike a revision, nothing but a node that has checked the catalog can raise it. A restore starts it anew.
 	Count uint64
 }

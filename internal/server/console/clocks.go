@@ -44,14 +44,3 @@ func (m *Monitor) AgreedClock(ctx context.Context) (_ time.Time, voters int, _ e
 	}
 	return m.agreed, m.voters, nil
 }
-
-// Clocks asks some members for the time, and returns by address what they say. Early builds answer with the zero time.
-func (m *Monitor) Clocks(ctx context.Context, members []member.Member) map[string]time.Time {
-	m.gathering.Lock()
-	defer m.gathering.Unlock()
-	clocks := map[string]time.Time{}
-	for address, report := range m.poll(ctx, m.config.Self.Address, members) {
-		clocks[address] = report.Clock
-	}
-	return clocks
-}

@@ -56,9 +56,6 @@ func planRetention(text json.RawMessage, snap *table.Snapshot, seen string) (tab
 			return change, table.Invalidf("keep must be a time above zero such as 90d, in d (days), h, m (minutes) or s, not %q", rule.Keep)
 		}
 		change.Retention = table.Retention{Field: root.Schema[i].ID, Keep: keep}
-		for _, c := range table.Contents { // The holder brings these up to date, unless it is of an older release.
-			change.Retention.NextRow[c] = snap.Head.Of(c).NextRow
-		}
 	}
 	if seen == scan.StateOf(snap) {
 		return change, nil

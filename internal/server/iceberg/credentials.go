@@ -1,7 +1,6 @@
 package iceberg
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -35,14 +34,9 @@ type credential struct {
 }
 
 // stagingPrefix returns where the caller stages its files for a table. A leaked token is replaced by one of
-// the same name while its keys may still work, so this goes by the token itself. Nodes of an older format go by
-// the name, and an engine may load through one node and commit through another.
+// the same name while its keys may still work, so this goes by the token itself.
 func (s *Server) stagingPrefix(ctx context.Context, id table.ID) string {
-	caller := callerOf(ctx)
-	if s.cfg.Format != nil && cmp.Or(s.cfg.Format(), table.FormatGuarded).Allows(table.FormatGuarded) {
-		return table.StagingPrefixOf(id, caller.ID)
-	}
-	return table.StagingPrefixOf(id, caller.Name)
+	return table.StagingPrefixOf(id, callerOf(ctx).ID)
 }
 
 // keys returns, as an engine's settings, keys for the table that has this id and canonical name. The

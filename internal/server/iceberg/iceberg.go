@@ -101,8 +101,6 @@ type Config struct {
 	NoteNamespace func(ctx context.Context, exists bool, names ...string)
 	// StoreClock returns the time of the store's last answer by its own clock, or zero. It may be nil.
 	StoreClock func() time.Time
-	// Format returns the cluster's, or 0 if the node does not know it. It may be nil.
-	Format func() table.Format
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
 	PutRate func() float64
 	Log     *slog.Logger

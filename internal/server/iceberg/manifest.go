@@ -46,9 +46,7 @@ func (d *draft) addManifests(files []file) error {
 	hasNulls := func(f file) bool {
 		return slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool { return c.Nulls > 0 }) || !f.hasAll(d.Schema)
 	}
-	// Nodes of an older format know of one list. Until they have gone, everyone gets the statistics for writers.
-	apart := since[0].ForWriters || d.server.cfg.Format == nil || d.server.cfg.Format().Allows(table.FormatGuarded)
-	if err := d.addManifestsAs(files, "", !apart); err != nil || !apart || !since[0].ForWriters && !slices.ContainsFunc(files, hasNulls) {
+	if err := d.addManifestsAs(files, "", false); err != nil || !since[0].ForWriters && !slices.ContainsFunc(files, hasNulls) {
 		return err
 	}
 	since[len(since)-1].ForWriters = true

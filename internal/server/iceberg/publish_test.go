@@ -309,22 +309,19 @@ func TestStatisticsNeverShowThatANullIsUnequal(t *testing.T) {
 }
 
 func TestWritersNeverGetTheStatisticsOfReaders(t *testing.T) {
-	for _, format := range []table.Format{table.FormatShortRoots, table.FormatGuarded} {
-		w := newWorld()
-		node := w.node()
-		node.cfg.Format = func() table.Format { return format }
-		w.write()
-		w.checkpoint(0)
-		w.addColumn()
-		for range 2 { // a base, and an append that lists its manifest
-			var loaded loadResult
-			_ = json.Unmarshal(request(t.Context(), node, http.MethodGet, writersPath).Body.Bytes(), &loaded)
-			f := w.entries(t, loaded.chain()[len(loaded.chain())-1])[0].DataFile()
-			if got := fmt.Sprint(f.ValueCounts(), f.NullValueCounts()[7]); got != "map[2:1 5:1] 1" {
-				t.Errorf("at format %d, the counts of a file that lacks a column are %s", format, got)
-			}
-			w.write()
+	w := newWorld()
+	node := w.node()
+	w.write()
+	w.checkpoint(0)
+	w.addColumn()
+	for range 2 { // a base, and an append that lists its manifest
+		var loaded loadResult
+		_ = json.Unmarshal(request(t.Context(), node, http.MethodGet, writersPath).Body.Bytes(), &loaded)
+		f := w.entries(t, loaded.chain()[len(loaded.chain())-1])[0].DataFile()
+		if got := fmt.Sprint(f.ValueCounts(), f.NullValueCounts()[7]); got != "map[2:1 5:1] 1" {
+			t.Errorf("the counts of a file that lacks a column are %s", got)
 		}
+		w.write()
 	}
 }
 

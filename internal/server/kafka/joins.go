@@ -16,9 +16,9 @@ import (
 //
 //   - One that knows only one or two nodes is stranded when those stop.
 //   - One without an id is kept in order only within a connection. When it goes over to a new
-//     leader, its batches there overtake those that the old one still has. From format 4 on, its partitions stay where they are (kept.go).
+//     leader, its batches there overtake those that the old one still has. So its partitions stay where they are (kept.go).
 //
-// So after a join, the connections that it would harm are dismissed: the node reads no more, answers what it has read, and
+// After a join, the connections of the first kind are dismissed: the node reads no more, answers what it has read, and
 // hangs up. The producer then asks again at once, while the new node holds back batches without an id.
 // Refusing batches would not do. librdkafka sends those again behind newer ones, even with retries=0.
 //
@@ -118,9 +118,8 @@ func (s *Server) brokers() *roster {
 
 // dismissHarmed reports whether librdkafka without an id is among the producers that it has dismissed.
 func (s *Server) dismissHarmed(r *roster) (requeues bool) {
-	moves := !s.keepsPartitions()
 	for c, known := range s.joins.conns {
-		if !c.unanswered.Load() && (c.plain.Load() && moves || !c.dated.Load() && r.outgrows(known)) {
+		if !c.unanswered.Load() && !c.dated.Load() && r.outgrows(known) {
 			c.dismiss()
 			requeues = requeues || c.plain.Load() && c.librdkafka.Load()
 		}

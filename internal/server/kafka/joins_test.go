@@ -37,7 +37,7 @@ func TestAJoinDismissesTheProducersThatItWouldHarm(t *testing.T) {
 		{what: "knows three", nodes: []int{3, 4}},
 		{what: "sees one leave", nodes: []int{3, 2}, plain: true},
 		{what: "may have forgotten one that was away", nodes: []int{3, 2, 3}, want: true},
-		{what: "has no id", nodes: []int{3, 4}, plain: true, want: true},
+		{what: "has no id, and keeps its partitions", nodes: []int{3, 4}, plain: true},
 		{what: "uses acks=0", nodes: []int{1, 2}, plain: true, unanswered: true},
 		{what: "may be kafkajs", nodes: []int{1, 2}, dated: true},
 	} {
@@ -64,7 +64,7 @@ func TestANewLeaderWaitsForTheFormerOnesBatches(t *testing.T) {
 
 func TestLibrdkafkaHearsOfANewLeaderOnlyOnceItHasSortedItsRecords(t *testing.T) {
 	for _, plain := range []bool{true, false} {
-		c, resize := growing(t, 3)
+		c, resize := growing(t, 2)
 		c.plain.Store(plain)
 		c.librdkafka.Store(true)
 		resize(4)
@@ -73,7 +73,7 @@ func TestLibrdkafkaHearsOfANewLeaderOnlyOnceItHasSortedItsRecords(t *testing.T) 
 		resize(4)
 		r := resize(5)
 		for i, m := range r.Members {
-			if c.withholds(r, m) != (plain && i >= 3) || new(conn).withholds(r, m) {
+			if c.withholds(r, m) != (plain && i >= 2) || new(conn).withholds(r, m) {
 				t.Errorf("without an id: %v. Node %d is withheld: %v", plain, i+1, c.withholds(r, m))
 			}
 		}

@@ -179,11 +179,6 @@ func (s *Server) keepsFrom(client clientKey) time.Time {
 	return from
 }
 
-// keepsPartitions reports whether all nodes answer the question.
-func (s *Server) keepsPartitions() bool {
-	return s.Writes.Status().View.Format.Allows(table.FormatGuarded)
-}
-
 func (s *Server) keptFor(client clientKey) partitionSet {
 	k, kept, from := &s.keeping, partitionSet{}, s.keepsFrom(client)
 	k.mu.Lock()
@@ -220,7 +215,7 @@ func (s *Server) Receive(from string, m *pb.KeptMessage) error {
 // keepers returns what the brokers keep for the client, as far as they say so in time.
 // It never gives up on a round, which ends by itself. That would lose all the answers, and move every partition.
 func (c *conn) keepers() keepers {
-	if len(c.brokers().since) < 2 || !c.keepsPartitions() {
+	if len(c.brokers().since) < 2 {
 		return nil
 	}
 	s, client, came := c.Server, c.client, time.Now()
@@ -231,7 +226,7 @@ func (c *conn) keepers() keepers {
 }
 
 // askPeers repeats its question until each broker has answered or is no longer one. A mute one is asked only once.
-// An earlier build never answers, and a producer's batches would queue behind one whole wait after another.
+// Otherwise a producer's batches would queue behind one whole wait after another.
 func (s *Server) askPeers(client clientKey, wait time.Duration) keepers {
 	k, ask := &s.keeping, &pb.KeptMessage{Serial: rand.Uint64(), Client: uint64(client)}
 	q := &question{answers: keepers{s.Address: s.keptFor(client)}, answered: make(chan struct{}, 1)}

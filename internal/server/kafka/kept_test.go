@@ -16,17 +16,13 @@ import (
 	"github.com/turntable-db/turntable/internal/write"
 )
 
-// upgraded is a fake in a cluster of format 4.
-type upgraded struct {
+// loaded is a fake that can be overloaded.
+type loaded struct {
 	*fake
 	busy atomic.Bool
 }
 
-func (*upgraded) Status() *member.Status {
-	return &member.Status{View: member.View{Format: table.FormatGuarded}}
-}
-
-func (u *upgraded) Append(write.Write) (table.Receipt, error) {
+func (u *loaded) Append(write.Write) (table.Receipt, error) {
 	if u.busy.Load() {
 		return table.Receipt{}, table.ErrBusy
 	}
@@ -37,12 +33,12 @@ func (u *upgraded) Append(write.Write) (table.Receipt, error) {
 type doors struct {
 	*testing.T
 	servers       map[string]*Server
-	writes        *upgraded
+	writes        *loaded
 	members, lose atomic.Int32 // lose is how many of the next messages are lost
 }
 
 func newDoors(t *testing.T, members int32) *doors {
-	d := &doors{T: t, servers: map[string]*Server{}, writes: &upgraded{fake: &fake{}}}
+	d := &doors{T: t, servers: map[string]*Server{}, writes: &loaded{fake: &fake{}}}
 	d.members.Store(members)
 	var all []member.Member
 	for i := 1; i <= 4; i++ {
@@ -154,7 +150,7 @@ func TestADismissedProducerComesBackToTheSameLeader(t *testing.T) {
 func TestAProducerThatKeepsItsLeadersIsDismissedOnlyIfItKnowsTooFew(t *testing.T) {
 	for nodes, want := range map[int]bool{1: true, 3: false} {
 		c, resize := growing(t, nodes)
-		c.Writes = &upgraded{fake: &fake{}}
+		c.Writes = &loaded{fake: &fake{}}
 		c.plain.Store(true)
 		if resize(nodes + 1); c.dismissed.Load() != want {
 			t.Errorf("a producer that knows %d nodes is dismissed: %v", nodes, !want)
@@ -232,7 +228,7 @@ func TestOneTokensRefusalsMoveNoPartitionOfAnother(t *testing.T) {
 	d.expectFirstLeadsAll(true, 8, "after another token's refusals")
 }
 
-// An earlier build never answers. If each request waited for it, a producer's batches would queue behind them without end.
+// A node may never answer. If each request waited for it, a producer's batches would queue behind them without end.
 func TestAPeerThatStaysSilentIsWaitedForOnce(t *testing.T) {
 	t.Parallel()
 	d := newDoors(t, 2)

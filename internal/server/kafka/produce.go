@@ -206,10 +206,7 @@ func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission
 
 // digestOf does not go by the batch's bytes, since a producer may compress it differently when it sends it again.
 func (c *conn) digestOf(values []byte, records *kmsg.RecordBatch) uint64 {
-	if c.Writes.Status().View.Format.Allows(table.FormatGuarded) {
-		return table.StampedDigest(table.Digest(values), records.FirstTimestamp, c.librdkafka.Load())
-	}
-	return table.Digest(values)
+	return table.StampedDigest(table.Digest(values), records.FirstTimestamp, c.librdkafka.Load())
 }
 
 // expand admits a batch's records, and returns them uncompressed.

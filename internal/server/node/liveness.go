@@ -9,6 +9,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // reportPatience is how long a tick waits for the write service's report.
@@ -100,6 +101,9 @@ func (l *liveness) heartbeat(h member.Heartbeat) {
 }
 
 func (l *liveness) propose(p member.Propose) {
+	if p.Next.Format == table.FormatShortRoots { // An older node has founded the cluster since this one was admitted.
+		l.catalog.Bar(errOlderNodesRun)
+	}
 	view, taken, err := l.catalog.Propose(l.ctx, p)
 	if err != nil {
 		l.step(member.Proposed{})

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -291,6 +290,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Stamps: !c.TrustCatalog, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
+		Migrate:  n.migrate,
 	}
 	if n.guard.Stamps {
 		rollback.GuardRestarts(n.catalog, n.bucket)
@@ -336,7 +336,6 @@ func (n *Node) connect() (err error) {
 		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
-		Format:     func() table.Format { return n.writes.Status().View.Format },
 		HasColumns: scanner.HasColumns, Narrower: scanner.Narrower, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
 		NoteNamespace: notes.Named(table.NamespacesPrefix),
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
@@ -346,7 +345,6 @@ func (n *Node) connect() (err error) {
 		Statements: iceberg.Statements{Store: bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
 	n.monitor = n.newMonitor()
-	n.guard.Clocks, n.guard.Stopped = n.monitor.Clocks, n.refuses
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
@@ -363,15 +361,6 @@ func (n *Node) beforeShowing(ctx context.Context, revision int64) error {
 		return nil
 	}
 	return n.guard.AwaitEvidence(ctx, revision, n.writes.AwaitStamp)
-}
-
-// refuses reports whether nothing listens at a peer's address.
-func (n *Node) refuses(ctx context.Context, address string) bool {
-	conn, err := socket.NewDialer(n.config.DialFrom, time.Second).DialContext(ctx, "tcp", address)
-	if err == nil {
-		_ = conn.Close()
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // readersPuts returns this node's part of the quarter of the budget that Iceberg loads may spend.

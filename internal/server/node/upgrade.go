@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/turntable-db/turntable/internal/maintain/backup"
@@ -30,10 +31,6 @@ func (n *Node) finishUpgrade(ctx context.Context) error {
 		if err != nil || next.ID == view.ID {
 			return err
 		}
-		// No member of this view is of the release before, so it can have revoked no more by the time that the view is replaced.
-		if err := (backup.Notes{Catalog: n.catalog, Store: n.bucket}).EarlierRevocations(ctx); err != nil {
-			return fmt.Errorf("%w: noting the revoked tokens in the store: %w", table.ErrUnavailable, err)
-		}
 		taken, err := rollback.RaiseFormat(ctx, n.catalog, n.bucket, next)
 		if err != nil {
 			return err
@@ -45,4 +42,45 @@ func (n *Node) finishUpgrade(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("%w: the members keep changing", table.ErrUnavailable)
+}
+
+var errOlderNodesRun = fmt.Errorf("the cluster is at format %d and some of its nodes are running, so %w. "+
+	"Stop every node, and then start this release. To upgrade without a stop, go by way of 52f489f5 and "+
+	"run its `turntable finish-upgrade` first; docs/upgrading.md says more", table.FormatShortRoots, table.ErrUnsupportedFormat)
+
+// migrate raises a cluster of format 3 to table.OldestFormat, unless one of its nodes runs.
+//
+// That check only spares the operator an outage, and safety does not rest on it. The one transaction that raises the format also
+// fences every member, and from then on the catalog refuses each request of a release that lacks the format.
+func (n *Node) migrate(ctx context.Context) error {
+	runs, err := n.catalog.AnyNodeRuns(ctx, othersQuietFor)
+	if err != nil {
+		return err
+	}
+	view, err := n.catalog.View(ctx)
+	switch {
+	case err != nil || view.Format.Allows(table.OldestFormat): // Another node was quicker.
+		return err
+	case runs:
+		return errOlderNodesRun
+	}
+	if err := n.noteRevocations(ctx); err != nil {
+		return err
+	}
+	next := view.Migrated(n.me.Name)
+	if taken, err := rollback.RaiseFormat(ctx, n.catalog, n.bucket, next); err != nil {
+		return err
+	} else if !taken {
+		return errors.New("the members changed while the format was being raised")
+	}
+	n.log.Warn("raised the format of the stopped cluster; releases without that format are refused from now on", "from", view.Format, "to", next.Format)
+	return n.noteRevocations(ctx) // A node that only seemed stopped may have revoked more.
+}
+
+// noteRevocations keeps a restore from bringing back the tokens that were revoked at format 3, of which the store was not told.
+func (n *Node) noteRevocations(ctx context.Context) error {
+	if err := (backup.Notes{Catalog: n.catalog, Store: n.bucket}).EarlierRevocations(ctx); err != nil {
+		return fmt.Errorf("%w: noting the revoked tokens in the store: %w", table.ErrUnavailable, err)
+	}
+	return nil
 }
