@@ -404,3 +404,9 @@ The names of packages, tests and scripts in an entry are also those of its time.
 - [An old Sarama fails records that it should retry](r4-34-old-sarama-fails-records.md)
 - [What became of each thing that was admitted](r4-35-verdicts.md)
 - [A full catalog on a machine that is short of CPU](r4-35-full-catalog-on-a-starved-machine.md)
+
+## Round 5
+
+Each test that this round changed has its record in [changed-tests](changed-tests).
+
+<!-- go generate ./test/docs writes the rest. -->

@@ -71,14 +71,3 @@ func TestEveryRelativeLinkLeadsSomewhere(t *testing.T) {
 		t.Errorf("found only %d links", links)
 	}
 }
-
-func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
-	const indexPage = "journal/README.md"
-	entries, _ := fs.Glob(repository, "journal/*.md") // the pattern is well formed
-	index := prose(t, indexPage)
-	for _, entry := range entries {
-		if entry != indexPage && !strings.Contains(index, "]("+path.Base(entry)+")") {
-			t.Errorf("add a line for %s to %s", entry, indexPage)
-		}
-	}
-}

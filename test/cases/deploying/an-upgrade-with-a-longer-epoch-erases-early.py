@@ -1,3 +1,4 @@
+# takes: 80
 """P52, P45: a cluster of 08d015a is stopped, and started on this build with a longer --epoch-length and --change-settings, as docs/operating.md says.
 The catalog has no settings yet, but the short epochs that have passed must not count at the new length."""
 from _durability_parts import *

@@ -1,3 +1,4 @@
+# takes: 54
 # seconds: 600
 """P95, and docs/operating.md: "Revoked ones stay revoked". The backup is that of step 1 of docs/upgrading.md. A token is revoked through
 a node that still runs 08d015a, and the upgrade is finished. After a lost catalog and a restore, the token must still be refused."""

@@ -1,3 +1,4 @@
+# takes: 67
 """P72, P11: three catalog members allow for one lost disk, and all comes back "with no operator".
 One member has just begun to copy from the others, and has not heard a leader yet, when a second reboots with its sound disk.
 That one counts two running members, takes them for a quorum, and waits for their leader. But one of them cannot vote, so there never is one.

@@ -1,3 +1,4 @@
+# takes: 56
 """P52, P45: a dropped table can be brought back for minutes here, and deleted rows can be read for a period of erasure, which is over half a minute.
 The operator lengthens --epoch-length as documented, and leaves --erase-within alone. The short epochs that have passed must not count at the new length."""
 from _durability_parts import *

@@ -1,3 +1,4 @@
+# takes: 55
 """P46: within --erase-within, removed values are in no object. The packs are moved to pack stores. Then the catalog is lost, and the main store comes back
 on a snapshot from before the move. After a restore with --pack-stores, nothing collects the packs in that snapshot.
 With the argument `control` the operator runs the move again before the nodes start."""

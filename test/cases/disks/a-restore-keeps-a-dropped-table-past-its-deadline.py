@@ -1,3 +1,4 @@
+# takes: 80
 """P46: a dropped table's values are in no object within --erase-within. The catalog is lost, and restored from a backup of before the drop, with no loss and no change of any setting.
 The restore must count the epochs since the backup, or the table's time begins again. Only the time in which the nodes serve is counted here."""
 from _durability_parts import *

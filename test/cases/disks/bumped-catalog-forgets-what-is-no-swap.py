@@ -1,3 +1,4 @@
+# takes: 40
 """docs/guarantees.md: "A catalog that has gone back in time is noticed and refused". A stock etcd is restored, with its revision bumped, from a snapshot
 of just before a change that is no swap. The node has crashed with it, and must not start. The right etcd is then put back, and the next kind is tried."""
 from _ingest_kafka import Connection

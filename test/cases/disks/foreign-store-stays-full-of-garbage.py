@@ -1,3 +1,4 @@
+# takes: 40
 """A stall for good. Another store than the bundled one reaches its quota just after a write, before a rollback marker has followed it. It then takes no object,
 however small, until something is deleted. It has a file that a failed checkpoint has left, so garbage collection must make room. Short epochs only compress time."""
 from _durability_parts import *

@@ -1,3 +1,4 @@
+# takes: 45
 """P82: a lost dedup index is made again with no operator. Runs that hold names are lost, and no write comes that would need them.
 The short epochs only bring compactions and garbage collection sooner."""
 import itertools

@@ -1,3 +1,4 @@
+# takes: 95
 # needs: readers
 # seconds: 600
 """docs/operating.md: whichever object or catalog disk is lost, damaged or rolled back, a restore names the loss, and keeps every row that still has a copy.

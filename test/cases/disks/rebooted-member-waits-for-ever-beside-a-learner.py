@@ -1,3 +1,4 @@
+# takes: 56
 """P72, P11: three catalog members allow for one lost disk, and all comes back "with no operator".
 One member is copying from the others after its disk was lost. A second one reboots with its sound disk (or comes up in a new container).
 The copying member never notices that its leader has gone, and goes on saying that it has one. So the rebooted member waits for a quorum

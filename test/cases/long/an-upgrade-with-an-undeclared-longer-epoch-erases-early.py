@@ -1,3 +1,4 @@
+# fails: after the drop and the delete, undrop gets
 """P52, P45: a cluster of 08d015a is stopped, and started on this build with a longer --epoch-length, but without --change-settings.
 That release stored no settings, so the change is not seen, and the short epochs that have passed count at the new length."""
 from _durability_parts import *

@@ -1,3 +1,4 @@
+# fails: room was made
 """P83: a full catalog recovers by itself, and one of three members may be lost. One member's disk has no room for the copy that a defragmentation makes.
 The nodes take that error for the catalog's, and never clear the alarm."""
 from _full_catalog import *

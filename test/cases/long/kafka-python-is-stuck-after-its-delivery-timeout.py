@@ -1,3 +1,4 @@
+# fails: a new record has no acknowledgment
 """P59 and P72: a producer goes on within 15 s of a fault's end.
 kafka-python, with its default settings, sends during a pause of the store that outlasts its delivery timeout of 120 s.
 A record that it sends afterwards must be answered."""

@@ -1,3 +1,4 @@
+# fails: the record is not acknowledged
 # needs: kafka
 """P72: writes go on within 15 s of a fault's end. kafka-python doubles its pause after each refused connection, up to 30 s, and so it sleeps on after an outage of all nodes.
 The node comes back just as a long pause begins. A second producer, with a short `reconnect_backoff_max_ms`, shows that the cluster takes records meanwhile."""

@@ -1,3 +1,4 @@
+# takes: 139
 # needs: readers kafka
 # seconds: 420
 """The promises that test/independent/promises.md marks `mixed`, and above all the 15 s of P5. It is the mixed history with default settings, in which

@@ -1,3 +1,4 @@
+# takes: 162
 # needs: readers kafka
 # seconds: 420
 """The promises that test/independent/promises.md marks `mixed`. Clients of every kind work at once while nodes, the catalog and the store fail, and all that they

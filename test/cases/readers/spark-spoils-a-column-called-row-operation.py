@@ -1,3 +1,4 @@
+# takes: 61
 # needs: readers
 # seconds: 600
 """A statement changes only the values that it names. Spark's UPDATE and MERGE put a number of their own into a column called

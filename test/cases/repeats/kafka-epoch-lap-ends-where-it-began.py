@@ -1,3 +1,4 @@
+# fails: 2 records were acknowledged, and the table has 1
 """Promise 1. A producer lands a batch in epoch 0, and its epoch then goes exactly once round with nothing landing, as librdkafka's may
 in a long outage. It sends a new record with the same value and a later timestamp. If that is acknowledged, it must be in the table.
 The node sees the same requests as when kafkajs repeats a batch, which must not land again."""

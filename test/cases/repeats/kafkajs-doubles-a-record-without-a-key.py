@@ -1,3 +1,4 @@
+# fails: the table has \[0, (0, )?1(, 1)?\]
 """Promise 1; docs/kafka.md says that an idempotent producer's records land once "whichever nodes fail".
 kafkajs, with idempotent: true, sends one record without a key. It lands, and its connection breaks before the answer arrives.
 The retry goes to the next partition, under that one's numbers. The record must be in the table once."""

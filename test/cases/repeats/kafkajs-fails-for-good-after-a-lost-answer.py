@@ -1,3 +1,5 @@
+# fails: sends to a healthy node failed
+# takes: 54
 """Promise 4; docs/kafka.md lists kafkajs. With idempotent: true, it sends 17 records without keys. They land, and their connection breaks
 before the answer arrives. The retry deals them out anew, so it has other records under numbers that are used, and is refused.
 kafkajs then takes those numbers again for each later send. Those sends must succeed, and their records must be in the table once."""

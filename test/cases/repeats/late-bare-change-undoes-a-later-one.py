@@ -1,3 +1,4 @@
+# fails: the last rule that was acknowledged
 """A cut "may cost time, but never a right answer". A request without Turntable-Generation sets a retention rule, and its connection is cut.
 The rule is set on another connection, and then corrected. The link heals, and TCP delivers the first request. The correction must stay."""
 import threading, time

@@ -1,3 +1,4 @@
+# takes: 45
 # needs: kafka
 """P59: a producer goes on after any idle time, after a restore, and when the name passes to another table. librdkafka writes, and its table is replaced and erased.
 Long after, the catalog is lost, and restored without loss from a backup of before the drop. The record that the producer is given meanwhile is new, and must land."""

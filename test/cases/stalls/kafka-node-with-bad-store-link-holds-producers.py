@@ -1,3 +1,4 @@
+# takes: 49
 # needs: kafka
 """Promise 4: a cut-off peer delays other writers by at most 15 s. Under classic turns, one node loses the packets of over 1,400 bytes that the store sends it.
 It can land no write, so it must stop leading partitions. The producer has the timeouts that docs/kafka.md advises, and the fault lasts 30 s.

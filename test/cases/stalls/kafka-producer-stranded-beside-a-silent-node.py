@@ -1,3 +1,4 @@
+# fails: the producer still waits for the other
 """Promise 4. A producer (kafka-python, default settings, given both addresses) has been told of one node, since the other had fallen silent.
 That one is killed just as the other wakes, so nobody could hang up on it. Its next record must be acknowledged within 15 s of there being a node."""
 # needs: kafka

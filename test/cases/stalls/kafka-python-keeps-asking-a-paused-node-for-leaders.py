@@ -1,3 +1,4 @@
+# fails: of the first 16 records are not acknowledged
 # needs: kafka
 """Promise 4: a dead or cut-off peer delays other writers by at most 15 s. kafka-python has the `request.timeout.ms` that docs/kafka.md advises, and has learnt the
 leaders, when one to which it has yet to connect is paused. A slow store keeps its other connections busy, so it asks for new leaders on the one that is idle."""

@@ -1,3 +1,4 @@
+# takes: 55
 """P72: within 15 s of a fault's end every node takes writes again. The catalog is paused for one second in every four, as in the scenario stuttering-catalog,
 which evicts no one. One node is cut off from it several times, until its probation is longer than the time between two pauses."""
 import itertools, threading
