@@ -51,7 +51,9 @@ func (p *process) admit(t *attempt) bool {
 
 func (p *process) release(t *attempt, landed bool) {
 	if a := &p.account; t.charge != nil {
-		a.gate.Release(p.clock(), t.charge, landed)
+		if landed || p.Bug != FailuresStayCharged {
+			a.gate.Release(p.clock(), t.charge, landed)
+		}
 		a.writes, a.bytes = a.writes-1, a.bytes-len(t.rows)
 	}
 }

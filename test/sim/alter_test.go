@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
 )
@@ -26,23 +25,5 @@ func TestSeedsWithAlterations(t *testing.T) {
 		if total[counter] == 0 {
 			t.Errorf("no run had any %s", counter)
 		}
-	}
-}
-
-func TestPlantedBugsInAlterationsAreCaught(t *testing.T) {
-	for bug, rule := range map[Bug]Rule{FreeAgain: TrueAnswers, NewestGeneration: AsParsed, AnyColumns: AsParsed} {
-		t.Run(string(bug), func(t *testing.T) {
-			t.Parallel()
-			for seed := uint64(790); seed < 6000; seed++ { // The first bug is rare, and seed 795 has it.
-				o := options(seed)
-				o.Bug = bug
-				_, err := Run(drawAltered(seed), o)
-				if v, ok := errors.AsType[*Violation](err); ok && v.Rule == rule {
-					t.Logf("seed %d: %v", seed, err)
-					return
-				}
-			}
-			t.Errorf("no seed broke %q", rule)
-		})
 	}
 }

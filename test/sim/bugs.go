@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
@@ -40,6 +43,15 @@ const (
 	HastyFailure   Bug = "a Kafka producer is told of a failed batch before it has its earlier answers"
 	NoFormerTables Bug = "a Kafka batch is not looked for in the tables that had its topic's name"
 	BudgetForEach  Bug = "the budget is taken for each node's, not the cluster's"
+
+	SilenceIsConsent    Bug = "a node takes a paused peer to have acknowledged its claim"
+	ReusedIncarnation   Bug = "the catalog forgets the incarnations that have left"
+	NoTakeover          Bug = "nodes that are locked out never take the view over"
+	FencedForGood       Bug = "a fenced node does not join again"
+	LostParts           Bug = "a forward loses an edit's last part"
+	OneTableFailsAll    Bug = "a load fails as a whole if one of its tables is unreadable"
+	FailuresStayCharged Bug = "a write that fails stays in the account"
+	NoWaitForStamp      Bug = "a write is acknowledged before the store has its stamp"
 )
 
 func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swap {
@@ -70,6 +82,27 @@ func (b Bug) onAnswer(r commit.Result) commit.Result {
 	return r
 }
 
+func (b Bug) onSend(from *process, s machine.Send) {
+	if b != SilenceIsConsent || s.Kind != commit.Claim {
+		return
+	}
+	if to := from.world.host(s.Address).process; to != nil && to.paused {
+		ack := commit.Message{From: s.To, To: s.From, Kind: commit.Ack, Group: s.Group, Ticket: s.Ticket}
+		from.after(0, func() { from.do(func() { from.step(ack) }) })
+	}
+}
+
+// onProposal returns the view that the catalog is asked to install. It refuses one whose id is 0.
+func (b Bug) onProposal(by *process, e member.Propose) member.View {
+	switch outside := by.status.Self == 0; {
+	case b == ReusedIncarnation && len(e.Next.Members) > 0:
+		e.Next.Issued = slices.Max(e.Next.Incarnations())
+	case b == NoTakeover && outside && len(e.Removed) > 0, b == FencedForGood && outside && len(by.incarnations) > 0:
+		e.Next.ID = 0
+	}
+	return e.Next
+}
+
 func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 	switch {
 	case b == AnyAck && m.Kind == commit.Ack:
@@ -88,6 +121,12 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 		for i := range m.Entries {
 			m.Entries[i].Epoch = to.process.epoch
 		}
+	case b == LostParts:
+		for i := range m.Entries {
+			if parts := m.Entries[i].Parts; len(parts) > 1 {
+				m.Entries[i].Parts = parts[:len(parts)-1]
+			}
+		}
 	case b == Unordered:
 		for i := range m.Entries {
 			m.Entries[i].ResumesBefore = 1
@@ -97,6 +136,9 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 }
 
 func (b Bug) onLoaded(e commit.Loaded, by *incarnation, c *catalog) commit.Loaded {
+	if b == OneTableFailsAll && len(e.Tables)+len(e.TooLong) < len(e.Load.Tables) {
+		return commit.Loaded{Load: e.Load, Failed: true}
+	}
 	if b == TornLoad {
 		e.Head = c.groups[e.Load.Group].head
 	}

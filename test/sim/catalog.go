@@ -202,6 +202,7 @@ func (c *catalog) heartbeat(p *process, e member.Heartbeat) {
 
 func (c *catalog) propose(p *process, e member.Propose) {
 	fail := func() { p.tellMember(member.Proposed{}) }
+	e.Next = c.Bug.onProposal(p, e)
 	c.call(p, callTimeout, p.host.noCatalog, fail, func(*request) func() {
 		if e.Next.ID == c.view.ID+1 {
 			c.install(e.Next)

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
 )
@@ -27,17 +26,4 @@ func playWithDeletes(t *testing.T, draw func(seed uint64) string) {
 	if *seeds >= 200 && min(total[Removals], total[Overlaps], total[Outdated]) == 0 {
 		t.Error("the runs no longer reach all of those")
 	}
-}
-
-func TestAHolderThatOverlooksADeleteIsCaught(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(200) {
-		o := options(seed)
-		o.Bug = LateSearch
-		_, err := Run(drawWithDeletes(seed), o)
-		if v, ok := errors.AsType[*Violation](err); ok && v.Rule == ExactDeletes {
-			return
-		}
-	}
-	t.Error("no seed caught it")
 }

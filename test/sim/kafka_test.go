@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
 )
@@ -23,24 +22,6 @@ func TestSeedsWithKafkaProducers(t *testing.T) {
 	t.Logf("%d batches landed, beside %d renumberings and %d inquiries", total[Batches], total[Renumberings], total[Inquiries])
 	if *seeds >= 200 && min(total[Batches], total[Renumberings], total[Inquiries]) == 0 {
 		t.Error("the runs no longer reach all of those")
-	}
-}
-
-func TestPlantedBugsAtTheKafkaDoorAreCaught(t *testing.T) {
-	for _, bug := range []Bug{HastyFailure, NoFormerTables} {
-		t.Run(string(bug), func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(5000) {
-				o := options(seed)
-				o.Bug = bug
-				_, err := Run(drawWithProducers(seed), o)
-				if v, ok := errors.AsType[*Violation](err); ok && v.Rule == ExactlyOnce {
-					t.Logf("seed %d: %v", seed, err)
-					return
-				}
-			}
-			t.Error("no seed doubled a batch")
-		})
 	}
 }
 

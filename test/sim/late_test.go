@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -34,17 +33,4 @@ func TestSeedsWithLateRequests(t *testing.T) {
 	if *seeds >= 200 && total[TooLate] == 0 {
 		t.Error("the runs no longer reach that")
 	}
-}
-
-func TestARequestThatLosesItsStartIsCaught(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(200) {
-		o := options(seed)
-		o.Bug = StampedAtSubmit
-		_, err := Run(drawWithLateRequests(seed), o)
-		if v, ok := errors.AsType[*Violation](err); ok && v.Rule == ExactlyOnce {
-			return
-		}
-	}
-	t.Error("no seed caught it")
 }

@@ -133,7 +133,7 @@ func (w *world) start(h *host, name string) {
 	p.writes = machine.New(machine.Config{
 		Commit: commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
 		Upload: uploads,
-		Random: w.rand.Uint64(), AwaitStamps: w.Stamps,
+		Random: w.rand.Uint64(), AwaitStamps: w.Stamps && w.Bug != NoWaitForStamp,
 	})
 	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name}, w.now)
 	h.process, h.destroyed = p, false
@@ -290,6 +290,7 @@ func (p *process) carryOut(effect machine.Effect) {
 		}
 	case machine.Send:
 		p.network.sendMessage(p, e)
+		p.Bug.onSend(p, e)
 	case upload.Send:
 		p.network.sendUploadMessage(p, e)
 	case machine.Notify:

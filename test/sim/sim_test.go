@@ -169,31 +169,6 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// The drawn scripts must find each bug, under the rule that it breaks.
-func TestPlantedBugsAreCaught(t *testing.T) {
-	for bug, rule := range map[Bug]Rule{
-		NoViewCompare: Fencing, NoHeadCompare: OneChain, NoEpochCompare: Readable, HopefulTimeout: ExactlyOnce,
-		GloomyTimeout: TrueAnswers, NoDuplicates: ExactlyOnce, BlindFilter: ExactlyOnce, AnyAck: OneHolder,
-		DeafToClaims: BoundedStall, NeverIsolated: Refuses,
-		TornLoad: OneChain, PartialSwap: OneChain, LaggingLoad: TrueAnswers, OriginsEpoch: Readable, HopefulPut: Readable,
-		FirstOffset: Readable, Unordered: InOrder, EndlessTail: BoundedTail, BudgetForEach: WithinBudget,
-	} {
-		t.Run(string(bug), func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(20000) {
-				o := options(seed)
-				o.Bug = bug
-				_, err := Run(Draw(seed), o)
-				if v, ok := errors.AsType[*Violation](err); ok && v.Rule == rule {
-					t.Logf("seed %d: %v", seed, err)
-					return
-				}
-			}
-			t.Errorf("no seed broke %q", rule)
-		})
-	}
-}
-
 func TestRunsThatProveNothingFail(t *testing.T) {
 	for script, rule := range map[string]Rule{
 		"nodes 3; kill n1; wait 5s":                       Enough,

@@ -158,7 +158,7 @@ func (w *watch) noteTail(t *history) {
 func (w *watch) onView(old, next member.View) {
 	for _, m := range next.Members {
 		if _, known := old.Find(m.Incarnation); !known {
-			if m.Incarnation <= old.Issued {
+			if int(m.Incarnation) < len(w.catalog.hostOf) {
 				w.violate(Fencing, "incarnation %d is given out again", m.Incarnation)
 			}
 			w.tracef("view %d: %s joins as %d", next.ID, m.Address, m.Incarnation)
