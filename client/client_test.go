@@ -178,20 +178,10 @@ func TestFollowCarriesOnFromInsideAVersion(t *testing.T) {
 		"limit=5", "after=3&follow=true&limit=4&marks=true", "after=4&follow=true&limit=3&marks=true")
 }
 
-func TestFollowBeginsAfterAVersionOnANodeThatCannotResume(t *testing.T) {
-	answer := func(w http.ResponseWriter, r *http.Request) {
-		switch query := r.URL.Query(); {
-		case query.Has("from_row"):
-			refuse(400, "", "")(w, r)
-		case query.Has("follow"):
-			stream("3", "", true)(w, r)
-		default:
-			stream("3", "1 2 ", true)(w, r)
-		}
-	}
-	c, s := play(t, 1, Config{}, answer)
+func TestFollowBeginsAfterAVersion(t *testing.T) {
+	c, s := play(t, 1, Config{}, stream("3", "", true), stream("3", "1 2 ", true))
 	expectResumed(t, s, c.Follow(t.Context(), "t", Query{After: 1, Limit: 2}), "1 2",
-		"after=1&follow=true&limit=0", "after=1&from_row=0&limit=2&version=3", "after=1&limit=2&version=3")
+		"after=1&follow=true&limit=0", "after=1&from_row=0&limit=2&version=3")
 }
 
 func TestAResumedReadNeverStartsOver(t *testing.T) {

@@ -24,7 +24,7 @@ func (c *Client) Rows(ctx context.Context, table string, q Query) iter.Seq2[json
 type progress struct {
 	Query
 	begun   bool  // Version and Generation are those of the first answer
-	nextRow int64 // the id after the last row's; negative if a node did not say
+	nextRow int64 // the id after the last row's; negative if that row came without one
 	full    bool  // the limit is reached
 }
 
@@ -41,16 +41,11 @@ func (c *Client) rows(ctx context.Context, table string, p *progress) iter.Seq2[
 		values, header := p.values(), accept(NDJSON)
 		header.Set("Turntable-Row-Ids", "true")
 		if p.nextRow < 0 {
-			return nil, errors.New("the read broke off, and its node runs a release that can't resume one")
+			return nil, errors.New("the read broke off, and can't be resumed because its rows came without ids; let the header Turntable-Row-Ids through your proxies")
 		} else if p.begun {
 			values.Set("from_row", strconv.FormatInt(p.nextRow, 10))
 		}
 		stream, err := c.open(ctx, tablePath(table)+"/rows", values, header, &p.Generation)
-		if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusBadRequest && p.begun && p.nextRow == 0 {
-			// An earlier release does not know from_row. No row has come yet, so it need not.
-			values.Del("from_row")
-			stream, err = c.open(ctx, tablePath(table)+"/rows", values, header, &p.Generation)
-		}
 		if err == nil {
 			p.Version, p.begun = &stream.Version, true
 		}

@@ -63,7 +63,7 @@ func (c *Client) stamp(attempt *http.Request) {
 	}
 }
 
-// generationToWrite returns a table's generation. It is empty if the node is of an older release, or a proxy does not pass the question on.
+// generationToWrite returns a table's generation. It is empty if a proxy does not pass the question on.
 //
 // One that was kept may have been over before the call began. Its table may then know a name that the caller chose from an earlier
 // call, which after a lost answer can't be told from this one. So a kept one serves only the names that the client makes up.

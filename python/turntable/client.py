@@ -167,7 +167,7 @@ class Client:
         return self._write_pieces(table, frame, name, generation, made_up)
 
     def _has_landed(self, table, name, generation):
-        """Returns whether a write of that name has landed, or None if that can't be told, as by a node of an earlier release."""
+        """Returns whether a write of that name has landed, or None if that can't be told."""
         try:
             response = self._nodes.request("OPTIONS", _path(table) + "/rows", _headers_of(name))
         except Refused:
@@ -289,7 +289,7 @@ class Client:
             return Receipt(answer["table"], answer["version"], *counts, answer.get("former", False))
 
     def _generation_to_write(self, table, made_up):
-        """Returns a table's generation, or None if the node is of an older release, or a proxy does not pass the question on.
+        """Returns a table's generation, or None if a proxy does not pass the question on.
 
         One that was kept may have been over before the call began. Its table may then know a name that the caller chose from an earlier
         call, which after a lost answer can't be told from this one. So a kept one serves only the names that the client makes up.

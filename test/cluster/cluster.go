@@ -99,7 +99,9 @@ type Cluster struct {
 // unless cfg.OnExit is set.
 func Start(t testing.TB, cfg up.Config) *Cluster {
 	t.Helper()
-	cfg.Binary = Binary(t)
+	if cfg.Binary == "" {
+		cfg.Binary = Binary(t)
+	}
 	if cfg.Dir == "" {
 		cfg.Dir = t.TempDir()
 	}

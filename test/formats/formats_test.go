@@ -1,6 +1,7 @@
 // Package formats opens what an earlier release wrote: a cluster's directory, and a backup of it.
 //
-// testdata/format-3.tar.gz was written by 08d015a, and must never be written again. To add a later release's, build it and run
+// testdata/format-3.tar.gz was written by 08d015a, and format-4.tar.gz by 52f489f5. Neither may ever be written again.
+// To add a later release's, build it and run
 //
 //	TEST_TURNTABLE_BINARY=/that/turntable go test ./test/formats -record testdata/format-N.tar.gz
 package formats

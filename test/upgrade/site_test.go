@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,17 +22,22 @@ import (
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
 var nodes = []string{"node-1", "node-2", "node-3", "node-4"}
 
-// site is a cluster that starts on this release. Its methods return errors, because the
+// nextFormat is the rehearsal's, so an upgrade to it passes every format of this checkout.
+var nextFormat = table.NewestFormat() + 1
+
+// site is a cluster that starts on an old release. Its methods return errors, because the
 // benchmark calls them from a goroutine of its own.
 type site struct {
 	*cluster.Cluster
 	t         *testing.T
 	old, next string // the two releases' commands
+	oldFormat table.Format
 	kv        etcd.KVClient
 	exits     chan error // of node-4
 	refusals  atomic.Int32
@@ -47,12 +53,30 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func start(t *testing.T, rehearsal string) *site {
-	next, err := cluster.BinaryWith("rehearsal", "github.com/turntable-db/turntable/internal/table.rehearsal", rehearsal)
+// rehearsals build each kind of next release once, for all the tests.
+var rehearsals = map[string]func() (string, error){"next": rehearse("next"), "hasty": rehearse("hasty")}
+
+func rehearse(kind string) func() (string, error) {
+	return sync.OnceValues(func() (string, error) {
+		return cluster.BinaryWith("rehearsal", "github.com/turntable-db/turntable/internal/table.rehearsal", kind)
+	})
+}
+
+// release returns the command of an earlier release.
+func release(t *testing.T, commit string) string {
+	build := exec.Command("./build-release", commit)
+	build.Stderr = os.Stderr
+	path, err := build.Output()
 	must(t, err)
-	s := &site{t: t, old: cluster.Binary(t), next: next, exits: make(chan error, 2)}
+	return strings.TrimSpace(string(path))
+}
+
+func start(t *testing.T, old string, oldFormat table.Format, rehearsal string) *site {
+	next, err := rehearsals[rehearsal]()
+	must(t, err)
+	s := &site{t: t, old: old, oldFormat: oldFormat, next: next, exits: make(chan error, 2)}
 	s.Cluster = cluster.Start(t, up.Config{
-		Nodes: len(nodes), StoreLatency: 5 * time.Millisecond, CatalogLatency: 5 * time.Millisecond,
+		Binary: old, Nodes: len(nodes), StoreLatency: 5 * time.Millisecond, CatalogLatency: 5 * time.Millisecond,
 		Env: []string{"TURNTABLE_EPOCH_LENGTH=1s"}, // so that both releases make checkpoints of each other's records
 		OnExit: func(p up.Process, err error) {
 			if p.Name != "node-4" {
@@ -94,12 +118,16 @@ func (s *site) awaitReady(names ...string) error {
 
 func (s *site) allReady() error { return s.awaitReady(nodes...) }
 
+func (s *site) tooOld() string {
+	return fmt.Sprintf("has been upgraded beyond format %d, so this release of Turntable can't use it", s.oldFormat)
+}
+
 // awaitRefusal expects a node to stop by itself, and to say once more that it is too old.
 func (s *site) awaitRefusal(node string) error {
 	select {
 	case exit := <-s.exits:
 		log, err := os.ReadFile(filepath.Join(s.Config().Dir, "logs", node+".log"))
-		if err != nil || exit == nil || strings.Count(string(log), "turntable: the cluster "+tooOld) != int(s.refusals.Add(1)) {
+		if err != nil || exit == nil || strings.Count(string(log), "turntable: the cluster "+s.tooOld()) != int(s.refusals.Add(1)) {
 			return fmt.Errorf("%s ended with %v, and its log (%v) does not say why", node, exit, err) //nolint:errorlint // either may be nil
 		}
 		return nil

@@ -1,7 +1,7 @@
-// Package upgrade takes a cluster under load from this release to the next, node by node.
+// Package upgrade takes a cluster under load to the next release, node by node, from this checkout and from the release before it.
 //
 // The next release is this checkout, built with the tag "rehearsal". Once the cluster
-// allows its format it puts a field into every record, and this release can't read such a record.
+// allows its format it puts a field into every record, and no other build can read such a record.
 package upgrade
 
 import (
@@ -17,18 +17,27 @@ import (
 	"github.com/turntable-db/turntable/internal/bench"
 	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 
-const tooOld = "has been upgraded beyond format 4, so this release of Turntable can't use it"
-
 var errTooEarly = errors.New("the new format was used before the cluster allowed it")
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
-	s := start(t, "next")
+	start(t, cluster.Binary(t), table.NewestFormat(), "next").upgrade()
+}
+
+func TestRollingUpgradeFromTheReleaseBeforeUnderLoad(t *testing.T) {
+	old := release(t, "52f489f5") // before any load begins, since it may have to be compiled
+	t.Parallel()
+	start(t, old, table.FormatGuarded, "next").upgrade()
+}
+
+func (s *site) upgrade() {
+	t := s.t
 	early := filepath.Join(t.TempDir(), "early.backup")
 	report, err := s.underLoad(func() error {
 		if err := s.upgradeAllButNode4(); err != nil {
@@ -48,7 +57,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 	t.Logf("%+v", report.Counts)
 	for _, node := range nodes {
-		if got := s.Metric(node, "turntable_cluster_format"); got != 5 {
+		if got := s.Metric(node, "turntable_cluster_format"); got != float64(nextFormat) {
 			t.Errorf("%s is at format %v", node, got)
 		}
 	}
@@ -59,7 +68,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 // The test above would be worth little if it passed for a release that does not wait.
 func TestAHastyReleaseIsCaught(t *testing.T) {
 	t.Parallel()
-	s := start(t, "hasty")
+	s := start(t, cluster.Binary(t), table.NewestFormat(), "hasty")
 	if _, err := s.underLoad(s.upgradeAllButNode4); !errors.Is(err, errTooEarly) {
 		t.Errorf("got %v", err)
 	}
@@ -87,7 +96,7 @@ func (s *site) upgradeAllButNode4() error {
 			return fmt.Errorf("%w, by %v", errTooEarly, writers)
 		}
 		err = errors.Join(
-			s.prints(s.old, "at format 4; a newer release runs on", "status", "--dir", s.Config().Dir),
+			s.prints(s.old, fmt.Sprintf("at format %d; a newer release runs on", s.oldFormat), "status", "--dir", s.Config().Dir),
 			s.refuses(s.next, "node-4", "finish-upgrade", "--dir", s.Config().Dir),
 			s.allReady(),
 		)
@@ -118,13 +127,13 @@ func (s *site) finishWithoutNode4(backup string) error {
 			return err
 		}
 		err := eventually(func() error {
-			return s.prints(s.next, "at format 4; all run a newer release", append([]string{"status"}, at...)...)
+			return s.prints(s.next, fmt.Sprintf("at format %d; all run a newer release", s.oldFormat), append([]string{"status"}, at...)...)
 		})
 		if err != nil {
 			return err
 		}
 		for range 2 { // it is safe to repeat
-			if err := s.prints(s.next, "the cluster is at format 5", append([]string{"finish-upgrade"}, at...)...); err != nil {
+			if err := s.prints(s.next, fmt.Sprintf("the cluster is at format %d", nextFormat), append([]string{"finish-upgrade"}, at...)...); err != nil {
 				return err
 			}
 		}
@@ -160,7 +169,7 @@ func (s *site) checkCommandsOfOldRelease(earlyBackup string) {
 	s.Restart("node-4")
 	must(t, s.awaitRefusal("node-4"))
 	for _, args := range [][]string{{"verify"}, {"backup", late + "2"}, {"restore", "--overwrite"}, {"restore", late}} {
-		must(t, s.refuses(s.old, tooOld, direct(args...)...))
+		must(t, s.refuses(s.old, s.tooOld(), direct(args...)...))
 	}
 	if after := s.contents(); after != before {
 		t.Errorf("there was %s, and there is %s", before, after)
@@ -169,16 +178,16 @@ func (s *site) checkCommandsOfOldRelease(earlyBackup string) {
 	// Now only the store knows of the upgrade.
 	s.loseCatalog()
 	before = s.contents()
-	must(t, s.refuses(s.old, tooOld, direct("restore", earlyBackup)...))
+	must(t, s.refuses(s.old, s.tooOld(), direct("restore", earlyBackup)...))
 	if after := s.contents(); after != before {
 		t.Errorf("there was %s, and there is %s", before, after)
 	}
 	must(t, s.prints(s.next, "scans", direct("restore", earlyBackup, "--accept-loss")...))
-	must(t, s.refuses(s.old, tooOld, direct("verify")...))
+	must(t, s.refuses(s.old, s.tooOld(), direct("verify")...))
 	s.loseCatalog()
-	must(t, s.prints(s.next, "now at format 5, which only the store knew of", direct("restore", earlyBackup, "--accept-loss")...))
+	must(t, s.prints(s.next, fmt.Sprintf("now at format %d, which only the store knew of", nextFormat), direct("restore", earlyBackup, "--accept-loss")...))
 	must(t, s.startAs("node-1", s.next))
-	if got := s.Metric("node-1", "turntable_cluster_format"); got != 5 {
+	if got := s.Metric("node-1", "turntable_cluster_format"); got != float64(nextFormat) {
 		t.Errorf("the restored cluster is at format %v", got)
 	}
 }

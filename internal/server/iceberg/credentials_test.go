@@ -24,7 +24,7 @@ func (v spellingVendor) Keys(_ context.Context, access store.Access) (aws.Creden
 }
 
 func askForKeys(ctx context.Context, s *Server, path string, has auth.Right) *httptest.ResponseRecorder {
-	ctx = WithCaller(ctx, Caller{Name: "ann", Authorize: func(needed auth.Right, _ string) error {
+	ctx = WithCaller(ctx, Caller{Name: "ann", ID: "ann-1", Authorize: func(needed auth.Right, _ string) error {
 		if needed > has {
 			return auth.ErrForbidden
 		}
@@ -43,7 +43,7 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 		for _, right := range []auth.Right{auth.Read, auth.Write, auth.Admin} {
 			want := store.Access{Read: table.EnginePrefixes(scans)}
 			if base == writersBase && right >= auth.Write {
-				want.Write = []string{table.StagingPrefixOf(scans, "ann")}
+				want.Write = []string{table.StagingPrefixOf(scans, "ann-1")}
 			}
 			if base == writersBase && right == auth.Admin {
 				want.Stray = table.StrayDeletes(want.Read)

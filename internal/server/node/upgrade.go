@@ -64,6 +64,12 @@ func (n *Node) migrate(ctx context.Context) error {
 	case runs:
 		return errOlderNodesRun
 	}
+	// The catalog takes a view only from a node that has the cluster's settings.
+	if err := n.admitTiming(ctx); errors.Is(err, errOtherTiming) {
+		return fmt.Errorf("%w. Until then %w", err, table.ErrUnsupportedFormat)
+	} else if err != nil {
+		return err
+	}
 	if err := n.noteRevocations(ctx); err != nil {
 		return err
 	}

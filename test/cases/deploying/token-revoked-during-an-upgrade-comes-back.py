@@ -1,23 +1,27 @@
 # takes: 54
 # seconds: 600
 """P95, and docs/operating.md: "Revoked ones stay revoked". The backup is that of step 1 of docs/upgrading.md. A token is revoked through
-a node that still runs 08d015a, and the upgrade is finished. After a lost catalog and a restore, the token must still be refused."""
+a node that still runs the earlier release, and the upgrade is finished. After a lost catalog and a restore, the token must still be refused."""
 import harness, _durability_parts
 from _durability_parts import *
-from _known_builds import THIS, build, restart
+from _known_builds import THIS, build, migrate, restart
 from harness import Cluster, expect, main, wait_until
 
 
-def case():
-    _durability_parts.BINARY = build("08d015a")
+def case(release):
+    _durability_parts.BINARY = build(release)
     c = Cluster("--nodes 2")
     c.create("t")
     leaked = c.new_token("leaked", "admin")
     must(tool(c, "backup", "b"))
-    assert restart(c, c.nodes[0], THIS)
-    c.call("DELETE", "/v1/tokens/leaked", node=1).ok()
-    for part in [c.nodes[1], *c.names("store"), *c.names("catalog")]:
-        assert restart(c, part, THIS)
+    if release == "08d015a":
+        c.call("DELETE", "/v1/tokens/leaked", node=1).ok()
+        assert migrate(c)
+    else:
+        assert restart(c, c.nodes[0], THIS)
+        c.call("DELETE", "/v1/tokens/leaked", node=1).ok()
+        for part in [c.nodes[1], *c.names("store"), *c.names("catalog")]:
+            assert restart(c, part, THIS)
     harness.BINARY = _durability_parts.BINARY = THIS
     assert wait_until(lambda: c.cli("finish-upgrade").returncode == 0, 20)
     write(c, "t", 1)
@@ -26,6 +30,7 @@ def case():
     done = must(restore_anyway(c, "b"))
     start(c)
     expect(c.call("GET", "/v1/tables", token=leaked).status == 401, f"the revoked token works again, and restore said: {done.said}")
+    c.down()
 
 
-main(case)
+main(lambda: [case(release) for release in ("52f489f5", "08d015a")])

@@ -6,7 +6,7 @@ __row_operation. No new column may get that name, and a table that has had one s
 import harness
 from harness import *
 from _engines_common import *
-from _known_builds import THIS, build, restart
+from _known_builds import build, migrate
 
 NAME = "__Row_Operation"
 STATEMENTS = [
@@ -20,9 +20,7 @@ def case():
     c = Cluster("--nodes 1")
     c.create("t", id="long", val="string", **{NAME: "int"})
     c.append("t", [{"id": n, "val": "a", NAME: 70} for n in range(4)]).ok()
-    for part in [*c.nodes, *c.names("store"), *c.names("catalog")]:
-        assert restart(c, part, THIS)
-    harness.BINARY = THIS
+    assert migrate(c)
     assert wait_until(lambda: c.cli("finish-upgrade").returncode == 0, 60)
     assert c.await_ready()
 

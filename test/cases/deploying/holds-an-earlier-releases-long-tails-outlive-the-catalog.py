@@ -1,24 +1,27 @@
 # seconds: 600
-"""Promises 1 and 4. The version log has nothing of the tails that an earlier build has left, nor of those that a restore has made.
+"""Promises 1 and 4. The version log has nothing of the tails that 08d015a has left, nor of those that a restore has made, and has those of 52f489f5 in its own form.
 Their tables must take writes at once all the same, and those writes must outlive the catalog."""
 from concurrent.futures import ThreadPoolExecutor
 import harness, _durability_parts
 from _durability_parts import *
-from _known_builds import THIS, build, restart
+from _known_builds import THIS, build, migrate, restart
 from harness import Cluster, expect, main, wait_until
 
 TAILS = {"long": 300, "longer": 600, "short": 3}
 
 
-def case():
-    build("08d015a")
+def case(release):
+    build(release)
     c = Cluster(epoch_length="10m")
     for name in TAILS:
         c.create(name)
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda name: write(c, name, *range(TAILS[name])), TAILS))
-    for part in [*c.nodes, *c.names("store"), *c.names("catalog")]:
-        assert restart(c, part, THIS)
+    if release == "08d015a":
+        assert migrate(c)
+    else:
+        for part in [*c.nodes, *c.names("store"), *c.names("catalog")]:
+            assert restart(c, part, THIS)
     harness.BINARY = _durability_parts.BINARY = THIS
     assert wait_until(lambda: c.cli("finish-upgrade").returncode == 0, 15)
     for more, after in enumerate(["the upgrade", "a restore"]):
@@ -31,6 +34,7 @@ def case():
         start(c)
         for name, n in TAILS.items():
             expect(ids(c, name) == list(range(n + more + 1)), f"after {after} and the loss of the catalog, {name} has {len(ids(c, name) or [])} rows")
+    c.down()
 
 
-main(case)
+main(lambda: [case(release) for release in ("52f489f5", "08d015a")])

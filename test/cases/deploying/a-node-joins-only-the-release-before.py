@@ -1,12 +1,11 @@
 # seconds: 600
-"""docs/upgrading.md: a cluster from before 9145042 is refused untouched, and one of 08d015a is upgraded. Neither has a data file here, and no node has
-left either, so a further node of this build must ask the members."""
+"""docs/upgrading.md: a further node of this build joins running nodes of 52f489f5. Beside those of 08d015a it exits, and leaves them working."""
 from harness import Cluster, expect, main, wait_until
 from _known_builds import THIS, build
 
 
 def case():
-    for commit, admitted in ("258a35c", False), ("08d015a", True):
+    for commit, admitted in ("08d015a", False), ("52f489f5", True):
         build(commit)
         c = Cluster("--nodes 2")
         c.create("t")
@@ -21,6 +20,8 @@ def case():
         assert not refused or "has been left as it was" in c.log("new"), c.log("new")
         expect(refused != admitted, f"beside {commit}, the node was {'refused' if refused else 'admitted'}")
         expect(len(c.rows("t", node="new" if admitted else 0)) == 1, "the row is gone")
+        expect(admitted or "Stop every node" in c.log("new"), f"it does not say what to do: {c.log('new')}")
+        expect(c.append("t", [{"id": 2}]).status == 200, f"the nodes of {commit} take no more writes")
         c.down()
 
 
