@@ -41,7 +41,7 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 	node.cfg.Vendor = spellingVendor{}
 	for _, base := range Bases {
 		for _, right := range []auth.Right{auth.Read, auth.Write, auth.Admin} {
-			want := store.Access{Read: table.EnginePrefixes(scans)}
+			want := store.Access{Read: table.EnginePrefixes(scans), Holder: "ann-1"}
 			if base == writersBase && right >= auth.Write {
 				want.Write = []string{table.StagingPrefixOf(scans, "ann-1")}
 			}

@@ -17,7 +17,7 @@ def case():
         c.start("new")
         assert wait_until(lambda: not c.is_running("new") or c.await_ready("new", seconds=0), 30), c.log("new")
         refused = not c.is_running("new")
-        assert not refused or "has been left as it was" in c.log("new"), c.log("new")
+        assert not refused or "has left it as it was" in c.log("new"), c.log("new")
         expect(refused != admitted, f"beside {commit}, the node was {'refused' if refused else 'admitted'}")
         expect(len(c.rows("t", node="new" if admitted else 0)) == 1, "the row is gone")
         expect(admitted or "Stop every node" in c.log("new"), f"it does not say what to do: {c.log('new')}")

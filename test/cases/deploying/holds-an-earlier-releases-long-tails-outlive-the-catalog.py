@@ -37,4 +37,4 @@ def case(release):
     c.down()
 
 
-main(lambda: [case(release) for release in ("52f489f5", "08d015a")])
+main(lambda: case("52f489f5") or case("08d015a"))
