@@ -20,6 +20,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/bench/producer"
 	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -47,6 +48,8 @@ type site struct {
 	memory
 	t   *testing.T
 	dir string
+	// loadFlags has --same-file from format 4 on. `load` then notes a file's path, and the fixture is unpacked elsewhere.
+	loadFlags []string
 }
 
 func (s *site) start(env ...string) {
@@ -89,7 +92,7 @@ func (s *site) write(table string) {
 	s.as(s.Depot).Expect(s.t, http.StatusOK, "POST", rows, `{"id":3}`, "Turntable-Producer", "depot", "Turntable-Sequence", "1")
 	s.admin("DELETE", rows+"?where=id.eq.2", "", "Idempotency-Key", "d")
 	s.admin("POST", rows+"?bad_rows=divert", `{"id":"bad"}`, "Idempotency-Key", "r")
-	s.run("load", "scans.csv", "--table", table)
+	s.run(append([]string{"load", "scans.csv", "--table", table}, s.loadFlags...)...)
 
 	link, err := net.Dial("tcp", s.Part("node-1").Kafka)
 	must(s.t, err)
@@ -131,6 +134,9 @@ func forFixtures(t *testing.T, test func(*site)) {
 	for _, file := range files {
 		t.Run(filepath.Base(file), func(t *testing.T) {
 			s := &site{t: t, dir: t.TempDir()}
+			if filepath.Base(file) != "format-3.tar.gz" {
+				s.loadFlags = []string{"--same-file"}
+			}
 			path, err := filepath.Abs(file)
 			must(t, err)
 			s.command("tar", "-xzf", path, "--no-same-owner")
@@ -167,6 +173,9 @@ func TestAnEarlierReleasesBackupIsRestored(t *testing.T) {
 		must(s.t, os.RemoveAll(filepath.Join(s.dir, "data", "catalog-1")))
 		s.run("restore", "backup")
 		s.start()
+		if got := s.Metric("node-1", "turntable_cluster_format"); got < float64(table.OldestFormat) {
+			s.t.Errorf("the restored cluster is at format %v", got)
+		}
 		s.check()
 	})
 }
