@@ -11,7 +11,7 @@ Nodes [no longer run at format 3](../r5-leaving-format-3.md), nor tell unrelease
 | `token-revoked-during-an-upgrade-comes-back` | A token revoked through an old node stays revoked. | The same after both. |
 | `an-upgrade-within-format-3-leaves-tables-unreadable`, now `an-unfinished-upgrade-is-undone` | `258a35c` is refused or upgraded under load, and reads every row when put back. | `52f489f5` is upgraded, and reads every row when put back. A refusal fails. |
 | `an-early-cluster-without-data-files-is-admitted`, now `a-new-node-reads-the-old-nodes-checkpoints` | Beside `258a35c` a node is refused, or no read complains of lineage. | Beside `52f489f5` it joins, and every read gives the row. |
-| `a-node-joins-only-a-release-without-data-files`, now `a-node-joins-only-the-release-before` | Refused beside `258a35c`, and admitted beside `08d015a`. | Refused with advice beside `08d015a`, and admitted beside `52f489f5`. The old nodes go on taking writes. |
+| `a-node-joins-only-a-release-without-data-files`, now `a-node-joins-only-the-release-before` | Refused beside `258a35c`, and admitted beside `08d015a`. | Refused with advice (in the words of an unsupported format) beside `08d015a`, and admitted beside `52f489f5`. The old nodes go on taking writes. |
 | `spark-spoils-a-column-called-row-operation` | Its table came by a rolling upgrade from `08d015a`. | It comes by a stopped one. The demands are the same. |
 
 ## Go tests
@@ -19,6 +19,7 @@ Nodes [no longer run at format 3](../r5-leaving-format-3.md), nor tell unrelease
 | test | change |
 | --- | --- |
 | test/upgrade | It names no fixed format, and runs from `52f489f5` as well as from this checkout. |
+| test/formats | It also opens a fixture of `52f489f5`, and demands that a restored cluster is at format 4 or above. |
 | rollback's `build_test.go` | Removed with the detection of unreleased builds. |
 | `TestNoMarkerIsRecordedBeforeTheUpgradeIsFinished` | Now `TestFormat3IsRaisedOnlyOnTheClustersOwnStore`. A node that does not raise the format is refused, records no marker, and stores nothing. |
 | `TestTheListsOfLandedObjectsAreBoundedAndFitInTheLargestSwap`, `TestATokensSuccessorStagesElsewhere`, `TestWritersNeverGetTheStatisticsOfReaders` | The part for format 3 is gone, and that for format 4 is the same. |

@@ -1,8 +1,8 @@
 # seconds: 600
 """docs/upgrading.md: nodes of 52f489f5 and of this build work together. One node is upgraded while the cluster has no data file.
 It must read what the cluster then acknowledges. The short epochs only bring the checkpoints sooner."""
-from harness import Cluster, expect, main, wait_until
 from _known_builds import THIS, build, restart
+from harness import Cluster, expect, main, wait_until
 
 
 def case():

@@ -1,7 +1,7 @@
 # seconds: 600
 """docs/upgrading.md: a further node of this build joins running nodes of 52f489f5. Beside those of 08d015a it exits, and leaves them working."""
-from harness import Cluster, expect, main, wait_until
 from _known_builds import THIS, build
+from harness import Cluster, expect, main, wait_until
 
 
 def case():
@@ -15,7 +15,7 @@ def case():
             argv += [flag, value]
         c.parts["new"] = {**c.parts["node-1"], "name": "new", "url": "http://127.0.0.1:7990", "argv": [*argv, "--advertise", "127.0.0.1"]}
         c.start("new")
-        assert wait_until(lambda: not c.is_running("new") or c.await_ready("new", seconds=0), 30), c.log("new")
+        assert wait_until(lambda c=c: not c.is_running("new") or c.await_ready("new", seconds=0), 30), c.log("new")
         refused = not c.is_running("new")
         assert not refused or "has left it as it was" in c.log("new"), c.log("new")
         expect(refused != admitted, f"beside {commit}, the node was {'refused' if refused else 'admitted'}")

@@ -2,7 +2,9 @@
 """Promises 1 and 4. The version log has nothing of the tails that 08d015a has left, nor of those that a restore has made, and has those of 52f489f5 in its own form.
 Their tables must take writes at once all the same, and those writes must outlive the catalog."""
 from concurrent.futures import ThreadPoolExecutor
-import harness, _durability_parts
+
+import _durability_parts
+import harness
 from _durability_parts import *
 from _known_builds import THIS, build, migrate, restart
 from harness import Cluster, expect, main, wait_until
