@@ -24,6 +24,7 @@ type Query struct {
 	Columns []string
 	Limit   int64 // zero means no limit
 	// Generation, if set, is that of the Stream or Table which this read must agree with.
+	// After needs it if another table has had the name, so save it with the version.
 	Generation string
 }
 
@@ -48,12 +49,21 @@ func (q Query) values() url.Values {
 		v.Set("after", strconv.FormatUint(q.After, 10))
 	}
 	if len(q.Columns) > 0 {
-		v.Set("columns", strings.Join(q.Columns, ","))
+		v["columns"] = q.Columns
 	}
 	if q.Limit > 0 {
 		v.Set("limit", strconv.FormatInt(q.Limit, 10))
 	}
 	return v
+}
+
+// encode joins the columns with commas that are not escaped, which tells those from the commas in names.
+func encode(values url.Values) string {
+	before, columns, found := strings.Cut(values.Encode(), "columns=")
+	if !found {
+		return before
+	}
+	return before + "columns=" + strings.ReplaceAll(columns, "&columns=", ",")
 }
 
 // Stream is the bytes of a read. If the node fails part-way, Read returns an error, never io.EOF.
@@ -73,7 +83,7 @@ func accept(format Format) http.Header { return http.Header{"Accept": {string(fo
 // open insists on a generation unless it is empty, and then sets it. So a stream that is opened
 // again never carries on in another table, or with other columns.
 func (c *Client) open(ctx context.Context, path string, values url.Values, header http.Header, generation *string) (*Stream, error) {
-	r := &request{method: http.MethodGet, path: path + "?" + values.Encode(), header: header}
+	r := &request{method: http.MethodGet, path: path + "?" + encode(values), header: header}
 	if *generation != "" {
 		r.header.Set(generationHeader, *generation)
 	}
@@ -124,8 +134,13 @@ type Landed struct {
 
 // History yields a table's versions above after, oldest first.
 func (c *Client) History(ctx context.Context, table string, after uint64) iter.Seq2[Version, error] {
+	return c.HistoryIn(ctx, table, "", after)
+}
+
+// HistoryIn is History for one generation of a table. An after above 0 needs that if another table has had the name.
+func (c *Client) HistoryIn(ctx context.Context, table, generation string, after uint64) iter.Seq2[Version, error] {
 	return func(yield func(Version, error) bool) {
-		var generation string
+		generation := generation
 		open := func() (*Stream, error) {
 			return c.open(ctx, tablePath(table)+"/versions", Query{After: after}.values(), accept(NDJSON), &generation)
 		}

@@ -80,7 +80,10 @@ func cutRowID(line []byte) (row []byte, next int64) {
 func (c *Client) Follow(ctx context.Context, table string, q Query) iter.Seq2[json.RawMessage, error] {
 	return func(yield func(json.RawMessage, error) bool) {
 		p := &progress{Query: q}
-		if err := c.beginFollowing(ctx, table, p); err != nil {
+		if err := c.beginFollowing(ctx, table, p); Code(err) == "table_altered" && q.Generation != "" {
+			c.appends(ctx, table, p)(yield) // Another table has had the name, so a node takes After only from a follower that resumes.
+			return
+		} else if err != nil {
 			yield(nil, err)
 			return
 		}

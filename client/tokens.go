@@ -18,6 +18,8 @@ type Token struct {
 	Created  time.Time `json:"created,omitzero"`
 	// ExpiresAt, if set, is the time from which the token is as if revoked.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// MadeBy is the name of the token that made this one. It is empty if that was not recorded.
+	MadeBy string `json:"made_by,omitempty"`
 	// Secret is what a client sends. Only CreateToken returns it.
 	Secret string `json:"token,omitempty"`
 }
@@ -34,8 +36,25 @@ func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
 	return list.Tokens, err
 }
 
-// RevokeToken ends a token on every node within five seconds.
+// RevokeToken ends a token on every node within five seconds. The tokens that it has made go on working.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	_, err := callOnName[struct{}](ctx, c, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil)
+	_, err := c.Revoke(ctx, Revocation{Name: name})
 	return err
+}
+
+// Revocation says which tokens to end.
+type Revocation struct {
+	Name string
+	// Made also ends the tokens that this one has made, and theirs, even if this one has gone already. Set it for a token that was stolen.
+	Made bool
+}
+
+// Revoke is RevokeToken, and returns the names of the tokens that the token has made, and of theirs.
+func (c *Client) Revoke(ctx context.Context, r Revocation) (made []string, _ error) {
+	path := "/v1/tokens/" + url.PathEscape(r.Name)
+	if r.Made {
+		path += "?made=revoke"
+	}
+	answer, err := callOnName[struct{ Made []string }](ctx, c, http.MethodDelete, path, nil)
+	return answer.Made, err
 }

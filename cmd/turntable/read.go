@@ -10,6 +10,8 @@ import (
 
 const whereUsage = "COLUMN=VALUE or COLUMN='any text', or with != <> < <= > >=, IN (a, b), IS NULL or IS NOT NULL; may repeat, and all must hold"
 
+const generationUsage = "the generation of the table that --after counts in, as turntable describe --json shows it; needed if another table has had the name"
+
 func readCommand() *cobra.Command {
 	var (
 		options cli.ReadOptions
@@ -33,6 +35,7 @@ func readCommand() *cobra.Command {
 	flags.Int64VarP(&options.Query.Limit, "limit", "n", 0, "at most so many rows; 0 for all")
 	flags.Uint64Var(&version, "version", 0, "read as of this version (default: the newest)")
 	flags.Uint64Var(&options.Query.After, "after", 0, "only rows appended in versions above this one")
+	flags.StringVar(&options.Query.Generation, "generation", "", generationUsage)
 	// See follow=true, in internal/server/httpapi/read.go.
 	flags.BoolVarP(&options.Follow, "follow", "f", false, "keep printing rows as they land")
 	flags.StringVar(&options.Format, "format", "", "table, ndjson, csv or arrow")

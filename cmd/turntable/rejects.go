@@ -40,6 +40,7 @@ func rejectsCommand() *cobra.Command {
 		Annotations: namesATable,
 	}
 	cmd.Flags().Uint64Var(&q.After, "after", 0, "only those of the versions above this")
+	cmd.Flags().StringVar(&q.Generation, "generation", "", generationUsage)
 	cmd.Flags().Int64Var(&q.Limit, "limit", 0, "at most so many; 0 for all")
 	cmd.Flags().BoolVar(&records, "records", false, "print only the records, each followed by a newline, and CSV below its header")
 	// Turns rejects into rows without losing or doubling any, which is no gain to measure. Off because it writes and deletes, where the
@@ -49,7 +50,7 @@ func rejectsCommand() *cobra.Command {
 		if resend && (records || q.Limit != 0) {
 			return errors.New("--resend goes with neither --records nor --limit")
 		} else if resend {
-			return s.Resend(ctx, args[0], q.After)
+			return s.Resend(ctx, args[0], q)
 		}
 		return s.Rejects(ctx, args[0], q, records)
 	})

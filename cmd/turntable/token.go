@@ -43,10 +43,23 @@ func tokenCommand() *cobra.Command {
 		withSession(&cobra.Command{
 			Use: "list", Short: "List the tokens", Example: "  turntable token list", Args: arguments(0, 0),
 		}, func(ctx context.Context, s *cli.Session, _ []string) error { return s.Tokens(ctx) }),
-		withSession(&cobra.Command{
-			Use: "revoke NAME", Short: "End a token on every node", Example: "  turntable token revoke depot-9", Args: arguments(1, 1),
-		}, func(ctx context.Context, s *cli.Session, args []string) error { return s.RevokeToken(ctx, args[0]) }))
+		revokeTokenCommand())
 	return cmd
+}
+
+func revokeTokenCommand() *cobra.Command {
+	var made string
+	cmd := &cobra.Command{
+		Use: "revoke NAME", Short: "End a token on every node", Args: arguments(1, 1),
+		Example: "  turntable token revoke depot-9\n  turntable token revoke stolen-admin --made revoke",
+	}
+	cmd.Flags().StringVar(&made, "made", "keep", "what becomes of the tokens that it has made, and of theirs: keep or revoke")
+	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
+		if made != "keep" && made != "revoke" {
+			return fmt.Errorf("--made must be keep or revoke, not %q", made)
+		}
+		return s.RevokeToken(ctx, client.Revocation{Name: args[0], Made: made == "revoke"})
+	})
 }
 
 func firstTokenCommand() *cobra.Command {

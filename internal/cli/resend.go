@@ -48,10 +48,16 @@ type piece struct {
 }
 
 // Resend tries a table's rejects again. Only those that have landed again are deleted.
-func (s *Session) Resend(ctx context.Context, name string, after uint64) (err error) {
+func (s *Session) Resend(ctx context.Context, name string, q client.Query) (err error) {
 	r := resender{client: s.Client}
 	if r.table, err = s.Client.Table(ctx, name); err != nil {
 		return err
+	}
+	q.Limit = 1 // This read only has a node check that q.After counts in this table.
+	for _, err := range s.Client.Rejects(ctx, name, q) {
+		if err != nil {
+			return err
+		}
 	}
 	// A node breaks off a reader that is as slow as the writes would make this one.
 	spool, err := os.CreateTemp("", "turntable-rejects-*")
@@ -59,7 +65,7 @@ func (s *Session) Resend(ctx context.Context, name string, after uint64) (err er
 		return err
 	}
 	defer func() { err = errors.Join(err, spool.Close()) }()
-	if err := errors.Join(os.Remove(spool.Name()), r.save(ctx, after, spool)); err != nil {
+	if err := errors.Join(os.Remove(spool.Name()), r.save(ctx, q.After, spool)); err != nil {
 		return err
 	}
 	if err := r.sendAll(ctx, spool); client.Code(err) == "table_altered" {

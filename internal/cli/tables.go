@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -113,16 +114,17 @@ func TableNames(ctx context.Context, o Options) (names []string) {
 
 // History shows up to limit versions above after, or without an after the newest ones.
 // A limit of zero means all.
-func (s *Session) History(ctx context.Context, name string, after *uint64, limit uint64) error {
+func (s *Session) History(ctx context.Context, name string, after *uint64, generation string, limit uint64) error {
 	if after == nil {
 		t, err := s.Client.Table(ctx, name)
 		if err != nil {
 			return err
 		}
+		generation = cmp.Or(generation, t.Generation)
 		if after = new(uint64); limit > 0 && t.Version > limit {
 			*after = t.Version - limit
 		}
-		for _, err := range s.Client.History(ctx, name, *after) {
+		for _, err := range s.Client.HistoryIn(ctx, name, generation, *after) {
 			if client.Code(err) == "version_expired" {
 				*after = 0 // retention has left fewer versions than that
 			}
@@ -131,7 +133,7 @@ func (s *Session) History(ctx context.Context, name string, after *uint64, limit
 	}
 	var shown uint64
 	g := newGrid(s.Out, "VERSION", "TIME", "KIND", "NODE", "TICKET", "WRITES", "ROWS")
-	for v, err := range s.Client.History(ctx, name, *after) {
+	for v, err := range s.Client.HistoryIn(ctx, name, generation, *after) {
 		if err == nil {
 			err = s.show(v, func() error { return g.add(versionCells(v)...) })
 		}

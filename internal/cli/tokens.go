@@ -35,18 +35,28 @@ func (s *Session) Tokens(ctx context.Context) error {
 			if !t.ExpiresAt.IsZero() {
 				expires = t.ExpiresAt.Format(time.RFC3339)
 			}
-			return []string{t.Name, t.Right, tablesOf(t), cmp.Or(t.Producer, "any"), t.Created.Format(time.RFC3339), expires}
-		}, "TOKEN", "RIGHT", "TABLES", "PRODUCER", "CREATED", "EXPIRES")
+			return []string{t.Name, t.Right, tablesOf(t), cmp.Or(t.Producer, "any"), t.Created.Format(time.RFC3339), expires, cmp.Or(t.MadeBy, "unknown")}
+		}, "TOKEN", "RIGHT", "TABLES", "PRODUCER", "CREATED", "EXPIRES", "MADE BY")
 	})
 }
 
-// RevokeToken revokes one.
-func (s *Session) RevokeToken(ctx context.Context, name string) error {
-	if err := s.Client.RevokeToken(ctx, name); err != nil {
+// RevokeToken revokes one, and names those that it has made.
+func (s *Session) RevokeToken(ctx context.Context, r client.Revocation) error {
+	made, err := s.Client.Revoke(ctx, r)
+	if err != nil {
 		return err
 	}
-	return s.show(map[string]any{"revoked": name}, func() error {
-		_, err := fmt.Fprintf(s.Out, "Revoked %s. Within five seconds no node accepts it.\n", name)
+	answer, text := map[string]any{"revoked": r.Name}, fmt.Sprintf("Revoked %s. Within five seconds no node accepts it.\n", r.Name)
+	if len(made) > 0 {
+		fate := "They go on working. To end them, run this again with --made revoke."
+		if r.Made {
+			fate = "They are revoked too."
+		}
+		answer["made"] = made
+		text += fmt.Sprintf("These tokens were made with it, or with those: %s\n%s\n", strings.Join(made, ", "), fate)
+	}
+	return s.show(answer, func() error {
+		_, err := fmt.Fprint(s.Out, text)
 		return err
 	})
 }

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
@@ -17,9 +14,7 @@ import (
 //
 //   - A request that says which generation it is for lands in no other. Once that generation is over,
 //     its table is asked whether the request has landed, and that answer is final (Settle).
-//   - Of any other request, only a key is taken for evidence, and only against a table that was
-//     renamed (Renamed). Producers start again from 1 in a new table, and a dropped table's rows are
-//     loaded again, so anything more would call new writes duplicates, and lose them.
+//   - Any other request is looked for in the tables that had the name before (bare.go).
 
 var (
 	// ErrOtherGeneration means that the name does not lead to the generation in the request's table.Start.
@@ -28,14 +23,14 @@ var (
 	ErrErased = errors.New("the table that this request was for has been erased, or gave up its name too long ago")
 )
 
-// maxAsked bounds the former tables that one request asks at once.
-const maxAsked = 8
-
 // Earlier says where an earlier attempt at a request has landed. Its Version is 0 if none has.
 type Earlier struct {
 	Table     table.ID
 	TableName string // the one that the table has now, or had when it was dropped
 	Version   uint64
+	// Certain is set by InFormerTables for a key in a table that was renamed. Any other landing may be that of another
+	// request with the same bytes: producers start again from 1 in a new table, and a dropped table's rows are loaded again.
+	Certain bool
 }
 
 // Settle looks for w in the table that it was meant for, after Prepare has failed with ErrOtherGeneration.
@@ -69,48 +64,6 @@ func (s *Service) Taken(in *table.Snapshot, name table.Name) (bool, error) {
 	return version != 0 || err != nil, nil
 }
 
-// Renamed looks for a write with a key in the tables that had its table's name lately, and have been
-// renamed. It returns the landings with the same digest, from when those tables had the name.
-// After an error there may be more of them.
-func (s *Service) Renamed(ctx context.Context, w Write) ([]Earlier, error) {
-	if w.Name.Kind != table.ByKey {
-		return nil, nil
-	}
-	former, err := s.FormerTables(ctx, &w, max(w.Began, table.KeyEpochs)-table.KeyEpochs)
-	if former = slices.DeleteFunc(former, func(id table.ID) bool { return id == 0 }); err != nil || len(former) == 0 {
-		return nil, err
-	}
-	return s.askRenamed(ctx, w, former)
-}
-
-func (s *Service) askRenamed(ctx context.Context, w Write, former []table.ID) ([]Earlier, error) {
-	slices.Sort(former)
-	found := make([]Earlier, len(former))
-	var group errgroup.Group
-	group.SetLimit(maxAsked)
-	for i, id := range former {
-		group.Go(func() error {
-			snap, err := s.readID(ctx, id, catalog.NoTail)
-			if errors.Is(err, ErrErased) || err == nil && snap.Root.Dropped != 0 {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			earlier, err := s.ask(w, &snap)
-			if err != nil || earlier.Version == 0 {
-				return err
-			}
-			name, err := s.nameAt(ctx, id, earlier.Version)
-			if err == nil && name == w.TableName {
-				found[i] = earlier
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	return slices.DeleteFunc(found, func(e Earlier) bool { return e.Version == 0 }), err
-}
-
 func (s *Service) readID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
@@ -128,7 +81,7 @@ func (s *Service) ask(w Write, of *table.Snapshot) (Earlier, error) {
 	if err != nil && !errors.Is(err, table.ErrForgotten) {
 		err = fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // a question changes nothing, so its outcome is not unknown
 	}
-	return Earlier{of.ID, of.Root.Name, version}, err
+	return Earlier{Table: of.ID, TableName: of.Root.Name, Version: version}, err
 }
 
 // nameAt returns the name that a table had in a version. Where the history has been trimmed, that is the oldest name that it shows.

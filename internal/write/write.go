@@ -75,6 +75,7 @@ type Service struct {
 	notices atomic.Uint64 // how many have been sent
 	awaited sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
 	formers *lru.Cache[tenure, catalog.Tenures]
+	pasts   *lru.Cache[succession, *pastTable]
 
 	log     *versionlog.Log
 	machine *machine.Machine // only Run touches it
@@ -102,6 +103,7 @@ func New(ctx context.Context, c Config) *Service {
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: formerCacheBytes}),
+		pasts:   lru.New[succession, *pastTable](lru.Config{Bytes: pastCacheBytes}),
 	}
 	s.log = versionlog.New(ctx, c.Catalog, func(part versionlog.Part) error {
 		_, err := s.storePack(s.Epoch(), nil, part)

@@ -307,26 +307,29 @@ class Client:
         self._generations[table] = generation
         return generation
 
-    def rejects(self, table, *, where=(), after=None, limit=None):
+    def rejects(self, table, *, where=(), after=None, limit=None, generation=None):
         """Returns a dict for each reject, oldest first. Its record is the bytes as sent, or None for a Kafka tombstone."""
         query = {k: v for k, v in {"where": where, "after": after, "limit": limit}.items() if v is not None}
-        lines = self._nodes.request("GET", f"{_path(table)}/rejects?{urlencode(query, doseq=True)}").data.splitlines()
+        lines = self._nodes.request("GET", f"{_path(table)}/rejects?{urlencode(query, doseq=True)}", _headers_of(_with_generation({}, generation))).data.splitlines()
         return [r if r["record"] is None else {**r, "record": base64.b64decode(r["record"])} for r in map(json.loads, lines)]
 
     def last_sequence(self, table, producer):
         """Returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones may be missing."""
         return self._json("GET", f"{_path(table)}/producers/{_segment(producer)}")["last_sequence"]
 
-    def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None):
-        """Returns a pyarrow.Table, with the version read under b"turntable.version" in its schema's metadata.
+    def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None, generation=None):
+        """Returns a pyarrow.Table, with b"turntable.version" and b"turntable.generation" in its schema's metadata.
 
+        Give those back as after and generation to get only what is new in that same table.
         where is filters such as "depot.eq.harrowgate", "note.is.null" or "parcel.in." + json.dumps(parcels), all of which must hold.
         """
-        query = {"where": where, "columns": columns and ",".join(columns), "version": version, "after": after, "limit": limit}
+        query = {"where": where, "version": version, "after": after, "limit": limit}
         encoded = urlencode({k: v for k, v in query.items() if v is not None}, doseq=True)
-        response = self._nodes.request("GET", f"{_path(table)}/rows?{encoded}", {"Accept": ARROW})
+        if columns:  # Only the commas in names are escaped.
+            encoded += "&columns=" + ",".join(quote(name, safe="") for name in columns)
+        response = self._nodes.request("GET", f"{_path(table)}/rows?{encoded}", {"Accept": ARROW, **_headers_of(_with_generation({}, generation))})
         rows = pa.ipc.open_stream(response.data).read_all()
-        return rows.replace_schema_metadata({"turntable.version": response.headers["Turntable-Version"]})
+        return rows.replace_schema_metadata({f"turntable.{key}": response.headers[f"Turntable-{key}"] for key in ("version", "generation")})
 
     def generation(self, table):
         """Returns a text that changes when the table is replaced or renamed, or a column is renamed, widened or dropped.
@@ -369,9 +372,12 @@ class Client:
         """Returns a dict for each token, oldest first, without its secret."""
         return self._json("GET", "/v1/tokens")["tokens"]
 
-    def revoke_token(self, name):
-        """Ends a token on every node within five seconds."""
-        self._on_name("DELETE", "/v1/tokens/" + quote(name, safe=""))
+    def revoke_token(self, name, *, made=False):
+        """Ends a token on every node within five seconds. Returns the names of the tokens that it has made, and of theirs.
+
+        With made, those end too, even if this one has gone already.
+        """
+        return self._on_name("DELETE", "/v1/tokens/" + quote(name, safe="") + ("?made=revoke" if made else "")).get("made", [])
 
     def delete(self, table, where, *, key=None, generation=None, rejects=False):
         """Removes the rows that match all the filters in where, and returns a Receipt that counts them.

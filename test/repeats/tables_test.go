@@ -49,8 +49,6 @@ func TestABareWriteIsNeverCalledADuplicateWrongly(t *testing.T) {
 		before  func(name string)
 		headers []string
 	}{
-		"dropped":        {func(n string) { s.post(n, row, keyed); s.replace(n) }, keyed},
-		"dropped_later":  {func(n string) { s.post(n, row, keyed); s.rotate(n); s.drop(n + "_old") }, keyed},
 		"other_body":     {func(n string) { s.post(n, `{"id":2}`, keyed); s.rotate(n) }, keyed},
 		"after_a_rename": {func(n string) { s.rotate(n); s.post(n+"_old", row, keyed) }, keyed},
 		"before_a_rename": {func(n string) {
@@ -59,8 +57,6 @@ func TestABareWriteIsNeverCalledADuplicateWrongly(t *testing.T) {
 			s.rename(n+"_old", n)
 			s.rotate(n)
 		}, keyed},
-		"producer_renamed": {func(n string) { s.post(n, row, numbered); s.rotate(n) }, numbered},
-		"producer_dropped": {func(n string) { s.post(n, row, numbered); s.replace(n) }, numbered},
 	} {
 		s.create(name)
 		c.before(name)

@@ -111,7 +111,7 @@ type Query struct {
 	Version *uint64  // nil for the newest
 	After   uint64   // only rows of later versions
 	Where   []string // COLUMN.OP.VALUE; all must hold
-	Columns []string // empty for all
+	Columns []string // empty for all; see splitColumns
 	Limit   int64    // negative for none
 	// WithVersion adds table.VersionColumn as the last column, unless Columns names it.
 	WithVersion bool
@@ -299,6 +299,7 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 	if len(schema) == 0 {
 		return nil, table.Invalidf("every column that table %q had at version %d has been dropped", name, r.Version)
 	}
+	q.Columns = splitColumns(schema, q.Columns)
 	if r.selection, err = rows.NewSelection(schema, q.Where, q.Columns); err != nil {
 		return nil, err
 	}

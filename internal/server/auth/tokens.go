@@ -41,6 +41,8 @@ type Token struct {
 	Producer string    `json:"producer,omitempty"` // none means any
 	Created  time.Time `json:"created"`
 	Expires  time.Time `json:"expires_at,omitzero"` // zero means never
+	MadeBy   string    `json:"made_by,omitempty"`   // the name of the token that asked for it; empty if that was not recorded
+	makers   makers
 }
 
 func (t *Token) validate() error {
@@ -72,12 +74,14 @@ func (t *Token) validate() error {
 type record struct {
 	Token
 	SHA256 string `json:"sha256"`
+	Makers makers `json:"makers,omitempty"`
 }
 
 func decode(value []byte) (r record, err error) {
 	if err := json.Unmarshal(value, &r); err != nil {
 		return r, fmt.Errorf("%w: the catalog holds a token that is damaged, or in a form that this build does not know", table.ErrUnavailable)
 	}
+	r.makers = r.Makers
 	return r, nil
 }
 
@@ -116,9 +120,17 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 	for i, name := range t.Tables {
 		t.Tables[i] = table.CanonicalName(name)
 	}
+	holder, err := k.Identify(by)
+	if err != nil {
+		return "", err
+	}
+	if t.makers, err = k.makersOfNew(by, holder); err != nil {
+		return "", err
+	}
+	t.MadeBy = holder.TokenName()
 	t.Created, secret = time.Now().UTC().Truncate(time.Second), k.key.newSecret()
 	id := catalog.TokenID{Name: t.Name, Hash: hexOf(hash(secret))}
-	value, err := json.Marshal(record{*t, id.Hash})
+	value, err := json.Marshal(record{*t, id.Hash, t.makers})
 	if err != nil {
 		return "", err
 	}
@@ -150,9 +162,17 @@ var ErrNotNoted = errors.New("the token is revoked, but the store could not be t
 
 // Revoke removes a token. Within MaxAge no node accepts it, even after ErrNotNoted.
 func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
+	return k.revoke(ctx, by, name, func(string) bool { return true })
+}
+
+// revoke takes a token for absent unless only accepts its hash.
+func (k *Keyring) revoke(ctx context.Context, by, name string, only func(hash string) bool) error {
 	expired, revoked := false, ""
 	err := k.change(ctx, by, ErrNoSuchToken, func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
 		return k.catalog.RevokeToken(ctx, asker, name, func(hash string) bool {
+			if !only(hash) {
+				return false
+			}
 			expired, revoked = k.expiredBy(time.Now())(hash), hash
 			return true // By the other nodes' clocks it may still be valid.
 		})

@@ -42,7 +42,8 @@ type Writes interface {
 	Recall(write.Write) (version uint64, err error)
 	Taken(*table.Snapshot, table.Name) (bool, error)
 	Settle(ctx context.Context, w write.Write, meant table.ID) (write.Earlier, error)
-	Renamed(context.Context, write.Write) ([]write.Earlier, error)
+	InFormerTables(_ context.Context, _ write.Write, bare bool) ([]write.Earlier, error)
+	CheckOnlyTable(_ context.Context, name string, id table.ID, generation uint64) error
 	alter.Writes
 }
 

@@ -323,7 +323,11 @@ func (noNotes) Changing(context.Context, *table.Snapshot, table.Change) (func(),
 	return func() {}, nil
 }
 
-func (*fake) Renamed(context.Context, write.Write) ([]write.Earlier, error) { return nil, nil }
+func (*fake) CheckOnlyTable(context.Context, string, table.ID, uint64) error { return nil }
+
+func (*fake) InFormerTables(context.Context, write.Write, bool) ([]write.Earlier, error) {
+	return nil, nil
+}
 
 func (*fake) Settle(context.Context, write.Write, table.ID) (write.Earlier, error) {
 	return write.Earlier{}, nil

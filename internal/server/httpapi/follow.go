@@ -19,7 +19,8 @@ func (h *handler) follow(ctx context.Context, s *stream, name string, q scan.Que
 	}
 	request := follow.Request{Table: name, Query: q, Marks: marks, Bytes: headerBytes(s.r)}
 	request.Resumes = q.Generation != "" && s.r.URL.Query().Has("after")
-	err := h.followers.Follow(ctx, request, followed{s, h.whileValid(s.r, s)})
+	check := func(found scan.Generation) error { return h.checkAfter(ctx, s.r, q.After, found) }
+	err := h.followers.Follow(ctx, request, followed{s, h.whileValid(s.r, s), check})
 	if errors.Is(err, errOnlyHeaders) {
 		err = nil
 	}
@@ -33,9 +34,13 @@ var errOnlyHeaders = errors.New("the request is for the headers alone")
 type followed struct {
 	stream *stream
 	io.Writer
+	check func(scan.Generation) error
 }
 
 func (f followed) Start(version uint64, of scan.Generation) error {
+	if err := f.check(of); err != nil {
+		return err
+	}
 	f.stream.w.Header().Set(generationHeader, of.String())
 	if f.stream.describe(ndjsonType, version); f.stream.r.Method == http.MethodHead {
 		return errOnlyHeaders

@@ -130,6 +130,9 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 	if err := generation.Check(r.Header.Get(generationHeader)); err != nil {
 		return err
 	}
+	if err := h.checkAfter(ctx, r, after, generation); err != nil {
+		return err
+	}
 	w.Header().Set(generationHeader, generation.String())
 	if after == 0 { // "All of it" is all that retention has left.
 		if after, err = h.Archive.Trimmed(ctx, snap.Root); err != nil {

@@ -360,7 +360,7 @@ paths:
         - &after
           name: after
           in: query
-          description: Only versions above this one.
+          description: Only versions above this one. Above 0 it needs Turntable-Generation while a former table of this name is not yet erased.
           schema: *count
         - name: where
           in: query
@@ -368,7 +368,7 @@ paths:
           schema: {type: array, items: {type: string}}
         - name: columns
           in: query
-          description: Only these columns. _turntable_version gives the version in which each row landed.
+          description: Only these columns. An escaped comma is part of a name if a column has that name. _turntable_version gives the version in which each row landed.
           explode: false
           schema: {type: array, items: {type: string}}
         - &limit
@@ -627,14 +627,24 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     delete:
       operationId: revokeToken
-      parameters: [{$ref: "#/components/parameters/Revision"}]
+      parameters:
+        - $ref: "#/components/parameters/Revision"
+        - name: made
+          in: query
+          description: Also revoke the tokens that this one has made, and theirs. That works even if this one has gone already.
+          schema: {type: string, enum: [revoke]}
       summary: Revoke a token (admin of all tables)
       responses:
         "200":
           description: Within five seconds no node accepts it.
           content:
             application/json:
-              schema: {type: object, required: [revoked], properties: {revoked: {type: string}}}
+              schema:
+                type: object
+                required: [revoked]
+                properties:
+                  revoked: {type: string}
+                  made: {type: array, items: {type: string}, description: "The tokens that it has made, and theirs. They go on working, unless made=revoke was given."}
         "400": *refused
         "401": *refused
         "403": *refused
@@ -850,6 +860,7 @@ components:
           description: The only producer under which the token may number its writes. Its idempotency keys are that producer's own.
         expires_at: {type: string, format: date-time, description: From then on the token is as if revoked. Left out for never.}
         created: {type: string, format: date-time, readOnly: true}
+        made_by: {type: string, readOnly: true, description: The name of the token that made this one. Left out if that was not recorded.}
         token: {type: string, readOnly: true, description: What a client sends as its bearer token.}
     Problem:
       type: object

@@ -60,6 +60,7 @@ var problemKinds = []problemKind{
 	{table.ErrExists, http.StatusConflict, "table_exists", "GET the table to see its columns"},
 	{errNoColumn, http.StatusBadRequest, "column_not_found", "GET the table to see its columns"},
 	{scan.ErrAltered, http.StatusConflict, "table_altered", "GET the table to see what it is now"},
+	{write.ErrWhichTable, http.StatusConflict, "table_altered", "say which table you mean with the header Turntable-Generation, which every read and description gives (the command line has --generation)"},
 	{table.ErrOvertaken, http.StatusConflict, "overtaken", "look at what has the name now"},
 	{alter.ErrColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
 	{interchange.ErrTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", "send the rows as several writes"},

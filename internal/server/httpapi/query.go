@@ -13,6 +13,7 @@ import (
 // parameters reads a query string, and remembers the first thing wrong with it.
 type parameters struct {
 	values url.Values
+	raw    string
 	err    error
 }
 
@@ -24,6 +25,7 @@ var knownParameters = map[string][]string{
 	"DELETE /v1/tables/{table}/rows":    deleteParameters,
 	"GET /v1/tables/{table}/rejects":    rejectsParameters,
 	"DELETE /v1/tables/{table}/rejects": deleteParameters,
+	"DELETE /v1/tokens/{name}":          {"made"},
 	"GET /v1/tables/{table}/versions":   historyParameters,
 }
 
@@ -55,7 +57,9 @@ func checkUnderstood(r *http.Request, rt route) error {
 }
 
 // parseParameters is for a request that has passed checkUnderstood.
-func parseParameters(r *http.Request) *parameters { return &parameters{values: r.URL.Query()} }
+func parseParameters(r *http.Request) *parameters {
+	return &parameters{values: r.URL.Query(), raw: r.URL.RawQuery}
+}
 
 func (p *parameters) fail(format string, args ...any) {
 	if p.err == nil {
@@ -68,6 +72,24 @@ func (p *parameters) text(name string) (value string, given bool) {
 		p.fail("%s may be given only once", name)
 	}
 	return p.values.Get(name), p.values.Has(name)
+}
+
+// list splits a parameter at the commas that are not escaped.
+func (p *parameters) list(name string) (elements []string) {
+	if _, given := p.text(name); !given {
+		return nil
+	}
+	for pair := range strings.SplitSeq(p.raw, "&") {
+		key, value, _ := strings.Cut(pair, "=")
+		if key, _ = url.QueryUnescape(key); key != name {
+			continue
+		}
+		for element := range strings.SplitSeq(value, ",") {
+			element, _ = url.QueryUnescape(element) // checkUnderstood has refused bad escapes
+			elements = append(elements, element)
+		}
+	}
+	return elements
 }
 
 // number returns a parameter that cannot be negative, or -1 if it was not given.

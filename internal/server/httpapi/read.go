@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
@@ -65,6 +64,9 @@ func (h *handler) sendRows(ctx context.Context, w http.ResponseWriter, s *stream
 	if err != nil {
 		return err
 	}
+	if err := h.checkAfter(ctx, s.r, q.After, result.Generation); err != nil {
+		return err
+	}
 	if q.Content == table.OfRejects {
 		result.Schema = slices.Clone(result.Schema)
 		result.Schema[0].Name = rejectVersion
@@ -82,8 +84,6 @@ func scanQuery(p *parameters) scan.Query {
 	if version := p.number("version"); version >= 0 {
 		q.Version = new(uint64(version))
 	}
-	if columns, given := p.text("columns"); given {
-		q.Columns = strings.Split(columns, ",")
-	}
+	q.Columns = p.list("columns")
 	return q
 }

@@ -26,6 +26,14 @@ func (h *handler) meantFor(r *http.Request) (context.Context, error) {
 	return table.WithStart(r.Context(), start), err
 }
 
+// checkAfter refuses a request for what follows a version, if that may be a version of another table than the one found.
+func (h *handler) checkAfter(ctx context.Context, r *http.Request, after uint64, found scan.Generation) error {
+	if after == 0 || r.Header.Get(generationHeader) != "" {
+		return nil
+	}
+	return h.Writes.CheckOnlyTable(ctx, r.PathValue("table"), found.Table, found.Number)
+}
+
 // meantAnew is meantFor after a look at the catalog, for a write that has found its generation over in the table that has its name.
 func (h *handler) meantAnew(r *http.Request, tried table.Start, found table.ID) (context.Context, error) {
 	if found == tried.Table {

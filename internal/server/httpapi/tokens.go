@@ -17,7 +17,7 @@ import (
 type Tokens interface {
 	Create(ctx context.Context, by string, t *auth.Token) (secret string, err error)
 	List(ctx context.Context) iter.Seq2[auth.Token, error]
-	Revoke(ctx context.Context, by, name string) error
+	RevokeAndTrace(ctx context.Context, by, name string, all bool) (made []string, err error)
 }
 
 // unlimited keeps a token that is limited to some tables from a route that concerns them all.
@@ -69,7 +69,7 @@ func (h *handler) createToken(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	h.Log.Info("made a token", "name", token.Name, "right", token.Right, "tables", token.Tables, "producer", token.Producer, "expires", asked.Expires)
+	h.Log.Info("made a token", "name", token.Name, "by", token.MadeBy, "right", token.Right, "tables", token.Tables, "producer", token.Producer, "expires", asked.Expires)
 	w.Header().Set("Cache-Control", "no-store")
 	sendJSON(w, http.StatusCreated, jsonType, struct {
 		auth.Token
@@ -107,12 +107,26 @@ func (h *handler) listTokens(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handler) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	name := r.PathValue("name")
-	if err := h.Tokens.Revoke(r.Context(), bearer(r), name); errors.Is(err, auth.ErrNoSuchToken) {
+	p := parseParameters(r)
+	choice, all := p.text("made")
+	if all && choice != "revoke" {
+		p.fail("made must be revoke, or be left out")
+	}
+	if p.err != nil {
+		return p.err
+	}
+	made, err := h.Tokens.RevokeAndTrace(r.Context(), bearer(r), name, all)
+	// Revoking many tokens takes as long as it needs. This fails only on a closed connection.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerWait))
+	if errors.Is(err, auth.ErrNoSuchToken) {
 		return h.alterer.AlreadyDone(r.Context(), err)
 	} else if err != nil {
 		return err
 	}
-	h.Log.Info("revoked a token", "name", name)
-	sendJSON(w, http.StatusOK, jsonType, map[string]any{"revoked": name})
+	h.Log.Info("revoked a token", "name", name, "made", len(made), "those_too", all)
+	sendJSON(w, http.StatusOK, jsonType, struct {
+		Revoked string   `json:"revoked"`
+		Made    []string `json:"made,omitempty"`
+	}{name, made})
 	return nil
 }

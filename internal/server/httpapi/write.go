@@ -97,7 +97,9 @@ func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *bod
 		case err != nil && (!errors.Is(err, table.ErrInvalid) || prepared.Table == 0 || name == table.Name{}):
 			return err
 		}
-		switch earlier, askErr := h.Writes.Renamed(ctx, prepared); {
+		switch earlier, askErr := h.Writes.InFormerTables(ctx, prepared, r.Header.Get(generationHeader) == ""); {
+		case len(earlier) > 0 && !earlier[0].Certain:
+			return write.ErrWhichTable
 		case len(earlier) > 0:
 			return h.sendRepeat(w, r, form, prepared, earlier[0])
 		case askErr != nil:

@@ -131,4 +131,6 @@ func TestAnUpdateWhoseNameMayBeForgottenIsToldOfNoConflict(t *testing.T) {
 	}
 }
 
-func (*uncommitted) Renamed(context.Context, write.Write) ([]write.Earlier, error) { return nil, nil }
+func (*uncommitted) InFormerTables(context.Context, write.Write, bool) ([]write.Earlier, error) {
+	return nil, nil
+}

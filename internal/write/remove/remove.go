@@ -43,7 +43,7 @@ type Writes interface {
 	Epoch() table.Epoch
 	Commit(commit.Entry) (table.Receipt, error)
 	Recall(write.Write) (version uint64, _ error)
-	Renamed(context.Context, write.Write) ([]write.Earlier, error)
+	InFormerTables(_ context.Context, _ write.Write, bare bool) ([]write.Earlier, error)
 }
 
 // Catalog is what it needs of *catalog.Client.
@@ -166,7 +166,7 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 var removalDigest = table.Digest([]byte("a removal"))
 
 func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
-	if result, err := r.repeatInRenamed(ctx, q, found); err != nil || result.Duplicate {
+	if result, err := r.repeatInFormer(ctx, q, found); err != nil || result.Duplicate {
 		return result, err
 	}
 	key := []byte(rand.Text())

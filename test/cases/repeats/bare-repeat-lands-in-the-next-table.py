@@ -1,4 +1,3 @@
-# fails: the repeat landed again
 """Promise 1. A write without Turntable-Generation lands, and its answer is lost. Before the repeat, another table gets the name:
 once by a drop, under a key, and once by a rename, under a producer's sequence. The repeat must not land there too.
 It has the same bytes as a new write from a sender that has started again, which must land."""

@@ -11,17 +11,20 @@ import (
 	"github.com/turntable-db/turntable/internal/write"
 )
 
-// repeatInRenamed returns the first answer to a delete that landed in a table which had the name then.
+// repeatInFormer returns the first answer to a delete that landed in a table which had the name then.
 // Otherwise it returns the zero Result: with other conditions, the key is free to be used in the new table.
-func (r *Remover) repeatInRenamed(ctx context.Context, q Request, found scan.Found) (Result, error) {
-	all, err := r.Writes.Renamed(ctx, write.Write{
+func (r *Remover) repeatInFormer(ctx context.Context, q Request, found scan.Found) (Result, error) {
+	all, err := r.Writes.InFormerTables(ctx, write.Write{
 		Table: found.Table, TableName: q.Table, Generation: found.Generation,
 		Name: q.Name, Digest: removalDigest, Began: table.StartOf(ctx).Epoch,
-	})
+	}, q.Generation == "")
 	for _, earlier := range all {
 		landed, err := r.landed(ctx, earlier.Table, earlier.Version)
 		if err == nil {
 			err = r.checkRepeat(ctx, landed.Change.Removal, q.Where, found)
+		}
+		if mayRepeat := err == nil || errors.Is(err, errTooOldToCompare); mayRepeat && !earlier.Certain {
+			return Result{}, write.ErrWhichTable
 		}
 		if err == nil {
 			receipt := table.Receipt{Version: earlier.Version, Duplicate: true}
@@ -37,7 +40,7 @@ func (r *Remover) repeatInRenamed(ctx context.Context, q Request, found scan.Fou
 // repeatOfMisfit answers a named delete whose conditions do not fit the table. They may have fitted when it was first sent.
 func (r *Remover) repeatOfMisfit(ctx context.Context, q Request, found scan.Found, misfit error) (Result, error) {
 	found.Rows = table.RowRange(0, 1) // Nothing shows that no row matches them.
-	if result, err := r.repeatInRenamed(ctx, q, found); err != nil || result.Duplicate {
+	if result, err := r.repeatInFormer(ctx, q, found); err != nil || result.Duplicate {
 		return result, err
 	}
 	version, err := r.Writes.Recall(write.Write{

@@ -1,0 +1,8 @@
+# A bare write that a former table remembers is refused
+
+`TestABareWriteIsNeverCalledADuplicateWrongly` demanded that such a write lands in the new table. Four of its seven rows (`dropped`, `dropped_later`, `producer_renamed` and `producer_dropped`)
+have moved to `TestABareWriteThatAFormerTableKnowsIsRefused`. That demands a 409 and no row, and then, with the generation, the same landing as before.
+
+The mixed histories no longer excuse `http-write-in-two-tables-after-a-drop`.
+
+Checked: not yet
