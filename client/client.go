@@ -30,6 +30,7 @@ type Config struct {
 	HTTPClient *http.Client
 	// TryTimeout is how long one node gets to answer before the next is tried. A large body,
 	// and a read that has begun, get longer while the node answers /healthz. The default is 10 s.
+	// A node that answers nothing at all is left after about a second, if another is ready.
 	TryTimeout time.Duration
 	// RetryFor is how long a call keeps trying. The default is 1 minute, and the most is MaxRetryFor.
 	RetryFor time.Duration
@@ -45,6 +46,8 @@ type Client struct {
 	mu    sync.Mutex
 	nodes []*node
 	next  int
+	// silentSince is when the last question began that a node left unanswered. See quicker.go.
+	silentSince time.Time
 	// See start.go.
 	epoch       uint64
 	heard       time.Time

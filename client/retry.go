@@ -27,10 +27,14 @@ const (
 
 var errSilent = errors.New("no answer in time")
 
+func isSilence(err error) bool { return errors.Is(err, errSilent) || errors.Is(err, errOutrun) }
+
 type node struct {
 	url       string
 	restUntil time.Time
 	rest      time.Duration // the last one; doubles with each failure in a row
+
+	heard, asked time.Time // see quicker.go
 
 	// See silence.go. asking guards what the node has lately said, by the process that it was asked about.
 	asking sync.Mutex
@@ -47,6 +51,7 @@ type request struct {
 	answered     http.Header // that of the last answer
 	mayLand      bool        // some attempt ended without a promise that it will never land
 	silences     int         // attempts that timed out; each doubles the next one's time, as the work may just be long
+	outrun       int         // attempts that were left for a quicker node
 	long         bool        // the work may take longer than RetryFor, so silences do not count toward that
 }
 
@@ -58,7 +63,7 @@ func (c *Client) do(ctx context.Context, r *request) error {
 	for {
 		n, wait := c.pick()
 		// One silent node can use up all the time, and says nothing about the others.
-		untried := errors.Is(last, errSilent) && wait == 0 && r.silences < len(c.nodes) && elapsed(start) < MaxRetryFor
+		untried := isSilence(last) && wait == 0 && r.silences+r.outrun < len(c.nodes) && elapsed(start) < MaxRetryFor
 		if last != nil && elapsed(start)+wait > limit && !untried {
 			return fmt.Errorf("gave up after %v: %w", elapsed(start).Round(time.Millisecond), last)
 		}
@@ -111,22 +116,27 @@ func passing(err error) bool {
 	return !untrusted
 }
 
-// pick returns the next node that isn't resting, or else the one whose rest ends first.
+// pick returns the next node that is neither resting nor doubted, or else the one that is likely to answer first.
 func (c *Client) pick() (n *node, wait time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
+	var least time.Duration
 	for range c.nodes {
 		c.next = (c.next + 1) % len(c.nodes)
 		candidate := c.nodes[c.next]
-		if !candidate.restUntil.After(now) {
+		cost := max(candidate.restUntil.Sub(now), 0)
+		if cost == 0 && c.doubts(candidate, now) {
+			cost = firstQuiet
+		}
+		if cost == 0 {
 			return candidate, 0
 		}
-		if n == nil || candidate.restUntil.Before(n.restUntil) {
-			n = candidate
+		if n == nil || cost < least {
+			n, least = candidate, cost
 		}
 	}
-	return n, n.restUntil.Sub(now)
+	return n, max(n.restUntil.Sub(now), 0)
 }
 
 // setRest records how an attempt at n went.
@@ -134,12 +144,12 @@ func (c *Client) setRest(n *node, retryAfter time.Duration, failure error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if failure == nil {
-		n.rest = 0
+		n.rest, n.heard = 0, time.Now()
 		return
 	}
 	n.rest = min(max(2*n.rest, firstRest), lastRest)
 	rest := max(n.rest, retryAfter)
-	if errors.Is(failure, errSilent) && len(c.nodes) > 1 {
+	if isSilence(failure) && len(c.nodes) > 1 {
 		rest = silentRest
 	}
 	if until := time.Now().Add(rest); until.After(n.restUntil) {
@@ -156,12 +166,18 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 		if !timer.Stop() || errors.Is(err, errSilent) {
 			r.silences++
 		}
+		if errors.Is(err, errOutrun) {
+			r.outrun++
+		}
 		if r.stream == nil {
 			cancel(nil)
 		}
 		r.mayLand = r.mayLand || err != nil && !neverLands(err)
 	}()
 
+	if quiet := firstQuiet << r.outrun; len(c.nodes) > 1 && timeout > 2*quiet { // A shorter timeout is as quick by itself.
+		defer checkEvery(ctx, quiet, func(ctx context.Context) bool { return !c.isOutrun(ctx, n) }, func() { cancel(errOutrun) })()
+	}
 	if len(r.body) >= slowestUpload {
 		defer c.watch(ctx, n, "", func() { cancel(errSilent) })()
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"io"
 	"maps"
 	"net/http"
 	"time"
@@ -25,10 +24,15 @@ type word struct {
 
 // watch calls fail if the process at n stops answering before stop is called.
 func (c *Client) watch(ctx context.Context, n *node, process string, fail func()) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
 	quiet := c.config.TryTimeout / 3
+	return checkEvery(ctx, quiet, func(ctx context.Context) bool { return c.answers(ctx, n, process, quiet) }, fail)
+}
+
+// checkEvery calls fail once holds is false, unless stop is called first.
+func checkEvery(ctx context.Context, quiet time.Duration, holds func(context.Context) bool, fail func()) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(quiet, func() {
-		for c.answers(ctx, n, process, quiet) {
+		for holds(ctx) {
 			select {
 			case <-time.After(quiet):
 			case <-ctx.Done():
@@ -56,17 +60,12 @@ func (c *Client) answers(ctx context.Context, n *node, process string, quiet tim
 	// A question that is left half-way would tell the others nothing.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*quiet)
 	defer cancel()
-	evicted := false
-	if question, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/healthz", nil); err == nil {
-		if process != "" {
-			question.Header.Set(processHeader, process)
-		}
-		if response, err := c.config.HTTPClient.Do(question); err == nil {
-			evicted = response.Header.Get(evictedHeader) == "true"
-			_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // so that the connection can be used again
-			_ = response.Body.Close()
-		}
+	header := http.Header{}
+	if process != "" {
+		header.Set(processHeader, process)
 	}
+	_, answer := c.question(ctx, n.url+"/healthz", header)
+	evicted := answer.Get(evictedHeader) == "true"
 	// A refused connection is an answer too: a node that drains takes no new ones, but finishes its reads.
 	w := word{at: time.Now(), runs: ctx.Err() == nil && !evicted}
 	if n.said == nil {

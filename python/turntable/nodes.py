@@ -1,5 +1,6 @@
 """Sends a request to one node after another until one answers."""
 
+import functools
 import itertools
 import json
 import os
@@ -10,6 +11,7 @@ import time
 import urllib3
 
 from .errors import OutcomeUnknown, Refused, Unavailable
+from .quicker import FIRST_QUIET, Outrun, in_background, unless_outrun
 
 # Well inside the 15 minutes for which a cluster remembers a key.
 MAX_RETRY_FOR = 600
@@ -52,6 +54,9 @@ class Nodes:
             raise ValueError(f"retry_for may be at most {MAX_RETRY_FOR} s, or a late try could double a write")
         self._urls = random.sample([url.rstrip("/") for url in urls], len(urls))
         self._rest_until = dict.fromkeys(self._urls, 0.0)
+        # After any silence the client keeps to the nodes that it has heard from since, because nodes fall silent a zone at a time.
+        self._silent_since = never = float("-inf")
+        self._heard_from, self._asked = dict.fromkeys(self._urls, never), dict.fromkeys(self._urls, never)
         self._token = token
         self._epoch, self._heard = 0, None
         self._try_timeout = try_timeout
@@ -88,7 +93,7 @@ class Nodes:
         headers = {**(headers or {}), "Authorization": f"Bearer {self._token}"}
         started = time.monotonic(), time.time()
         may_land, last, rest, timeout = False, None, _FIRST_REST, self._try_timeout
-        retry_for = self._retry_for
+        retry_for, quiet = self._retry_for, FIRST_QUIET
         while True:
             url, wait = self._pick()
             if last and _elapsed(started) + wait > retry_for:
@@ -97,7 +102,7 @@ class Nodes:
             if last and _elapsed(started) > MAX_RETRY_FOR:
                 break
             try:
-                return self._try(method, url + path, headers, body, timeout)
+                return self._watched(url, quiet, functools.partial(self._try, method, url + path, headers, body, timeout))
             except Refused as refusal:
                 refusal.may_land = may_land or refusal.may_land
                 if name and refusal.may_land:
@@ -109,6 +114,8 @@ class Nodes:
                     self._rest(url, max(rest, failure.rest))
                 may_land, last = may_land or failure.may_land, failure
                 rest = min(2 * rest, _LAST_REST)
+                if isinstance(failure.__cause__, Outrun):
+                    quiet *= 2
                 if isinstance(failure.__cause__, urllib3.exceptions.ReadTimeoutError):
                     if name and method == "DELETE":  # a search of a large table can outlast retry_for
                         retry_for = min(retry_for + timeout + _SILENT_REST, MAX_RETRY_FOR)
@@ -118,12 +125,38 @@ class Nodes:
         raise Unavailable(f"gave up after {_elapsed(started):.1f} s: {last}") from last
 
     def _pick(self):
-        """Returns the next node that isn't resting, or else the one whose rest ends first."""
+        """Returns the next node that is neither resting nor doubted, or else the one that is likely to answer first."""
         with self._own().lock:
             self._urls = self._urls[1:] + self._urls[:1]  # in one step, since another thread may fork
-            now = time.monotonic()
-            url = min(self._urls, key=lambda u: max(self._rest_until[u], now))
-            return url, max(self._rest_until[url] - now, 0)
+            now, in_turn = time.monotonic(), self._urls[0]
+            url = min(self._urls, key=lambda u: max(self._rest_until[u] - now, 0) or FIRST_QUIET * self._doubts(u))
+            wait = max(self._rest_until[url] - now, 0)
+            if ask := self._doubts(in_turn) and now >= max(self._rest_until[in_turn], self._asked[in_turn] + _SILENT_REST):
+                self._asked[in_turn] = now
+        if ask:
+            in_background(self._is_ready, in_turn)
+        return url, wait
+
+    def _doubts(self, url):
+        return self._heard_from[url] < self._silent_since
+
+    def _is_ready(self, url):
+        try:
+            response = self._own().pool.request("GET", url + "/readyz", timeout=_SILENT_REST, redirect=False)
+        except urllib3.exceptions.HTTPError:
+            return False
+        self._heard_from[url] = time.monotonic()
+        return response.status == 200
+
+    def _watched(self, url, quiet, attempt):
+        began = time.monotonic()
+        try:
+            response = unless_outrun(attempt, quiet, url, [other for other in self._urls if other != url], self._is_ready)
+        except Outrun as error:
+            self._silent_since = began + quiet
+            raise _Passing(str(error), may_land=True, rest=_SILENT_REST) from error
+        self._heard_from[url] = time.monotonic()
+        return response
 
     def _rest(self, url, seconds):
         with self._own().lock:

@@ -1,0 +1,60 @@
+"""Leaves a node that does not even answer /readyz while another does. The Go client's quicker.go gives the reasons."""
+
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from threading import Thread
+from typing import TypeVar
+
+# How long an attempt runs before a question, and how long a question gets before one more node is asked.
+FIRST_QUIET, _QUESTION_GAP = 0.75, 0.2
+
+T = TypeVar("T")
+
+
+class Outrun(Exception):
+    """The node is silent, and another is ready."""
+
+
+def in_background(work: Callable[..., T], *arguments: object) -> "Future[T]":
+    """Unlike an executor's, this thread does not keep the program from ending."""
+    future: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(work(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    try:
+        Thread(target=run, daemon=True).start()
+    except RuntimeError:  # A program that is ending can start no thread, and may still write.
+        run()
+    return future
+
+
+def unless_outrun(attempt: Callable[[], T], quiet: float, url: str, others: list[str], is_ready: Callable[[str], bool]) -> T:
+    """Returns what the attempt at url returns, or raises Outrun and lets it run on."""
+    if not others:
+        return attempt()
+    running = in_background(attempt)
+    while not wait([running], quiet).done:
+        if _is_outrun([running, in_background(is_ready, url)], others, is_ready):
+            raise Outrun(f"{url} does not answer, although another node does")
+    return running.result()
+
+
+def _is_outrun(own: list[Future], others: Iterable[str], is_ready: Callable[[str], bool]) -> bool:
+    """One of own must end within twice the time that it takes to find another node that is ready."""
+    began, unasked = time.monotonic(), iter(others)
+    asked: list[Future[bool]] = []
+    while True:
+        wait(own + asked, _QUESTION_GAP, FIRST_COMPLETED)
+        if any(future.done() for future in own):
+            return False
+        answered = [question for question in asked if question.done()]
+        if any(question.result() for question in answered):
+            return not wait(own, time.monotonic() - began, FIRST_COMPLETED).done
+        asked = [question for question in asked if question not in answered]
+        if other := next(unasked, None):
+            asked.append(in_background(is_ready, other))
