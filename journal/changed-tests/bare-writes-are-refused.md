@@ -3,6 +3,8 @@
 `TestABareWriteIsNeverCalledADuplicateWrongly` demanded that such a write lands in the new table. Four of its seven rows (`dropped`, `dropped_later`, `producer_renamed` and `producer_dropped`)
 have moved to `TestABareWriteThatAFormerTableKnowsIsRefused`. That demands a 409 and no row, and then, with the generation, the same landing as before.
 
+The model-based test repeats a refused `after=` with the generation, but only once it has given the table a namesake. Its draws and its checks are the same.
+
 The mixed histories no longer excuse `http-write-in-two-tables-after-a-drop`.
 
 Checked: not yet

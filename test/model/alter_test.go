@@ -122,6 +122,7 @@ func (r *run) dropAndUndrop() {
 	r.expectNoTable()
 
 	other := &run{T: r.T, site: r.site, random: r.random, table: r.table, reached: r.reached, valueRoom: 1000}
+	r.hasNamesake, other.hasNamesake = true, true
 	other.create()
 	other.write()
 	other.readInEveryWay()

@@ -122,6 +122,8 @@ type run struct {
 	model   model
 	reached *tally
 
+	hasNamesake bool // another table has had its name
+
 	firstColumns, lastID int // how many columns it began with, and has ever had
 	oldNames             []oldName
 	rescue               int // the id of the rescue column, or 0

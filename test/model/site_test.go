@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os/exec"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,11 +80,29 @@ func (r *run) open(q request) (*http.Response, error) {
 		}
 		problem, _ := io.ReadAll(resp.Body)
 		resp.Body.Close()
+		if r.hasNamesake && resp.StatusCode == 409 && req.URL.Query().Has("after") && q.header["Turntable-Generation"] == "" {
+			return r.open(r.forThisTable(q))
+		}
 		if s := resp.StatusCode; s != 429 && s != 503 && s != 504 || time.Now().After(deadline) {
 			return nil, refusal{s, string(problem)}
 		}
 		r.reached.add(fmt.Sprint("retries after ", resp.StatusCode), 1)
 	}
+}
+
+// forThisTable makes a request with after= say which table it means. A follower that did so would be taken to resume, and get deleted rows too.
+func (r *run) forThisTable(q request) request {
+	r.reached.add("refusals of a bare after", 1)
+	described, err := r.open(request{node: q.node, method: "GET", path: r.path("")})
+	r.must(err)
+	described.Body.Close()
+	header := map[string]string{"Turntable-Generation": described.Header.Get("Turntable-Generation")}
+	maps.Copy(header, q.header)
+	q.header = header
+	if strings.Contains(q.path, "follow=true") {
+		q.path = strings.Replace(q.path, "?after=", "?where=_turntable_version.gt.", 1)
+	}
+	return q
 }
 
 type refusal struct {
