@@ -2,47 +2,51 @@
 # readers, a browser, a firewall) each have a file in mk/, whose target installs what it
 # needs and adds itself to CI_TARGETS.
 
-# RACE=true finds data races. That gain was not measured, and no journal entry is about it. Off because a test's cluster then takes about
-# four times the CPU (see CORES below). Turn it on after changing concurrent code; CI always does.
-RACE ?= false
-TEST_FLAGS ?=
 BENCH_FLAGS ?=
 # The data of the tests that pass would take 4 GB.
 PYTEST_FLAGS := -q -p no:cacheprovider -o tmp_path_retention_policy=failed
 CI_TARGETS := lint
 
-# A test's cluster keeps half a core busy, and two under the race detector. The tests assert
-# deadlines, so only as many run at once as the machine can carry.
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-# A virtual machine on a crowded host has fewer than it shows. Linux counts the time that it was denied as stolen.
-GRANTED_CORES := $(shell awk '/^cpu / { ran = $$2 + $$3 + $$4 + 1; print int($(CORES) * ran / (ran + $$9) + 0.5) }' /proc/stat 2>/dev/null || echo $(CORES))
-TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( $(GRANTED_CORES) * 5 / 4 < $(CORES) && $(GRANTED_CORES) + 4 < $(CORES) ? ($(GRANTED_CORES) + 4) / 8 + 1 : $(CORES) / 8 + 1 )))
-ifeq ($(RACE),true)
-TESTS_AT_ONCE ?= $(shell echo $$(( $(CORES) / 8 + 1 )))
-else
-TESTS_AT_ONCE ?= $(shell echo $$(( $(CORES) / 4 + 2 )))
-endif
 
 # Followed by Debian packages. Targets run side by side, and apt fails beside itself.
 APT_INSTALL := flock Makefile sh -c 'apt-get update -qq && apt-get install -qq -y --no-install-recommends "$$@"' install
 
-.PHONY: build test test-without-race neighbours lint bench ci-targets clean
+# The tests run as jobs of one queue. test/queue/README.md explains their names.
+FAULT_JOBS := go/test/faults go/test/storefaults
+MEMORY_JOBS := go/test/memory go/test/neighbours
+QUICK_JOBS := go $(addprefix -,$(FAULT_JOBS) $(MEMORY_JOBS))
+CASE_JOBS := cases -cases/long/mixed-history-* -cases/long/errands*
+# The fault suites are among the jobs of race. Memory cannot be measured under the detector.
+ALL_JOBS := $(QUICK_JOBS) $(MEMORY_JOBS) race $(CASE_JOBS) make
+# These assert no deadline and use every core that they get, so they are kept off the cores of the others.
+BUSY_JOBS := */test/sim */test/planted make/lint* make/model make/sim make/test-planted
+JOBS ?= $(if $(filter true,$(RACE)),race,$(QUICK_JOBS))
+BASE ?= main
+TEST_FLAGS ?=
+QUEUE_FLAGS ?=
+QUEUE = MAKEFLAGS= go run ./test/queue -targets '$(CI_TARGETS)' -busy '$(BUSY_JOBS)' -test-flags '$(TEST_FLAGS)' $(QUEUE_FLAGS)
+quoted = $(foreach word,$(1),'$(word)')
+
+.PHONY: build test gate test-faults test-memory test-race neighbours lint bench clean
 
 build: ## Build bin/turntable
 	go build -o bin/turntable ./cmd/turntable
 
-# See RaceOptions in test/cluster for the detector's option.
-test: ## Run the tests; RACE=true adds the race detector, to the started processes too
-	go build -race=$(RACE) -o bin/turntable-under-test ./cmd/turntable
-	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable-under-test GORACE="clear_shadow_mmap_threshold=67108864 $(GORACE)" \
-		go test -race=$(RACE) -count=1 -p $(TEST_PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) -timeout 40m $(TEST_FLAGS) ./...
+test: ## Run the Go tests but for the long suites. JOBS chooses other jobs, and JOBS=all is what CI runs
+	@$(QUEUE) -- $(call quoted,$(patsubst all,$(ALL_JOBS),$(JOBS)))
 
-# Under the detector internal/maintain has only one thread, and a node's memory cannot be measured.
-test-without-race: build ## Run the tests that the race detector weakens
-	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./internal/maintain ./test/memory
-	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -timeout 30m ./test/neighbours
-	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 ./test/operating ./test/removal \
-		-run '^(TestLargeScattered.*|TestUnfinishedRequestsRefuseNoOneElse|TestStalledReadersGiveWay|TestDeletingOneOfTwoAlternating.*)$$'
+gate: ## Run about five minutes of the tests that are nearest to what differs from BASE
+	@$(QUEUE) -base '$(BASE)' -- $(call quoted,go $(CASE_JOBS) make)
+
+test-faults: ## Kill and pause real processes under load, and make their store fail
+	@$(QUEUE) $(FAULT_JOBS)
+
+test-memory: ## Check a node's memory, and its depots beside a client that misbehaves
+	@$(QUEUE) $(MEMORY_JOBS)
+
+test-race: ## Run all Go tests with the race detector, in the started processes too
+	@$(QUEUE) race
 
 neighbours: build ## Check that no client more than doubles another's p99 (needs a quiet machine)
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -timeout 60m -v ./test/neighbours -timed -length 30s
@@ -61,6 +65,3 @@ clean:
 	rm -rf bin
 
 -include mk/*.mk
-
-ci-targets: ## List what CI runs besides the tests
-	@echo $(CI_TARGETS)

@@ -5,10 +5,8 @@ INDEPENDENT_FLAGS ?=
 INDEPENDENT_SHORT := kills pauses isolations outages
 
 .PHONY: test-independent test-independent-short
-test-independent: build ## Check the promises from outside, under faults (Linux; needs python3, nft and ip)
-	command -v nft >/dev/null && command -v ip >/dev/null && command -v python3 >/dev/null || \
-		$(APT_INSTALL) nftables iproute2 python3
+test-independent: build system-tools ## Check the promises from outside, under faults (Linux; needs python3, nft and ip)
 	python3 test/independent/run.py $(INDEPENDENT_FLAGS)
 
-test-independent-short: ## The selection of that check which CI runs
-	$(MAKE) test-independent INDEPENDENT_FLAGS="--jobs $$(( $(CORES) / 2 + 1 )) $(INDEPENDENT_SHORT) $(INDEPENDENT_FLAGS)"
+test-independent-short: build system-tools ## The selection of that check which CI runs
+	python3 test/independent/run.py --jobs $$(( $(CORES) / 2 + 1 )) $(INDEPENDENT_SHORT) $(INDEPENDENT_FLAGS)

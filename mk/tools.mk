@@ -1,0 +1,24 @@
+# Before the queue starts any job, it makes tools-TARGET for each target that it will run. So no installer
+# or compiler runs beside a test, and no two jobs install the same thing. A target may have no such rule.
+tools-%: ;
+
+tools-lint: bin/golangci-lint
+tools-lint-python: .venv-lint/installed
+tools-model: spin
+tools-test-alerts: bin/promtool
+tools-test-cases: system-tools modules .venv-readers/installed .venv-kafka/Client.class .venv-python/installed
+tools-test-cuts tools-test-independent-short: system-tools
+tools-test-kafka: .venv-kafka/Client.class .venv-kafka/bin/kafkago .venv-kafka/rsyslog
+tools-test-kit: bin/kit
+tools-test-python: .venv-python/installed
+tools-test-readers: system-tools .venv-readers/installed
+
+.PHONY: system-tools modules
+system-tools:
+	@for tool in nft ip ss jq strace python3; do \
+		command -v $$tool >/dev/null || $(APT_INSTALL) nftables iproute2 jq strace python3 >&2 || exit; \
+	done
+
+# Some cases build programs of their own, and have no network when they do.
+modules:
+	go mod download

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"path"
+	"slices"
+	"strings"
+)
+
+//go:embed gate.txt
+var gateRules string
+
+// With the builds, these make about five minutes on 32 cores. A smaller machine runs the same jobs.
+const (
+	gateSeconds = 240
+	gateWork    = 180 * 32 * timedFill
+)
+
+// gate ranks jobs by how near they are to a change.
+type gate struct {
+	changed  choice // the tests of changed packages, and changed cases
+	named    choice // what gate.txt names for the changed files
+	affected choice // the Go tests that import a changed package, or start a command that does
+}
+
+func (g *gate) all() choice { return slices.Concat(g.changed, g.named, g.affected) }
+
+// changedFiles includes what is not committed, and leaves out what base has gained since the two parted.
+func changedFiles(ctx context.Context, base string) ([]string, error) {
+	changed, err := output(command(ctx, "git", "diff", "--name-only", "--no-renames", "--merge-base", base, "--"))
+	if err != nil {
+		return nil, err
+	}
+	added, err := output(command(ctx, "git", "ls-files", "--others", "--exclude-standard"))
+	return lines(changed + added), err
+}
+
+func newGate(files []string, packages map[string][]goPackage, rules string) *gate {
+	g := &gate{changed: choice{"make/lint*", "go/test/docs", "go/test/guarantees"}}
+	for _, rule := range lines(rules) {
+		if words := strings.Fields(rule); slices.ContainsFunc(files, choice(words[:1]).has) {
+			g.named = append(g.named, words[1:]...)
+		}
+	}
+	byFolder, changedCode := map[string]goPackage{}, map[string]bool{}
+	for _, pkg := range packages[plain] {
+		byFolder[pkg.ImportPath] = pkg
+	}
+	for _, file := range files {
+		if covers("test/cases", file) {
+			g.changed = append(g.changed, caseName(file))
+			continue
+		}
+		for folder := path.Dir(file); folder != "."; folder = path.Dir(folder) {
+			if _, ok := byFolder[folder]; ok {
+				g.changed = append(g.changed, plain+"/"+folder)
+				changedCode[folder] = changedCode[folder] || !strings.HasSuffix(file, "_test.go")
+				break
+			}
+		}
+	}
+	reachesChange := func(folder string) bool {
+		return changedCode[folder] || slices.ContainsFunc(byFolder[folder].Deps, func(dep string) bool { return changedCode[dep] })
+	}
+	for _, pkg := range packages[plain] {
+		uses := append(pkg.testImports(), pkg.ImportPath)
+		if slices.Contains(uses, "test/cluster") {
+			uses = append(uses, "cmd/turntable")
+		}
+		if slices.ContainsFunc(uses, reachesChange) {
+			g.affected = append(g.affected, plain+"/"+pkg.ImportPath)
+		}
+	}
+	return g
+}
+
+// trim keeps the jobs that fit the gate's time: the nearest first, and of those the cheapest.
+func (g *gate) trim(jobs []*job) (kept, left []*job) {
+	rank := map[*job]int{}
+	for _, j := range jobs {
+		rank[j] = slices.IndexFunc([]choice{g.changed, g.named, g.affected}, func(c choice) bool { return c.has(j.name) })
+	}
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Or(rank[a]-rank[b], cmp.Compare(a.work(), b.work())) })
+	var work float64
+	for _, j := range jobs {
+		if j.seconds > gateSeconds || work+j.work() > gateWork {
+			left = append(left, j)
+		} else {
+			kept, work = append(kept, j), work+j.work()
+		}
+	}
+	return kept, left
+}
