@@ -75,7 +75,11 @@ func (l *Ledger) Large(c Client, n int64) bool {
 	if l.tableSquares > squares {
 		group, squares = l.tables[c.Table], l.tableSquares
 	}
-	return exceeds(group.held+n, 0.75, l.total, squares) && exceeds(l.clients[c]+n, 0.25, group.held, group.squares)
+	own, part := l.clients[c]+n, 0.25
+	if own == 1 {
+		part = 0.75 // No one can hold less than one place, so among a few places that is far less than two.
+	}
+	return exceeds(group.held+n, 0.75, l.total, squares) && exceeds(own, part, group.held, group.squares)
 }
 
 // exceeds reports whether held is more than this part of the typical holding.

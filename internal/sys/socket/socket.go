@@ -41,12 +41,12 @@ func Listen(address string) (net.Listener, error) { return listen(&net.ListenCon
 
 // ListenInCluster is Listen for a port that only nodes dial. Its connections inherit ResendSoon.
 func ListenInCluster(address string) (net.Listener, error) {
-	config := &net.ListenConfig{Control: ResendSoon}
-	config.SetMultipathTCP(false) // which takes few of TCP's options
-	return listen(config, address)
+	return listen(&net.ListenConfig{Control: ResendSoon}, address)
 }
 
 func listen(config *net.ListenConfig, address string) (net.Listener, error) {
+	// Go listens with Multipath TCP by default, whose connections do not inherit the options that are set here.
+	config.SetMultipathTCP(false)
 	l, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
