@@ -20,7 +20,7 @@ CASE_JOBS := cases -cases/long/mixed-history-* -cases/long/errands*
 # The fault suites are among the jobs of race. Memory cannot be measured under the detector.
 ALL_JOBS := $(QUICK_JOBS) $(MEMORY_JOBS) race $(CASE_JOBS) make
 # These assert no deadline and use every core that they get, so they are kept off the cores of the others.
-BUSY_JOBS := */test/sim */test/planted make/lint* make/model make/sim make/test-planted
+BUSY_JOBS := */test/sim make/lint* make/model make/sim
 JOBS ?= $(if $(filter true,$(RACE)),race,$(QUICK_JOBS))
 BASE ?= main
 TEST_FLAGS ?=

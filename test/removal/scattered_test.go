@@ -19,7 +19,7 @@ import (
 func TestLargeScatteredDeletesLandBesideAStreamOfSmallOnes(t *testing.T) {
 	const writes, rowsInWrite, marked = 18, 1 << 20, 1000
 	if cluster.Race() {
-		t.Skip("searching so many rows takes minutes under the race detector; `make test-without-race` runs it")
+		t.Skip("searching so many rows takes minutes under the race detector; `make test` runs it")
 	}
 	s := start(t, up.Config{Nodes: 3}, table.EpochLength, 0)
 	ctx, caller := t.Context(), s.Caller("node-1", 0)
