@@ -148,8 +148,8 @@ func TestChoice(t *testing.T) {
 }
 
 func TestOneRunsTimesAreTheNextOnesEstimates(t *testing.T) {
-	ran := func(name string, wall, cpu time.Duration) result {
-		return result{job: &job{name: "a/" + name, suite: "a"}, wall: wall * time.Second, cpu: cpu * time.Second}
+	ran := func(name string, wall, cpu int) result {
+		return result{job: &job{name: "a/" + name, suite: "a"}, wall: time.Duration(wall) * time.Second, cpu: time.Duration(cpu) * time.Second}
 	}
 	known, err := parseTimes(formatTimes([]result{ran("long", 50, 150), ran("x", 2, 1), ran("y", 4, 5)}))
 	if err != nil {
