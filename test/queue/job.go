@@ -54,7 +54,7 @@ func (j *job) run(ctx context.Context, on placement, logs string) result {
 	defer log.Close()
 	args := j.args
 	if j.busy {
-		args = append([]string{"nice"}, args...)
+		args = append([]string{"nice", "-n", "19"}, args...) // behind the compilers, for which a test is waiting
 	}
 	cmd := command(ctx, append(pinTo(on.cores), args...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, log, log

@@ -122,7 +122,7 @@ func (q queue) drain(ctx context.Context, jobs []*job) {
 		case timed.empty():
 			timed.cores, busy.cores = nil, q.cores
 		case busy.empty():
-			border := len(q.cores) - len(q.cores)/16 // the rest is for the compilers that tests start
+			border := len(q.cores) - len(q.cores)/8 // the rest is for the compilers that tests start
 			timed.cores, busy.cores = q.cores[:border], q.cores[border:]
 		}
 		for _, l := range []*lane{timed, busy} {

@@ -95,12 +95,12 @@ func TestTheLongestJobDoesNotEndTheRunAlone(t *testing.T) {
 }
 
 func TestFewerJobsRunOnCoresThatOthersTake(t *testing.T) {
-	// Two of the 32 cores are kept for compilers, and timedFill of the rest is 25.5.
+	// Four of the 32 cores are kept for compilers, and timedFill of the rest is 23.8.
 	for second, want := range map[ticks]int{
-		quiet:                              25,
-		{worked: 50, niced: 50}:            25,
-		{worked: 30, stolen: 20, idle: 50}: 15,
-		{worked: 100}:                      12,
+		quiet:                              23,
+		{worked: 50, niced: 50}:            23,
+		{worked: 30, stolen: 20, idle: 50}: 14,
+		{worked: 100}:                      11,
 	} {
 		most := 0
 		play(t, 32, second, someJobs(200, "job", cost{10, 1}, false), func(at time.Duration, running map[*job]placement) {
