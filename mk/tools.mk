@@ -6,19 +6,14 @@ tools-lint: bin/golangci-lint
 tools-lint-python: .venv-lint/installed
 tools-model: spin
 tools-test-alerts: bin/promtool
-tools-test-cases: system-tools modules .venv-readers/installed .venv-kafka/Client.class .venv-python/installed
 tools-test-cuts tools-test-independent-short: system-tools
 tools-test-kafka: .venv-kafka/Client.class .venv-kafka/bin/kafkago .venv-kafka/rsyslog
 tools-test-kit: bin/kit
 tools-test-python: .venv-python/installed
 tools-test-readers: system-tools .venv-readers/installed
 
-.PHONY: system-tools modules
+.PHONY: system-tools
 system-tools:
 	@for tool in nft ip ss jq strace python3; do \
 		command -v $$tool >/dev/null || $(APT_INSTALL) nftables iproute2 jq strace python3 >&2 || exit; \
 	done
-
-# Some cases build programs of their own, and have no network when they do.
-modules:
-	go mod download

@@ -35,15 +35,21 @@ func (p plan) jobs(ctx context.Context) ([]*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	var plainJobs, raceJobs, otherJobs []*job
+	var plainJobs, raceJobs, targets, cases []*job
 	builds, ctx := errgroup.WithContext(ctx)
 	builds.Go(func() (err error) { plainJobs, err = p.goJobs(ctx, plain, turntable); return err })
 	builds.Go(func() (err error) { raceJobs, err = p.goJobs(ctx, race, p.binaries+"/turntable"); return err })
-	builds.Go(func() (err error) { otherJobs, err = p.otherJobs(ctx); return err })
+	builds.Go(func() (err error) {
+		// One after the other, since they share tools.
+		if targets, err = p.targetJobs(ctx); err == nil {
+			cases, err = p.caseJobs(ctx)
+		}
+		return err
+	})
 	if err := builds.Wait(); err != nil {
 		return nil, err
 	}
-	jobs := slices.DeleteFunc(slices.Concat(plainJobs, raceJobs, otherJobs), func(j *job) bool { return !p.has(j.name) })
+	jobs := slices.DeleteFunc(slices.Concat(plainJobs, raceJobs, targets, cases), func(j *job) bool { return !p.has(j.name) })
 	for _, word := range p.chosen {
 		mustName := p.gate == nil && !strings.HasPrefix(word, "-")
 		if mustName && !slices.ContainsFunc(jobs, func(j *job) bool { return covers(word, j.name) }) {
@@ -57,16 +63,9 @@ func (p plan) jobs(ctx context.Context) ([]*job, error) {
 	return jobs, err
 }
 
-// otherJobs returns the cases and the Makefile's targets. Make installs their tools, by the targets called tools-*.
-func (p plan) otherJobs(ctx context.Context) ([]*job, error) {
-	jobs, err := p.caseJobs(ctx)
-	if err != nil {
-		return nil, err
-	}
+// targetJobs returns the Makefile's targets, and installs their tools.
+func (p plan) targetJobs(ctx context.Context) (jobs []*job, err error) {
 	install := []string{"nice", "make", "--jobs=8"}
-	if len(jobs) > 0 {
-		install = append(install, "tools-test-cases")
-	}
 	for _, target := range p.targets {
 		if name := "make/" + target; p.has(name) {
 			install = append(install, "tools-"+target)
@@ -89,6 +88,7 @@ func (p plan) caseJobs(ctx context.Context) (jobs []*job, err error) {
 	if err != nil {
 		return nil, err
 	}
+	prepare := []string{"nice", "test/cases/run", "--prepare"}
 	for line := range strings.Lines(list) {
 		var file string
 		var seconds float64
@@ -98,9 +98,13 @@ func (p plan) caseJobs(ctx context.Context) (jobs []*job, err error) {
 		if name := caseName(file); p.has(name) {
 			args := []string{"test/cases/run", "--prepared", file}
 			jobs = append(jobs, &job{name: name, suite: path.Dir(name), cost: cost{seconds: seconds}, args: args})
+			prepare = append(prepare, file)
 		}
 	}
-	return jobs, nil
+	if len(jobs) > 0 {
+		_, err = output(command(ctx, prepare...))
+	}
+	return jobs, err
 }
 
 func caseName(file string) string {
