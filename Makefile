@@ -13,7 +13,7 @@ CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 APT_INSTALL := flock Makefile sh -c 'apt-get update -qq && apt-get install -qq -y --no-install-recommends "$$@"' install
 
 # The tests run as jobs of one queue. test/queue/README.md explains their names.
-FAULT_JOBS := go/test/faults go/test/storefaults
+FAULT_JOBS := go/test/faults go/test/storefaults go/test/upgrade
 MEMORY_JOBS := go/test/memory go/test/neighbours
 QUICK_JOBS := go $(addprefix -,$(FAULT_JOBS) $(MEMORY_JOBS))
 CASE_JOBS := cases -cases/long/mixed-history-* -cases/long/errands*
@@ -39,7 +39,7 @@ test: ## Run the Go tests but for the long suites. JOBS chooses other jobs, and 
 gate: ## Run about five minutes of the tests that are nearest to what differs from BASE
 	@$(QUEUE) -base '$(BASE)' -- $(call quoted,go $(CASE_JOBS) make)
 
-test-faults: ## Kill and pause real processes under load, and make their store fail
+test-faults: ## Kill, pause and upgrade real processes under load, and make their store fail
 	@$(QUEUE) $(FAULT_JOBS)
 
 test-memory: ## Check a node's memory, and its depots beside a client that misbehaves
