@@ -15,7 +15,7 @@ var gateRules string
 // With the builds, these make about five minutes on 32 cores. A smaller machine runs the same jobs.
 const (
 	gateSeconds = 240
-	gateWork    = 180 * 32 * timedFill
+	gateWork    = 4000 // in seconds of one core
 )
 
 // gate ranks jobs by how near they are to a change.
@@ -76,13 +76,23 @@ func newGate(files []string, packages map[string][]goPackage, rules string) *gat
 	return g
 }
 
-// trim keeps the jobs that fit the gate's time: the nearest first, and of those the cheapest.
-func (g *gate) trim(jobs []*job) (kept, left []*job) {
-	rank := map[*job]int{}
-	for _, j := range jobs {
-		rank[j] = slices.IndexFunc([]choice{g.changed, g.named, g.affected}, func(c choice) bool { return c.has(j.name) })
+// price is a job's work, weighed by how unlikely it is to find a fault of this change.
+func (g *gate) price(j *job) float64 {
+	switch {
+	case g.changed.has(j.name):
+		return j.work() / 100
+	case g.affected.has(j.name) && j.name == j.suite: // all the tests of a package
+		return j.work() / 20
+	case g.named.has(j.name):
+		return j.work() / 5
+	default:
+		return j.work()
 	}
-	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Or(rank[a]-rank[b], cmp.Compare(a.work(), b.work())) })
+}
+
+// trim keeps the jobs that fit the gate's time, by rising price.
+func (g *gate) trim(jobs []*job) (kept, left []*job) {
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(g.price(a), g.price(b)) })
 	var work float64
 	for _, j := range jobs {
 		if j.seconds > gateSeconds || work+j.work() > gateWork {

@@ -41,7 +41,7 @@ func (p plan) jobs(ctx context.Context) ([]*job, error) {
 	builds.Go(func() (err error) { raceJobs, err = p.goJobs(ctx, race, p.binaries+"/turntable"); return err })
 	builds.Go(func() (err error) {
 		// One after the other, since they share tools.
-		if targets, err = p.targetJobs(ctx); err == nil {
+		if targets, err = p.targetJobs(ctx, turntable); err == nil {
 			cases, err = p.caseJobs(ctx)
 		}
 		return err
@@ -64,13 +64,13 @@ func (p plan) jobs(ctx context.Context) ([]*job, error) {
 }
 
 // targetJobs returns the Makefile's targets, and installs their tools.
-func (p plan) targetJobs(ctx context.Context) (jobs []*job, err error) {
+func (p plan) targetJobs(ctx context.Context, turntable string) (jobs []*job, err error) {
 	install := []string{"nice", "make", "--jobs=8"}
 	for _, target := range p.targets {
 		if name := "make/" + target; p.has(name) {
 			install = append(install, "tools-"+target)
 			args := []string{"make", "--old-file=build", fmt.Sprint("CORES=", len(p.cores)), target}
-			jobs = append(jobs, &job{name: name, suite: name, args: args})
+			jobs = append(jobs, &job{name: name, suite: name, args: args, env: []string{"TEST_TURNTABLE_BINARY=" + turntable}})
 		}
 	}
 	if len(jobs) > 0 {

@@ -195,7 +195,7 @@ func TestTheGateKeepsTheNearestJobsThatFit(t *testing.T) {
 		{name: "go/test/e2e/TestLong", cost: cost{gateSeconds + 1, 1}},
 		{name: "go/test/e2e/TestUp", cost: cost{1, 1}},
 	})
-	if !slices.Equal(names(kept), []string{"go/leaf", "go/test/e2e/TestUp"}) || len(left) != 2 {
+	if !slices.Equal(names(kept), []string{"go/test/e2e/TestUp", "go/leaf"}) || len(left) != 2 {
 		t.Errorf("it keeps %v, and leaves %v", names(kept), names(left))
 	}
 }
