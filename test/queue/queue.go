@@ -88,6 +88,14 @@ func (l *lane) observe(before, after map[int]ticks) {
 	l.now, l.lately = second.plus(0.5, l.now), second.plus(0.95, l.lately)
 }
 
+// compilerCores is the least that the busy lane keeps, for the compilers that tests start.
+func (q queue) compilerCores() int {
+	if len(q.cores) < leastToSplit {
+		return 0
+	}
+	return min(len(q.cores)/4, 4)
+}
+
 // lanes divides the jobs, and the cores in proportion to their work, so that both lanes end at about the same time.
 func (q queue) lanes(jobs []*job) (timed, busy *lane) {
 	timed, busy = &lane{running: map[*job]float64{}}, &lane{running: map[*job]float64{}, busy: true}
@@ -102,7 +110,7 @@ func (q queue) lanes(jobs []*job) (timed, busy *lane) {
 	border := len(q.cores)
 	if n := len(q.cores); n >= leastToSplit && !busy.empty() {
 		share := busy.work() / (busy.work() + timed.work()/timedFill)
-		border -= min(max(int(math.Ceil(share*float64(n))), n/8), n/2)
+		border -= min(max(int(math.Ceil(share*float64(n))), q.compilerCores()), n/2)
 	}
 	timed.cores, busy.cores = q.cores[:border], q.cores[border:]
 	return timed, busy
@@ -122,7 +130,7 @@ func (q queue) drain(ctx context.Context, jobs []*job) {
 		case timed.empty():
 			timed.cores, busy.cores = nil, q.cores
 		case busy.empty():
-			border := len(q.cores) - len(q.cores)/8 // the rest is for the compilers that tests start
+			border := len(q.cores) - q.compilerCores()
 			timed.cores, busy.cores = q.cores[:border], q.cores[border:]
 		}
 		for _, l := range []*lane{timed, busy} {
