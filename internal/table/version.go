@@ -54,11 +54,6 @@ const (
 // ClosedAt reports whether objects of epoch e can no longer be committed in epoch now.
 func (e Epoch) ClosedAt(now Epoch) bool { return now >= e+OpenEpochs }
 
-// Covers reports whether a write that a node took in epoch e may be committed from a pack of
-// another. A repeat that could take any later epoch could land after its name was forgotten.
-// FormatGuarded keeps names for longer, so package machine allows more there.
-func (e Epoch) Covers(pack Epoch) bool { return pack <= e+1 }
-
 // Kind is what a version did.
 type Kind uint8
 

@@ -344,6 +344,7 @@ func (c *clients) onCommitting(a *machine.Attempt) {
 	t := a.Caller.(*attempt)
 	if c.attempts[t.id] == t { // It has been uploaded again, so its earlier entry must never land.
 		c.watch.onAnswer(t, commit.Result{Outcome: commit.NotWritten})
+		c.counts[UploadedAgain]++
 		earlier := *t
 		earlier.outcome, c.attempts[t.id] = commit.NotWritten, &earlier
 	}
@@ -401,7 +402,9 @@ func (c *clients) answer(t *attempt, r commit.Result) {
 		}
 		c.watch.onConflict(w)
 	case commit.Unknown:
-		c.counts[Unknown]++
+		if c.counts[Unknown]++; w.landed == nil || r.Version != w.landed.landedIn {
+			c.counts[InDoubt]++
+		}
 		return
 	case commit.Forgotten:
 		c.counts[TooLate]++

@@ -49,7 +49,9 @@ const (
 	UploadMessages
 	HeartbeatWrites
 	TrialSwaps
-	SlowWrites // acknowledged after more than 250 ms
+	SlowWrites    // acknowledged after more than 250 ms
+	UploadedAgain // writes that outlasted their packs
+	InDoubt       // unknown outcomes, but for those of writes that have landed and lack only their stamps
 	// Only a load with alterations has these.
 	Alterations
 	Erasures
@@ -77,7 +79,7 @@ var counterNames = [counters]string{
 	"superseded", "columns", "refusals", "view-moved", "head-moved", "ticket-too-low", "epoch-closed", "late-swaps",
 	"lost-replies", "lookups", "deleted", "joins", "evictions", "turn-messages", "probes", "catalog-calls",
 	"backlogged", "ordered", "joint-swaps", "handovers", "overtaken-loads", "loaded-tables", "too-long", "unreadable", "puts", "packs",
-	"peer-uploads", "upload-messages", "heartbeat-writes", "trial-swaps", "slow-writes",
+	"peer-uploads", "upload-messages", "heartbeat-writes", "trial-swaps", "slow-writes", "uploaded-again", "in-doubt",
 	"alterations", "erasures", "names-taken", "stale",
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",

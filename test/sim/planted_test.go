@@ -105,7 +105,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			var caught atomic.Bool
 			play := func(seed uint64) {
 				o := options(seed)
-				o.Bug, o.Stamps = p.bug, p.rule == Stamped
+				o.Bug = p.bug
 				if caught.Load() {
 					return
 				}

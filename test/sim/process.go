@@ -126,16 +126,16 @@ func (w *world) start(h *host, name string) {
 	p := &process{world: w, host: h, id: w.rand.Uint64(), timerAt: upload.Never}
 	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)}
 	slack := uploads.SlowestGap()
-	if w.Stamps {
+	if !w.TrustCatalog {
 		slack *= 2
 	}
 	p.account.gate = admission.NewGate(slack)
 	p.writes = machine.New(machine.Config{
 		Commit: commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
 		Upload: uploads,
-		Random: w.rand.Uint64(), AwaitStamps: w.Stamps && w.Bug != NoWaitForStamp,
+		Random: w.rand.Uint64(), AwaitStamps: !w.TrustCatalog && w.Bug != NoWaitForStamp,
 	})
-	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name}, w.now)
+	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name, NewestFormat: table.NewestFormat()}, w.now)
 	h.process, h.destroyed = p, false
 	var tick func()
 	tick = func() {
@@ -281,8 +281,8 @@ func (p *process) carryOut(effect machine.Effect) {
 		if e.Err != nil {
 			e.Result.Outcome = commit.NotWritten
 		}
-		p.checkStamp(e)
 		p.clients.answer(e.Caller.(*attempt), e.Result)
+		p.checkStamp(e)
 	case machine.Committing:
 		for _, a := range e.Attempts {
 			p.clients.onCommitting(a)
@@ -364,9 +364,6 @@ func (p *process) onStatus(s member.Status) {
 		p.host.name, s.Self, s.View.ID, s.Isolated, s.NoCatalog, s.Slow)
 	if s.Slow && !p.status.Slow {
 		p.counts[SlowNodes]++
-	}
-	if p.Stamps {
-		s.View.Format = table.FormatGuarded
 	}
 	p.status = s
 	p.step(member.Changed{Status: s})

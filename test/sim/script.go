@@ -155,12 +155,13 @@ func (a *words) direct(verb string) bool {
 // found starts the first nodes. Unless cold, they are in a view from the start, which
 // spares large runs the joins.
 func (a *words) found(n int, cold bool) {
-	view := member.View{ID: 1, Issued: table.Incarnation(n)}
+	view := member.View{ID: 1, Issued: table.Incarnation(n), Format: table.NewestFormat()}
 	for i := range n {
 		h := a.addHost()
 		a.start(h, h.name)
-		view.Members = append(view.Members,
-			member.Member{Incarnation: table.Incarnation(i + 1), Process: h.process.id, Name: h.name, Address: h.name})
+		view.Members = append(view.Members, member.Member{
+			Incarnation: table.Incarnation(i + 1), Process: h.process.id, Name: h.name, Address: h.name, NewestFormat: view.Format,
+		})
 	}
 	if !cold {
 		a.catalog.install(view)

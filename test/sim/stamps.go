@@ -7,7 +7,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
-// stamps is what Options.Stamps adds to a run. The model's revision counts the swaps of all groups.
+// stamps is what the checks know of them. The model's revision counts the swaps of all groups.
 type stamps struct {
 	revision int64
 	ofGroup  [table.MaxGroups]int64
@@ -35,7 +35,7 @@ func (p *process) putPack(e upload.Put, body []byte) *object {
 
 func (p *process) checkStamp(a *machine.Attempt) {
 	landed, kind := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate, a.Change.Kind
-	if !p.Stamps || !landed || kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable {
+	if p.TrustCatalog || !landed || kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable {
 		return
 	}
 	if swap := p.stamps.ofTable[a.Table][a.Result.Version-1]; swap > p.stamps.durable {

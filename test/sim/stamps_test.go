@@ -4,12 +4,11 @@ package sim
 
 import "testing"
 
-// The other runs are those of --trust-catalog.
-func TestSeedsWithStamps(t *testing.T) {
+func TestSeedsWithATrustedCatalog(t *testing.T) {
 	t.Parallel()
 	onEveryCore(max(*seeds/4, 1), func(n uint64) {
 		o := options(*firstSeed + n)
-		o.Stamps = true
+		o.TrustCatalog = true
 		if _, err := Run(Draw(o.Seed), o); err != nil {
 			t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
 		}

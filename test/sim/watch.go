@@ -156,6 +156,9 @@ func (w *watch) noteTail(t *history) {
 }
 
 func (w *watch) onView(old, next member.View) {
+	if next.Format != table.NewestFormat() {
+		w.violate(Protocol, "view %d is at format %d, and not at the newest", next.ID, next.Format)
+	}
 	for _, m := range next.Members {
 		if _, known := old.Find(m.Incarnation); !known {
 			if int(m.Incarnation) < len(w.catalog.hostOf) {

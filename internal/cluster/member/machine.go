@@ -96,6 +96,7 @@ type Machine struct {
 	join      admission
 	pace      Pace
 	behindFor time.Duration // rises at each tick at which it is slower than its peers, and falls at every other
+	usualLag  time.Duration // like pace.Lag, but over several seconds
 	slowUntil time.Duration
 }
 

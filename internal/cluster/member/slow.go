@@ -40,6 +40,7 @@ func (m *Machine) isSlow() bool { return m.now < m.slowUntil }
 func (m *Machine) measure(late time.Duration) {
 	// An average, because one pause says little about the next moment.
 	m.pace.Lag += (min(late, longGap) - m.pace.Lag) / 4
+	m.usualLag += (min(late, TickInterval) - m.usualLag) / 64
 	var nearest time.Duration
 	for _, p := range m.peers {
 		if took := min(p.took, p.tookBefore); m.answeredWithin(p, freshFor) && (nearest == 0 || took < nearest) {
@@ -73,8 +74,9 @@ func (m *Machine) judgePace() {
 		}
 	}
 	// A heartbeat passes through more goroutines than a ping, and so waits for a CPU more often.
+	// A few ticks may be on time by chance, while the heartbeats still wait.
 	behind := m.slowerThanPeers(m.pace.Peer, func(theirs Pace) time.Duration { return theirs.Peer }) ||
-		m.slowerThanPeers(m.pace.Catalog-slowestFactor*m.pace.Lag, func(theirs Pace) time.Duration {
+		m.slowerThanPeers(m.pace.Catalog-slowestFactor*max(m.pace.Lag, m.usualLag), func(theirs Pace) time.Duration {
 			// A write that is slower than a read makes no node slow, since the catalog's disks may be
 			// slow for all. Nor does it show that a slow node has recovered.
 			if m.pace.Wrote && !theirs.Wrote && !m.isSlow() {

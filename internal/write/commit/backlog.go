@@ -73,10 +73,10 @@ type briefing struct {
 	briefed table.Incarnation // the youngest peer that this node has briefed in turn
 }
 
-// awaitsBriefing reports whether an older member should still speak. The release before briefs no one.
+// awaitsBriefing reports whether an older member should still speak.
 func (m *Machine) awaitsBriefing() bool {
 	b := &m.briefing
-	return m.view.ID == 0 || m.membership == active && m.view.Format.Allows(table.FormatGuarded) &&
+	return m.view.ID == 0 || m.membership == active &&
 		m.view.Members[0] != m.Self && slices.Contains(b.heard[:m.Groups], false) && m.since(b.joined) < patience
 }
 
@@ -92,7 +92,7 @@ func (m *Machine) brief() {
 	}
 	youngest := len(m.peers) - 1
 	for i := youngest; i >= 0 && m.peers[i] > max(m.Self, b.briefed); i-- {
-		if m.membership == active && m.view.Format.Allows(table.FormatGuarded) {
+		if m.membership == active {
 			m.each(func(g *group) { g.brief(m.peers[i]) })
 		}
 	}

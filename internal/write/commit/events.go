@@ -157,7 +157,6 @@ type Entry struct {
 	// version or a later one. So 0 never allows that, and 1 only for a stream that the table does not know.
 	ResumesBefore uint64
 	// ByConditions marks a delete whose origin has searched the rows below SearchedBelow. It lands only if the table has no other.
-	// An expiry has SearchedBelow too, unless its origin is of the release before, which goes by its own clock alone.
 	ByConditions  bool
 	SearchedBelow table.RowID
 	// Hold, unless it is 0, is how long a removal's origin may need to bring it up to date. See holds.go.

@@ -183,8 +183,6 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	switch _, end := asked.Rows.Bounds(); {
 	case asked.Seen > j.head.Version || end > j.head.Of(asked.Content).NextRow || asked.Large != (w.Write.File.Length > 0):
 		return refuse(Invalid)
-	case asked.Due > j.wall && w.SearchedBelow == 0 && !j.view.Format.Allows(table.FormatGuarded):
-		return ruling{action: block} // An older sender goes by its clock alone. A newer one has asked a majority, which ours must not overrule.
 	case j.tailIsFull(j.MaxTail, j.removals+1+len(w.Parts)):
 		return ruling{action: block} // The table's writes have been promised the last place in its tail.
 	case !j.index.removals.reserve(w, j.now):

@@ -48,7 +48,6 @@ func TestRulings(t *testing.T) {
 		"a column that exists":                {nil, addColumn, ColumnExists},
 		"a checkpoint past the head":          {nil, changing(table.Change{Kind: table.Checkpoint, Manifest: "m", Through: 2}), Invalid},
 		"rows that never were":                {nil, removing(table.Removal{Rows: table.RowRange(0, 1<<20), Seen: 1}), Invalid},
-		"rows that are not yet due":           {nil, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 1, Due: 1}), waits},
 		"too many rows for a record":          {nil, removing(table.Removal{Rows: scattered(0, 20_000), Seen: 1}), Outdated},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -204,18 +203,6 @@ func TestPartsCountTowardsASwapsSize(t *testing.T) {
 	r := newRig(t, Shared)
 	r.submit(r.writes(8, func(e *Entry) { e.Parts = slices.Repeat([]table.Write{{Name: e.Write.Name.Part(0), Rows: 1}}, 2048) })...)
 	r.check(len(r.land().Versions) < 8, "the catalog would refuse a swap of this size")
-}
-
-func TestAtFormat3AHoldersSlowClockHoldsUpOnlyAnOlderNodesExpiry(t *testing.T) {
-	for searchedBelow, want := range map[table.RowID]int{0: 0, 10: 1} {
-		r := newRig(t, Shared)
-		r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3}, Format: table.FormatShortRoots})
-		r.store(scans, scansRoot, appended(table.Write{Rows: 10}))
-		r.submit(r.write(scans, removing(table.Removal{Rows: table.RowRange(0, 1), Seen: 1, Due: 1}), func(e *Entry) { e.SearchedBelow = searchedBelow }))
-		if got := len(all[Swap](r.log)); got != want {
-			t.Errorf("an expiry that has searched below row %d makes %d swaps", searchedBelow, got)
-		}
-	}
 }
 
 func TestAHoldersSlowClockHoldsNoExpiryUp(t *testing.T) {

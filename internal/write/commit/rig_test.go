@@ -32,6 +32,10 @@ func newRig(t *testing.T, mode Mode) *rig {
 		names: noNames{}, holds: is[Answer], results: map[uint64]Result{},
 	}
 	r.do(ViewChanged{ID: 1, Members: []table.Incarnation{1, 2, 3}})
+	for g := range table.Group(r.Groups) {
+		r.do(Message{From: 1, Kind: Backlog, Group: g}) // A joiner waits to hear that there is none.
+	}
+	r.log = nil
 	return r
 }
 

@@ -12,9 +12,9 @@ import (
 )
 
 // newWriter is incarnation 1 with a write that it has taken in epoch 1. Its peer holds the turn.
-func newWriter(format table.Format) (*lone, *Attempt) {
+func newWriter() (*lone, *Attempt) {
 	l, status := newLone(), statusOf(1, 1, 2)
-	status.Status.View.Format, l.writes = format, hanging // The test answers first.
+	l.writes = hanging // The test answers first.
 	a := &Attempt{Entry: commit.Entry{Table: table.DefaultGroups, Change: table.Change{Kind: table.Append}}, Rows: []byte("rows")}
 	for _, event := range []Event{status, claim(2, 1), a} {
 		l.step(event)
@@ -53,17 +53,14 @@ func (l *lone) waitInTouch(d time.Duration) {
 // A starved origin takes a write in epoch 1, and its uploader names the pack after the epoch that it knows.
 func TestAWriteIsCommittedThoughItsOriginIsEpochsBehind(t *testing.T) {
 	for _, c := range []struct {
-		format    table.Format
 		pack      table.Epoch
 		committed bool
 	}{
-		{table.FormatGuarded, 2, true},
-		{table.FormatGuarded, 3, true},
-		{table.FormatGuarded, 1 + table.RequestEpochs, false},
-		{table.FormatShortRoots, 2, true},
-		{table.FormatShortRoots, 3, false}, // The release before may have forgotten its name.
+		{2, true},
+		{3, true},
+		{1 + table.RequestEpochs, false},
 	} {
-		l, a := newWriter(c.format)
+		l, a := newWriter()
 		if got := len(l.uploadIn(c.pack)) == 1; got != c.committed || errors.Is(a.Err, errNotStored) == got {
 			t.Errorf("%+v: committed is %v, with the error %v", c, got, a.Err)
 		}
@@ -71,8 +68,8 @@ func TestAWriteIsCommittedThoughItsOriginIsEpochsBehind(t *testing.T) {
 }
 
 func TestAWriteThatOutlastsItsPackStartsAnew(t *testing.T) {
-	outlast := func(format table.Format, meanwhile ...Event) (*lone, *Attempt, commit.Entry) {
-		l, a := newWriter(format)
+	outlast := func(meanwhile ...Event) (*lone, *Attempt, commit.Entry) {
+		l, a := newWriter()
 		first := l.uploadIn(1)[0]
 		l.waitInTouch(8 * time.Second)
 		for _, event := range append(meanwhile, commit.EpochSeen{Epoch: 1 + table.OpenEpochs}) {
@@ -83,21 +80,18 @@ func TestAWriteThatOutlastsItsPackStartsAnew(t *testing.T) {
 		return l, a, first
 	}
 
-	l, a, first := outlast(table.FormatGuarded)
+	l, a, first := outlast()
 	check(t, len(l.answered) == 0, "it is refused")
 	second := l.uploadIn(4)[0]
 	check(t, second.Epoch == 4 && second.Write.Attempt != first.Write.Attempt && second.Write.Name == second.Write.Attempt.Name(), "it is no new attempt")
 	l.hearOf(second, commit.Landed)
 	check(t, len(l.answered) == 1 && a.Result.Outcome == commit.Landed, "it is not acknowledged")
 
-	l, a, _ = outlast(table.FormatGuarded)
+	l, a, _ = outlast()
 	l.uploadIn(4)
 	l.waitInTouch(13 * time.Second)
 	check(t, a.Result.Outcome == commit.Unknown, "it has got a new deadline")
 
-	_, a, _ = outlast(table.FormatGuarded, commit.Message{From: 2, To: 1, Kind: commit.Backlog, Tables: []table.ID{table.DefaultGroups}})
+	_, a, _ = outlast(commit.Message{From: 2, To: 1, Kind: commit.Backlog, Tables: []table.ID{table.DefaultGroups}})
 	check(t, a.Result.Outcome == commit.Backlogged, "its client is not told that the table is full")
-
-	l, a, _ = outlast(table.FormatShortRoots)
-	check(t, len(l.answered) == 1 && a.Result.Outcome == commit.NotWritten, "it is repeated among nodes that may have forgotten its name")
 }

@@ -26,7 +26,7 @@ import (
 const (
 	// stampWait is how long an attempt waits for its stamp, before its outcome is called unknown.
 	stampWait = 10 * time.Second
-	// shortStampWait keeps the answers of a node that is cut off within 5 s of the cut.
+	// shortStampWait keeps the answers of a node that has lost its peers, the catalog or the store within 5 s of the loss.
 	shortStampWait = 1500 * time.Millisecond
 )
 
@@ -55,14 +55,12 @@ func (e *evidence) raiseStamp(epoch table.Epoch, swap int64) {
 	e.stamp = table.Position{Epoch: max(e.stamp.Epoch, epoch), Revision: max(e.stamp.Revision, swap)}
 }
 
-func (m *Machine) guarded() bool { return m.status.View.Format.Allows(table.FormatGuarded) }
-
 // answer gives an attempt its result, unless that must wait for a stamp. No client waits for the versions that maintenance makes.
 func (m *Machine) answer(a *Attempt) {
 	e, kind := &m.evidence, a.Change.Kind
 	landed := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
-	if !m.config.AwaitStamps || !m.guarded() || !landed || maintenance {
+	if !m.config.AwaitStamps || !landed || maintenance {
 		m.emit(a)
 	} else if e.swap <= e.logged {
 		m.release(unstamped{Attempt: a, swap: e.swap})
@@ -152,17 +150,18 @@ func (m *Machine) onDurable(object string) {
 	e.waiting = slices.Delete(e.waiting, 0, n)
 }
 
-// chaseStamps gives up on the attempts that have waited too long. If the others' requests
-// have all failed, or were not believed, this node makes the next one itself.
+// chaseStamps gives up on the attempts that have waited too long. If the others' requests have all failed,
+// or were not believed, this node makes the next one itself. Without the store, it can only ask its peers again.
 func (m *Machine) chaseStamps() {
-	e := &m.evidence
+	e, storeLost, limit := &m.evidence, m.store.state(m.now.Monotonic) == lost, stampWait
+	if storeLost || m.noQuorum() != nil {
+		limit = shortStampWait
+	}
 	for i := range e.waiting {
 		e.waiting[i].waited += member.TickInterval
 	}
 	e.waiting = slices.DeleteFunc(e.waiting, func(u unstamped) bool {
-		// These were not turned away at the door, as a write is, if the store had been lost already.
-		hopeless := (u.Stamp != 0 || u.Change.Kind == table.DropTable) && m.store.state(m.now.Monotonic) == lost
-		if u.waited < shortStampWait || u.waited < stampWait && !hopeless && m.noQuorum() == nil {
+		if u.waited < limit {
 			return false
 		}
 		u.Result.Outcome = commit.Unknown // The version stays, since it has landed.
@@ -170,6 +169,6 @@ func (m *Machine) chaseStamps() {
 		return true
 	})
 	if len(e.waiting) > 0 && e.uploads == 0 {
-		m.uploadNothing(true)
+		m.uploadNothing(!storeLost)
 	}
 }

@@ -10,17 +10,11 @@ import (
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
-func statusAt(format table.Format, self table.Incarnation, members ...table.Incarnation) member.Changed {
-	s := statusOf(self, members...)
-	s.Status.View.Format = format
-	return s
-}
-
 // forwarded is incarnation 1, which has forwarded a change to its peer, the holder.
-func forwarded(kind table.Kind, format table.Format) *lone {
+func forwarded(kind table.Kind) *lone {
 	l := newLone()
 	l.config.AwaitStamps = true
-	l.step(statusAt(format, 1, 1, 2))
+	l.step(statusOf(1, 1, 2))
 	l.step(claim(2, 1))
 	a := change()
 	a.Change.Kind = kind
@@ -68,7 +62,7 @@ func (l *lone) peerStores(request *upload.Message, stamp int64) {
 func TestAnAcknowledgmentWaitsForAStampOfItsSwap(t *testing.T) {
 	for _, kind := range []table.Kind{table.Append, table.Delete, table.Update, table.AddColumn, table.DropTable} {
 		for _, outcome := range []commit.Outcome{commit.Landed, commit.Duplicate} {
-			l := forwarded(kind, table.FormatGuarded)
+			l := forwarded(kind)
 			l.useThePeer()
 			l.hear(outcome)
 			request := l.lastRequest()
@@ -84,7 +78,7 @@ func TestAnAcknowledgmentWaitsForAStampOfItsSwap(t *testing.T) {
 }
 
 func TestAnEarlierStampDoesNotCountAndTheNodeThenStoresItsOwn(t *testing.T) {
-	l := forwarded(table.Append, table.FormatGuarded)
+	l := forwarded(table.Append)
 	l.useThePeer()
 	l.hear(commit.Landed)
 	l.peerStores(l.lastRequest(), 49)
@@ -98,29 +92,29 @@ func TestAnEarlierStampDoesNotCountAndTheNodeThenStoresItsOwn(t *testing.T) {
 }
 
 func TestOnlyWhatAClientTakesForSavedWaitsForAStamp(t *testing.T) {
-	refused, maintenance, old := forwarded(table.Append, table.FormatGuarded), forwarded(table.Checkpoint, table.FormatGuarded), forwarded(table.Append, table.FormatShortRoots)
-	trusting := forwarded(table.Append, table.FormatGuarded)
+	refused, maintenance := forwarded(table.Append), forwarded(table.Checkpoint)
+	trusting := forwarded(table.Append)
 	trusting.config.AwaitStamps = false
-	for l, outcome := range map[*lone]commit.Outcome{refused: commit.Stale, maintenance: commit.Landed, old: commit.Landed, trusting: commit.Landed} {
+	for l, outcome := range map[*lone]commit.Outcome{refused: commit.Stale, maintenance: commit.Landed, trusting: commit.Landed} {
 		l.hear(outcome)
 		check(t, len(l.answered) == 1 && l.lastRequest() == nil && len(logged[upload.Put](l)) == 0, "it waits, or costs a request")
 	}
 }
 
 func TestWithoutAStampNothingIsAcknowledged(t *testing.T) {
-	isolated := statusAt(table.FormatGuarded, 1, 1, 2)
+	isolated := statusOf(1, 1, 2)
 	isolated.Status.Isolated = true
 	for _, c := range []struct {
-		kind   table.Kind
-		cutOff bool
-	}{{table.Append, false}, {table.Append, true}, {table.DropTable, false}} {
-		l, wait := forwarded(c.kind, table.FormatGuarded), stampWait
-		l.writes = failing
+		kind              table.Kind
+		cutOff, storeLost bool
+	}{{table.Append, false, false}, {table.Append, true, false}, {table.Append, true, true}, {table.Append, false, true}, {table.DropTable, false, true}} {
+		l, wait := forwarded(c.kind), stampWait // Its store gives no pack a stamp.
+		if c.storeLost {
+			l.writes, wait = failing, shortStampWait
+		}
 		l.hear(commit.Landed)
 		if c.cutOff {
 			l.step(isolated)
-		}
-		if c.cutOff || c.kind == table.DropTable {
 			wait = shortStampWait
 		}
 		l.wait(wait - member.TickInterval)
@@ -131,8 +125,22 @@ func TestWithoutAStampNothingIsAcknowledged(t *testing.T) {
 	}
 }
 
+func TestANodeWithoutTheStoreAsksAPeerForItsStampAgain(t *testing.T) {
+	l := forwarded(table.Append)
+	l.writes = failing
+	for range 2 {
+		l.step(Probed{Probe: Probe{Write: true}, Err: errUnanswered})
+	}
+	l.useThePeer()
+	l.hear(commit.Landed)
+	l.peerStores(l.lastRequest(), 49)
+	l.wait(member.TickInterval)
+	l.peerStores(l.lastRequest(), 50)
+	check(t, len(l.answered) == 1 && l.answered[0].Result.Outcome == commit.Landed, "it tries only the store that it has lost")
+}
+
 func TestAStampWithoutTheLogServesReadsAndAcknowledgesNoVersion(t *testing.T) {
-	l := forwarded(table.Append, table.FormatGuarded)
+	l := forwarded(table.Append)
 	l.writes = hanging // This test gives the answers.
 	store := func(name string) {
 		l.wait(member.TickInterval)
@@ -158,7 +166,7 @@ func TestAStampWithoutTheLogServesReadsAndAcknowledgesNoVersion(t *testing.T) {
 }
 
 func TestAChangeThatIsNoSwapGetsAStampAndCommitsNothing(t *testing.T) {
-	l := forwarded(table.Append, table.FormatGuarded)
+	l := forwarded(table.Append)
 	l.useThePeer()
 	l.step(&Attempt{Stamp: 60})
 	request := l.lastRequest()
@@ -181,7 +189,7 @@ func TestAnUploaderStampsForMembersOnly(t *testing.T) {
 func TestMessagesTellOfTheLastSwapThatTheCatalogHasShown(t *testing.T) {
 	for _, answer := range []commit.Event{commit.Swapped{Swap: &table.Swap{}, LastSwap: 50}, commit.Loaded{Failed: true, LastSwap: 50}} {
 		l := newPair()
-		l.step(statusAt(table.FormatGuarded, 1, 1, 2))
+		l.step(statusOf(1, 1, 2))
 		l.step(Returned{Event: answer})
 		l.step(claim(2, 1))
 		check(t, logged[Send](l)[0].LastSwap == 50, "they do not")
@@ -190,7 +198,7 @@ func TestMessagesTellOfTheLastSwapThatTheCatalogHasShown(t *testing.T) {
 
 func TestAStampWithGapsLeavesTheAnswerToWaitForItsTablesLog(t *testing.T) {
 	for _, gaps := range []bool{false, true} {
-		l := forwarded(table.AddColumn, table.FormatGuarded)
+		l := forwarded(table.AddColumn)
 		l.hear(commit.Landed)
 		put, key := logged[upload.Put](l)[0], table.StampPrefix+table.Position{}.String()
 		if gaps {

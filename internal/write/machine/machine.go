@@ -289,10 +289,10 @@ func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
 	return durable
 }
 
-// covers reports whether an attempt may be committed from a pack of an epoch. From FormatGuarded on, a table
+// covers reports whether an attempt may be committed from a pack of an epoch. A table
 // keeps a name for table.RequestEpochs longer than a repeat may begin, so a write can spend some of those here.
 func (m *Machine) covers(a *Attempt, pack table.Epoch) bool {
-	return a.taken.Covers(pack) || m.guarded() && pack <= a.taken+table.RequestEpochs/2
+	return pack <= a.taken+table.RequestEpochs/2
 }
 
 // outlastedItsPack reports whether a write that is certain never to land could do so from a new pack.

@@ -59,7 +59,8 @@ func TestMessagesThatOvertakeTheirViewWaitForItWithinABound(t *testing.T) {
 		l.step(claim(2, 1))
 	}
 	l.step(statusOf(1, 1, 2))
-	check(t, len(logged[Send](l)) == maxEarlyMessages, "they are dropped, or have no bound")
+	acks := slices.DeleteFunc(logged[Send](l), func(s Send) bool { return s.Kind == commit.Backlog }) // It also briefs its peer.
+	check(t, len(acks) == maxEarlyMessages, "they are dropped, or have no bound")
 }
 
 func TestAnEarlierIncarnationIsForgottenAndItsMessagesToo(t *testing.T) {

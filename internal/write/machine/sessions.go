@@ -137,9 +137,7 @@ func (m *Machine) stepSession(s *Session, event commit.Event) {
 	for _, effect := range s.Step(m.now, event) {
 		switch e := effect.(type) {
 		case commit.Message:
-			if m.guarded() {
-				e.LastSwap = m.evidence.swap
-			}
+			e.LastSwap = m.evidence.swap
 			m.emit(Send{s.address(e.To), e})
 		case commit.Answer:
 			for _, r := range e.Results {
