@@ -111,6 +111,9 @@ func (m *Machine) onReturned(e Returned) {
 		m.reads.ended(read{e.Session, answer.Lookup.Table, answer.Lookup.Attempt}, answer.Undelivered)
 	case commit.Loaded:
 		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
+		if len(answer.Tables) > 0 { // It may be the first news that a write needs a new pack.
+			m.epoch = max(m.epoch, answer.Tables[0].Epoch)
+		}
 		if answer.Load.Whole && answer.Failed {
 			// It fails with the first request that does, which the catalog's client gives as long as the store's.
 			m.reads.findWanting(flight{waited: stalledAfter})
