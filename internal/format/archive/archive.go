@@ -133,6 +133,7 @@ func withChecksum(key string, object []byte) string {
 // checksumIn returns the one in a key from withChecksum.
 func checksumIn(key string) (checksum uint32, ok bool) {
 	_, digits, _ := strings.Cut(strings.TrimSuffix(path.Base(key), path.Ext(key)), "_c")
+	digits, _, _ = strings.Cut(digits, "_") // A manifest's range follows.
 	n, err := strconv.ParseUint(digits, 16, 32)
 	return uint32(n), err == nil
 }
@@ -189,7 +190,7 @@ func (a *Archive) Manifest(ctx context.Context, root table.Root) (*Manifest, err
 }
 
 // listsAnothers reports whether m has files of another table than the one under whose key it was found, as when the
-// wrong object has been put back. Its checksum does not show that, and garbage collection would delete the table's own files.
+// wrong object has been put back. The keys of earlier releases have no checksum to show that, and garbage collection would delete the table's own files.
 func listsAnothers(m *Manifest, key string) bool {
 	object := m.chunk
 	if len(m.Files) > 0 {
@@ -209,11 +210,11 @@ func (a *Archive) manifest(ctx context.Context, key string, mayHaveChunk bool) (
 		if !ok {
 			return nil, fmt.Errorf("%s: %w: it is not the key of a manifest", key, ErrDamaged)
 		}
-		blocks, err := a.read(ctx, key, offset, length)
+		block, err := a.readLast(ctx, key, offset, length)
 		if err != nil {
 			return nil, err
 		}
-		m, err := table.Unmarshal(blocks[0], manifestFromProto)
+		m, err := table.Unmarshal(block, manifestFromProto)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", key, err)
 		}
@@ -247,7 +248,7 @@ func (a *Archive) save(ctx context.Context, m *Manifest, newKey func() string, k
 	offset := len(m.unsaved)
 	object := append(m.unsaved[:offset:offset], table.Marshal(m.proto())...)
 	seal(&object, offset)
-	key := manifestKey(newKey(), offset, len(object)-offset)
+	key := manifestKey(withChecksum(newKey(), object), offset, len(object)-offset)
 	if err := a.store.Put(ctx, key, object); err != nil {
 		return "", err
 	}
@@ -256,7 +257,7 @@ func (a *Archive) save(ctx context.Context, m *Manifest, newKey func() string, k
 	return key, nil
 }
 
-// manifestKey puts the manifest's range into its object's key, as in EPOCH-RANDOM_9000_700.manifest.
+// manifestKey puts the manifest's range into its object's key, as in EPOCH-RANDOM_c0123abcd_9000_700.manifest.
 // So a reader fetches the manifest alone, with one request, and so can a restore that has
 // only a listing.
 func manifestKey(key string, offset, length int) string {

@@ -25,6 +25,29 @@ func TestAnotherTablesManifestIsDamage(t *testing.T) {
 	}
 }
 
+// Two checkpoints that race have the same table, the same version and often the same size.
+func TestTheManifestOfARivalCheckpointIsDamage(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	var keys [2]string
+	for i := range keys {
+		m := &Manifest{Through: 1, Files: []table.DataFile{{Object: table.NewObjectKey(1, table.DataFolder, 1, "parquet")}}}
+		keys[i] = must(f.Save(ctx, m, func() string { return table.NewObjectKey(1, "manifests", 1, "manifest") }))
+	}
+	rival := must(f.spy.Get(ctx, keys[1], 0, -1))
+	ofEarlierRelease := manifestKey(table.NewObjectKey(1, "manifests", 1, "manifest"), 0, len(rival))
+	_ = f.spy.Put(ctx, keys[0], rival)
+	_ = f.spy.Put(ctx, ofEarlierRelease, rival)
+	f.restart()
+	if _, err := f.Manifest(ctx, table.Root{Manifest: keys[0]}); !errors.Is(err, ErrDamaged) {
+		t.Errorf("under the winner's key: %v", err)
+	}
+	for _, key := range []string{keys[1], ofEarlierRelease} {
+		if _, err := f.Manifest(ctx, table.Root{Manifest: key}); err != nil {
+			t.Errorf("under %s: %v", key, err)
+		}
+	}
+}
+
 // misplace archives the same number of names in two tables, and puts the other's object in the place of own's.
 func misplace(t *testing.T, n int, compacted bool, name func(id, i int) table.Name) (own *fixture, snap table.Snapshot) {
 	own, other, ctx := newFixture(t), newFixture(t), t.Context()
