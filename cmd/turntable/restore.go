@@ -9,20 +9,23 @@ import (
 	"os"
 	"path/filepath"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/maintain/backup"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store/packs"
 )
 
 func restoreCommand() *cobra.Command {
 	var (
-		flags   backendFlags
-		options backup.Options
-		asJSON  bool
-		take    bool
+		flags    backendFlags
+		options  backup.Options
+		asJSON   bool
+		take     bool
+		failedAt string
 	)
 	cmd := &cobra.Command{
 		Use:   "restore [FILE]",
@@ -34,13 +37,18 @@ func restoreCommand() *cobra.Command {
 			"If that would lose or undo anything, it names each loss, changes nothing, and fails. With --accept-loss it\n" +
 			"goes on: it keeps every row that still has a copy and a known place, and copies what it leaves out to the\n" +
 			"store's set-aside/ folder. That is also how to give up a lost object, so that its table works again.\n\n" +
+			"It says how new the stores' evidence is. Without the catalog, an old snapshot of a store looks like the real one,\n" +
+			"so it asks for --failed-at unless the stores can show that they have been running since nodes used them.\n\n" +
 			"Pack stores must all answer. Give --pack-stores if one is lost, or has another address.\n" +
 			"To rehearse, use a copy of the store, and copies of the pack stores.\n\n" +
 			"It names each retention rule, and turns it off until you confirm it with `turntable retain`.",
 		Example: "  turntable restore catalog.backup --dir ./turntable-data\n" +
-			"  turntable restore catalog.backup --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
+			"  turntable restore catalog.backup --failed-at 2027-01-08T14:05:00Z --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
 		Args: cobra.MaximumNArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if options.FailedAt, err = parseFailedAt(failedAt, time.Now()); err != nil {
+				return err
+			}
 			var saved *backup.Backup
 			for _, path := range args {
 				file, err := os.ReadFile(path)
@@ -66,6 +74,7 @@ func restoreCommand() *cobra.Command {
 			}
 			defer at.close()
 			options.PackStores, options.EmptyPackStores = at.enlistPackStores, at.countEmptyPackStores
+			options.Traces, options.OwnStores = at.lastTraces, isLocal
 			if !isLocal { // A local cluster's stores are all in its directory, and have other ports each time.
 				options.PackStores = func(ctx context.Context, cluster, setting string) ([]byte, error) {
 					return at.enlistOwnPackStores(ctx, cluster, setting, take)
@@ -98,10 +107,33 @@ func restoreCommand() *cobra.Command {
 	// Lets a restore go on that would be refused, which is no gain to measure. Off because a second cluster on the same pack stores deletes
 	// the first one's packs. Give it if the main store has moved or been replaced (journal/r4-30-restore-took-the-wrong-pack-stores.md).
 	cmd.Flags().BoolVar(&take, "take-pack-stores", false, "use the pack stores although nodes have last used them with a --store at another address")
+	cmd.Flags().StringVar(&failedAt, "failed-at", "", "when the cluster failed or was stopped: a `time` such as 2027-01-08T14:05:00Z, or how long ago, such as 25m")
 	registerGroups(cmd.Flags(), &options.Groups)
 	options.Groups, cmd.Flag("groups").Usage = 0, "how many turns the tables are divided among, the same as on all nodes (default: as before)"
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// parseFailedAt returns the zero time if the flag was not given.
+func parseFailedAt(value string, now time.Time) (time.Time, error) {
+	if value == "" {
+		return time.Time{}, nil
+	}
+	at, err := time.Parse(time.RFC3339, value)
+	if ago, notDuration := time.ParseDuration(value); notDuration == nil {
+		at, err = now.Add(-ago), nil
+	}
+	if err != nil || at.After(now) {
+		return time.Time{}, fmt.Errorf("--failed-at must be a past time with its zone, such as 2027-01-08T14:05:00Z, or how long ago, such as 25m, and not %q", value)
+	}
+	return at, nil
+}
+
+func (at *backends) lastTraces(ctx context.Context, packStores string) (traces backup.Traces, err error) {
+	if traces.Main, err = rollback.LastTrace(ctx, at.main); err == nil {
+		traces.PackStores, err = at.packs.LastTrace(ctx, packStores)
+	}
+	return traces, err
 }
 
 // packStoreURLs returns those that were given, or else those of the cluster's setting.
@@ -207,11 +239,17 @@ func printRestored(w io.Writer, report *backup.Report) error {
 			fmt.Fprintf(columns, "\nNote: %s No node had used it.\n", f)
 		}
 	}
+	for _, e := range report.Evidence {
+		if e.Doubt == "" {
+			fmt.Fprintf(columns, "\nNote: %s\n", e)
+		}
+	}
 	for _, loss := range report.Losses() {
 		fmt.Fprintf(columns, "\nWARNING: %s\n", loss)
 	}
 	if report.SetAside != "" {
-		fmt.Fprintf(columns, "\nWhat was left out is copied to %s in the store. Delete that folder once you are done with it: erasure does not.\n", report.SetAside)
+		fmt.Fprintf(columns, "\nWhat was left out is copied to %s in the store. Copy what you need from there soon:\n"+
+			"nodes delete it after about an eighth of --erase-within, which is 21 hours by default.\n", report.SetAside)
 	}
 	for _, name := range report.Revoked {
 		fmt.Fprintf(columns, "\nThe token %s of the backup has since been revoked, and stays so.\n", name)

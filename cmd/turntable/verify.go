@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/maintain/verify"
 )
@@ -41,9 +43,14 @@ func verifyCommand() *cobra.Command {
 				fmt.Fprintln(cmd.ErrOrStderr(), "could not check whether the catalog is older than the store:", older)
 				older = nil
 			}
-			var unreadable error
+			var overdue, unreadable error
 			reports := verify.Tables(cmd.Context(), at.catalog, at.store, names)
 			if len(names) == 0 {
+				timing, err := at.catalog.Timing(cmd.Context())
+				if err != nil {
+					return err
+				}
+				overdue = verify.SetAside(cmd.Context(), at.store, cmp.Or(timing.EraseWithin, maintain.DefaultEraseWithin))
 				all, err := at.catalog.Tables(cmd.Context())
 				if errors.Is(err, catalog.ErrUnreadable) {
 					unreadable = err // The other tables are checked first.
@@ -69,9 +76,9 @@ func verifyCommand() *cobra.Command {
 				}
 			}
 			if damaged > 0 {
-				return errors.Join(fmt.Errorf("found problems in %d of %d tables", damaged, checked), unreadable, older)
+				return errors.Join(fmt.Errorf("found problems in %d of %d tables", damaged, checked), unreadable, older, overdue)
 			}
-			return errors.Join(unreadable, older)
+			return errors.Join(unreadable, older, overdue)
 		},
 	}
 	flags.register(cmd.Flags())

@@ -114,8 +114,22 @@ const TokenNamesPrefix, NamespacesPrefix = "names/tokens/", "names/namespaces/"
 // catalog's Position. So a restore from an earlier backup, or from none, looks for the packs in the right place.
 const PackMovesPrefix = "pack-moves/"
 
-// SetAsidePrefix holds copies of what a restore has left out. Nothing reads them, and only an operator deletes them.
+// MainStoreSettings starts the catalog's setting for each address at which nodes with pack stores have had the main store since the last restore.
+const MainStoreSettings = "main-stores/"
+
+// SetAsidePrefix holds copies of what a restore has left out. Only an operator reads them.
 const SetAsidePrefix = "set-aside/"
+
+// SetAsideFolder holds the copies of the restore of one epoch, under their own keys. Garbage collection deletes them in time for erasure.
+func SetAsideFolder(restore Epoch) string {
+	return fmt.Sprintf("%srestore-%d/", SetAsidePrefix, restore)
+}
+
+// SetAsideIn returns the epoch of a key in a SetAsideFolder. Earlier releases named their folders otherwise, and promised to leave them alone.
+func SetAsideIn(key string) (restore Epoch, ok bool) {
+	_, err := fmt.Sscanf(key, SetAsidePrefix+"restore-%d/", &restore)
+	return restore, err == nil
+}
 
 // NewObjectKey names a new object of a table, such as tables/17/data/EPOCH-RANDOM.parquet.
 // No key is ever written with two different contents.

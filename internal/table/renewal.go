@@ -17,6 +17,9 @@ type Renewal struct {
 // RenewalSetting is the catalog's setting that has a table's last Renewal.
 func RenewalSetting(id ID) string { return fmt.Sprint("renewal/", id) }
 
+// AncestrySetting is the catalog's setting that says from which of a table's versions each restore went on. Only a restore reads it.
+func AncestrySetting(id ID) string { return fmt.Sprint("ancestry/", id) }
+
 // ParseRenewal returns the zero Renewal for a setting that is absent or damaged.
 func ParseRenewal(setting []byte) (r Renewal) {
 	if json.Unmarshal(setting, &r) != nil {

@@ -108,6 +108,9 @@ func (s *Server) get(c *call) error {
 	}
 	header := c.w.Header()
 	header["ETag"] = []string{etag(o.Info)}
+	if c.r.Header[store.SinceStartHeader] != nil && o.Modified >= s.started.UnixNano() {
+		header.Set(store.SinceStartHeader, "true")
+	}
 	header["Last-Modified"] = []string{modified(o.Info).Format(http.TimeFormat)}
 	header["Content-Type"] = []string{"application/octet-stream"}
 	header["Accept-Ranges"] = []string{"bytes"}

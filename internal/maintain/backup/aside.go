@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"io"
 
 	"golang.org/x/sync/errgroup"
@@ -17,11 +16,15 @@ const (
 	copyBytes    = 8 << 20 // in one request
 )
 
-// setAside copies what the restore leaves out to where garbage collection does not look, and returns that folder.
+// setAside copies what the restore leaves out to where it stays until erasure needs it gone, and returns that folder, if any.
 // The objects of a table that is left out as a whole need no copy, since garbage collection leaves them alone.
-func (r *roller) setAside(ctx context.Context, all []restored, packs []string) (string, error) {
+func (r *roller) setAside(ctx context.Context, all []restored, packs []pack) (string, error) {
+	keys, err := r.worthKeeping(ctx, packs)
+	if err != nil {
+		return "", err
+	}
 	sizes, left, kept := map[string]int64{}, places{}, places{}
-	for _, key := range packs {
+	for _, key := range keys {
 		sizes[key] = -1
 	}
 	for _, result := range all {
@@ -35,6 +38,13 @@ func (r *roller) setAside(ctx context.Context, all []restored, packs []string) (
 			continue
 		}
 		kept.add(t.Tail)
+		logged := places{} // These packs may be all that is left of a lost data file.
+		for _, run := range t.log.runs {
+			logged.add(run.records)
+		}
+		for key := range logged {
+			sizes[key] = -1
+		}
 		listed := map[string]bool{}
 		for object := range t.manifest.Objects() {
 			listed[object] = true
@@ -62,7 +72,10 @@ func (r *roller) setAside(ctx context.Context, all []restored, packs []string) (
 		}
 	}
 
-	folder := fmt.Sprintf("%s%d/", table.SetAsidePrefix, r.epoch)
+	if len(sizes) == 0 && r.sources.present == nil {
+		return "", nil
+	}
+	folder := table.SetAsideFolder(r.epoch)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(copiesAtOnce)
 	if present := r.sources.present; present != nil {

@@ -8,7 +8,8 @@
 // a restore on another copy of the store is passed over (lineage.go).
 //
 // A restore first only reads. It chooses each table's newest state (roll.go), and looks in the store for all
-// that this would leave out (table.go, notes.go, deletes.go, packs.go). If there is anything, it stops there
+// that this would leave out (table.go, notes.go, deletes.go, packs.go), and asks how new the store is (evidence.go).
+// If anything is missing, it stops there
 // unless the operator accepts the loss. Then it sets aside what it leaves out (aside.go), gives up just the lost
 // rows (repair.go), and fills the catalog.
 package backup

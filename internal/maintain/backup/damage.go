@@ -46,7 +46,7 @@ func (d *damage) lose(format string, args ...any) {
 func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 	t.manifest, t.strays = t.manifest.Clone(), map[string]table.RowSet{}
 	if from.rebuilt {
-		if err := r.adoptFiles(ctx, t, t.lastBefore(from.saved)); err != nil {
+		if err := r.adoptFiles(ctx, t, r.lastBefore(t.stock, from.saved)); err != nil {
 			return err
 		}
 	}
@@ -176,13 +176,12 @@ func (r *roller) findLostWrites(ctx context.Context, t *rolled) error {
 	var mu sync.Mutex
 	t.lostWrites = map[table.File]bool{}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(requestsAtOnce)
 	for i := range t.Tail {
 		for _, w := range t.Tail[i].Writes {
 			if w.File.Length == 0 {
 				continue
 			}
-			group.Go(func() error {
+			r.goRead(ctx, group, w.File.Length, func() error {
 				if lost, err := r.archive.IsLost(ctx, w.File); !lost {
 					return err
 				}
@@ -219,16 +218,16 @@ func (r *roller) findLostWrites(ctx context.Context, t *rolled) error {
 
 // standIn makes up for the lost manifest of a saved table, from the tail that follows it and the last one before it.
 // That gives all but the history, and what the versions in between added and removed. See adoptFiles.
-func (s *stock) standIn(saved *table.Snapshot) *archive.Manifest {
-	return s.lastBefore(saved).StandIn(saved)
+func (r *roller) standIn(s *stock, saved *table.Snapshot) *archive.Manifest {
+	return r.lastBefore(s, saved).StandIn(saved)
 }
 
 // lastBefore returns the newest usable manifest before that of a saved table, or an empty one.
-func (s *stock) lastBefore(saved *table.Snapshot) *archive.Manifest {
-	next, m := &saved.Tail[0], &archive.Manifest{}
+func (r *roller) lastBefore(s *stock, saved *table.Snapshot) *archive.Manifest {
+	next, m, ancestry := &saved.Tail[0], &archive.Manifest{}, r.sources.ancestryOf(saved)
 	for _, earlier := range s.manifests {
 		if earlier.Through < saved.Root.Through && earlier.Through > m.Through && !next.Ticket.Less(earlier.Head.Ticket) &&
-			restoredIn(earlier.Head.Ticket.Incarnation) == restoredIn(next.Ticket.Incarnation) && !slices.ContainsFunc(earlier.RowLists(), s.lacks) {
+			ancestry.leadsTo(earlier.Head, next.Head()) && !slices.ContainsFunc(earlier.RowLists(), s.lacks) {
 			m = earlier
 		}
 	}

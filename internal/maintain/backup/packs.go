@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 
@@ -20,11 +19,18 @@ import (
 
 // A write that came after both the backup and its table's last checkpoint is in the version log, unless that is off or
 // has lost its end. Then it has left nothing but its rows in a pack.
-// A pack does not say whose rows it has, and the history does not say in which pack a write was. So a restore counts: if
-// the packs from some epoch on have more rows than the restored tables got from that epoch on, the rest may have been
-// acknowledged. They may also be a repeat, or a write that failed, and then the restore is refused without cause.
+// Tails and the log say where their writes are, so a pack that they fill is not read at all. But a pack does not say whose
+// rows it has, and the history does not say in which pack a write was. So for the other packs a restore counts: if those
+// from some epoch on have more rows than the restored tables got from that epoch on, the rest may have been acknowledged.
+// They may also be a repeat, or a write that failed, and then the restore is refused without cause.
 
-const packsAtOnce = 32
+const (
+	// packsAtOnce bounds the small reads from packs. At 25 ms each, that is about the 5,500 a second that S3 allows a prefix.
+	packsAtOnce     = 128
+	packBytesAtOnce = 256 << 20
+	// packsInARound are read before any is counted. Each round waits for its slowest read.
+	packsInARound = 16 * packsAtOnce
+)
 
 // ListPacks returns Backup.Packs for a backup that is about to be taken, so that a restore need not suspect the repeats and
 // the failed writes from before it. It returns nil if the store has seen more than the catalog has, whose packs it must suspect.
@@ -62,23 +68,33 @@ func ListPacks(ctx context.Context, c *catalog.Client, s store.Store) (map[uint6
 type pack struct {
 	key string
 	table.Position
+	rowBytes int64 // its size without its part of the log, or 0 if it is known only by a salvaged write
 }
 
-// lostPacks returns all such packs, unless the restored tables account for every row in them.
-func (r *roller) lostPacks(ctx context.Context, all []restored) (keys []string, _ error) {
+// isFilledBy reports whether some files, which are in order, leave no room in p for another.
+func (p pack) isFilledBy(files []table.File) bool {
+	var at int64
+	for _, f := range files {
+		if f.Offset <= at {
+			at = max(at, f.Offset+f.Length)
+		}
+	}
+	return at >= p.rowBytes
+}
+
+// lostPacks returns all such packs that known writes do not fill, unless the restored tables account for every row in them.
+func (r *roller) lostPacks(ctx context.Context, all []restored) ([]pack, error) {
 	packs, err := r.laterPacks(ctx)
 	if err != nil || len(packs) == 0 {
 		return nil, err
 	}
-	placed, landed, err := r.landedRows(ctx, all, packs[0].Epoch)
-	if err != nil {
+	var landed archivedRows
+	if r.placed, landed, err = r.landedRows(ctx, all, packs[0].Epoch); err != nil {
 		return nil, err
 	}
-	for _, p := range packs {
-		keys = append(keys, p.key)
-	}
+	packs = slices.DeleteFunc(packs, func(p pack) bool { return p.isFilledBy(r.placed.in(p.key)) })
 	seen := copies{}
-	for key, files := range placed {
+	for key, files := range r.placed {
 		here := copies{}
 		for _, f := range files {
 			seen.isNew(here, key, f.Checksum)
@@ -86,33 +102,47 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) (keys []string, 
 	}
 	var uploaded int64
 	slices.Reverse(packs) // What is lost is the newest, so this seldom reads far.
-	for some := range slices.Chunk(packs, packsAtOnce) {
-		bodies, err := r.readPacks(ctx, some)
-		if archive.IsDamage(err) {
-			return keys, nil
-		} else if err != nil {
+	for some := range slices.Chunk(packs, packsInARound) {
+		rests, err := r.readRests(ctx, some)
+		if err != nil {
 			return nil, err
 		}
 		for i, p := range some {
-			files, ok := rows.SplitPack(without(bodies[i], placed.in(p.key)))
-			if !ok {
-				return keys, nil
-			}
 			here := copies{}
-			for _, f := range placed[p.key] {
+			for _, f := range r.placed[p.key] {
 				seen.isNew(here, p.key, f.Checksum)
 			}
-			for _, f := range files {
-				if seen.isNew(here, p.key, table.Checksum(f.Bytes)) || landed.alike[f.Records] {
-					uploaded += f.Records
+			for _, b := range rests[i].batches {
+				if seen.isNew(here, p.key, b.checksum) || landed.alike[b.records] {
+					uploaded += b.records
 				}
 			}
-			if uploaded > landed.since(p.Epoch) {
-				return keys, nil
+			if rests[i].damaged || uploaded > landed.since(p.Epoch) {
+				return packs, nil
 			}
 		}
 	}
 	return nil, nil
+}
+
+// worthKeeping returns the keys of those packs that have anything but restored writes and copies of them.
+func (r *roller) worthKeeping(ctx context.Context, packs []pack) (keys []string, _ error) {
+	rests, err := r.readRests(ctx, packs)
+	if err != nil {
+		return nil, err
+	}
+	kept := map[fingerprint]bool{}
+	for _, files := range r.placed {
+		for _, f := range files {
+			kept[fingerprint{f.Length, f.Checksum}] = true
+		}
+	}
+	for i, rest := range rests {
+		if packs[i].rowBytes == 0 || rest.damaged || slices.ContainsFunc(rest.batches, func(b batch) bool { return !kept[b.fingerprint] }) {
+			keys = append(keys, packs[i].key)
+		}
+	}
+	return keys, nil
 }
 
 // copies tells a write from a copy of it. A slow upload is sent again in another pack of the same node, which is named after
@@ -141,7 +171,11 @@ func (r *roller) laterPacks(ctx context.Context) (packs []pack, _ error) {
 			return nil, err
 		}
 		if position, later := r.isLater(o.Key); later && o.Size > 0 {
-			packs = append(packs, pack{o.Key, position})
+			p := pack{o.Key, position, o.Size}
+			if end, ok := table.LogOffset(o.Key); ok {
+				p.rowBytes = end
+			}
+			packs = append(packs, p)
 		}
 	}
 	return packs, nil
@@ -156,7 +190,7 @@ func (r *roller) isLater(key string) (position table.Position, later bool) {
 
 // addLostCopies adds to some packs the later ones from which a write was salvaged that no restored tail has. Such
 // a pack may be gone, so it can't be counted. But only a write that has landed gets a copy, which goes soon after its checkpoint.
-func (r *roller) addLostCopies(ctx context.Context, all []restored, packs []string) ([]string, error) {
+func (r *roller) addLostCopies(ctx context.Context, all []restored, packs []pack) ([]pack, error) {
 	placed, lost := places{}, map[string]bool{}
 	for _, result := range all {
 		if result.table != nil {
@@ -172,25 +206,62 @@ func (r *roller) addLostCopies(ctx context.Context, all []restored, packs []stri
 			lost[f.Object] = true
 		}
 	}
-	for _, key := range packs {
-		delete(lost, key)
+	for _, p := range packs {
+		delete(lost, p.key)
 	}
-	return slices.AppendSeq(packs, maps.Keys(lost)), nil
+	for key := range lost {
+		packs = append(packs, pack{key: key})
+	}
+	return packs, nil
 }
 
-func (r *roller) readPacks(ctx context.Context, packs []pack) ([][]byte, error) {
-	bodies := make([][]byte, len(packs))
+// rest describes what a pack has besides the writes in roller.placed.
+type rest struct {
+	batches []batch
+	damaged bool
+}
+
+type batch struct {
+	fingerprint
+	records int64
+}
+
+type fingerprint struct {
+	length   int64
+	checksum uint32
+}
+
+func (r *roller) readRests(ctx context.Context, packs []pack) ([]rest, error) {
+	rests := make([]rest, len(packs))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, p := range packs {
-		group.Go(func() (err error) {
-			bodies[i], err = r.store.Get(ctx, p.key, 0, -1)
-			if end, ok := table.LogOffset(p.key); ok {
-				bodies[i] = bodies[i][:min(end, int64(len(bodies[i])))]
+		r.goRead(ctx, group, p.rowBytes, func() error {
+			body, err := r.store.Get(ctx, p.key, 0, -1)
+			if err != nil && !archive.IsDamage(err) {
+				return err
 			}
-			return err
+			files, ok := rows.SplitPack(without(body[:min(p.rowBytes, int64(len(body)))], r.placed.in(p.key)))
+			rests[i].damaged = err != nil || !ok
+			for _, f := range files {
+				rests[i].batches = append(rests[i].batches, batch{fingerprint{int64(len(f.Bytes)), table.Checksum(f.Bytes)}, f.Records})
+			}
+			return nil
 		})
 	}
-	return bodies, group.Wait()
+	return rests, group.Wait()
+}
+
+// goRead starts a read of so many bytes from a pack, once the reads for all tables together leave room for it.
+func (r *roller) goRead(ctx context.Context, group *errgroup.Group, size int64, read func() error) {
+	weight := min(max(size, packBytesAtOnce/packsAtOnce), packBytesAtOnce)
+	canceled := r.reading.Acquire(ctx, weight)
+	group.Go(func() error {
+		if canceled != nil {
+			return canceled
+		}
+		defer r.reading.Release(weight)
+		return read()
+	})
 }
 
 // without returns a pack without some of its files, which are in order.
@@ -224,16 +295,19 @@ type archivedRows struct {
 	digests map[uint64]bool
 }
 
-func (a archivedRows) add(epoch table.Epoch, w *table.Write) {
+func (a archivedRows) add(epoch table.Epoch, w *table.Write, placed bool) {
 	n := w.Rows + w.Rejects
-	if a.countsByEpoch[epoch] += n; n > 0 && a.digests[w.Digest] {
+	if !placed {
+		a.countsByEpoch[epoch] += n
+	}
+	if n > 0 && a.digests[w.Digest] {
 		a.alike[n] = true
 	}
 	a.digests[w.Digest] = true
 }
 
-// landedRows returns where the writes of the restored tails are, and counts the rows
-// of the archived versions that may have come from packs of an epoch or a later one.
+// landedRows returns where the restored writes are, as far as tails and the log tell, and counts
+// the rows of the other archived versions that may have come from packs of an epoch or a later one.
 func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (places, archivedRows, error) {
 	placed, taken := places{}, map[table.ID]uint64{}
 	landed := archivedRows{countsByEpoch{}, map[int64]bool{}, map[uint64]bool{}}
@@ -252,14 +326,28 @@ func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epo
 			if err != nil {
 				return nil, landed, err
 			}
+			logged := t.loggedAs(&record)
+			placed.add(logged)
 			for _, w := range record.Writes {
 				if w.Name.Kind != table.ByPart {
-					landed.add(record.Epoch, &w)
+					landed.add(record.Epoch, &w, logged != nil)
 				}
 			}
 		}
 	}
 	return placed, landed, nil
+}
+
+// loggedAs returns the log's copy of an archived record, or none. Only that copy says where its writes were.
+func (t *rolled) loggedAs(archived *table.Record) []table.Record {
+	for _, run := range t.log.runs {
+		if first := run.records[0].Version; first <= archived.Version && archived.Version-first < uint64(len(run.records)) {
+			if found := run.records[archived.Version-first:][:1]; found[0].Head() == archived.Head() {
+				return found
+			}
+		}
+	}
+	return nil
 }
 
 // archivedSince yields those of t's archived records above after that may be of an epoch or a later one.

@@ -3,11 +3,31 @@ package backup
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
 )
+
+// Nodes wait for the copies, and a busy cluster has tens of thousands of recent packs.
+func TestOnlyPacksWithUnknownRowsAreSetAside(t *testing.T) {
+	r := newRunning(t, openCatalog(t))
+	r.append(0)
+	r.checkpoint(0)
+	r.swap()
+	original := r.append(0)
+	body, err := r.store.Get(t.Context(), original, 0, -1)
+	must(t, err)
+	must(t, r.store.Put(t.Context(), original+"-hedged", body))
+	neverLanded := r.write(1)[0]
+	r.crash()
+	report := r.restore(beforeTheTable, true)
+	r.hasAllBut(neverLanded)
+	if copies := r.keys(table.SetAsidePrefix); !slices.Equal(copies, []string{report.SetAside + neverLanded}) {
+		t.Errorf("it has set aside %v", copies)
+	}
+}
 
 // A hedged upload leaves copies of one write, and clients may also send equal writes at the same moment.
 func TestEqualWritesAreNotTakenForCopiesOfOne(t *testing.T) {

@@ -13,9 +13,11 @@ type Report struct {
 	Tables  []Outcome    `json:"tables"` // in order of name
 	LeftOut []LeftOut    `json:"left_out,omitempty"`
 	Format  table.Format `json:"format"`
+	// Evidence says how new the stores are.
+	Evidence []Evidence `json:"evidence,omitempty"`
 	// FormatRaised says that only the store knew of that format, so the release before is now refused.
 	FormatRaised bool `json:"format_raised,omitempty"`
-	// LostPacks counts the packs that are newer than the backup, if some of their rows are in no checkpoint.
+	// LostPacks counts the packs that are newer than the backup, and may have rows that no restored table has.
 	LostPacks int `json:"lost_packs,omitempty"`
 	// EmptyPackStores counts those that are empty or no longer the cluster's, if they are enough to have had all copies of writes after the backup.
 	EmptyPackStores int `json:"empty_pack_stores,omitempty"`
@@ -89,6 +91,7 @@ func (f Foreign) String() string {
 
 // Losses describes all that clients may have been told was saved, and that the restore leaves out or undoes.
 func (r *Report) Losses() (losses []string) {
+	losses = r.doubts()
 	for _, f := range r.Foreign {
 		if f.Used {
 			losses = append(losses, f.String()+" Whatever clients did with that copy is left out, and this store's own history is kept. Check --store.")

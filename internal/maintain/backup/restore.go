@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,7 +23,8 @@ const (
 	incarnationsPerEpoch = table.IncarnationsPerEpoch
 	// publicationSettings point at Iceberg metadata, which is made again when a table is loaded.
 	publicationSettings = "iceberg/"
-	tablesAtOnce        = 8
+	// A survey mostly waits for small reads, while a repair holds rows in memory.
+	surveysAtOnce, repairsAtOnce = 32, 8
 )
 
 // Options are what an operator has confirmed.
@@ -35,6 +37,10 @@ type Options struct {
 	// KeepRetention leaves retention rules on. Otherwise they are turned off, since a rule that was
 	// lifted in a lost version would take rows as soon as a node starts.
 	KeepRetention bool
+	// FailedAt, unless it is zero, is when the cluster failed or was stopped. A store that nodes last used before then has lost writes.
+	FailedAt time.Time
+	// OwnStores says that the stores are taken for the cluster's latest without FailedAt, as those in a local cluster's directory are.
+	OwnStores bool
 	// Groups, unless it is zero, replaces the number that the cluster had. Nothing in the store depends on it.
 	Groups int
 	// PackStores, if set, makes the store lead to the cluster's packs. It is given the last known
@@ -44,6 +50,8 @@ type Options struct {
 	EmptyPackStores func(ctx context.Context, cluster, known string) (int, error)
 	// FindStrays, if set, follows PackStores. It makes the store show the packs that are left in the main store, and returns Report.StrayPacks.
 	FindStrays func(ctx context.Context) (int, error)
+	// Traces, if set, follows PackStores too, and is given the same setting. See evidence.go.
+	Traces func(ctx context.Context, known string) (Traces, error)
 	// CopyStrays, if set, brings those packs to the pack stores. A restore that is refused does not call it.
 	CopyStrays func(ctx context.Context) error
 }
@@ -111,6 +119,9 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if err := from.heedStamps(ctx, c, s, contents.Settings[table.PackStoresSetting] != nil); err != nil {
 		return nil, err
 	}
+	if report.Evidence, err = from.weighEvidence(ctx, o); err != nil {
+		return nil, err
+	}
 
 	r := newRoller(s, contents.Epoch)
 	r.sources, r.keepRetention = from, o.KeepRetention
@@ -143,9 +154,14 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		}
 	}
 	dropOtherRenewals(contents.Settings, all)
-	lostWrites := len(packs) > 0 || report.EmptyPackStores > 0 || report.StrayPacks > 0 ||
+	for _, t := range all {
+		if key := table.AncestrySetting(t.id); t.table != nil {
+			contents.Settings[key] = parseAncestry(contents.Settings[key]).then(r.epoch, t.table.Head)
+		}
+	}
+	lostWrites := len(packs) > 0 || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
 		slices.ContainsFunc(report.Foreign, func(f Foreign) bool { return f.Used })
-	if err := eachTable(ctx, all, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
+	if err := eachTable(ctx, all, repairsAtOnce, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err
 	}
 	report.describe(all)
@@ -167,7 +183,8 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		}
 	}
 	contents.AddReleases(releases)
-	if err := from.replace(ctx, c, s, contents, len(losses) == 0); err != nil {
+	keepsAllItHas := len(losses) == len(report.doubts())
+	if err := from.replace(ctx, c, s, contents, keepsAllItHas); err != nil {
 		return nil, err
 	}
 	// This restore may have the same epoch as theirs, so the next could no longer tell that they never counted.
@@ -276,7 +293,7 @@ func (r *roller) surveyAll(ctx context.Context, last table.ID) ([]restored, erro
 	for _, id := range slices.Compact(ids) {
 		all = append(all, restored{id: id})
 	}
-	err = eachTable(ctx, all, func(ctx context.Context, t *restored) (err error) {
+	err = eachTable(ctx, all, surveysAtOnce, func(ctx context.Context, t *restored) (err error) {
 		*t, err = r.survey(ctx, t.id, saved[t.id], objects[t.id])
 		return err
 	})
@@ -284,9 +301,9 @@ func (r *roller) surveyAll(ctx context.Context, last table.ID) ([]restored, erro
 	return all, err
 }
 
-func eachTable(ctx context.Context, all []restored, do func(context.Context, *restored) error) error {
+func eachTable(ctx context.Context, all []restored, atOnce int, do func(context.Context, *restored) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(tablesAtOnce)
+	group.SetLimit(atOnce)
 	for i := range all {
 		group.Go(func() error {
 			if err := do(ctx, &all[i]); err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -35,6 +36,8 @@ type roller struct {
 	drops       drops
 	created     map[table.ID][]store.Object // the notes of each table's creation
 	log         map[table.ID]logged
+	placed      places              // where the restored writes are, once lostPacks has run
+	reading     *semaphore.Weighted // of packBytesAtOnce
 
 	keepRetention bool
 }
@@ -42,7 +45,7 @@ type roller struct {
 func newRoller(s store.Store, epoch table.Epoch) *roller {
 	a := archive.New(s)
 	return &roller{
-		store: s, archive: a, scanner: scan.New(scan.Config{Store: s, Archive: a}),
+		store: s, archive: a, scanner: scan.New(scan.Config{Store: s, Archive: a}), reading: semaphore.NewWeighted(packBytesAtOnce),
 		epoch: epoch, incarnation: table.Incarnation(epoch) * incarnationsPerEpoch, sources: &sources{all: []*Backup{{}}},
 	}
 }
@@ -171,7 +174,7 @@ func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error
 		if key := saved.Root.Manifest; key == "" {
 			states = append(states, &state{manifest: &archive.Manifest{}, tail: saved.Tail, saved: saved})
 		} else if s.manifests[key] == nil && len(saved.Tail) > 0 {
-			states = append(states, &state{key: key, manifest: s.standIn(saved), tail: saved.Tail, saved: saved, rebuilt: true})
+			states = append(states, &state{key: key, manifest: r.standIn(s, saved), tail: saved.Tail, saved: saved, rebuilt: true})
 		}
 		for key, m := range s.manifests {
 			if tail := continuation(saved, m.Head, s.manifests[saved.Root.Manifest]); tail != nil {

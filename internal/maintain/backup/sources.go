@@ -40,6 +40,8 @@ type sources struct {
 	since   int64    // the revision at which that was read
 	kept    []string // the keys of those under overwrittenPrefix
 	markers []rollback.Marker
+	// knownPackStores is the last table.PackStoresSetting that the cluster is known to have had.
+	knownPackStores string
 
 	restores    map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
 	lastPack    table.Position  // the highest when the restore began to read, or lastMarker
@@ -222,11 +224,12 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		moved, _ := table.ParsePosition(strings.TrimPrefix(move.Key, table.PackMovesPrefix))
 		all.Epoch = max(all.Epoch, moved.Epoch)
 	}
-	if err := s.checkPackStores(ctx, o, string(all.Settings[table.PackStoresSetting]), report); err != nil {
+	s.knownPackStores = string(all.Settings[table.PackStoresSetting])
+	if err := s.checkPackStores(ctx, o, report); err != nil {
 		return all, err
 	}
 	if o.PackStores != nil {
-		if all.Settings[table.PackStoresSetting], err = o.PackStores(ctx, all.Cluster, string(all.Settings[table.PackStoresSetting])); err != nil {
+		if all.Settings[table.PackStoresSetting], err = o.PackStores(ctx, all.Cluster, s.knownPackStores); err != nil {
 			return all, err
 		}
 	}
@@ -241,7 +244,8 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		}
 	}
 	maps.DeleteFunc(all.Settings, func(key string, value []byte) bool {
-		return len(value) == 0 && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
+		noPackStores := len(value) == 0 && key == table.PackStoresSetting
+		return noPackStores || strings.HasPrefix(key, publicationSettings) || strings.HasPrefix(key, table.MainStoreSettings)
 	})
 	known, err := s.noShorterUntil(ctx, objects, all.EpochLength())
 	if err != nil {
@@ -256,11 +260,11 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 
 // checkPackStores names the loss of writes that have left no trace, because both stores of their packs are empty, or not the cluster's.
 // It refuses at once: PackStores would make those stores the cluster's, and a second run would find nothing wrong.
-func (s *sources) checkPackStores(ctx context.Context, o Options, known string, report *Report) error {
+func (s *sources) checkPackStores(ctx context.Context, o Options, report *Report) error {
 	if o.EmptyPackStores == nil || s.settled && !s.wentOn() {
 		return nil
 	}
-	empty, err := o.EmptyPackStores(ctx, s.newest().Cluster, known)
+	empty, err := o.EmptyPackStores(ctx, s.newest().Cluster, s.knownPackStores)
 	if err != nil || empty < 2 {
 		return err
 	}

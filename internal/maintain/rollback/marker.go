@@ -150,6 +150,11 @@ func Youngest(ctx context.Context, s store.Store) (highest string, age time.Dura
 	return highest, age, nil
 }
 
+// LastTrace tells when the store took its last marker.
+func LastTrace(ctx context.Context, s *store.S3) (store.Trace, error) {
+	return s.LastTrace(ctx, prefix)
+}
+
 // Behind reports whether markers, which were listed before state was read, show that its catalog is empty or has been further.
 func Behind(state catalog.State, markers []Marker) bool {
 	return state.Cluster == "" || slices.ContainsFunc(markers, func(m Marker) bool {

@@ -36,6 +36,8 @@ type Member struct {
 	// Suspect is set on all the stores while none of them has some pack that is needed. Any two may then be on old
 	// disks that an operator is about to take out again. An earlier release ignores this too.
 	Suspect bool `json:"suspect,omitempty"`
+	// Missing is the newest such pack, by which a restore tells whether the right disks are back.
+	Missing string `json:"missing,omitempty"`
 
 	silent bool // it did not answer identify
 	blank  bool // it did, and has no id object
@@ -80,6 +82,11 @@ func (l List) lacking() bool {
 func (l List) emptied() bool { return slices.ContainsFunc(l, func(m Member) bool { return m.Emptied }) }
 
 func (l List) suspect() bool { return slices.ContainsFunc(l, func(m Member) bool { return m.Suspect }) }
+
+// sameForRestore compares what a restore needs to know: where the stores are, and whether they have lost a pack.
+func (l List) sameForRestore(other List) bool {
+	return slices.EqualFunc(l, other, func(a, b Member) bool { return a.URL == b.URL && a.Missing == b.Missing })
+}
 
 func idOf(cluster, name string) rollback.Marker {
 	return rollback.Marker{Cluster: cluster + "." + name}

@@ -7,11 +7,16 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A restore on a copy of the main store makes a second cluster with the same id. If that got the first one's pack
 // stores, it would collect the first one's packs as garbage. A copy has all the objects that the original has, so only
 // its address tells it apart. Nodes therefore note in each pack store at which address they have their main store.
+// One node keeps writing those notes again, so that their age tells a restore how new each pack store is.
+
+// noteEvery is how often it does so.
+const noteEvery = 2 * time.Second
 
 // mainPrefix holds those notes. Each is named after the pack store's own address, so that it says nothing in a copy of that store.
 const mainPrefix = "main-store/"
@@ -23,11 +28,13 @@ func (z *zone) mainKey() string { return mainPrefix + nameFrom(addressOf(z.S3)) 
 // NoteMain tells each pack store, once, that it is used with main. It does so until ctx ends, since the list may change.
 func (s *Stores) NoteMain(ctx context.Context, main *store.S3) {
 	var told []*zone
-	for ctx.Err() == nil {
-		for _, z := range s.view.Load().zones {
-			if z.away.Load() { // It may come back empty.
-				told = slices.DeleteFunc(told, func(other *zone) bool { return other == z })
-			} else if !slices.Contains(told, z) && z.noteMain(ctx, main) == nil {
+	for recorded := false; ctx.Err() == nil; {
+		zones := s.view.Load().zones
+		if len(zones) > 0 && !recorded {
+			recorded = s.recordMain(ctx, main) == nil
+		}
+		for _, z := range zones {
+			if !z.away.Load() && !slices.Contains(told, z) && z.noteMain(ctx, main) == nil {
 				told = append(told, z)
 			}
 		}
@@ -42,6 +49,76 @@ func (z *zone) noteMain(ctx context.Context, main *store.S3) error {
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	return z.Put(ctx, z.mainKey(), []byte(addressOf(main)))
+}
+
+// keepNoteFresh writes one store's note again and again while this node has the cluster's jobs, until ctx ends.
+func (s *Stores) keepNoteFresh(ctx context.Context, i int, n Node) {
+	main, hasAddress := s.config.Main.(*store.S3)
+	for hasAddress {
+		select {
+		case <-time.After(noteEvery):
+		case <-ctx.Done():
+			return
+		}
+		v := s.view.Load()
+		if !n.Keeps() || v.zones[i].away.Load() {
+			continue
+		}
+		// A store that comes back old after the catalog is lost must not look new.
+		if state, err := s.config.Catalog.State(ctx); err == nil && state.Cluster == v.Cluster && state.Revision >= v.Revision {
+			_ = v.zones[i].noteMain(ctx, main) // At worst, a restore takes the store for older than it is.
+		}
+	}
+}
+
+// LastTrace follows Enlist, and tells until when the stores together have every pack. It returns nil if there are none.
+// Any two have a copy of each, so the oldest does not count. known is as for CountEmpty.
+func (s *Stores) LastTrace(ctx context.Context, known string) (*store.Trace, error) {
+	zones := s.view.Load().zones
+	if len(zones) == 0 {
+		return nil, nil
+	}
+	// Nodes go on leaving notes in stores that have come back old under them.
+	if last, _ := ParseList(known); last != nil && last[0].Missing != "" {
+		if _, err := s.Over(s.config.Main).Get(ctx, last[0].Missing, 0, 0); isGone(err) {
+			return &store.Trace{}, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	var times []time.Time
+	unbroken := 0
+	for _, z := range zones {
+		trace, err := z.LastTrace(ctx, mainPrefix)
+		if err != nil {
+			return nil, err
+		}
+		if times = append(times, trace.Time); trace.Unbroken {
+			unbroken++
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return &store.Trace{Time: times[Copies-1], Unbroken: unbroken > Zones-Copies}, nil
+}
+
+func mainSetting(address string) string { return table.MainStoreSettings + nameFrom(address) }
+
+// recordMain tells the catalog of this node's address for the main store, so that its peers know the notes with it for their own cluster's.
+func (s *Stores) recordMain(ctx context.Context, main *store.S3) error {
+	if known, err := s.isOwnMain(ctx, addressOf(main)); known || err != nil || s.config.Settings == nil {
+		return err
+	}
+	_, err := s.config.Settings.SwapSetting(ctx, mainSetting(addressOf(main)), nil, []byte(addressOf(main)))
+	return err
+}
+
+// isOwnMain reports whether a node of this catalog has had the main store at an address. A restore forgets them all.
+func (s *Stores) isOwnMain(ctx context.Context, address string) (bool, error) {
+	if s.config.Settings == nil {
+		return false, nil
+	}
+	recorded, err := s.config.Settings.Setting(ctx, mainSetting(address))
+	return len(recorded) > 0, err
 }
 
 // CheckMain follows Enlist. It fails with rollback.ErrMismatch if nodes have last used these stores with another main store.
@@ -82,7 +159,7 @@ func (s *Stores) CheckInUse(ctx context.Context) error {
 }
 
 // checkNoneIsTaken keeps a rehearsal's node, whose catalog lists copies, from the real pack stores. A main store that has
-// moved passes, since the pack stores have the catalog's addresses. So does a pack store that has moved, which has no note yet.
+// moved passes, since the pack stores have the catalog's addresses. So does a pack store that has moved, which has no note yet, or a peer's.
 func (s *Stores) checkNoneIsTaken(ctx context.Context) error {
 	v := s.view.Load()
 	main, hasAddress := s.config.Main.(*store.S3)
@@ -94,7 +171,12 @@ func (s *Stores) checkNoneIsTaken(ctx context.Context) error {
 		noted, err := z.Get(limited, z.mainKey(), 0, -1)
 		cancel()
 		// One that does not answer is no reason to wait: a node starts with two, and either of those shows the mistake.
-		if err == nil && string(noted) != addressOf(main) {
+		if err != nil || string(noted) == addressOf(main) {
+			continue
+		}
+		if own, err := s.isOwnMain(ctx, string(noted)); err != nil {
+			return err
+		} else if !own {
 			return mismatch("the catalog has the pack store %s at %s, and nodes have last used this one with the main store at %q, not %q. "+
 				"A cluster on a copy of the main store would delete the other's packs, so in a rehearsal give the copies as --pack-stores. "+
 				"If the main store has only moved, give all nodes its new address, and delete the folder %s in each pack store",

@@ -116,7 +116,7 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 		return ErrAway
 	}
 	var copied atomic.Int64
-	lost, isSalvaged := false, s.isSalvaged(ctx)
+	missing, isSalvaged := "", s.isSalvaged(ctx)
 	var group errgroup.Group // One pack that is lost does not keep the others from being copied.
 	group.SetLimit(copiesAtOnce)
 	for key, files := range needed {
@@ -124,7 +124,9 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 		if len(holders) == 0 && isSalvaged(files...) {
 			continue
 		}
-		lost = lost || len(others) == Zones
+		if len(others) == Zones {
+			missing = max(missing, key)
+		}
 		if len(holders) < Copies || everywhere {
 			group.Go(func() error {
 				err := copyPack(ctx, key, holders, others, everywhere)
@@ -141,7 +143,10 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 	}
 	next := slices.Clone(v.list)
 	for i, m := range next {
-		next[i].Emptied, next[i].Suspect = m.Emptied && err != nil, lost || m.Suspect && err != nil
+		next[i].Emptied = m.Emptied && err != nil
+		if missing != "" || err == nil {
+			next[i].Suspect, next[i].Missing = missing != "", missing
+		}
 	}
 	if slices.Equal(next, v.list) {
 		return err

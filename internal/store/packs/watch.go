@@ -35,12 +35,20 @@ type Catalog interface {
 	SwapPackStores(ctx context.Context, old, next []byte) (bool, error)
 }
 
+// Settings is the catalog's, as *catalog.Client has them.
+type Settings interface {
+	Setting(ctx context.Context, key string) ([]byte, error)
+	SwapSetting(ctx context.Context, key string, old, next []byte) (bool, error)
+}
+
 // Config says where the stores are.
 type Config struct {
 	URLs    []string // as the operator gave them: three, or none
 	Open    func(url string) (*store.S3, error)
 	Main    store.Store
 	Catalog Catalog
+	// Settings, if set, lets nodes have different addresses for Main.
+	Settings Settings
 	// Needed returns the packs that the tables' tails refer to, each with their files in it. Without it nothing is mended.
 	Needed func(context.Context) (map[string][]table.File, error)
 	Log    *slog.Logger
@@ -279,6 +287,7 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 	for i := range s.view.Load().zones {
 		var toNote int // for how many more looks
 		var sample sampler
+		jobs.Go(func() { s.keepNoteFresh(ctx, i, n) })
 		repeat(func(v *view) error { return sample.step(ctx, s, v, i) })
 		repeat(func(v *view) error {
 			err := s.look(ctx, v, i, s.tend)
@@ -300,7 +309,7 @@ func (s *Stores) Run(ctx context.Context, n Node) {
 func (s *Stores) NoteLists(ctx context.Context) {
 	var noted *view // An empty list counts too, since the cluster may have had pack stores before.
 	for ctx.Err() == nil {
-		if v := s.view.Load(); (noted == nil || !slices.Equal(noted.list.URLs(), v.list.URLs())) && s.noteList(ctx, v) == nil {
+		if v := s.view.Load(); (noted == nil || !noted.list.sameForRestore(v.list)) && s.noteList(ctx, v) == nil {
 			noted = v
 		}
 		select {
@@ -310,7 +319,7 @@ func (s *Stores) NoteLists(ctx context.Context) {
 	}
 }
 
-// noteList does nothing if the last note has the same stores. Without a note there are none.
+// noteList does nothing if the last note tells a restore the same. Without a note there are none.
 func (s *Stores) noteList(ctx context.Context, v *view) error {
 	var last string
 	for o, err := range s.config.Main.List(ctx, table.PackMovesPrefix, "") {
@@ -324,7 +333,7 @@ func (s *Stores) noteList(ctx context.Context, v *view) error {
 	if last != "" {
 		setting, unread = s.config.Main.Get(ctx, last, 0, -1)
 	}
-	if l, err := ParseList(string(setting)); unread == nil && err == nil && slices.Equal(l.URLs(), v.list.URLs()) {
+	if l, err := ParseList(string(setting)); unread == nil && err == nil && l.sameForRestore(v.list) {
 		return nil
 	}
 	return s.config.Main.Put(ctx, table.PackMovesPrefix+v.Position.String(), v.list.Setting())

@@ -1,4 +1,3 @@
-# fails: main.store
 """A node that is stopped starts again. Two nodes reach the main store at different addresses, one through a proxy. A pack store moves to another address,
 so the operator changes --pack-stores and restarts the nodes, as `pack-stores replace` advises. The second to start takes the first one's note for another cluster's.
 With the argument `control` the pack store stays where it is."""

@@ -22,7 +22,7 @@ def case():
     lose_catalog(c)
     swap_disk(c, "store", "lost", "old")
     assert await_store(c)
-    must(tool(c, "restore", "b"))
+    must(tool(c, "restore", "b", "--failed-at", "1h"))  # A wrong time lets the old store pass.
     set_flag(c, "--pack-stores", None)
     start(c)
     write(c, "t", 100)

@@ -1,4 +1,3 @@
-# fails: of 21 acknowledged rows
 """P1 and P88: a restore keeps every acknowledged write, or names its loss. The packs are moved to pack stores. Then the catalog is lost, and the main store
 comes back on a snapshot from before the move, as old as the backup. Nothing that is left names the pack stores, which have all the later writes.
 With the argument `control` the restore is given them."""

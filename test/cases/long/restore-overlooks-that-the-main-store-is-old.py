@@ -1,4 +1,3 @@
-# fails: a restore exits 0 without 10 of 20
 """P1 and P88: a restore keeps every acknowledged write, or names its loss. The packs are moved to pack stores, and later writes are checkpointed and their packs collected.
 Then the catalog is lost, and the main store comes back on a snapshot from before the move, as old as the backup. The restore is given the pack stores."""
 from _durability_parts import *

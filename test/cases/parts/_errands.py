@@ -299,7 +299,7 @@ def erasure(client):
     found, control = [], False
     for part, key in list(objects(cluster)):
         body = s3(cluster, "GET", f"/turntable/{urllib.parse.quote(key)}", part=part)[1]
-        found += [(gone[value], part, key) for value in within(body, gone) if not key.startswith("set-aside/")]
+        found += [(gone[value], part, key) for value in within(body, gone)]
         control |= kept in body
     assert control, "the search does not find a value that is there"
     client.verdict("P46", "value-outlived-its-erasure", not found, f"{len(found)} of {len(gone)}: {found[:8]}")

@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/store"
+)
+
+// Without its catalog, a snapshot of a store looks just like the store of a cluster that stopped when the snapshot was made.
+// What came later has left no trace in it. So a restore finds out until when nodes have used each store, and that must be
+// the time at which the cluster failed. The operator is asked for that time, unless the catalog or the store vouches for it.
+
+const (
+	// evidenceSlack is how long before a failure the last trace may be. Nodes leave one every two seconds, and another node
+	// steps in after six. Ages are in whole seconds.
+	evidenceSlack = 10 * time.Second
+	// vouchesFor is how long a running store's word counts. One that no node has used for longer may be one that the cluster has left.
+	vouchesFor = time.Hour
+)
+
+// Evidence says how new the main store is, or the pack stores.
+type Evidence struct {
+	Store string `json:"store"` // in words
+	// Until is when nodes last used it, or zero if nothing shows that.
+	Until time.Time `json:"until,omitzero"`
+	// Doubt, unless it is empty, says why later writes may be missing.
+	Doubt string `json:"doubt,omitempty"`
+}
+
+func (e Evidence) String() string {
+	if e.Until.IsZero() {
+		return "nothing shows until when " + e.Store + " kept all writes."
+	}
+	return fmt.Sprintf("the newest evidence in %s is from %s, %s ago.", e.Store, e.Until.Format(time.RFC3339), time.Since(e.Until).Truncate(time.Second))
+}
+
+// Traces are the last that nodes have left.
+type Traces struct {
+	Main       store.Trace
+	PackStores *store.Trace // nil if there are none
+}
+
+// weighEvidence returns Report.Evidence.
+func (s *sources) weighEvidence(ctx context.Context, o Options) ([]Evidence, error) {
+	if o.Traces == nil {
+		return nil, nil
+	}
+	traces, err := o.Traces(ctx, s.knownPackStores)
+	if err != nil {
+		return nil, fmt.Errorf("finding out how new the stores are: %w", err)
+	}
+	// A catalog that is up to date names whatever the stores lack.
+	vouched := o.OwnStores || s.newest() == s.present && s.settled
+	all := []Evidence{weigh("the main store", traces.Main, o.FailedAt, vouched)}
+	if traces.PackStores != nil {
+		all = append(all, weigh("the pack stores", *traces.PackStores, o.FailedAt, vouched))
+	}
+	return all, nil
+}
+
+func weigh(name string, trace store.Trace, failedAt time.Time, vouched bool) Evidence {
+	e := Evidence{Store: name, Until: trace.Time.UTC().Truncate(time.Second)}
+	vouchesForItself := trace.Unbroken && time.Since(trace.Time) < vouchesFor
+	switch {
+	case failedAt.IsZero() && (vouched || vouchesForItself):
+	case trace.Time.IsZero():
+		e.Doubt = "They may be empty, or back from snapshots."
+	case failedAt.IsZero():
+		e.Doubt = "A snapshot or a copy from that time would look the same, and would lack all later writes and deletes. " +
+			"Say when the cluster failed or was stopped, with --failed-at."
+	case trace.Time.Before(failedAt.Add(-evidenceSlack)):
+		e.Doubt = fmt.Sprintf("That is %s before --failed-at, so the writes and deletes of that time are missing.", failedAt.Sub(e.Until).Truncate(time.Second))
+	}
+	return e
+}
+
+// doubts returns those of the Losses that come from the age of the stores.
+func (r *Report) doubts() (doubts []string) {
+	for _, e := range r.Evidence {
+		if e.Doubt != "" {
+			doubts = append(doubts, e.String()+" "+e.Doubt)
+		}
+	}
+	return doubts
+}

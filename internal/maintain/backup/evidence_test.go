@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/store"
+)
+
+func TestStoresMustReachTheTimeOfTheFailure(t *testing.T) {
+	ago := func(d time.Duration) time.Time { return time.Now().Add(-d) }
+	running, restarted := store.Trace{Time: ago(time.Minute), Unbroken: true}, store.Trace{Time: ago(time.Minute)}
+	c := openCatalog(t)
+	for name, test := range map[string]struct {
+		traces  Traces
+		options Options
+		refusal string
+	}{
+		"running":                {Traces{running, &running}, Options{}, ""},
+		"running, but long left": {Traces{Main: store.Trace{Time: ago(2 * time.Hour), Unbroken: true}}, Options{}, "with --failed-at"},
+		"restarted":              {Traces{Main: restarted}, Options{}, "with --failed-at"},
+		"pack stores restarted":  {Traces{running, &restarted}, Options{}, "in the pack stores"},
+		"local":                  {Traces{restarted, &restarted}, Options{OwnStores: true}, ""},
+		"as new as the failure":  {Traces{restarted, &restarted}, Options{FailedAt: ago(55 * time.Second)}, ""},
+		"older than the failure": {Traces{Main: running}, Options{FailedAt: ago(45 * time.Second), OwnStores: true}, "before --failed-at"},
+		"pack stores undated":    {Traces{running, &store.Trace{}}, Options{FailedAt: running.Time}, "nothing shows"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, c)
+			s.write(1)
+			test.options.Traces = func(context.Context, string) (Traces, error) { return test.traces, nil }
+			report, err := Restore(t.Context(), c, s.store, s.backup(), test.options)
+			if test.refusal != "" {
+				if !errors.As(err, new(*LossError)) || !strings.Contains(err.Error(), test.refusal) {
+					t.Fatalf("want a refusal with %q, got %v", test.refusal, err)
+				}
+				test.options.AcceptLoss = true
+				report, err = Restore(t.Context(), c, s.store, s.backup(), test.options)
+			}
+			must(t, err)
+			if until := report.Evidence[0].Until; !until.Equal(test.traces.Main.Time.Truncate(time.Second)) {
+				t.Errorf("it says that its evidence is from %v", until)
+			}
+			// Readers may have seen versions that are lost.
+			if snap, err := c.Read(t.Context(), "scans", 0); err != nil || (snap.Root.Generation != s.snap.Root.Generation) != (test.refusal != "") {
+				t.Errorf("the generation is %d (%v)", snap.Root.Generation, err)
+			}
+		})
+	}
+}
