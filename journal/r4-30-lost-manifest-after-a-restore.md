@@ -7,4 +7,4 @@ although the manifest before was sound and listed them as removed.
 
 **No fix was tried.** It could take a manifest that the earlier restore is known to have kept. A mistake there would remove live rows, whose ids an abandoned history had used too, and there was no time left to have that attacked.
 
-**The test** is the case `a-lost-manifest-after-a-restore-undoes-earlier-deletes`, which is expected to fail.
+**The test** is the case `a-lost-manifest-after-a-restore-undoes-earlier-deletes`, which was expected to fail. [It has since been fixed](r5-restore-ancestry.md).
