@@ -123,7 +123,9 @@ type Table struct {
 	// CreateTable and Tables may leave it empty.
 	Generation string     `json:"generation,omitempty"`
 	Retention  *Retention `json:"retention,omitempty"`
-	Rescue     string     `json:"rescue,omitempty"` // see SetRescue
+	// ExpiryHeld says that no rows expire until SetRetention is called again, because the clocks have jumped. Only Client.Table sets it.
+	ExpiryHeld bool   `json:"expiry_held,omitempty"`
+	Rescue     string `json:"rescue,omitempty"` // see SetRescue
 	// EarlierNames leads from each name that writes may still use to the column's present one.
 	EarlierNames map[string]string `json:"earlier_names,omitempty"`
 	// Inferred lists the columns that CreateInferred made. Only Columns fills it in.

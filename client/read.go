@@ -23,6 +23,8 @@ type Query struct {
 	Where   []string // such as "depot.eq.harrowgate"; all must hold
 	Columns []string
 	Limit   int64 // zero means no limit
+	// Partial gives the rows that are left of a Version that has lost some to erasure, in place of the error version_expired.
+	Partial bool
 	// Generation, if set, is that of the Stream or Table which this read must agree with.
 	Generation string
 }
@@ -43,6 +45,9 @@ func (q Query) values() url.Values {
 	v := url.Values{"where": q.Where}
 	if q.Version != nil {
 		v.Set("version", strconv.FormatUint(*q.Version, 10))
+	}
+	if q.Partial {
+		v.Set("partial", "true")
 	}
 	if q.After > 0 {
 		v.Set("after", strconv.FormatUint(q.After, 10))

@@ -15,7 +15,7 @@ import (
 )
 
 // Rows yields one version's rows as JSON objects. If a node fails part-way it carries on from another, with
-// no row missed or repeated. It ends with an error if rows that it has yet to yield may have expired or been erased by then.
+// no row missed or repeated. It ends with an error if rows that it has yet to yield have been erased by then, unless q.Partial is set.
 func (c *Client) Rows(ctx context.Context, table string, q Query) iter.Seq2[json.RawMessage, error] {
 	return c.rows(ctx, table, &progress{Query: q})
 }

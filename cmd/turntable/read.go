@@ -33,7 +33,8 @@ func readCommand() *cobra.Command {
 	flags.Int64VarP(&options.Query.Limit, "limit", "n", 0, "at most so many rows; 0 for all")
 	flags.Uint64Var(&version, "version", 0, "read as of this version (default: the newest)")
 	flags.Uint64Var(&options.Query.After, "after", 0, "only rows appended in versions above this one")
-	// See follow=true, in internal/server/httpapi/read.go.
+	// See partial=true and follow=true, in internal/server/httpapi/read.go.
+	flags.BoolVar(&options.Query.Partial, "partial", false, "with --version, print the rows that are left if some have been erased")
 	flags.BoolVarP(&options.Follow, "follow", "f", false, "keep printing rows as they land")
 	flags.StringVar(&options.Format, "format", "", "table, ndjson, csv or arrow")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format",

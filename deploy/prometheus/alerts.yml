@@ -56,8 +56,8 @@ groups:
         for: 20m
         labels: {severity: warn}
         annotations:
-          summary: Checkpoints, compaction or garbage collection keep failing.
-          description: The nodes' logs name the table. Run `turntable verify` on it.
+          summary: Checkpoints, compaction, expiry or garbage collection keep failing.
+          description: The nodes' logs name the table. Unless they say what to do, run `turntable verify` on it.
 
       - alert: TurntableNoCheckpoints
         expr: sum by (job) (increase(turntable_checkpoints_total[30m])) == 0 and sum by (job) (increase(turntable_writes_total[30m] offset 30m)) > 0 and sum by (job) (increase(turntable_writes_total[30m])) > 0

@@ -59,6 +59,7 @@ func putName(id table.ID, name string) []*pb.RequestOp {
 // since no version can follow that one.
 func (c *Client) Forget(ctx context.Context, id table.ID) error {
 	_, err := c.do(ctx, remove(rootKey(id), rootKey(id+1)), remove(versionKey(id, NoTail), versionKey(id, 0)),
-		remove(settingPrefix+table.PublicationSetting(id), ""), remove(settingPrefix+table.RenewalSetting(id), ""))
+		remove(settingPrefix+table.PublicationSetting(id), ""), remove(settingPrefix+table.RenewalSetting(id), ""),
+		remove(settingPrefix+table.ExpiryClockSetting(id), ""))
 	return err
 }

@@ -84,32 +84,6 @@ func (c *Client) finishRead(ctx context.Context, resp *pb.TxnResponse, id table.
 	return decodeSnapshot(id, valueOf(resp, 0), found(resp, 1), records, after)
 }
 
-// Untrimmed returns all records that the catalog still has of a table whose root is unreadable, newest first.
-// They include its tail. It fails for any other table, since the damage is then in the records.
-func (c *Client) Untrimmed(ctx context.Context, id table.ID) ([]table.Record, error) {
-	resp, err := c.do(ctx, getRecords(id, NoTail, 0, pageRecords), getRoot(id))
-	if err != nil {
-		return nil, err
-	}
-	if _, err := decodeRoot(id, found(resp, 1)); !errors.Is(err, ErrUnreadable) {
-		return nil, damaged(fmt.Sprint("table ", id), errors.New("a version is damaged or missing"))
-	}
-	stored, err := c.allPages(ctx, resp, 0, found(resp, 1), id, 0)
-	if err != nil {
-		return nil, err
-	}
-	records := make([]table.Record, len(stored))
-	for i, kv := range stored {
-		if records[i], err = table.Unmarshal(kv.Value, table.RecordFromProto); err != nil {
-			return nil, damaged(fmt.Sprintf("version %d of table %d", versionOf(kv), id), err)
-		}
-		if want := records[0].Version - uint64(i); records[i].Version != want {
-			return nil, damaged(fmt.Sprint("table ", id), fmt.Errorf("version %d is missing", want))
-		}
-	}
-	return records, nil
-}
-
 // getRecords reads up to limit records, newest first, from version newest down to the one above after.
 func getRecords(id table.ID, newest, after uint64, limit int64) *pb.RequestOp {
 	operation := getRange(versionKey(id, newest), versionKey(id, after))

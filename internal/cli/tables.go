@@ -62,6 +62,9 @@ func (s *Session) showTable(t client.Table, err error) error {
 			keep, _ := duration.Parse(rule.Keep) // A node has spelt it.
 			fmt.Fprintf(s.Out, "Rows leave once %s is older than %s.\n\n", rule.Column, duration.InWords(keep))
 		}
+		if t.ExpiryHeld {
+			fmt.Fprint(s.Out, "None leave for now, because the clocks have jumped or the cluster was stopped. If the time is right, run turntable retain again.\n\n")
+		}
 		if t.Rescue != "" {
 			fmt.Fprintf(s.Out, "Fields that are no column are rescued into %s.\n\n", t.Rescue)
 		}

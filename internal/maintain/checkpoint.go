@@ -75,7 +75,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		switch of := base.Of(content); {
 		case changed:
 		case of.Removed.Erasing.Since == 0:
-			changed = m.periods(snap.ID).Due(of.Removed.Since(), snap.Epoch)
+			_, changed = m.roundIsDue(ctx, &snap, &of.Removed)
 		default:
 			// A round of erasure was left half done. Unless it can end now, there is nothing to commit,
 			// but files or lookup indexes to write.

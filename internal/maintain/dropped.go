@@ -40,11 +40,15 @@ func (m *Maintainer) keptEpochs(length time.Duration) table.Epoch {
 	return max(min(threeQuarters, m.epochsToErase(length)-erasureEpochs), m.Limits.GraceEpochs+table.OpenEpochs, table.NameEpochs)
 }
 
-// keptLongEnough reports whether a dropped table's time is over. Each epoch since the drop
-// has used up the share of that time which one of its length does.
+// keptLongEnough reports whether a dropped table's time may be over. dropIsDue decides.
 func (m *Maintainer) keptLongEnough(dropped, now table.Epoch) bool {
+	return m.keptLongEnoughBy(m.Calendar().Guessed(m.EpochLength), dropped, now)
+}
+
+// keptLongEnoughBy goes by a calendar. Each epoch since the drop has used up the share of the time which one of its length does.
+func (m *Maintainer) keptLongEnoughBy(past table.Calendar, dropped, now table.Epoch) bool {
 	var used float64
-	for n, length := range m.Calendar().Between(dropped, now, m.EpochLength) {
+	for n, length := range past.Between(dropped, now, m.EpochLength) {
 		used += float64(n) / float64(m.keptEpochs(length))
 	}
 	return used >= 1
@@ -77,6 +81,9 @@ func (c *collector) eraseDropped(ctx context.Context, snaps []table.Snapshot) {
 
 func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	if !s.Root.Erased {
+		if due, err := c.dropIsDue(ctx, s); !due {
+			return err
+		}
 		change := table.Change{Kind: table.EraseTable, Generation: s.Root.Generation}
 		change.OldName, change.Epoch = s.Root.Name, s.Epoch
 		if _, err := c.Node.Change(ctx, s.ID, change, 0); errors.Is(err, table.ErrStale) {

@@ -45,13 +45,17 @@ func NeedsPunctualEpochs(eraseWithin, epochLength time.Duration) bool {
 	return cmp.Or(eraseWithin, DefaultEraseWithin) < MinEraseEpochs*(epochLength*5/4+hearsOfEpoch)
 }
 
+// LongestEpoch is how long an epoch of a length can last while the cluster runs.
+func (m *Maintainer) LongestEpoch(length time.Duration) time.Duration {
+	if NeedsPunctualEpochs(m.EraseWithin, length) {
+		return length * 5 / 4
+	}
+	return length*5/4 + hearsOfEpoch
+}
+
 // epochsToErase is the deadline in epochs of a length that last as long as they can.
 func (m *Maintainer) epochsToErase(length time.Duration) table.Epoch {
-	epoch := length * 5 / 4
-	if !NeedsPunctualEpochs(m.EraseWithin, length) {
-		epoch += hearsOfEpoch
-	}
-	return table.Epoch(max(m.EraseWithin/epoch, MinEraseEpochs))
+	return table.Epoch(max(m.EraseWithin/m.LongestEpoch(length), MinEraseEpochs))
 }
 
 // periods numbers the periods of a table's erasure. Each table's begin at other times, so that not all rewrite their files at once.
@@ -94,9 +98,11 @@ func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, a
 			return h, err
 		}
 	}
-	if r.Erasing.Since == 0 && periods.Due(r.Since(), snap.Epoch) {
-		if err := m.Archive.BeginErasure(ctx, next, &h, periods, snap.Epoch); err != nil {
-			return h, err
+	if r.Erasing.Since == 0 {
+		if lists, due := m.roundIsDue(ctx, snap, r); due {
+			if err := m.Archive.BeginErasure(ctx, next, &h, lists); err != nil {
+				return h, err
+			}
 		}
 	}
 	dropFiles(next, &h)
@@ -164,13 +170,12 @@ func (l *Limits) compactionsHiding(m *archive.Manifest, h *archive.Hidden, busy 
 }
 
 // rewrites returns the files that should be written anew, other than the inputs of planned
-// compactions: those with a row or a column of this round, and those of which a tenth has expired.
+// compactions: those with a row or a column of this round.
 func (l *Limits) rewrites(m *archive.Manifest, h *archive.Hidden, planned []*compaction) (batch []*compaction) {
 	var bytes int64
 	for i := 0; i < len(m.Files) && len(batch) < maxRewrites && bytes < 2*l.FileBytes; i++ {
 		f := &m.Files[i]
-		due := erasable(m, h, f) || worthRewriting(h.Expired.Within(f.FirstRow, f.EndRow()).Len(), f.Rows) && !l.expiresSoon(m, i)
-		if due && !takes(planned, i) {
+		if erasable(m, h, f) && !takes(planned, i) {
 			batch, bytes = append(batch, &compaction{base: m, window: window{from: i, to: i + 1}, ofFiles: true}), bytes+f.Size
 		}
 	}
@@ -180,10 +185,4 @@ func (l *Limits) rewrites(m *archive.Manifest, h *archive.Hidden, planned []*com
 // takes reports whether a manifest's i-th file is an input of one of its planned compactions.
 func takes(planned []*compaction, i int) bool {
 	return slices.ContainsFunc(planned, func(c *compaction) bool { return c.ofFiles && c.from <= i && i < c.to })
-}
-
-// expiresSoon reports whether the i-th file is better left until it can be dropped whole. The
-// oldest of many is: rows mostly come in order of time, and it is a small part of the table.
-func (l *Limits) expiresSoon(m *archive.Manifest, i int) bool {
-	return i == 0 && m.Files[0].Rows < m.Head.Rows/8
 }

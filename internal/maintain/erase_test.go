@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -98,7 +99,12 @@ func (a *aging) remove(kind table.Kind) {
 		}
 	}
 	set := ids.Finish()
-	r := a.land(table.Change{Kind: kind, Removal: &table.Removal{Rows: set, Count: set.Len()}}, table.Write{})
+	// Every other expiry is like those of earlier releases. The model treats the rest as it does deletes.
+	recoverable := kind == table.Expire && a.snap.Head.Version%2 == 0
+	r := a.land(table.Change{Kind: kind, Removal: &table.Removal{Rows: set, Count: set.Len(), Recoverable: recoverable}}, table.Write{})
+	if recoverable {
+		kind = table.Delete
+	}
 	for id := range set.From(0) {
 		a.removed[int64(id)] = table.Record{Kind: kind, Version: r.Version, Epoch: r.Epoch}
 	}
@@ -181,10 +187,8 @@ func (a *aging) read() {
 		version -= a.random.Uint64N(min(version, 40) + 1)
 	}
 	scanner := scan.New(scan.Config{Catalog: a, Store: &a.store, Archive: archive.New(&a.store)})
-	result, err := scanner.Open(ctx, "t", scan.Query{Version: &version, Limit: -1})
-	if errors.Is(err, table.ErrExpired) && len(a.visible(version, m)) == 0 {
-		return
-	}
+	a.expectWholeOrRefused(scanner, m, version)
+	result, err := scanner.Open(ctx, "t", scan.Query{Version: &version, Limit: -1, Partial: true})
 	a.check(err)
 	want, overtaken := a.visible(version, m), a.random.IntN(2) == 0
 	for i := 0; overtaken && i < 3; i++ {
@@ -204,6 +208,24 @@ func (a *aging) read() {
 	}
 	if !slices.Equal(got, want) {
 		a.t.Fatalf("version %d of %d shows %d rows, which are not its %d", version, a.snap.Head.Version, len(got), len(want))
+	}
+}
+
+// expectWholeOrRefused demands that a read of some range of a version is refused just if a row in that range has been erased.
+func (a *aging) expectWholeOrRefused(scanner *scan.Scanner, m *archive.Manifest, version uint64) {
+	had, left := a.visible(version, nil), a.visible(version, m)
+	for _, after := range []uint64{0, version / 2, version - min(version, 12), version - min(version, 3)} {
+		for _, from := range []table.RowID{0, table.RowID(len(a.born) / 2), table.RowID(len(a.born) * 15 / 16)} {
+			asked := func(ids []int64) int {
+				return len(ids) - sort.Search(len(ids), func(i int) bool { return a.born[ids[i]] > after && ids[i] >= int64(from) })
+			}
+			_, err := scanner.Open(a.t.Context(), "t", scan.Query{Version: &version, After: after, FromRow: &from, Limit: -1})
+			if trimmed := m.Trimmed > 0 && version <= m.Trimmed; !trimmed && asked(left) == asked(had) {
+				a.check(err)
+			} else if !errors.Is(err, table.ErrExpired) {
+				a.t.Fatalf("version %d has %d of its %d rows after version %d and from id %d, and a read got %v", version, asked(left), asked(had), after, from, err)
+			}
+		}
 	}
 }
 

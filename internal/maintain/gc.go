@@ -57,6 +57,7 @@ type collector struct {
 	// trimmed is up to where this node has trimmed each table that had gone quiet.
 	trimmed map[table.ID]uint64
 	saved   sync.Map // by a table's id, the version up to which this node has saved its tail
+	logged  sync.Map // by versionOf, the log's copy of a damaged record, or nil if it has none
 }
 
 func newCollector(m *Maintainer) *collector {
@@ -213,7 +214,7 @@ func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Ep
 				return nil // it has been erased
 			}
 			if errors.Is(err, catalog.ErrUnreadable) {
-				snap.Tail, err = c.Catalog.Untrimmed(reading, id)
+				snap.Tail, err = c.tailOfUnreadable(reading, id)
 			}
 			if err == nil {
 				err = c.saveTail(reading, id, &snap, p.epoch)

@@ -26,15 +26,19 @@ func (m *Maintainer) liveCopies(ctx context.Context, manifest *archive.Manifest)
 	if err != nil {
 		return nil, err
 	}
-	var bytes int64
+	var bytes, older int64 // older counts the live rows of the files so far
 	for i := 0; i < len(manifest.Files) && len(batch) < maxRewrites && bytes < 2*m.Limits.FileBytes; i++ {
 		f := &manifest.Files[i]
 		shown, live := f.Rows, f.Rows-deleted.CountWithin(f.FirstRow, f.EndRow())
 		if f.Live != nil {
 			shown = f.Live.Rows
 		}
+		// Rows mostly come in order of time, so retention is about to take the rest of the oldest file. If that
+		// is a small part of the table, a new copy after every expiry would cost more than it saves.
+		expiresSoon := !manifest.Retention.IsZero() && older == 0 && shown < manifest.Head.Rows/8
+		older += live
 		// Engines are not shown a file without a live row.
-		if live > 0 && shown-live >= m.Limits.LiveCopyRows && worthRewriting(shown-live, shown) {
+		if live > 0 && !expiresSoon && shown-live >= m.Limits.LiveCopyRows && worthRewriting(shown-live, shown) {
 			c := &compaction{base: manifest, window: window{from: i, to: i + 1}, ofFiles: true, live: true}
 			batch, bytes = append(batch, c), bytes+f.Size
 		}

@@ -90,6 +90,8 @@ type Config struct {
 	OnArchived func(id table.ID, records []table.Record)
 	// Deletable, if set, comes before garbage is deleted, and may delay that. It returns the keys that may go, with an error unless those are all.
 	Deletable func(ctx context.Context, keys []string) ([]string, error)
+	// EachCopy, if set, is the method of *packs.Stores. Without it, a pack that has a damaged write is never deleted.
+	EachCopy func(ctx context.Context, pack string) ([][]byte, error)
 	// SaveTails says that packs have the version log, which garbage collection must then keep whole.
 	SaveTails bool
 	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.
@@ -106,6 +108,8 @@ type Config struct {
 	Pressed func() bool
 	// Crowded, if set, reports whether all writes are refused until tails have become shorter.
 	Crowded func() bool
+	// Clock, if set, returns the time that most nodes agree on, or the zero time if that is not known.
+	Clock func(context.Context) time.Time
 	// Calendar, if set, says how long the epochs were before the settings were last changed.
 	Calendar    func() table.Calendar
 	Limits      Limits
@@ -180,6 +184,9 @@ func New(c Config) *Maintainer {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.Hot == nil {
 		c.Hot = func() []table.ID { return nil }
+	}
+	if c.Clock == nil {
+		c.Clock = func(context.Context) time.Time { return time.Time{} }
 	}
 	if c.Calendar == nil {
 		c.Calendar = func() table.Calendar { return nil }

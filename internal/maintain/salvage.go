@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"strings"
@@ -17,8 +18,10 @@ import (
 // Reads turn to those copies when they miss the pack (see store/packs/salvage.go).
 //
 // Copying gives up nothing. A later mark that finds a write's copy in the store reaches that instead of the pack, and
-// the pack goes once no mark reaches it and its copies have been read back. A write that can't be read gets no copy,
-// so its pack is still reached, and can be put back.
+// the pack goes once no mark reaches it and its copies have been read back.
+//
+// A damaged write keeps its pack for a second period, in which the pack can be put back. Then the bytes that each store has in its
+// place are copied unchecked, and the pack goes all the same. Whoever could have mended the pack can mend those.
 
 const maxSalvagesAtOnce = 16
 
@@ -59,7 +62,8 @@ func (r *reach) add(f table.File) {
 	}
 	key, copyIt := f.Object, false
 	if born, _ := table.EpochOf(key); r.overdue > 0 && born+r.overdue <= r.epoch && f.Length > 0 && strings.HasPrefix(key, table.PackPrefix) {
-		if sizes, err := r.copies(); sizes[table.SalvageKey(f)] == f.Length {
+		// To reach a copy that is not there gives up nothing, since release makes it before the pack goes.
+		if sizes, err := r.copies(); sizes[table.SalvageKey(f)] == f.Length || born+2*r.overdue <= r.epoch {
 			key = table.SalvageKey(f)
 		} else {
 			copyIt = err == nil
@@ -134,18 +138,63 @@ func (c *collector) release(ctx context.Context, byPack map[string][]table.File)
 		group.SetLimit(maxSalvagesAtOnce)
 		for pack, files := range byPack {
 			group.Go(func() error {
+				needed := false
 				for _, f := range files {
-					if err := c.checkCopy(ctx, f); archive.IsDamage(err) {
-						return c.copyWrite(ctx, f) // The next mark has it checked again.
-					} else if err != nil {
+					safe, err := c.secure(ctx, f)
+					if err != nil {
 						return err
 					}
+					needed = needed || !safe
+				}
+				if needed {
+					return nil // The next mark has the new copies checked.
 				}
 				return c.delete(ctx, func(yield func(string, error) bool) { yield(pack, nil) })
 			})
 		}
 		c.note("delete", 0, group.Wait())
 	})
+}
+
+// secure reports whether a write's pack has nothing of it that its copies lack. If it has, secure makes those.
+func (c *collector) secure(ctx context.Context, f table.File) (safe bool, err error) {
+	if err = c.checkCopy(ctx, f); !archive.IsDamage(err) {
+		return err == nil, err
+	}
+	if err = c.copyWrite(ctx, f); !archive.IsDamage(err) || c.EachCopy == nil {
+		return false, err
+	}
+	return c.secureDamaged(ctx, f)
+}
+
+// secureDamaged is secure for a write that can't be read. The pack must give the same bytes as it did for an earlier mark,
+// and so must their copy. Otherwise the damage may be happening on the way, and the pack be sound.
+func (c *collector) secureDamaged(ctx context.Context, f table.File) (safe bool, _ error) {
+	if err := c.partBytes.Acquire(ctx, c.partBudget/2); err != nil {
+		return false, err
+	}
+	defer c.partBytes.Release(c.partBudget / 2)
+	packs, err := c.EachCopy(ctx, f.Object)
+	if err != nil {
+		return false, err
+	}
+	safe = len(packs) > 0 // Someone may be putting a lost pack back.
+	for _, pack := range packs {
+		size := int64(len(pack))
+		found := pack[min(f.Offset, size):min(f.Offset+f.Length, size)]
+		key := table.DamagedKey(f, found)
+		if table.Checksum(found) == f.Checksum {
+			key = table.SalvageKey(f)
+		}
+		if copied, err := c.Store.Get(ctx, key, 0, -1); err == nil && bytes.Equal(copied, found) {
+			continue
+		}
+		if err := c.Store.Put(ctx, key, found); err != nil {
+			return false, err
+		}
+		safe = false
+	}
+	return safe, nil
 }
 
 func (c *collector) checkCopy(ctx context.Context, f table.File) error {
@@ -166,7 +215,8 @@ func (c *collector) garbageCopies(ctx context.Context, m mark[map[string]bool]) 
 				yield("", err)
 				return
 			}
-			if f, ok := table.ParseSalvageKey(o.Key); ok && Garbage(f.Object, m.epoch, m.saw) && !m.saw[o.Key] && !yield(o.Key, nil) {
+			key := table.CutDamaged(o.Key)
+			if f, ok := table.ParseSalvageKey(key); ok && Garbage(f.Object, m.epoch, m.saw) && !m.saw[key] && !yield(o.Key, nil) {
 				return
 			}
 		}

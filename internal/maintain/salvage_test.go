@@ -27,13 +27,14 @@ const sharedPack, sharedBody = table.PackPrefix + "00000001/000000000001-node-1_
 
 func newStuck(t *testing.T) *stuck {
 	s := &stuck{aging: newAging(t)}
-	s.Store = packs.New(packs.Config{Main: &s.store}).Over(&s.store)
+	stores := packs.New(packs.Config{Main: &s.store})
+	s.Store = stores.Over(&s.store)
 	s.check(s.Put(t.Context(), sharedPack, []byte(sharedBody)))
 	for _, at := range [][2]int64{{0, 5}, {11, 17}} {
 		s.files = append(s.files, table.File{Object: sharedPack, Offset: at[0], Length: at[1] - at[0], Checksum: table.Checksum([]byte(sharedBody[at[0]:at[1]]))})
 		s.land(table.Change{Kind: table.Append}, table.Write{Rows: 1, File: s.files[len(s.files)-1]})
 	}
-	s.collector = newCollector(New(Config{Node: s, Catalog: s.aging, Store: s, Archive: archive.New(s)}))
+	s.collector = newCollector(New(Config{Node: s, Catalog: s.aging, Store: s, Archive: archive.New(s), EachCopy: stores.EachCopy}))
 	return s
 }
 
@@ -117,8 +118,8 @@ func TestAStuckTailGivesUpItsPackAndKeepsItsWrites(t *testing.T) {
 	}
 }
 
-// Its bytes may have been damaged only on the way, or someone may yet mend them. So its pack is all that there is of it.
-func TestADamagedPackIsExpectedToKeepOtherTablesValues(t *testing.T) {
+// Its bytes may have been damaged only on the way, or someone may yet mend them. So its pack stays for another period.
+func TestADamagedPackCanBePutBack(t *testing.T) {
 	s := newStuck(t)
 	s.check(s.Put(t.Context(), sharedPack, []byte("firstSECRETsecant")))
 	kept := s.collect(s.overdue())
@@ -129,7 +130,55 @@ func TestADamagedPackIsExpectedToKeepOtherTablesValues(t *testing.T) {
 	if s.collect(s.overdue()) {
 		t.Fatal("the pack stays although it has been mended")
 	}
-	t.Skip("the other table's values stayed for as long as the pack was damaged")
+}
+
+func TestADamagedPackGivesUpOtherTablesValuesAndKeepsItsWritesBytes(t *testing.T) {
+	for pack, left := range map[string]string{"firstSECRETsecant": "secant", "firstSECRETsec": "sec", "firstSECRE": ""} {
+		s, ctx := newStuck(t), t.Context()
+		s.check(s.Put(ctx, sharedPack, []byte(pack)))
+		if s.refuse = true; !s.collect(2 * s.overdue()) {
+			t.Fatal("the pack has gone, although nothing could be copied")
+		}
+		if s.refuse = false; s.collect(2 * s.overdue()) {
+			t.Fatalf("%s is still in the store", pack)
+		}
+		var kept []string
+		for _, key := range s.copies() {
+			body, err := s.Get(ctx, key, 0, -1)
+			s.check(err)
+			kept = append(kept, string(body))
+		}
+		if lost, _ := s.collector.Archive.IsLost(ctx, s.files[1]); !lost || !slices.Equal(kept, []string{"first", left}) {
+			t.Errorf("of %s the store keeps %q, and the damaged write is lost: %v", pack, kept, lost)
+		}
+
+		s.check(s.Put(ctx, sharedPack, []byte(sharedBody)))
+		s.collect(2 * s.overdue())
+		if lost, err := s.collector.Archive.IsLost(ctx, s.files[1]); lost || err != nil {
+			t.Errorf("the write is lost, although its pack was put back: %v", err)
+		}
+		s.snap.Tail = nil
+		if s.collect(2 * s.overdue()); s.copies() != nil {
+			t.Errorf("after a checkpoint the store has %v", s.copies())
+		}
+	}
+}
+
+func TestAPackStaysWhileItsDamageIsInDoubt(t *testing.T) {
+	reads := byte(0)
+	for name, eachCopy := range map[string]func(context.Context, string) ([][]byte, error){
+		"a pack store is away": func(context.Context, string) ([][]byte, error) { return nil, packs.ErrAway },
+		"no two reads agree": func(context.Context, string) ([][]byte, error) {
+			reads++
+			return [][]byte{append([]byte("firstSECRETsecon"), reads)}, nil
+		},
+	} {
+		s := newStuck(t)
+		s.check(s.Put(t.Context(), sharedPack, []byte("firstSECRETsecant")))
+		if s.collector.EachCopy = eachCopy; !s.collect(2 * s.overdue()) {
+			t.Errorf("the pack has gone, although %s", name)
+		}
+	}
 }
 
 // A mark knows a copy only from a listing, and may be acted on much later.

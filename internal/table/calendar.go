@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -39,6 +40,19 @@ func (c Calendar) Then(e Era) Calendar {
 		c[1].Length, c = min(c[0].Length, c[1].Length), c[1:]
 	}
 	return c
+}
+
+// Guessed returns the calendar with the longest length that it knows in the place of each unknown one.
+// That may count too much, so it is only for those who also have another measure of the time.
+func (c Calendar) Guessed(present time.Duration) Calendar {
+	longest, guessed := present, slices.Clone(c)
+	for _, era := range c {
+		longest = max(longest, era.Length)
+	}
+	for i := range guessed {
+		guessed[i].Length = cmp.Or(guessed[i].Length, longest)
+	}
+	return guessed
 }
 
 // Between yields how many of the epochs from first to end-1 had each length that is known.

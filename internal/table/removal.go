@@ -42,7 +42,8 @@ type Removal struct {
 	// Expire: under Rule, these rows are too old from the time Due on, in Unix microseconds.
 	Rule Retention
 	Due  int64
-	// Recoverable says that they were in the table when the rule was set. See Retention.NextRow.
+	// Recoverable says that earlier versions show them until they are erased, since the rule or the clock may be wrong.
+	// Only the expiries of earlier releases lack it.
 	Recoverable bool
 }
 
@@ -53,8 +54,8 @@ type Removal struct {
 type Retention struct {
 	Field FieldID
 	Keep  time.Duration
-	// NextRow is, for each content, the table's next id when the rule was set. The rule may be a
-	// mistake, so the rows below it stay in earlier versions until they are erased, as deleted rows do.
+	// NextRow is, for each content, the table's next id when the rule was set.
+	// Earlier releases make an expiry Recoverable only for the rows below it.
 	NextRow [len(Contents)]RowID
 }
 

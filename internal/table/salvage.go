@@ -28,5 +28,19 @@ func ParseSalvageKey(key string) (f File, ok bool) {
 	return f, err == nil && salvageKey.MatchString(key) && SalvageKey(f) == key
 }
 
+const damagedMark = ".damaged-"
+
+// DamagedKey names some bytes that were found in the place of a file, and are not that file's. No read turns to them.
+// They are kept for a person who may mend them, and each pack store may have had others.
+func DamagedKey(f File, found []byte) string {
+	return fmt.Sprintf("%s%s%08x", SalvageKey(f), damagedMark, Checksum(found))
+}
+
+// CutDamaged returns the SalvageKey that a DamagedKey begins with, and any other key as it is.
+func CutDamaged(key string) string {
+	key, _, _ = strings.Cut(key, damagedMark)
+	return key
+}
+
 // salvageKey allows for a cluster's prefix.
-var salvageKey = regexp.MustCompile(`(?:^|/)` + SalvagePrefix + `[0-9a-f]{8}/[^/]+/[0-9a-f]{12}-[0-9a-f]+-[0-9a-f]{8}$`)
+var salvageKey = regexp.MustCompile(`(?:^|/)` + SalvagePrefix + `[0-9a-f]{8}/[^/]+/[0-9a-f]{12}-[0-9a-f]+-[0-9a-f]{8}(?:\` + damagedMark + `[0-9a-f]{8})?$`)

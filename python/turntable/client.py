@@ -317,12 +317,15 @@ class Client:
         """Returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones may be missing."""
         return self._json("GET", f"{_path(table)}/producers/{_segment(producer)}")["last_sequence"]
 
-    def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None):
+    def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None, partial: bool = False):
         """Returns a pyarrow.Table, with the version read under b"turntable.version" in its schema's metadata.
 
         where is filters such as "depot.eq.harrowgate", "note.is.null" or "parcel.in." + json.dumps(parcels), all of which must hold.
+        A version that has lost rows to erasure is refused with version_expired. With partial it gives the rows that are left.
         """
         query = {"where": where, "columns": columns and ",".join(columns), "version": version, "after": after, "limit": limit}
+        if partial:
+            query["partial"] = "true"
         encoded = urlencode({k: v for k, v in query.items() if v is not None}, doseq=True)
         response = self._nodes.request("GET", f"{_path(table)}/rows?{encoded}", {"Accept": ARROW})
         rows = pa.ipc.open_stream(response.data).read_all()

@@ -36,7 +36,7 @@ def delete(table, first, end):
 
 
 def rows_at(table, version):
-    return len(table.watcher.call("GET", f"/v1/tables/{table.name}/rows?columns=n&version={version}").splitlines())
+    return len(table.watcher.call("GET", f"/v1/tables/{table.name}/rows?columns=n&version={version}&partial=true").splitlines())
 
 
 def count(engine, name, snapshot=None):

@@ -149,7 +149,8 @@ func TestErasureLeavesNoValueAnywhere(t *testing.T) {
 			if s.indexed(middle) {
 				t.Error("an index still has the value")
 			}
-			if got := s.read(client.Query{Version: &versions[2]}); fmt.Sprint(got) != fmt.Sprint(s.read(client.Query{})) || len(got) != 7 {
+			s.expect(410, "GET", fmt.Sprint(rowsPath, "?version=", versions[2]), "", "")
+			if got := s.read(client.Query{Version: &versions[2], Partial: true}); fmt.Sprint(got) != fmt.Sprint(s.read(client.Query{})) || len(got) != 7 {
 				t.Errorf("an earlier version shows %v", got)
 			}
 			for i, w := range writes {

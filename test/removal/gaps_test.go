@@ -29,7 +29,7 @@ func (s *site) expectRead(query string, status int, want []int32, headers ...str
 }
 
 func TestAFollowerThatComesBackGetsEveryRowOrIsRefused(t *testing.T) {
-	s := start(t, up.Config{Nodes: 1}, 200*time.Millisecond, 0)
+	s := start(t, up.Config{Nodes: 1}, 200*time.Millisecond, 400) // A period of erasure is 15 s.
 	old := new(time.Now().Add(-time.Hour))
 	must(s.client.SetRetention(t.Context(), scans, &client.Retention{Column: "at", Keep: "10s"}))
 	resuming := []string{"Turntable-Generation", must(s.client.Table(t.Context(), scans)).Generation}
@@ -46,9 +46,8 @@ func TestAFollowerThatComesBackGetsEveryRowOrIsRefused(t *testing.T) {
 	s.expectRead(fmt.Sprint("follow=true&limit=2&after=", before), http.StatusGone, nil)
 	s.awaitArchived(s.append(scan{N: 6}).Version)
 
-	for _, headers := range [][]string{nil, resuming} {
-		s.expectRead(fmt.Sprint("follow=true&limit=2&after=", before), http.StatusGone, nil, headers...)
-	}
+	s.expectRead(fmt.Sprint("follow=true&limit=2&after=", before), http.StatusGone, nil)
+	s.expectRead(fmt.Sprint("follow=true&limit=2&after=", before), http.StatusOK, []int32{2, 3}, resuming...)
 	for _, err := range s.client.Follow(t.Context(), scans, client.Query{After: before, Limit: 1}) {
 		if client.Code(err) != "version_expired" {
 			t.Errorf("the client got %v", err)
@@ -58,7 +57,17 @@ func TestAFollowerThatComesBackGetsEveryRowOrIsRefused(t *testing.T) {
 	s.expectRead(fmt.Sprint("follow=true&limit=2&after=", mark), http.StatusOK, []int32{5, 6})
 	s.expectRead(fmt.Sprint("follow=true&limit=3&after=", mark), http.StatusOK, []int32{4, 5, 6}, resuming...)
 	s.expectRead("follow=true&limit=2&after=0", http.StatusOK, []int32{1, 3})
+	s.expectRead(fmt.Sprint("from_row=1&version=", mark), http.StatusOK, []int32{2, 3})
 
+	cluster.Eventually(t, patience, func() error {
+		if removed := s.manifest().Removed; removed.Erased < removed.ExpiredAt {
+			return fmt.Errorf("erasure has reached version %d", removed.Erased)
+		}
+		return nil
+	})
+	for _, headers := range [][]string{nil, resuming} {
+		s.expectRead(fmt.Sprint("follow=true&limit=2&after=", before), http.StatusGone, nil, headers...)
+	}
 	// A read that is resumed is refused too, but only if it had yet to get that row.
 	s.expectRead(fmt.Sprint("from_row=1&version=", mark), http.StatusGone, nil)
 	s.expectRead(fmt.Sprint("from_row=2&version=", mark), http.StatusOK, []int32{3})

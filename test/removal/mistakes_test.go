@@ -119,13 +119,12 @@ func TestTheRowsOfAMistakenRuleComeBack(t *testing.T) {
 	s.expectRows(1, 2, 3, 4)
 }
 
-// Only the older rows are kept. If the others were too, a table's size would follow its deadline for erasure.
-func TestRowsFromBeforeAndAfterARuleExpireApart(t *testing.T) {
+func TestRowsFromBeforeAndAfterARuleStayInEarlierVersions(t *testing.T) {
 	s := start(t, up.Config{Nodes: 1}, 200*time.Millisecond, 0)
 	soon := new(time.Now().Add(2 * time.Second))
 	s.append(scan{N: 1, At: soon})
 	must(s.client.SetRetention(t.Context(), scans, &client.Retention{Column: "at", Keep: "1s"}))
-	s.append(scan{N: 2, At: soon})
+	both := s.append(scan{N: 2, At: soon}).Version
 	cluster.Eventually(t, patience, func() error {
 		if snap := s.snapshot(); snap.Head.Rows > 0 {
 			return fmt.Errorf("%d rows are left", snap.Head.Rows)
@@ -133,7 +132,5 @@ func TestRowsFromBeforeAndAfterARuleExpireApart(t *testing.T) {
 		return nil
 	})
 	s.awaitAllArchived()
-	if removed := s.manifest().Removed; len(removed.Deleted) != 1 || removed.Deleted[0].Rows != 1 || removed.ExpiredBelow != 2 {
-		t.Errorf("the manifest has %+v", removed)
-	}
+	s.expectRead(fmt.Sprint("version=", both), 200, []int32{1, 2})
 }

@@ -50,10 +50,10 @@ func TestRetentionTakesOnlyOldRows(t *testing.T) {
 	}
 }
 
-// The first round of erasure would begin only after the second window, so it is not what keeps the table level.
+// Expired rows stay until they are erased, so each window has several periods of erasure.
 func TestATableAtSteadyLoadStaysLevel(t *testing.T) {
 	const epoch, keepEpochs, window = 100 * time.Millisecond, 40, 150
-	s := start(t, up.Config{}, epoch, 1300)
+	s := start(t, up.Config{}, epoch, 200)
 	ctx := t.Context()
 	must(s.client.SetRetention(ctx, scans, &client.Retention{Column: "at", Keep: (keepEpochs * epoch).String()}))
 

@@ -43,6 +43,15 @@ type Periods struct {
 	EpochLength time.Duration
 }
 
+// By returns the same periods under another account of the past.
+func (p Periods) By(past table.Calendar) Periods {
+	p.Past = past
+	return p
+}
+
+// Guessed returns the periods by which something may be due. See table.Calendar.Guessed.
+func (p Periods) Guessed() Periods { return p.By(p.Past.Guessed(p.EpochLength)) }
+
 // eraOf returns -1 for the present. An era has the removals of the epoch in which it ended, and a Since is one more than that.
 func (p Periods) eraOf(since table.Epoch) int {
 	return slices.IndexFunc(p.Past, func(era table.Era) bool { return since <= era.Until+1 })
@@ -188,11 +197,11 @@ func (a *Archive) addPeriod(ctx context.Context, r *Removed, h *Hidden, removals
 	return err
 }
 
-// BeginErasure starts a round with the deleted rows that are due, all the expired ones, and all the columns that have been dropped.
-func (a *Archive) BeginErasure(ctx context.Context, m *Manifest, h *Hidden, p Periods, now table.Epoch) error {
+// BeginErasure starts a round with so many of the oldest lists of deleted rows, all of Expired, and all the columns that have been dropped.
+func (a *Archive) BeginErasure(ctx context.Context, m *Manifest, h *Hidden, lists int) error {
 	r := &m.Removed
 	r.Erasing.Since = r.Since()
-	for ; len(r.Deleted) > 0 && p.Due(r.Deleted[0].Since, now); r.Deleted = r.Deleted[1:] {
+	for ; lists > 0; lists, r.Deleted = lists-1, r.Deleted[1:] {
 		deleted, err := a.rowList(ctx, &r.Deleted[0])
 		if err != nil {
 			return err

@@ -16,8 +16,8 @@ import (
 // Removed names the rows that have left a table but are still in its files. Each such row is in
 // exactly one of its lists, and they have no other. So the files' rows less these are the table's.
 //
-// A delete's rows go into Deleted, where earlier versions can still show them, and so do those of a
-// recoverable expiry. Any other expiry's go into Expired. When the oldest of either is due,
+// A delete's rows go into Deleted, where earlier versions can still show them, and so do an expiry's.
+// Expired has those of earlier releases' expiries that were not recoverable. When the oldest of either is due,
 // a round of erasure moves all of Expired into Erasing, and the lists of Deleted that are due.
 // Every compaction leaves out the rows in Expired and Erasing, and no version shows them.
 type Removed struct {

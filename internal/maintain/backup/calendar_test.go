@@ -64,8 +64,8 @@ func TestARestoreCountsTheEpochsSinceItsBackupUntilTheyMayHaveBeenShorter(t *tes
 	restoreIn(1000, 100*time.Minute)
 }
 
-// An open bug: only a backup, or the old catalog, says how long the epochs were. So a dropped table's time begins again.
-func TestARestoreWithoutABackupIsExpectedToCountNoPastEpoch(t *testing.T) {
+// Only a backup, or the old catalog, says how long the epochs were. But a dropped table's time must not begin again.
+func TestARestoreWithoutABackupLeavesPastEpochsForTheClockToConfirm(t *testing.T) {
 	s, ctx := newSite(t, openCatalog(t)), t.Context()
 	s.write(1)
 	s.checkpoint(0)
@@ -77,6 +77,9 @@ func TestARestoreWithoutABackupIsExpectedToCountNoPastEpoch(t *testing.T) {
 	_, err = s.catalog.Timing(ctx)
 	must(t, err)
 	if got := s.catalog.Calendar().Lasted(1, 500, time.Minute); got != 0 {
-		t.Errorf("they count for %v: if that is right, take the bug out of the README's known issues", got)
+		t.Errorf("by themselves they count for %v", got)
+	}
+	if got := s.catalog.Calendar().Guessed(time.Minute).Lasted(1, 500, time.Minute); got != 499*time.Minute {
+		t.Errorf("with the clock they count for %v", got)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
-	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -57,7 +56,7 @@ func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]in
 	reads.SetLimit(packsAtOnce)
 	read := func(key string, offset, size int64) {
 		reads.Go(func() error {
-			log, err := r.readPart(reading, key, offset, size)
+			log, err := archive.ReadLog(reading, r.store, key, offset, size)
 			if log.RestoredIn >= newest.RestoredIn { // or else that restore has dealt with it
 				all.add(log)
 			}
@@ -108,31 +107,12 @@ func (r *roller) readCreated(ctx context.Context, all *logReader) error {
 			continue
 		}
 		reads.Go(func() error {
-			log, err := r.readPart(ctx, notes[0].Key, 0, notes[0].Size)
+			log, err := archive.ReadLog(ctx, r.store, notes[0].Key, 0, notes[0].Size)
 			all.add(log)
 			return err
 		})
 	}
 	return reads.Wait()
-}
-
-// readPart returns an empty log for one that is lost or damaged.
-func (r *roller) readPart(ctx context.Context, key string, offset, size int64) (log table.Log, _ error) {
-	if size <= offset {
-		return log, nil
-	}
-	sound := store.WithCheck(ctx, func(b []byte) error {
-		_, err := table.ParseLog(b)
-		return err
-	})
-	body, err := r.store.Get(sound, key, offset, size-offset)
-	if err == nil {
-		log, err = table.ParseLog(body)
-	}
-	if archive.IsDamage(err) {
-		return table.Log{}, nil
-	}
-	return log, err
 }
 
 func (l *logReader) add(log table.Log) {

@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
@@ -10,16 +11,6 @@ import (
 
 // A reader that is behind, or that comes back, may want rows that retention or erasure has taken since.
 // It must be told so, because it cannot see that they are missing.
-
-// startAtRow makes r the rest of an earlier read of its version.
-func (r *Result) startAtRow(from table.RowID) error {
-	from = min(from, r.source.Head.NextRow)
-	if r.after < r.Version && r.source.manifest.Removed.MayLack(&archive.Removed{}, r.Version, max(from, r.source.firstRowUpTo(r.after))) {
-		return fmt.Errorf("%w: rows that version %d had may have expired or been erased since the read began; read the table again", table.ErrExpired, r.Version)
-	}
-	r.removed = append(r.removed, from.Earlier())
-	return nil
-}
 
 // firstRowUpTo returns an id that is no higher than that of any row of a later version, even one that has gone.
 func (src *source) firstRowUpTo(version uint64) (from table.RowID) {
@@ -46,20 +37,46 @@ func (r *Result) CheckNoneExpired(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A manifest keeps expired rows from before their rule among the deleted ones. If there may be such rows, all count.
-	var asOf uint64
-	rule := src.Root.Retention
-	if src.manifest.Removed.ExpiredAt > r.after && (rule.Keep == 0 || rule.NextRow[src.content] > src.firstRowUpTo(r.after)) {
-		asOf = src.Root.Through
+	hidden, err := r.scanner.Removed(ctx, &src.Snapshot, src.manifest, 0)
+	if err != nil {
+		return err
 	}
-	if src.manifest.Removed.Rows() > 0 {
-		archived, err := r.scanner.archive.RemovedAt(ctx, src.manifest, asOf)
-		if err != nil {
-			return unavailable(err)
+	expired, err := r.firstArchivedExpiry(ctx)
+	if err != nil {
+		return err
+	}
+	return r.scanner.checkNoGap(ctx, src, r.after, slices.Concat(lost, hidden, table.RowSets{expired}))
+}
+
+// firstArchivedExpiry returns the rows of versions above r.after that went in the first archived expiry which took any.
+// A manifest lists expired rows among the deleted ones, so only the history tells them apart.
+func (r *Result) firstArchivedExpiry(ctx context.Context) (expired table.RowSet, _ error) {
+	s, src := r.scanner, &r.source
+	last, end := src.manifest.Removed.ExpiredAt, src.Head.NextRow
+	if last <= r.after || r.removed.CountWithin(src.firstRowUpTo(r.after), end) == 0 {
+		return expired, nil
+	}
+	next, err := s.recordAfter(ctx, src, r.after)
+	if err != nil {
+		return expired, err
+	}
+	err = s.eachRecord(ctx, src, r.after, last, func(record *table.Record) (bool, error) {
+		if record.Kind != table.Expire || record.RemovedOf(src.content) == 0 {
+			return true, nil
 		}
-		lost = append(lost, archived...)
-	}
-	return r.scanner.checkNoGap(ctx, src, r.after, lost)
+		if removal := record.Change.Removal; !removal.Large {
+			expired = removal.Rows.Within(next.FirstRow, end)
+			return expired.IsEmpty(), nil
+		}
+		before, err := s.Removed(ctx, &src.Snapshot, src.manifest, record.Version-1)
+		if err != nil {
+			return false, err
+		}
+		with, err := s.Removed(ctx, &src.Snapshot, src.manifest, record.Version)
+		expired = with.Within(next.FirstRow, end).Without(before.Within(next.FirstRow, end))
+		return expired.IsEmpty(), err
+	})
+	return expired, err
 }
 
 // checkNoGap returns a table.ErrExpired unless every row that was appended after a version is still stored, and not among lost.
@@ -72,28 +89,17 @@ func (s *Scanner) checkNoGap(ctx context.Context, src *source, after uint64, los
 	from := src.firstRowAfter(after)
 	if after < src.Root.Through {
 		// The files can't tell where the version ends, since its neighbours' rows may have gone.
-		for record, err := range s.archive.History(ctx, src.Snapshot, after) {
-			if err != nil {
-				return fmt.Errorf("finding the rows after version %d: %w", after, err)
-			}
-			from = record.FirstRow
-			break
-		}
-	}
-	missing := lost.CountWithin(from, src.Head.NextRow)
-	if end := m.Head.NextRow; from < end {
-		stored, err := s.idsIn(ctx, m.Files, func(f *table.DataFile) bool { return f.FirstRow < from && f.EndRow() > from })
+		next, err := s.recordAfter(ctx, src, after)
 		if err != nil {
 			return err
 		}
-		missing += int64(end-from) - stored.Within(from, end).Len()
-		for i := range m.Files {
-			if m.Files[i].FirstRow >= from {
-				missing -= m.Files[i].Rows
-			}
-		}
+		from = next.FirstRow
 	}
-	if missing > 0 {
+	stored, err := s.countStored(ctx, src, from, src.Head.NextRow)
+	if err != nil {
+		return err
+	}
+	if stored-lost.CountWithin(from, src.Head.NextRow) < int64(src.Head.NextRow-from) {
 		return fmt.Errorf("%w: rows that were appended after version %d have expired or been erased. To go on without them, read the table again, and follow it from there",
 			table.ErrExpired, after)
 	}

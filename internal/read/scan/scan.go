@@ -113,6 +113,8 @@ type Query struct {
 	Where   []string // COLUMN.OP.VALUE; all must hold
 	Columns []string // empty for all
 	Limit   int64    // negative for none
+	// Partial accepts a Version of which some rows have been erased. Without it, that is a table.ErrExpired.
+	Partial bool
 	// WithVersion adds table.VersionColumn as the last column, unless Columns names it.
 	WithVersion bool
 	// WithRowID adds table.RowColumn after the columns that are asked for.
@@ -291,9 +293,6 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 		if r.Version = *q.Version; r.Version > src.Head.Version {
 			return nil, table.Invalidf("there is no version %d: table %q is at version %d", r.Version, name, src.Head.Version)
 		}
-		if trimmed := src.manifest.Trimmed; trimmed > 0 && r.Version <= trimmed {
-			return nil, src.manifest.Expired(r.Version)
-		}
 	}
 	schema := src.schemaAt(r.Version)
 	if len(schema) == 0 {
@@ -315,8 +314,17 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 	if r.removed, err = s.Removed(ctx, &src.Snapshot, src.manifest, r.Version); err != nil {
 		return nil, err
 	}
+	var fromRow table.RowID
 	if q.FromRow != nil {
-		err = r.startAtRow(*q.FromRow)
+		fromRow = min(*q.FromRow, src.Head.NextRow)
 	}
-	return r, err
+	if q.Version != nil && !q.Partial {
+		if err := r.checkWhole(ctx, fromRow); err != nil {
+			return nil, err
+		}
+	}
+	if fromRow > 0 {
+		r.removed = append(r.removed, fromRow.Earlier())
+	}
+	return r, nil
 }

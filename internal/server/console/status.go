@@ -39,7 +39,8 @@ type Config struct {
 	Tables   func(context.Context) ([]table.Snapshot, error)
 	Tail     func(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Manifest func(context.Context, table.Root) (*archive.Manifest, error)
-	Hot      func() []table.ID // those that placement.Owner keeps apart
+	Settings func(ctx context.Context, prefix string) (map[string][]byte, error) // optional
+	Hot      func() []table.ID                                                   // those that placement.Owner keeps apart
 	// Evident, if set, waits briefly for the store to have evidence of the catalog's changes up to a revision, and returns how far it has.
 	Evident func(revision int64) int64
 }

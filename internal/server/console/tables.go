@@ -30,6 +30,8 @@ type Table struct {
 	Behind bool `json:"behind,omitempty"`
 	// KeepSeconds is the time of its retention rule, if it has one.
 	KeepSeconds float64 `json:"keep_seconds,omitempty"`
+	// ExpiryHeld says that the rule waits to be set again. See table.ExpiryClock.
+	ExpiryHeld bool `json:"expiry_held,omitempty"`
 	// Tail counts the versions whose rows are still in packs.
 	Tail      uint64     `json:"tail"`
 	TailBytes int64      `json:"tail_bytes"` // the size of those rows there
@@ -124,10 +126,18 @@ func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 		return s.Root.Dropped != 0
 	})
 	tables, known := make([]Table, len(snapshots)), make(map[table.ID]*watched, len(snapshots))
+	var expiryClocks map[string][]byte
+	if c.Settings != nil && slices.ContainsFunc(snapshots, func(s sighting) bool { return !s.Root.Retention.IsZero() }) {
+		if expiryClocks, err = c.Settings(ctx, table.ExpiryClockSettings); err != nil {
+			return []Table{}, err
+		}
+	}
 	var stale []*watched
 	for i, s := range snapshots {
 		t := Table{id: s.ID, Name: s.Root.Name, Version: s.Head.Version, Rows: s.Head.Rows, Tail: s.Head.Version - s.Root.Through}
 		t.KeepSeconds, t.Behind = s.Root.Retention.Keep.Seconds(), tw.shown[s.ID].next != nil
+		clock, _ := table.ParseExpiryClock(expiryClocks[table.ExpiryClockSetting(s.ID)], &s.Root)
+		t.ExpiryHeld = clock.Held
 		w := tw.known[s.ID]
 		if w == nil {
 			w = &watched{id: s.ID}

@@ -121,7 +121,11 @@ func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
 		case howMany(request.Name != nil, request.Retention != nil, request.Rescue != nil) != 1:
 			return table.Change{}, table.Invalidf("the body must be JSON such as %s", example)
 		case request.Retention != nil:
-			return planRetention(request.Retention, s, r.Header.Get(generationHeader))
+			held, err := h.expiryIsHeld(r.Context(), s)
+			if err != nil {
+				return table.Change{}, err
+			}
+			return planRetention(request.Retention, s, r.Header.Get(generationHeader), held)
 		case request.Rescue != nil:
 			return planRescue(request.Rescue, &s.Root)
 		}

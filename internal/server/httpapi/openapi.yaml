@@ -386,6 +386,10 @@ paths:
             With follow, send the line {"_turntable_mark": V} whenever all rows up to version V
             have been sent. after=V with Turntable-Generation then carries on exactly, on any node, or gets 410.
           schema: {type: boolean}
+        - name: partial
+          in: query
+          description: With version, send the rows that are left if some have been erased. Without it, such a read gets 410.
+          schema: {type: boolean}
         - name: from_row
           in: query
           description: >-
@@ -751,6 +755,7 @@ components:
         rescue: *rescue
         earlier_names: *earlierNames
         retention: {$ref: "#/components/schemas/Retention"}
+        expiry_held: {type: boolean, description: "Only in a GET of one table. The clocks have jumped, so no rows expire until the rule is set again."}
     Retention:
       type: object
       nullable: true

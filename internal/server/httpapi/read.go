@@ -11,7 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks", "from_row"}
+var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks", "from_row", "partial"}
 
 // rowIDsHeader is no parameter, so that a client can send it to a release that does not know it.
 const rowIDsHeader = "Turntable-Row-Ids"
@@ -44,6 +44,11 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 		if q.FromRow = new(table.RowID(from)); q.Version == nil {
 			p.fail("from_row needs the version of the read that it continues")
 		}
+	}
+	// partial=true reads what erasure has left of an earlier version, which is no gain to measure. Off because the answer is then not
+	// the table as it was. Use it to rescue rows after a 410 (journal/r5-whole-versions.md).
+	if q.Partial = p.flag("partial"); q.Partial && follow {
+		p.fail("partial=true is not for follow=true, which never passes a gap")
 	}
 	if p.err != nil {
 		return p.err

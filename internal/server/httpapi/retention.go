@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -35,10 +36,23 @@ func retentionOf(root *table.Root) *retention {
 	return &retention{root.Schema[i].Name, keep}
 }
 
+// expiryIsHeld reports whether a table's rule waits to be set again. See table.ExpiryClock.
+func (h *handler) expiryIsHeld(ctx context.Context, snap *table.Snapshot) (bool, error) {
+	if h.Setting == nil || snap.Root.Retention.IsZero() {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	setting, err := h.Setting(ctx, table.ExpiryClockSetting(snap.ID))
+	clock, _ := table.ParseExpiryClock(setting, &snap.Root)
+	return clock.Held, err
+}
+
 // planRetention takes a rule, or null for none. Unless seen is empty, it must be the table's state, so that a late request
 // cannot undo a later one. A request with that state makes a version even if the table has its rule already, since that is what
-// turns away an earlier one that is still on its way. Any other request for the present rule, such as a repeat, gets the zero Change.
-func planRetention(text json.RawMessage, snap *table.Snapshot, seen string) (table.Change, error) {
+// turns away an earlier one that is still on its way. Any other request for the present rule, such as a repeat, gets the zero Change,
+// unless expiry is held: a new version is what ends that.
+func planRetention(text json.RawMessage, snap *table.Snapshot, seen string, held bool) (table.Change, error) {
 	root, change := &snap.Root, table.Change{Kind: table.SetRetention, Rules: snap.Root.Rules + 1}
 	var rule *retention
 	decoder := json.NewDecoder(bytes.NewReader(text))
@@ -60,7 +74,7 @@ func planRetention(text json.RawMessage, snap *table.Snapshot, seen string) (tab
 			change.Retention.NextRow[c] = snap.Head.Of(c).NextRow
 		}
 	}
-	if seen == scan.StateOf(snap) {
+	if confirms := held && seen == ""; confirms || seen == scan.StateOf(snap) {
 		return change, nil
 	}
 	if change.Retention.Field == root.Retention.Field && change.Retention.Keep == root.Retention.Keep {

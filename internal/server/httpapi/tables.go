@@ -49,6 +49,8 @@ type description struct {
 	Version   uint64     `json:"version"`
 	Rows      int64      `json:"rows"`
 	Retention *retention `json:"retention,omitempty"`
+	// ExpiryHeld is only for a GET of one table.
+	ExpiryHeld bool `json:"expiry_held,omitempty"`
 	// Generation is only for the list of dropped tables, which their names do not tell apart.
 	Generation string `json:"generation,omitempty"`
 	// DroppedLast marks the one in that list which an undrop of its name would bring back.
@@ -159,7 +161,12 @@ func (h *handler) describeTable(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	sendDescription(w, http.StatusOK, snap)
+	d := describe(snap)
+	if d.ExpiryHeld, err = h.expiryIsHeld(r.Context(), &snap); err != nil {
+		return err
+	}
+	w.Header().Set(generationHeader, scan.StateOf(&snap))
+	sendJSON(w, http.StatusOK, jsonType, d)
 	return nil
 }
 

@@ -1,19 +1,24 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/maintain"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // loneEpochs is for how long a node that has had peers waits for their clocks, before it counts as a cluster of one. It is half an hour.
 const loneEpochs = 60
 
-// expire applies a table's retention rule. That cannot be undone, so no single clock may decide what is too old.
+// expire applies a table's retention rule. No single clock may decide what is too old.
 func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (bool, error) {
+	epoch := n.writes.Epoch()
 	agreed, voters, err := n.monitor.AgreedClock(ctx)
 	if err != nil {
 		return false, err
@@ -21,7 +26,68 @@ func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (boo
 	if view := n.writes.Status().View; voters <= 1 && n.solitude.awaitsPeers(&view, n.me.Name, now, loneEpochs*n.maintainer.EpochLength) {
 		return false, maintain.ErrAlone
 	}
-	return n.remover.Expire(ctx, tableName, expiryTime(now, agreed, n.bucket.Clock(), voters))
+	// This node's own clock is left out here, or one that is behind would make the next owner's look like a jump.
+	clusters := expiryTime(agreed, agreed, n.bucket.Clock(), voters)
+	if err := n.checkNoJump(ctx, tableName, epoch, clusters); err != nil {
+		return false, err
+	}
+	return n.remover.Expire(ctx, tableName, expiryTime(now, clusters, time.Time{}, voters))
+}
+
+// checkNoJump fails while a table's expiry is held: see table.ExpiryClock. The clocks were read in an epoch, or after it.
+func (n *Node) checkNoJump(ctx context.Context, tableName string, epoch table.Epoch, now time.Time) error {
+	snap, err := n.catalog.Read(ctx, tableName, catalog.NoTail)
+	if err != nil || snap.Root.Retention.IsZero() {
+		return err
+	}
+	key := table.ExpiryClockSetting(snap.ID)
+	stored, err := n.catalog.Setting(ctx, key)
+	if err != nil {
+		return err
+	}
+	reading := table.ExpiryClock{Rules: snap.Root.Rules, Epoch: epoch, Time: now.UnixMicro()}
+	trusted, ok := table.ParseExpiryClock(stored, &snap.Root)
+	if !ok {
+		if trusted, err = n.clockOfRule(ctx, snap.ID, reading); err != nil {
+			return err
+		}
+	}
+	length := n.maintainer.EpochLength
+	least := n.catalog.Calendar().Lasted(trusted.Epoch, snap.Epoch, length)
+	most := (least/length + 1) * n.maintainer.LongestEpoch(length)
+	next := trusted.Then(reading, least, most, snap.Root.Retention.ClockJump())
+	if !ok || next != trusted {
+		if swapped, err := n.catalog.SwapSetting(ctx, key, stored, next.Setting()); !swapped {
+			return cmp.Or(err, table.ErrSuperseded)
+		}
+	}
+	if next.Held {
+		return fmt.Errorf("no rows of %s expire, because the clocks have jumped or the cluster was stopped. They said %s, and about %v of running later they say %s. "+
+			"If that is the right time, set the rule again with `turntable retain`",
+			tableName, time.UnixMicro(next.Time).UTC().Format(time.RFC3339), least, now.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// clockOfRule returns the reading by which to judge the first look under a rule. That is the one in the rule's own
+// record, since the clocks may have jumped even before that look. If a checkpoint has taken the record, it is the present one.
+func (n *Node) clockOfRule(ctx context.Context, id table.ID, reading table.ExpiryClock) (table.ExpiryClock, error) {
+	snap, err := n.catalog.ReadID(ctx, id, 0)
+	for i := range snap.Tail {
+		if r := &snap.Tail[i]; r.Kind == table.SetRetention && r.Node != table.Restorer {
+			reading.Epoch, reading.Time = r.Epoch, r.Time
+		}
+	}
+	return reading, err
+}
+
+// clusterClock is maintain.Config.Clock.
+func (n *Node) clusterClock(ctx context.Context) time.Time {
+	agreed, voters, err := n.monitor.AgreedClock(ctx)
+	if err != nil {
+		return time.Time{}
+	}
+	return expiryTime(agreed, agreed, n.bucket.Clock(), voters)
 }
 
 // solitude is the last view in which only the node's own clock had a vote, and since when.

@@ -48,14 +48,3 @@ func TestALoneClockCountsOnlyAfterAWaitInOneView(t *testing.T) {
 		}
 	}
 }
-
-// This shows an open bug, and is skipped for as long as it does. Such a node is a cluster of one, and has no other clock to ask.
-func TestANodeThatStaysAloneIsExpectedToTrustTwoWrongClocks(t *testing.T) {
-	var s solitude
-	right, view := time.Now(), viewOf(2, 1, "peer")
-	ahead := right.Add(24 * time.Hour)
-	s.awaitsPeers(view, "self", ahead.Add(-time.Hour), time.Hour)
-	if !s.awaitsPeers(view, "self", ahead, time.Hour) && expiryTime(ahead, ahead, ahead, 1).After(right) {
-		t.Skip("it expires rows a day early")
-	}
-}

@@ -22,7 +22,7 @@ func (n *Node) newMonitor() *console.Monitor {
 		Tail: func(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {
 			return n.catalog.ReadID(catalog.NotShowing(ctx), id, after)
 		},
-		Manifest: n.archive.Manifest, Hot: n.peerCache.Hot,
+		Manifest: n.archive.Manifest, Settings: n.catalog.Settings, Hot: n.peerCache.Hot,
 		View: func() member.View { return n.writes.Status().View },
 		Working: func() member.View {
 			view, _, _ := n.writes.Standing()

@@ -82,20 +82,8 @@ func (n *Node) swapTiming(ctx context.Context, old, own catalog.Timing) (bool, e
 			return err
 		})
 	}
-	// An earlier release stored no settings, so this node's may be a change or not. They are taken for one if the operator
-	// says so. So are long epochs after a stop of all nodes, since that is how those were lengthened then.
-	changed := n.config.ChangeSettings
-	if !changed && own.EpochLength > table.EpochLength {
-		runs, err := n.catalog.AnyNodeRuns(ctx, othersQuietFor)
-		if err != nil {
-			return false, err
-		}
-		changed = !runs
-	}
-	if changed {
-		return n.catalog.ChangeTiming(ctx, old, own, nil)
-	}
-	return n.catalog.SwapTiming(ctx, old, own)
+	// If an earlier release has stored no settings, this node's may be a change or not. So the length of its epochs is unknown.
+	return n.catalog.ChangeTiming(ctx, old, own, nil)
 }
 
 // checkTiming also stores the settings again, if a restore from an older backup has left none.

@@ -71,3 +71,23 @@ func (s *Stores) isSalvaged(ctx context.Context) func(...table.File) bool {
 		return !slices.ContainsFunc(files, func(f table.File) bool { return !all[table.SalvageKey(f)] })
 	}
 }
+
+// EachCopy returns what each store that has a pack holds under its key, unchecked. It fails unless all of them
+// answer, since the one that does not may have the only sound copy.
+func (s *Stores) EachCopy(ctx context.Context, pack string) (copies [][]byte, _ error) {
+	holders := []store.Store{s.config.Main}
+	for _, z := range s.view.Load().zones {
+		if z.away.Load() {
+			return nil, ErrAway
+		}
+		holders = append(holders, z.S3)
+	}
+	for _, holder := range holders {
+		if body, err := holder.Get(ctx, pack, 0, -1); err == nil {
+			copies = append(copies, body)
+		} else if !errors.Is(err, store.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return copies, nil
+}

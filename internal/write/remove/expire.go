@@ -22,7 +22,7 @@ func (r *Remover) Expire(ctx context.Context, tableName string, now time.Time) (
 
 func (r *Remover) expire(ctx context.Context, tableName string, content table.Content, now time.Time) (expired bool, err error) {
 	for {
-		removal := table.Removal{Due: now.UnixMicro()}
+		removal := table.Removal{Due: now.UnixMicro(), Recoverable: true}
 		found, err := r.Scanner.Find(ctx, tableName, "", content, func(root *table.Root) ([]string, error) {
 			i := root.Schema.Field(root.Retention.Field)
 			if content == table.OfRejects {
@@ -39,12 +39,6 @@ func (r *Remover) expire(ctx context.Context, tableName string, content table.Co
 		}
 		if err != nil {
 			return expired, err
-		}
-		// Rows from before the rule and rows from after it go in versions of their own, the older first.
-		older := found.Rows.Within(0, removal.Rule.NextRow[content])
-		removal.Recoverable = !older.IsEmpty()
-		if removal.Recoverable && older.Len() < found.Rows.Len() {
-			found.Rows, found.Partial = older, true
 		}
 		_, err = r.commit(ctx, tableName, found, nil, commit.Entry{
 			Write: table.Write{Digest: removalDigest}, Change: table.Change{Kind: table.Expire, Removal: &removal}, SearchedBelow: found.NextRow,

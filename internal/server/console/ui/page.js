@@ -114,7 +114,8 @@ function tableRow(t) {
   const figures = [t.rows_per_second, t.versions_per_second, t.version, t.rows, t.tail].map((n) => t.behind && !t.version ? "…" : number(n));
   figures.push(...(t.merged ? [number(t.merged.files), size(t.merged.bytes + (t.tail_bytes ?? 0))] : ["…", "…"]));
   return element("tr", "",
-    element("td", "text", t.name, ...(t.keep_seconds ? [quiet(`keeps ${kept(t.keep_seconds)}`)] : []), ...(t.behind ? [quiet("behind")] : [])),
+    element("td", "text", t.name, ...(t.keep_seconds ? [quiet(`keeps ${kept(t.keep_seconds)}`)] : []),
+      ...(t.expiry_held ? [quiet("expiry waits for turntable retain")] : []), ...(t.behind ? [quiet("behind")] : [])),
     element("td", "text", ...(t.holder ? [t.holder, quiet(`ticket ${t.ticket}`)] : ["–"])),
     element("td", "text", waiting(t)),
     ...figures.map((f) => element("td", "", f)));

@@ -1,0 +1,89 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// This file decides when removed rows and dropped tables have been kept for long enough.
+//
+// Erasure can't be undone, so it needs two witnesses: the epochs since the removal, and the clock against the time in its record.
+// With the clock to check them, epochs of unknown length can count at a guess. If the clock has nothing to say, as when the record
+// is from the future, only the epochs of known length count. So a wrong clock alone erases nothing early, and holds nothing off for ever.
+
+// maxVersionsSinceDrop bounds the search for a drop's record. Only maintenance and restores add versions after it.
+const maxVersionsSinceDrop = 1024
+
+// timeIsUp reports whether kept has passed since a record's time, which is 0 if it is not known. byEpochs says the same from a calendar.
+func (m *Maintainer) timeIsUp(ctx context.Context, kept time.Duration, recorded func() int64, byEpochs func(table.Calendar) bool) bool {
+	known := m.Calendar()
+	if !byEpochs(known.Guessed(m.EpochLength)) {
+		return false
+	}
+	if at := recorded(); at != 0 {
+		if passed := m.Clock(ctx).Sub(time.UnixMicro(at)); passed >= 0 {
+			return passed >= kept
+		}
+	}
+	return byEpochs(known)
+}
+
+// roundIsDue reports whether a round of erasure should begin, and how many of the lists of deleted rows it should take.
+func (m *Maintainer) roundIsDue(ctx context.Context, snap *table.Snapshot, r *archive.Removed) (lists int, due bool) {
+	periods := m.periods(snap.ID)
+	for _, l := range r.Deleted {
+		recorded := func() int64 {
+			return m.timeOfLast(ctx, snap, l.Last-1, l.Last, func(*table.Record) bool { return true })
+		}
+		byEpochs := func(past table.Calendar) bool { return periods.By(past).Due(l.Since, snap.Epoch) }
+		if !m.timeIsUp(ctx, time.Duration(periods.Length)*m.EpochLength, recorded, byEpochs) {
+			break
+		}
+		lists++
+	}
+	// No version shows these, so to erase them early takes nothing from anyone.
+	periods = periods.Guessed()
+	return lists, lists > 0 || periods.Due(r.Expired.Since, snap.Epoch) || periods.Due(r.ColumnsSince, snap.Epoch)
+}
+
+// dropIsDue reports whether a dropped table should be erased.
+func (m *Maintainer) dropIsDue(ctx context.Context, head *table.Snapshot) (bool, error) {
+	snap, err := m.Catalog.ReadID(ctx, head.ID, 0)
+	if errors.Is(err, table.ErrNotFound) {
+		return false, nil
+	} else if err != nil && !errors.Is(err, catalog.ErrUnreadable) {
+		return false, err
+	}
+	recorded := func() int64 {
+		last := snap.Head.Version
+		return m.timeOfLast(ctx, &snap, last-min(last, maxVersionsSinceDrop), last, func(r *table.Record) bool { return r.Kind == table.DropTable })
+	}
+	byEpochs := func(past table.Calendar) bool { return m.keptLongEnoughBy(past, head.Root.Dropped, head.Epoch) }
+	return m.timeIsUp(ctx, time.Duration(m.keptEpochs(m.EpochLength))*m.EpochLength, recorded, byEpochs), nil
+}
+
+// timeOfLast returns the time of the last wanted record among the versions above after, up to through.
+// That is 0 if there is none, or if they can't be read: damage to the history must not stop erasure.
+func (m *Maintainer) timeOfLast(ctx context.Context, snap *table.Snapshot, after, through uint64, wanted func(*table.Record) bool) (at int64) {
+	trimmed, err := m.Archive.Trimmed(ctx, snap.Root)
+	if err != nil || trimmed >= through {
+		return 0
+	}
+	for r, err := range m.Archive.History(ctx, *snap, max(after, trimmed)) {
+		if err != nil {
+			return 0
+		}
+		if wanted(&r) {
+			at = r.Time
+		}
+		if r.Version >= through {
+			break
+		}
+	}
+	return at
+}

@@ -1,0 +1,102 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A damaged version record may refer to any pack, so no pack of any table can be deleted until it is known which.
+// The version log has a copy of the record, which tells. That repairs nothing: the table stays unreadable until a restore.
+
+const maxLogReadsAtOnce = 32
+
+type versionOf struct {
+	table   table.ID
+	version uint64
+}
+
+// tailOfUnreadable returns records that include the tail of a table which the catalog can't read, in any order.
+func (c *collector) tailOfUnreadable(ctx context.Context, id table.ID) ([]table.Record, error) {
+	records, cause := c.Catalog.Untrimmed(ctx, id)
+	lacking, ok := errors.AsType[catalog.DamagedVersions](cause)
+	if !ok {
+		return records, cause
+	}
+	for _, version := range lacking {
+		if _, searched := c.logged.Load(versionOf{id, version}); !searched {
+			found, err := c.searchLog(ctx, id, lacking)
+			if err != nil {
+				return nil, err
+			}
+			for _, v := range lacking {
+				c.logged.Store(versionOf{id, v}, found[v])
+			}
+		}
+		record, _ := c.logged.Load(versionOf{id, version})
+		if record.(*table.Record) == nil {
+			return nil, cause
+		}
+		records = append(records, *record.(*table.Record))
+	}
+	return records, nil
+}
+
+// searchLog returns those of a table's versions that the log has. It reads the oldest parts first, until it has them all.
+func (c *collector) searchLog(ctx context.Context, id table.ID, versions []uint64) (map[uint64]*table.Record, error) {
+	view, _, _ := c.Node.Standing()
+	if view == nil {
+		return nil, table.ErrUnavailable
+	}
+	var mu sync.Mutex
+	found := map[uint64]*table.Record{}
+	complete := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(found) == len(versions)
+	}
+	reads, reading := errgroup.WithContext(ctx)
+	reads.SetLimit(maxLogReadsAtOnce)
+	read := func(key string, offset, size int64) error {
+		log, err := archive.ReadLog(reading, c.Store, key, offset, size)
+		if err != nil || log.RestoredIn != view.Issued.RestoredIn() { // A restore may have given those versions to other writes.
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, e := range log.Entries {
+			if e.Table != id {
+				continue
+			}
+			if r, err := table.Unmarshal(e.Record, table.RecordFromProto); err == nil && slices.Contains(versions, r.Version) {
+				found[r.Version] = &r
+			}
+		}
+		return nil
+	}
+	for _, prefix := range []string{path.Dir(table.NewTailKey(id, 0, 0)) + "/", table.PackPrefix, table.StampPrefix} {
+		for o, err := range c.Store.List(reading, prefix, "") {
+			if err != nil {
+				return nil, cmp.Or(reads.Wait(), err)
+			}
+			if complete() {
+				break
+			}
+			if _, saved := table.TailVersion(o.Key); saved {
+				reads.Go(func() error { return read(o.Key, 0, o.Size) })
+			} else if offset, ok := table.LogOffset(o.Key); ok {
+				reads.Go(func() error { return read(o.Key, offset, o.Size) })
+			}
+		}
+	}
+	return found, reads.Wait()
+}

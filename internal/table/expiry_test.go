@@ -1,0 +1,48 @@
+package table
+
+import (
+	"testing"
+	"time"
+)
+
+func TestExpiryIsHeldWhileTheClocksHaveOutrunTheEpochs(t *testing.T) {
+	const day = 24 * time.Hour
+	jump := Retention{Keep: 12 * time.Hour}.ClockJump()
+	var trusted ExpiryClock
+	var epoch Epoch
+	var right time.Duration
+	for _, step := range []struct {
+		name               string
+		epochs, every      Epoch
+		epochTakes, offset time.Duration
+		held               bool
+	}{
+		{"a month of late epochs", 86400, 45, 37 * time.Second, 0, false},
+		{"a stop of an hour", 2880, 45, EpochLength, time.Hour, false},
+		{"a month with the clocks a day ahead", 86400, 1, EpochLength, time.Hour + day, true},
+		{"the clocks are put right", 2880, 45, EpochLength, 0, false},
+		{"the clocks go back", 2880, 45, EpochLength, -day, false},
+		{"and forward again", 1, 1, EpochLength, 0, true},
+	} {
+		for range step.epochs / step.every {
+			epoch, right = epoch+step.every, right+time.Duration(step.every)*step.epochTakes
+			least := time.Duration(epoch-trusted.Epoch) * EpochLength
+			trusted = trusted.Then(ExpiryClock{Epoch: epoch, Time: (right + step.offset).Microseconds()}, least, least*5/4, jump)
+			if trusted.Held != step.held {
+				t.Fatalf("%s: in epoch %d the reading is %+v", step.name, epoch, trusted)
+			}
+		}
+	}
+}
+
+func TestTheStoredFormOfAnExpiryClock(t *testing.T) {
+	const golden = `{"rules":3,"epoch":70,"time":1800000000000000,"held":true}`
+	want, root := ExpiryClock{Rules: 3, Epoch: 70, Time: 18e14, Held: true}, Root{Rules: 3, Retention: Retention{Field: 1, Keep: time.Hour}}
+	if got, ok := ParseExpiryClock([]byte(golden), &root); !ok || got != want || string(want.Setting()) != golden {
+		t.Errorf("it is read as %+v, and written as %s", got, want.Setting())
+	}
+	root.Rules++
+	if got, ok := ParseExpiryClock([]byte(golden), &root); ok || got.Held {
+		t.Error("it holds a later rule back")
+	}
+}
