@@ -91,7 +91,7 @@ type Config struct {
 	// Deletable, if set, comes before garbage is deleted, and may delay that. It returns the keys that may go, with an error unless those are all.
 	Deletable func(ctx context.Context, keys []string) ([]string, error)
 	// EachCopy, if set, is the method of *packs.Stores. Without it, a pack that has a damaged write is never deleted.
-	EachCopy func(ctx context.Context, pack string) ([][]byte, error)
+	EachCopy func(context.Context, table.File) ([][]byte, error)
 	// SaveTails says that packs have the version log, which garbage collection must then keep whole.
 	SaveTails bool
 	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.

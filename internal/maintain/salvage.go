@@ -23,7 +23,10 @@ import (
 // A damaged write keeps its pack for a second period, in which the pack can be put back. Then the bytes that each store has in its
 // place are copied unchecked, and the pack goes all the same. Whoever could have mended the pack can mend those.
 
-const maxSalvagesAtOnce = 16
+const (
+	maxSalvagesAtOnce = 16
+	maxCopies         = 4 // of a pack: in the main store, and in each pack store
+)
 
 // reach gathers what a mark of packs reaches.
 type reach struct {
@@ -170,18 +173,17 @@ func (c *collector) secure(ctx context.Context, f table.File) (safe bool, err er
 // secureDamaged is secure for a write that can't be read. The pack must give the same bytes as it did for an earlier mark,
 // and so must their copy. Otherwise the damage may be happening on the way, and the pack be sound.
 func (c *collector) secureDamaged(ctx context.Context, f table.File) (safe bool, _ error) {
-	if err := c.partBytes.Acquire(ctx, c.partBudget/2); err != nil {
+	weight := min(maxCopies*f.Length, c.partBudget/2)
+	if err := c.partBytes.Acquire(ctx, weight); err != nil {
 		return false, err
 	}
-	defer c.partBytes.Release(c.partBudget / 2)
-	packs, err := c.EachCopy(ctx, f.Object)
+	defer c.partBytes.Release(weight)
+	copies, err := c.EachCopy(ctx, f)
 	if err != nil {
 		return false, err
 	}
-	safe = len(packs) > 0 // Someone may be putting a lost pack back.
-	for _, pack := range packs {
-		size := int64(len(pack))
-		found := pack[min(f.Offset, size):min(f.Offset+f.Length, size)]
+	safe = len(copies) > 0 // Someone may be putting a lost pack back.
+	for _, found := range copies {
 		key := table.DamagedKey(f, found)
 		if table.Checksum(found) == f.Checksum {
 			key = table.SalvageKey(f)

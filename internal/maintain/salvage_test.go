@@ -166,11 +166,11 @@ func TestADamagedPackGivesUpOtherTablesValuesAndKeepsItsWritesBytes(t *testing.T
 
 func TestAPackStaysWhileItsDamageIsInDoubt(t *testing.T) {
 	reads := byte(0)
-	for name, eachCopy := range map[string]func(context.Context, string) ([][]byte, error){
-		"a pack store is away": func(context.Context, string) ([][]byte, error) { return nil, packs.ErrAway },
-		"no two reads agree": func(context.Context, string) ([][]byte, error) {
+	for name, eachCopy := range map[string]func(context.Context, table.File) ([][]byte, error){
+		"a pack store is away": func(context.Context, table.File) ([][]byte, error) { return nil, packs.ErrAway },
+		"no two reads agree": func(context.Context, table.File) ([][]byte, error) {
 			reads++
-			return [][]byte{append([]byte("firstSECRETsecon"), reads)}, nil
+			return [][]byte{append([]byte("secon"), reads)}, nil
 		},
 	} {
 		s := newStuck(t)

@@ -85,6 +85,12 @@ func (r *refusal) Is(target error) bool {
 		target == ErrFull && (r.Status == http.StatusInsufficientStorage || r.Code == "QuotaExceeded")
 }
 
+// IsWithheld reports whether the store itself has found some bytes damaged on its disk, and so gives them to no one.
+func IsWithheld(err error) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.Code == DamagedCode
+}
+
 func (r *refusal) throttled() bool {
 	return r.Code == "SlowDown" || r.Status == http.StatusTooManyRequests
 }

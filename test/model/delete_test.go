@@ -112,11 +112,8 @@ func (r *run) awaitErasure(changes []change) {
 	version := changes[0].version - 1
 	want := len(r.model.at(version).rows)
 	r.await("the erasure", func() bool {
-		path := r.path(fmt.Sprint("/rows?columns=_turntable_version&version=", version))
+		path := r.path(fmt.Sprint("/rows?columns=_turntable_version&partial=true&version=", version))
 		body, _, err := r.send(request{node: r.nodes[0], method: "GET", path: path})
-		if r.hasExpired(version, err) {
-			return true
-		}
 		r.must(err, path)
 		return bytes.Count(body, []byte("\n")) == want
 	})
@@ -135,6 +132,20 @@ func (r *run) await(what string, done func() bool) {
 func (r *run) hasExpired(version uint64, err error) bool {
 	refused, _ := errors.AsType[refusal](err)
 	return refused.status == 410 && r.mayBeTrimmed(version)
+}
+
+// hasLostRows reports whether erasure has taken a row from the versions that a read asks for.
+func (r *run) hasLostRows(q query) bool {
+	if q.version == nil {
+		return false
+	}
+	unerased := slices.Clone(r.model)
+	for i := range unerased {
+		unerased[i].erased = false
+	}
+	_, had := unerased.at(*q.version).answer(query{after: q.after})
+	_, left := r.model.at(*q.version).answer(query{after: q.after})
+	return len(left) < len(had)
 }
 
 // mayBeTrimmed reports whether a later version has expired rows, and all of this one's are gone.

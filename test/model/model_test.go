@@ -81,6 +81,7 @@ type query struct {
 	where          []condition
 	version, after *uint64
 	limit          *int
+	partial        bool
 }
 
 type condition struct {

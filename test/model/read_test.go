@@ -110,6 +110,9 @@ func (q query) parameters() url.Values {
 	if q.version != nil {
 		p.Set("version", fmt.Sprint(*q.version))
 	}
+	if q.partial {
+		p.Set("partial", "true")
+	}
 	if q.after != nil {
 		p.Set("after", fmt.Sprint(*q.after))
 	}
@@ -128,8 +131,14 @@ func (r *run) checkRead(q query, format string) {
 	req.header["Accept"] = format
 	r.note("%.300s as %s", req.path, format)
 	body, version, err := r.send(req)
-	if q.version != nil && r.hasExpired(*q.version, err) {
-		return
+	if q.version != nil {
+		if r.hasLostRows(q) || r.hasExpired(*q.version, err) {
+			if refused, _ := errors.AsType[refusal](err); refused.status != 410 {
+				r.Fatalf("%s has lost rows, but got %v", req.path, err)
+			}
+			req.path += "&partial=true"
+			body, version, err = r.send(req)
+		}
 	}
 	r.must(err, req.path)
 	if q.version == nil && version < r.model.head() || q.version != nil && version != *q.version {
@@ -178,6 +187,7 @@ func (r *run) readWithCommand() {
 	if q.version != nil && r.mayBeTrimmed(*q.version) {
 		return
 	}
+	q.partial = r.hasLostRows(q)
 	// To the command a limit of 0 is none, and an argument can't hold a NUL.
 	if q.limit != nil && *q.limit == 0 {
 		q.limit = nil

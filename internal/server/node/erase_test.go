@@ -70,6 +70,6 @@ func TestWhatUpdatesReplaceOrBringTooOldIsErased(t *testing.T) {
 		return fmt.Errorf("the value is in %v", left)
 	})
 	s.expect(client.Query{}, []int64{6, 8})
-	s.expect(client.Query{Version: &s.table.Head.Version}, []int64{6})
+	s.expect(client.Query{Version: &s.table.Head.Version, Partial: true}, []int64{6})
 	s.command("verify")
 }

@@ -72,9 +72,9 @@ func (s *Stores) isSalvaged(ctx context.Context) func(...table.File) bool {
 	}
 }
 
-// EachCopy returns what each store that has a pack holds under its key, unchecked. It fails unless all of them
-// answer, since the one that does not may have the only sound copy.
-func (s *Stores) EachCopy(ctx context.Context, pack string) (copies [][]byte, _ error) {
+// EachCopy returns what each store that has a file's pack gives in that file's place, unchecked. That may be nothing.
+// It fails unless all of them answer, since the one that does not may have the only sound copy.
+func (s *Stores) EachCopy(ctx context.Context, f table.File) (copies [][]byte, _ error) {
 	holders := []store.Store{s.config.Main}
 	for _, z := range s.view.Load().zones {
 		if z.away.Load() {
@@ -83,7 +83,13 @@ func (s *Stores) EachCopy(ctx context.Context, pack string) (copies [][]byte, _ 
 		holders = append(holders, z.S3)
 	}
 	for _, holder := range holders {
-		if body, err := holder.Get(ctx, pack, 0, -1); err == nil {
+		body, err := holder.Get(ctx, f.Object, f.Offset, f.Length)
+		if errors.Is(err, store.ErrDamaged) && !store.IsWithheld(err) { // The pack may have been cut short.
+			body, err = holder.Get(ctx, f.Object, 0, -1)
+			size := int64(len(body))
+			body = body[min(f.Offset, size):min(f.Offset+f.Length, size)]
+		}
+		if err == nil || store.IsWithheld(err) {
 			copies = append(copies, body)
 		} else if !errors.Is(err, store.ErrNotFound) {
 			return nil, err

@@ -1,6 +1,5 @@
-# fails: after the drop and the delete, undrop gets
 """P52, P45: a cluster of 08d015a is stopped, and started on this build with a longer --epoch-length, but without --change-settings.
-That release stored no settings, so the change is not seen, and the short epochs that have passed count at the new length."""
+That release stored no settings, so the change can't be seen. The short epochs that have passed must not count at the new length."""
 from _durability_parts import *
 from _known_builds import THIS, build
 from harness import *

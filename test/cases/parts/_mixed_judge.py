@@ -249,7 +249,7 @@ class Judge:
                 if fates or lot.fates != [NEVER]:
                     self.check("P38" if promise == "P27" else promise, "removed-row-is-back", fates, lambda: f"{lot} went in {lot.fates}: {shown()}")
             elif lot.version < cut_at:
-                fates = [fate for fate in lot.fates if lot.version <= version and (fate <= version or old and self.erasable(table, fate, read["end"]))]
+                fates = [fate for fate in lot.fates if lot.version <= version and (fate <= version or old and read.get("engine") and self.erasable(table, fate, read["end"]))]
                 self.check("P45" if promise == "P28" and lot.fates[-1] != NEVER else "P36" if promise == "P27" else promise, "row-missing", fates,
                            lambda: f"{lot} can have gone only in {lot.fates}: {shown()}")
             else:
@@ -259,7 +259,11 @@ class Judge:
             self.in_order(table, read, [key for key in keys if key in table.by_row])
 
     def erasable(self, table, fate, moment):
-        return fate != NEVER and moment + SLACK >= table.times[fate] + (0 if "older_than" in table.removals[fate] else self.start["erasure_period"])
+        return fate != NEVER and moment + SLACK >= table.times[fate] + self.start["erasure_period"]
+
+    def may_have_lost_rows(self, read):
+        table, version = self.tables.get(read.get("name")), read.get("query", {}).get("version", NEVER)
+        return table and any(fate > version and self.erasable(table, fate, read["end"]) for fate in table.removals)
 
     def in_order(self, table, read, keys):
         """Versions rise, a write's rows stay together and in order, and the writes of a version are in the same order in every answer."""
@@ -371,7 +375,7 @@ class Judge:
                     self.check("P49", "good-write-refused", not write["ignore"] and not all(self.fits(write, shape) for shape in during(self.tables[name])), shown)
                     self.check("P14", "repeat-refused", write.get("rival") or not any(one["status"] == 200 and one["end"] < event["begin"] for one in self.attempts[event["w"]]), lambda: self.told(self.attempts[event["w"]]))
             if event["op"] != "commit" and not (name == STRICT and event["op"] == "append"):
-                expired = status == 410 and name in (EXPIRING, TRIMMED)
+                expired = status == 410 and (name in (EXPIRING, TRIMMED) or self.may_have_lost_rows(event))
                 self.check("P10", "good-request-refused", status not in (400, 410) or expired or event["answer"].get("code") == "incomplete_body", shown)
             if status == 404 and event["op"] != "commit":
                 holders = [table.id for table in self.tables.values() if table.floor(event["begin"]) >= 0 and all(shape.name == name for shape in during(table))]
