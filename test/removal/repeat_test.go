@@ -12,7 +12,7 @@ import (
 
 // A producer's numbers outlast both the history and the columns that its write had.
 func TestARepeatIsADuplicateAfterItsVersionAndAColumnAreGone(t *testing.T) {
-	s := start(t, up.Config{Nodes: 1}, 100*time.Millisecond, 0)
+	s := start(t, up.Config{Nodes: 1}, 100*time.Millisecond, 120)
 	ctx, old := t.Context(), new(time.Now().Add(-2*time.Hour))
 	write := client.Write{Producer: "depot", Sequence: 1, Body: encode([]scan{{Parcel: "P1", At: old}})}
 	must(s.client.SetRetention(ctx, scans, &client.Retention{Column: "at", Keep: "1h"}))
