@@ -49,7 +49,7 @@ type Removal struct {
 
 // Retention makes rows leave a table once their time in a column is older than Keep. The zero
 // value keeps them for ever.
-// A rule keeps a table's size level: in a test at steady load, three successive peaks were 496, 533 and 473 KB. What it saves a real table
+// A rule keeps a table's size level: in a test at steady load, three successive peaks were 891, 1,097 and 982 KB. What it saves a real table
 // was not measured. Off because it removes rows for good. Set one if rows may or must go at some age (journal/r2-6-deletes.md).
 type Retention struct {
 	Field FieldID

@@ -174,6 +174,7 @@ def test_delete_and_retention(db):
     assert (again.version, again.rows, again.duplicate) == (first.version, 2, True)
     assert db.delete("removals", "n.eq.4").rows == 1
     assert db.read("removals")["n"].to_pylist() == [0, 3]
+    assert db.read("removals", version=first.version, partial=True)["n"].to_pylist() == [0, 3, 4]
     assert db.read("removals", where=["n.in.[3, 4]", "n.is_not.null"])["n"].to_pylist() == [3]
     assert db.delete("removals", "n.is.null").rows == 0
     with pytest.raises(turntable.Refused):
