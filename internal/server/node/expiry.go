@@ -54,7 +54,8 @@ func (n *Node) checkNoJump(ctx context.Context, tableName string, epoch table.Ep
 	}
 	length := n.maintainer.EpochLength
 	least := n.catalog.Calendar().Lasted(trusted.Epoch, snap.Epoch, length)
-	most := (least/length + 1) * n.maintainer.LongestEpoch(length)
+	epochs := int64(least/length) + 1
+	most := time.Duration(epochs) * n.maintainer.LongestEpoch(length)
 	next := trusted.Then(reading, least, most, snap.Root.Retention.ClockJump())
 	if !ok || next != trusted {
 		if swapped, err := n.catalog.SwapSetting(ctx, key, stored, next.Setting()); !swapped {
