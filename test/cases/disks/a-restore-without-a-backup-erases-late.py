@@ -3,7 +3,15 @@
 how long the past epochs were. The table's time must not begin again. Only the time in which the nodes serve is counted here."""
 import time
 
-from _durability_parts import await_checkpoint, keys, lose_catalog, restore_anyway, start, stop, write
+from _durability_parts import (
+    await_checkpoint,
+    keys,
+    lose_catalog,
+    restore_anyway,
+    start,
+    stop,
+    write,
+)
 from harness import Cluster, expect, main, wait_until
 
 

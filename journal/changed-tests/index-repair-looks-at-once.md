@@ -1,0 +1,9 @@
+# The repair of an index has its original limit again
+
+**`TestALostOrDamagedIndexIsRebuiltFromTheHistory`** gave the repaired runs 15 s to reach the store. It looks only once again, as it first did.
+In 13 runs of 13, on a busy machine, the first look found them all. No write waits for the repair, so it must be quicker than the test's remaining writes.
+
+**`TestManyDeletes`** keeps its extra minute. Without it, no delete ended within 5 s in three runs of three, at a load average of 50 to 170 on 32 cores.
+Its searches use only idle CPU. To run them one at a time would end the first sooner, but would slow deletes on a machine that has cores to spare.
+
+Checked: not yet
