@@ -36,7 +36,8 @@ func readCommand() *cobra.Command {
 	flags.Uint64Var(&version, "version", 0, "read as of this version (default: the newest)")
 	flags.Uint64Var(&options.Query.After, "after", 0, "only rows appended in versions above this one")
 	flags.StringVar(&options.Query.Generation, "generation", "", generationUsage)
-	// See follow=true, in internal/server/httpapi/read.go.
+	// See partial=true and follow=true, in internal/server/httpapi/read.go.
+	flags.BoolVar(&options.Query.Partial, "partial", false, "with --version, print the rows that are left if some have been erased")
 	flags.BoolVarP(&options.Follow, "follow", "f", false, "keep printing rows as they land")
 	flags.StringVar(&options.Format, "format", "", "table, ndjson, csv or arrow")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format",
