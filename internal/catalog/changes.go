@@ -42,7 +42,7 @@ func landingOf(kv *mvccpb.KeyValue) Landing {
 	return Landing{kv.ModRevision, table.ID(binary.BigEndian.Uint64(kv.Key[len(versionPrefix):])), versionOf(kv), kv.Value}
 }
 
-// Changes is what the catalog has done since the last Changes, up to the revision Through.
+// Changes is what the catalog has done since the last Changes, up to the revision Through, which is never above its last swap.
 type Changes struct {
 	Through int64
 	// Landings are in order. They may lack those up to Logged, those that a checkpoint has archived, and those in a Gap.
@@ -55,11 +55,16 @@ type Changes struct {
 	Logged     int64
 	Epoch      table.Epoch
 	RestoredIn table.Epoch // that of the last restore, or 0
+	History    table.History
 }
 
 // Follow calls seen with all changes after a revision, until ctx ends or the watch fails. The first call catches up with the present.
 // The log must be whole up to that revision, but for its gaps.
 func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) error {
+	history := c.history.known.Load()
+	if err := c.noteHistory(ctx, history); err != nil {
+		return err
+	}
 	watching, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
@@ -86,8 +91,14 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 	if err != nil {
 		return err
 	}
-	for {
-		changes.Gaps = len(gaps.keys) > 0
+	for remembered := int64(0); ; {
+		if c.history.known.Load() != history {
+			return errNewHistory
+		}
+		if err := c.sawChange(history, remembered); err != nil {
+			return err
+		}
+		changes.Gaps, changes.History = len(gaps.keys) > 0, history.lineage.Current()
 		seen(changes)
 		if resp, err = stream.Recv(); err != nil || resp.Canceled {
 			return cmp.Or(err, errWatchEnded)
@@ -97,19 +108,31 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 			switch key := string(e.Kv.Key); {
 			case key == restoreKey:
 				return ErrRestored
+			case key == historyKey:
+				return errNewHistory
 			case strings.HasPrefix(key, gapPrefix):
 				gaps.see(e)
 			case e.Type == mvccpb.DELETE:
+				continue
 			case key == epochKey:
 				changes.Epoch = table.Epoch(numberAtEnd(e.Kv.Value))
 			case key == loggedKey:
 				changes.Logged = int64(numberAtEnd(e.Kv.Value))
 			case strings.HasPrefix(key, versionPrefix):
 				changes.Landings = append(changes.Landings, landingOf(e.Kv))
+			case key == changeKey, strings.HasPrefix(key, groupPrefix):
+				changes.Through = e.Kv.ModRevision
 			}
-			changes.Through = e.Kv.ModRevision
+			remembered = laterRemembered(remembered, e.Kv)
 		}
 	}
+}
+
+func (c *Client) noteHistory(ctx context.Context, h *knownHistory) error {
+	if c.config.NoteHistory == nil {
+		return nil
+	}
+	return c.config.NoteHistory(ctx, h.lineage)
 }
 
 // persist repeats a transaction until it is answered, so that a catch-up keeps what it has.
@@ -117,7 +140,7 @@ func (c *Client) persist(ctx context.Context, operations func(timeouts int) []*p
 	for timeouts := 0; ; {
 		sent := time.Now()
 		resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: operations(timeouts)})
-		if err == nil || ctx.Err() != nil || errors.Is(err, ErrRestored) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, ErrReplaced) {
 			return resp, err
 		}
 		if time.Since(sent) >= callTimeout {
@@ -185,11 +208,12 @@ func (c *Client) catchUp(ctx context.Context, after, through int64) (changes Cha
 	roots := getAll(rootPrefix)
 	roots.GetRequestRange().KeysOnly = true
 	resp, err := c.persist(ctx, func(int) []*pb.RequestOp {
-		return []*pb.RequestOp{get(loggedKey), get(epochKey), get(restoreKey), roots, getAll(gapPrefix)}
+		return []*pb.RequestOp{get(loggedKey), get(epochKey), get(restoreKey), roots, getAll(gapPrefix), getAll(groupPrefix), get(changeKey)}
 	})
 	if err != nil {
 		return changes, gaps, err
 	}
+	through = min(through, max(lastChange(resp, 5), lastChange(resp, 6)))
 	changes = Changes{Through: through, Logged: int64(numberAtEnd(valueOf(resp, 0))), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
 	changes.RestoredIn, after = epochOfRestore(valueOf(resp, 2)), max(after, changes.Logged)
 	gaps.read(resp, 4)

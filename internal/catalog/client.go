@@ -62,6 +62,8 @@ type Config struct {
 	Timing Timing
 	// BeforeShowing, if set, is given the revision of the last change to what a reader is about to get, and may hold that back. See Showing.
 	BeforeShowing func(ctx context.Context, revision int64) error
+	// NoteHistory, if set, must succeed before the version log is given anything of a lineage's current history.
+	NoteHistory func(context.Context, table.Lineage) error
 	// Held makes calls fail until Release: a node must not act on a catalog that it has not
 	// yet compared with the store.
 	Held bool
@@ -76,6 +78,7 @@ type Client struct {
 	barriers barriers
 	marker   atomic.Pointer[string] // see ExpectMarker
 	contact  contact
+	history  history
 	calls    *limit.Limit
 	// storeRestart is nil until one has been seen.
 	storeRestart atomic.Pointer[StoreRestart]
@@ -101,6 +104,7 @@ func Open(c Config) (*Client, error) {
 	if client.router, err = newRouter(c, client.contact.part); err != nil {
 		return nil, err
 	}
+	client.history.known.Store(new(knownHistory))
 	client.restored = make(chan struct{})
 	client.closeRestored = sync.OnceFunc(func() { close(client.restored) })
 	client.room.creating, client.room.busySince = make(chan struct{}, maxCreations), map[string]time.Time{}
@@ -122,6 +126,7 @@ func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequ
 	if err := c.barredFor(ctx); err != nil {
 		return nil, err
 	}
+	ctx = c.InOneLife(ctx)
 	if err := c.contact.check(ctx, false); err != nil {
 		return nil, err
 	}
@@ -138,8 +143,26 @@ func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequ
 
 // send is txn, even while calls are barred.
 func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	for {
+		if resp, err := c.sendOnce(ctx, timeout, req); !errors.Is(err, errNewHistory) {
+			return resp, err
+		}
+	}
+}
+
+// followed returns the history that a node's client goes by. A command's goes by none.
+func (c *Client) followed() *knownHistory {
+	if !c.config.Held {
+		return nil
+	}
+	return c.history.known.Load()
+}
+
+func (c *Client) sendOnce(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	seen, marker, own := c.revision.Load(), c.marker.Load(), len(req.Failure)
 	req = ifMarkerKept(req, marker)
+	history, beforeHistory := c.followed(), len(req.Failure)
+	req = ifInHistory(req, history)
 	if c.config.OnCall != nil {
 		c.config.OnCall()
 	}
@@ -148,7 +171,7 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	lastRestore := c.lastRestore.Load()
-	resp, err := c.router.current().kv.Txn(call, ifFormatKnown(ifNotRestored(req, lastRestore)))
+	resp, err := c.router.current().kv.Txn(call, ifFormatKnown(ifNotRestored(req, lastRestore)), lifeOptions(ctx)...)
 	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 		c.room.full.Store(true)
 		return nil, errFull // etcd may have applied the transaction all the same
@@ -163,6 +186,9 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 	if err := c.sawRestore(resp, len(req.Failure), lastRestore); err != nil {
 		return nil, err
 	}
+	if err := c.sawHistory(resp, beforeHistory, history, seen); err != nil {
+		return nil, err
+	}
 	if err := c.sawRevision(seen, resp.Header.Revision); err != nil {
 		return nil, err
 	}
@@ -170,6 +196,9 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 		return nil, err
 	}
 	if err := c.sawMarker(resp, own, marker); err != nil {
+		return nil, err
+	}
+	if err := c.sawChange(history, lastRemembered(req, resp)); err != nil {
 		return nil, err
 	}
 	_ = c.contact.check(ctx, true) // State must work while there is doubt, and txn asks again.

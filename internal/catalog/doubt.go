@@ -8,6 +8,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -52,6 +55,8 @@ type contact struct {
 	last    time.Time
 	inDoubt bool
 	doubts  chan struct{}
+	// partings counts how often every connection has ended, and reassured is that count at the last Reassure.
+	partings, reassured uint64
 }
 
 // DoubtAfter makes calls fail once the catalog has not answered for so long or every connection has ended, until Reassure.
@@ -60,21 +65,66 @@ func (c *Client) DoubtAfter(silence time.Duration) <-chan struct{} {
 	c.contact.mu.Lock()
 	defer c.contact.mu.Unlock()
 	c.contact.silence, c.contact.last, c.contact.doubts = silence, time.Now(), make(chan struct{}, 1)
+	if c.contact.partings != c.contact.reassured {
+		c.contact.doubt()
+	}
 	return c.contact.doubts
 }
 
-// Reassure ends the doubt.
-func (c *Client) Reassure() {
+// Reassure ends the doubt, unless ctx is from InOneLife and that life is over.
+func (c *Client) Reassure(ctx context.Context) error {
+	k := &c.contact
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if l, ok := ctx.Value(lifeKey{}).(life); ok && l.partings != k.partings {
+		return errInDoubt
+	}
+	k.inDoubt, k.last, k.reassured = false, time.Now(), k.partings
+	return nil
+}
+
+// life is a time in which the catalog has not restarted, since a node has stayed connected to it.
+type life struct {
+	contact  *contact
+	partings uint64
+}
+
+type lifeKey struct{}
+
+// InOneLife keeps a node's calls with ctx from reaching a catalog that restarts after now, however long the node pauses.
+func (c *Client) InOneLife(ctx context.Context) context.Context {
+	if !c.config.Held || ctx.Value(lifeKey{}) != nil {
+		return ctx
+	}
 	c.contact.mu.Lock()
 	defer c.contact.mu.Unlock()
-	c.contact.inDoubt, c.contact.last = false, time.Now()
+	return context.WithValue(ctx, lifeKey{}, life{&c.contact, c.contact.partings})
+}
+
+// lifeOptions passes a life off as credentials, since gRPC asks for those only when it has chosen the call's connection.
+func lifeOptions(ctx context.Context) []grpc.CallOption {
+	if l, ok := ctx.Value(lifeKey{}).(life); ok {
+		return []grpc.CallOption{grpc.PerRPCCredentials(l)}
+	}
+	return nil
+}
+
+func (l life) RequireTransportSecurity() bool { return false }
+
+func (l life) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	l.contact.mu.Lock()
+	defer l.contact.mu.Unlock()
+	if l.partings != l.contact.partings {
+		return nil, status.Error(codes.Unavailable, "every connection to it has ended")
+	}
+	return nil, nil
 }
 
 // part notes that the last connection has ended.
 func (k *contact) part() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.silence != 0 {
+	if k.partings++; k.silence != 0 {
 		k.doubt()
 	}
 }

@@ -104,6 +104,7 @@ type Gap struct {
 	Root              table.Root // zero if it is gone or damaged
 	Head              Landing    // zero if there is none
 	Epoch, RestoredIn table.Epoch
+	History           table.History
 }
 
 // ClaimGap tells other nodes that this one is filling a gap. It returns nil if that is closed, or has had another claim than the given one.
@@ -119,9 +120,13 @@ func (c *Client) ClaimGap(ctx context.Context, id table.ID, claim int64) (*Gap, 
 	if err != nil || !resp.Succeeded {
 		return nil, err
 	}
+	history := c.history.known.Load()
+	if err := c.noteHistory(ctx, history); err != nil {
+		return nil, err
+	}
 	g := &Gap{
 		After: int64(numberAtEnd(valueOf(resp, 1))), Revision: resp.Header.Revision,
-		Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), RestoredIn: epochOfRestore(valueOf(resp, 5)),
+		Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), RestoredIn: epochOfRestore(valueOf(resp, 5)), History: history.lineage.Current(),
 	}
 	if root, err := decodeRoot(id, found(resp, 2)); err == nil {
 		g.Root = root

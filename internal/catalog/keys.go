@@ -109,6 +109,14 @@ func is(key string, value []byte) *pb.Compare {
 	return compare(key, pb.Compare_EQUAL, value)
 }
 
+// unchangedSince says that no key in a range has been written after a revision.
+func unchangedSince(revision int64, from, to string) *pb.Compare {
+	return &pb.Compare{
+		Key: []byte(from), RangeEnd: []byte(to),
+		Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision + 1},
+	}
+}
+
 // found returns what the i-th operation of a transaction read.
 func found(resp *pb.TxnResponse, i int) []*mvccpb.KeyValue {
 	return resp.Responses[i].GetResponseRange().GetKvs()

@@ -99,10 +99,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 	}
 	var unchanged []*pb.Compare
 	if all.Since != 0 {
-		unchanged = append(unchanged, &pb.Compare{
-			Key: []byte(Prefix), RangeEnd: []byte(endOf(Prefix)),
-			Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: all.Since + 1},
-		})
+		unchanged = append(unchanged, unchangedSince(all.Since, Prefix, endOf(Prefix)))
 	}
 	id := append(number(uint64(all.Epoch)), rand.Text()...)
 	// etcd refuses a transaction that both deletes and puts a key.

@@ -19,11 +19,21 @@ import (
 // restoreKey holds the epoch of the last restore, and then random bytes. It is absent before the first.
 const restoreKey = Prefix + "restore"
 
-// ErrRestored means that the catalog has been restored since this client first read it.
-var ErrRestored = errors.New("the catalog has been restored since this node started")
+var (
+	// ErrReplaced means that a node remembers what the catalog no longer has, through no fault of the catalog's. The node must start afresh.
+	ErrReplaced = errors.New("the catalog is not the one that this node knew")
+	// ErrRestored is ErrReplaced because of a restore.
+	ErrRestored = fmt.Errorf("%w: it has been restored since this node started", ErrReplaced)
+)
 
-// Restored is closed once a node's client has found that. All its calls fail from then on.
+// Restored is closed once a node's client has failed with ErrReplaced. All its calls fail from then on.
 func (c *Client) Restored() <-chan struct{} { return c.restored }
+
+func (c *Client) startAfresh(why error) error {
+	c.Bar(why)
+	c.closeRestored()
+	return c.Barred()
+}
 
 // noteRestore takes the value of restoreKey in a catalog that belongs to a cluster.
 func (c *Client) noteRestore(value []byte) {
@@ -56,8 +66,7 @@ func (c *Client) sawRestore(resp *pb.TxnResponse, own int, known *[]byte) error 
 	case order < 0:
 		c.Bar(fmt.Errorf("%w: it is from before the last restore", ErrRewound))
 	default:
-		c.Bar(ErrRestored)
-		c.closeRestored()
+		return c.startAfresh(ErrRestored)
 	}
 	return c.Barred()
 }

@@ -88,6 +88,7 @@ type State struct {
 	// Marker is the key of the last rollback marker that was recorded, if any. MarkerRequest is the revision of the last request for one.
 	Marker        string
 	MarkerRequest int64
+	History       table.History
 }
 
 // State reads the catalog's state, even while other calls are barred. It fails with
@@ -96,7 +97,7 @@ type State struct {
 func (c *Client) State(ctx context.Context) (State, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
 		get(idBaseKey), get(idCounterKey), get(clusterKey), get(formatKey), get(epochKey), get(viewKey), get(groupsKey),
-		get(packStoresKey), get(markerKey), get(markerRequestKey), get(restoreKey),
+		get(packStoresKey), get(markerKey), get(markerRequestKey), get(restoreKey), get(historyKey),
 	}})
 	if err != nil {
 		return State{}, err
@@ -121,7 +122,7 @@ func (c *Client) State(ctx context.Context) (State, error) {
 		requested = kv.ModRevision
 	}
 	return State{
-		Format: view.Format, Marker: string(valueOf(resp, 8)), MarkerRequest: requested,
+		Format: view.Format, Marker: string(valueOf(resp, 8)), MarkerRequest: requested, History: table.ParseHistory(string(valueOf(resp, 11))),
 		Cluster:   string(valueOf(resp, 2)),
 		Position:  table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), Revision: resp.Header.Revision},
 		Joined:    valueOf(resp, 5) != nil,
@@ -183,12 +184,7 @@ func (c *Client) SwapPackStores(ctx context.Context, old, next []byte) (bool, er
 
 // MovePacks sets the list of pack stores and the epoch at once, unless the list, the epoch or any table has changed since a revision.
 func (c *Client) MovePacks(ctx context.Context, since int64, list []byte, epoch table.Epoch) (bool, error) {
-	unchanged := func(from, to string) *pb.Compare {
-		return &pb.Compare{
-			Key: []byte(from), RangeEnd: []byte(to),
-			Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: since + 1},
-		}
-	}
+	unchanged := func(from, to string) *pb.Compare { return unchangedSince(since, from, to) }
 	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{
 		Compare: []*pb.Compare{unchanged(packStoresKey, ""), unchanged(epochKey, ""), unchanged(groupPrefix, endOf(groupPrefix))},
 		Success: []*pb.RequestOp{putOrRemove(packStoresKey, list), put(epochKey, number(uint64(epoch)))},

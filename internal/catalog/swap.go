@@ -108,8 +108,9 @@ func lastChange(resp *pb.TxnResponse, i int) (revision int64) {
 type LastSwap struct {
 	table.Position
 	RestoredIn table.Epoch // that of the last restore, or 0
-	PackStores bool        // the cluster has them
-	Marker     string      // as in State
+	Lineage    table.Lineage
+	PackStores bool   // the cluster has them
+	Marker     string // as in State
 	// Landed has the packs and table.SparedObjects of all swaps since that marker, and perhaps of some before it.
 	Landed []Landed
 }
@@ -117,7 +118,7 @@ type LastSwap struct {
 // LastSwap reads it, even while other calls are barred.
 func (c *Client) LastSwap(ctx context.Context) (LastSwap, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
-		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), getAll(landedPrefix), get(markerKey), get(changeKey),
+		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), getAll(landedPrefix), get(markerKey), get(changeKey), get(lineageKey),
 	}})
 	if err != nil {
 		return LastSwap{}, err
@@ -128,7 +129,8 @@ func (c *Client) LastSwap(ctx context.Context) (LastSwap, error) {
 	if restore := valueOf(resp, 2); len(restore) >= 8 {
 		last.RestoredIn = table.Epoch(binary.BigEndian.Uint64(restore))
 	}
-	return last, nil
+	last.Lineage, err = decodeLineage(valueOf(resp, 7))
+	return last, err
 }
 
 // trialBytes is more than a packet of 1,500 bytes holds. A route with a wrong MTU passes heartbeats, and no real swap of many writes.

@@ -52,7 +52,7 @@ type outcome struct {
 // objects are either referenced by a manifest or left for the garbage collector.
 func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*compaction, extraLead table.Epoch) (*outcome, error) {
 	defer tuning.Busy()()
-	snap, err := m.Catalog.ReadID(ctx, id, 0)
+	snap, err := m.Catalog.ReadID(m.forRestore(ctx), id, 0)
 	if errors.Is(err, table.ErrNotFound) || snap.Root.Erased {
 		return nil, nil
 	} else if err != nil {

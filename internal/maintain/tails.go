@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -32,6 +33,15 @@ func (m *Maintainer) PacksOfTails(ctx context.Context) (map[string][]table.File,
 	return packs, nil
 }
 
+// forRestore is for reading what goes into a manifest or a saved tail. A restore believes those, and so is like any reader:
+// it must be shown nothing that the catalog may yet forget unnoticed. But a crowded catalog may allow no stamp until tails have left it.
+func (m *Maintainer) forRestore(ctx context.Context) context.Context {
+	if m.Crowded != nil && m.Crowded() {
+		return ctx
+	}
+	return catalog.Showing(ctx)
+}
+
 // saveTail logs a tail again, under its table's prefix, before a mark in epoch e gives up the packs in which it was logged.
 // Keeping those instead would let one table without checkpoints hold on to the rows of all others.
 func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snapshot, e table.Epoch) error {
@@ -48,6 +58,9 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 		return r.Version > saved && !loggedAgain && r.Epoch.ClosedAt(e)
 	}) {
 		return nil
+	}
+	if _, err := c.Catalog.ReadID(c.forRestore(ctx), id, catalog.NoTail); err != nil {
+		return err
 	}
 	log := table.Log{RestoredIn: view.Issued.RestoredIn()}
 	if saved == 0 && snap.Root.Manifest == "" && snap.Root.Schema != nil {

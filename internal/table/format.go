@@ -24,13 +24,15 @@ const (
 	// FormatGuarded has the evidence by which late requests, old disks and restores are noticed.
 	// docs/upgrading.md lists what it adds.
 	FormatGuarded
+	// FormatHistories gives each History an id, which packs, markers, the version log and peers' messages carry.
+	FormatHistories
 )
 
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatShortRoots
 
 // NewestFormat returns the highest that this build can run at.
-func NewestFormat() Format { return FormatGuarded + rehearsedFormats }
+func NewestFormat() Format { return FormatHistories + rehearsedFormats }
 
 // Allows reports whether a cluster at format f may use what came with feature.
 func (f Format) Allows(feature Format) bool { return f >= feature }

@@ -16,7 +16,10 @@ import (
 type Log struct {
 	// RestoredIn is the epoch of the last restore before it, or 0. A restore may give a version's number to another.
 	RestoredIn Epoch
-	Entries    []LogEntry
+	// History had made all the entries by the revision Through. Both are zero in a Log that was stored after its stamp.
+	History History
+	Through int64
+	Entries []LogEntry
 }
 
 // LogEntry has either a version's Record or the table's Root at version 0, in its stored form.
@@ -63,6 +66,7 @@ func (s *Snapshot) FirstRootEntry() LogEntry {
 // Marshal returns its stored form, which ends in a checksum.
 func (l Log) Marshal() []byte {
 	p := &pb.VersionLog{RestoredIn: uint64(l.RestoredIn), Entries: make([]*pb.VersionLog_Entry, len(l.Entries))}
+	p.History, p.Through = l.History.Proto(), l.Through
 	for i, e := range l.Entries {
 		p.Entries[i] = &pb.VersionLog_Entry{Table: uint64(e.Table), Record: e.Record, FirstRoot: e.FirstRoot}
 	}
@@ -77,7 +81,7 @@ func ParseLog(b []byte) (Log, error) {
 		return Log{}, fmt.Errorf("%w: a part of the version log does not match its checksum", ErrMalformed)
 	}
 	return Unmarshal(b[:end], func(p *pb.VersionLog) (Log, error) {
-		l := Log{RestoredIn: Epoch(p.RestoredIn)}
+		l := Log{RestoredIn: Epoch(p.RestoredIn), History: HistoryFromProto(p.History), Through: p.Through}
 		for _, e := range p.Entries {
 			l.Entries = append(l.Entries, LogEntry{ID(e.Table), e.Record, e.FirstRoot})
 		}

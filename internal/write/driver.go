@@ -66,6 +66,11 @@ func (s *Service) Run() {
 		}
 		clock := time.Now()
 		now := commit.Now{Monotonic: clock.Sub(s.started), Wall: clock.UnixMicro()}
+		// This comes before any answer that the catalog has given in a new history.
+		if lineage := s.config.Catalog.Lineage(); lineage.Current() != s.machine.History() {
+			s.log.Enter(lineage.Current())
+			s.step(now, lineage)
+		}
 		if status := s.Status(); status != told {
 			told = status
 			s.step(now, member.Changed{Status: *status})
@@ -114,7 +119,9 @@ func (s *Service) carryOut(effect machine.Effect) {
 	case upload.OverBudget:
 		s.metrics.overspent(e.Requests)
 	case upload.Put:
-		go s.putPack(e)
+		go s.putPack(e, s.machine.History())
+	case machine.Confirm:
+		go func() { s.post(machine.Confirmed{Confirm: e, Failed: s.config.Catalog.Confirm(s.ctx) != nil}) }()
 	case machine.Probe:
 		go s.probe(e)
 	case machine.Call:
@@ -143,7 +150,7 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // putPack gives a pack its stamp only together with the part of the version log that this needs.
 // Without that, it gets an earlier stamp, and the origins that asked for this one store their own.
-func (s *Service) putPack(p upload.Put) {
+func (s *Service) putPack(p upload.Put, askedIn table.History) {
 	part := s.log.Logged(p.Stamp)
 	if slices.ContainsFunc(p.Parts, func(rows []byte) bool { return len(rows) == 0 }) { // which ask for a stamp
 		ctx, cancel := context.WithTimeout(s.ctx, logWait)
@@ -156,9 +163,9 @@ func (s *Service) putPack(p upload.Put) {
 	} else {
 		s.log.Failed(part)
 	}
-	if errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil {
+	if errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil && part.History == askedIn {
 		// Such a store may still take empty objects. This one lets reads and revocations go on, but acknowledges no version.
-		key, err = s.storePack(p.Epoch, nil, versionlog.Part{Stamp: p.Stamp, Lacking: true})
+		key, err = s.storePack(p.Epoch, nil, versionlog.Part{History: askedIn, Stamp: p.Stamp, Lacking: true})
 	}
 	if err != nil {
 		key = ""
@@ -197,9 +204,7 @@ func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) 
 	if log.Lacking {
 		name = table.WithoutLog(name)
 	}
-	if log.Stamp != 0 {
-		name = table.Stamped(name, log.Stamp)
-	}
+	name = table.StampedIn(name, log.Stamp, log.History)
 	if rowBytes == 0 && (log.Stamp != 0 || log.Bytes != nil) {
 		return table.StampPrefix + name
 	}
@@ -208,7 +213,8 @@ func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) 
 
 func (s *Service) probe(p machine.Probe) {
 	if p.Write {
-		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(store.Probing(s.ctx), s.packKey(p.Epoch, 0, versionlog.Part{}), nil)})
+		key := s.packKey(p.Epoch, 0, versionlog.Part{History: s.config.Catalog.Lineage().Current()})
+		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(store.Probing(s.ctx), key, nil)})
 	} else {
 		s.post(machine.Probed{Probe: p, Err: s.config.Look(s.ctx)})
 	}

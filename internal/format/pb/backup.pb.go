@@ -39,6 +39,8 @@ type Backup struct {
 	Traces        [][]byte               `protobuf:"bytes,12,rep,name=traces,proto3" json:"traces,omitempty"`
 	Unreadable    []uint64               `protobuf:"varint,13,rep,packed,name=unreadable,proto3" json:"unreadable,omitempty"`
 	Packs         *Backup_Packs          `protobuf:"bytes,14,opt,name=packs,proto3" json:"packs,omitempty"`
+	History       *History               `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
+	LastSwap      int64                  `protobuf:"varint,16,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,11 +173,27 @@ func (x *Backup) GetPacks() *Backup_Packs {
 	return nil
 }
 
+func (x *Backup) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Backup) GetLastSwap() int64 {
+	if x != nil {
+		return x.LastSwap
+	}
+	return 0
+}
+
 // A part of the version log, which the store has so that a restore can bring back what came after the backup.
 type VersionLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RestoredIn    uint64                 `protobuf:"varint,1,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
 	Entries       []*VersionLog_Entry    `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	History       *History               `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	Through       int64                  `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +240,20 @@ func (x *VersionLog) GetEntries() []*VersionLog_Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *VersionLog) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *VersionLog) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 type Backup_Table struct {
@@ -453,7 +485,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\tturntable\x1a\vtable.proto\"\x8e\x05\n" +
+	"\fbackup.proto\x12\tturntable\x1a\vtable.proto\"\xd9\x05\n" +
 	"\x06Backup\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12/\n" +
@@ -473,7 +505,9 @@ const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\r \x03(\x04R\n" +
 	"unreadable\x12-\n" +
-	"\x05packs\x18\x0e \x01(\v2\x17.turntable.Backup.PacksR\x05packs\x1ay\n" +
+	"\x05packs\x18\x0e \x01(\v2\x17.turntable.Backup.PacksR\x05packs\x12,\n" +
+	"\ahistory\x18\x0f \x01(\v2\x12.turntable.HistoryR\ahistory\x12\x1b\n" +
+	"\tlast_swap\x18\x10 \x01(\x03R\blastSwap\x1ay\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -483,12 +517,14 @@ const file_backup_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\x06R\adigests\x1a1\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xba\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x82\x02\n" +
 	"\n" +
 	"VersionLog\x12\x1f\n" +
 	"\vrestored_in\x18\x01 \x01(\x04R\n" +
 	"restoredIn\x125\n" +
-	"\aentries\x18\x02 \x03(\v2\x1b.turntable.VersionLog.EntryR\aentries\x1aT\n" +
+	"\aentries\x18\x02 \x03(\v2\x1b.turntable.VersionLog.EntryR\aentries\x12,\n" +
+	"\ahistory\x18\x03 \x01(\v2\x12.turntable.HistoryR\ahistory\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x03R\athrough\x1aT\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1d\n" +
@@ -515,21 +551,24 @@ var file_backup_proto_goTypes = []any{
 	(*Backup_Packs)(nil),     // 3: turntable.Backup.Packs
 	(*Backup_Setting)(nil),   // 4: turntable.Backup.Setting
 	(*VersionLog_Entry)(nil), // 5: turntable.VersionLog.Entry
-	(*Root)(nil),             // 6: turntable.Root
-	(*Record)(nil),           // 7: turntable.Record
+	(*History)(nil),          // 6: turntable.History
+	(*Root)(nil),             // 7: turntable.Root
+	(*Record)(nil),           // 8: turntable.Record
 }
 var file_backup_proto_depIdxs = []int32{
 	2, // 0: turntable.Backup.tables:type_name -> turntable.Backup.Table
 	4, // 1: turntable.Backup.settings:type_name -> turntable.Backup.Setting
 	3, // 2: turntable.Backup.packs:type_name -> turntable.Backup.Packs
-	5, // 3: turntable.VersionLog.entries:type_name -> turntable.VersionLog.Entry
-	6, // 4: turntable.Backup.Table.root:type_name -> turntable.Root
-	7, // 5: turntable.Backup.Table.tail:type_name -> turntable.Record
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 3: turntable.Backup.history:type_name -> turntable.History
+	5, // 4: turntable.VersionLog.entries:type_name -> turntable.VersionLog.Entry
+	6, // 5: turntable.VersionLog.history:type_name -> turntable.History
+	7, // 6: turntable.Backup.Table.root:type_name -> turntable.Root
+	8, // 7: turntable.Backup.Table.tail:type_name -> turntable.Record
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

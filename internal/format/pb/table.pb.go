@@ -1238,6 +1238,112 @@ func (x *Record) GetRejectsHeld() int64 {
 	return 0
 }
 
+// One unbroken life of the catalog.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoredIn    uint64                 `protobuf:"varint,1,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
+	Number        uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Random        uint32                 `protobuf:"fixed32,3,opt,name=random,proto3" json:"random,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_table_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *History) GetRestoredIn() uint64 {
+	if x != nil {
+		return x.RestoredIn
+	}
+	return 0
+}
+
+func (x *History) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *History) GetRandom() uint32 {
+	if x != nil {
+		return x.Random
+	}
+	return 0
+}
+
+// The last histories of a catalog, oldest first.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Forks         []*Lineage_Fork        `protobuf:"bytes,1,rep,name=forks,proto3" json:"forks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_table_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Lineage) GetForks() []*Lineage_Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
 type Change_Alteration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Column        *Column                `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
@@ -1252,7 +1358,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1370,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1440,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1452,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1508,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1520,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,6 +1560,58 @@ func (x *Change_Checkpoint) GetThrough() uint64 {
 func (x *Change_Checkpoint) GetUnerased() uint64 {
 	if x != nil {
 		return x.Unerased
+	}
+	return 0
+}
+
+type Lineage_Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	History       *History               `protobuf:"bytes,1,opt,name=history,proto3" json:"history,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage_Fork) Reset() {
+	*x = Lineage_Fork{}
+	mi := &file_table_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage_Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage_Fork) ProtoMessage() {}
+
+func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage_Fork.ProtoReflect.Descriptor instead.
+func (*Lineage_Fork) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *Lineage_Fork) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Lineage_Fork) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -1605,7 +1763,17 @@ const file_table_proto_rawDesc = "" +
 	"\x06change\x18\n" +
 	" \x01(\v2\x11.turntable.ChangeR\x06change\x12)\n" +
 	"\x10rejects_received\x18\x0e \x01(\x03R\x0frejectsReceived\x12!\n" +
-	"\frejects_held\x18\x0f \x01(\x03R\vrejectsHeldJ\x06\b\xe8\a\x10\xe9\aB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"\frejects_held\x18\x0f \x01(\x03R\vrejectsHeldJ\x06\b\xe8\a\x10\xe9\a\"Z\n" +
+	"\aHistory\x12\x1f\n" +
+	"\vrestored_in\x18\x01 \x01(\x04R\n" +
+	"restoredIn\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x16\n" +
+	"\x06random\x18\x03 \x01(\aR\x06random\"\x8a\x01\n" +
+	"\aLineage\x12-\n" +
+	"\x05forks\x18\x01 \x03(\v2\x17.turntable.Lineage.ForkR\x05forks\x1aP\n" +
+	"\x04Fork\x12,\n" +
+	"\ahistory\x18\x01 \x01(\v2\x12.turntable.HistoryR\ahistory\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevisionB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_table_proto_rawDescOnce sync.Once
@@ -1619,7 +1787,7 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
@@ -1632,11 +1800,14 @@ var file_table_proto_goTypes = []any{
 	(*Write)(nil),             // 8: turntable.Write
 	(*Change)(nil),            // 9: turntable.Change
 	(*Record)(nil),            // 10: turntable.Record
-	nil,                       // 11: turntable.Annotations.PropertiesEntry
-	nil,                       // 12: turntable.Annotations.CommentsEntry
-	(*Change_Alteration)(nil), // 13: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 14: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 15: turntable.Change.Checkpoint
+	(*History)(nil),           // 11: turntable.History
+	(*Lineage)(nil),           // 12: turntable.Lineage
+	nil,                       // 13: turntable.Annotations.PropertiesEntry
+	nil,                       // 14: turntable.Annotations.CommentsEntry
+	(*Change_Alteration)(nil), // 15: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 16: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 17: turntable.Change.Checkpoint
+	(*Lineage_Fork)(nil),      // 18: turntable.Lineage.Fork
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
@@ -1645,37 +1816,39 @@ var file_table_proto_depIdxs = []int32{
 	4,  // 3: turntable.Root.intake:type_name -> turntable.Intake
 	5,  // 4: turntable.Root.annotations:type_name -> turntable.Annotations
 	2,  // 5: turntable.Intake.renamed:type_name -> turntable.Column
-	11, // 6: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	12, // 7: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	13, // 6: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	14, // 7: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
 	6,  // 8: turntable.Removal.rule:type_name -> turntable.Retention
 	2,  // 9: turntable.Change.add_column:type_name -> turntable.Column
-	15, // 10: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	17, // 10: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
 	7,  // 11: turntable.Change.delete:type_name -> turntable.Removal
 	7,  // 12: turntable.Change.expire:type_name -> turntable.Removal
 	6,  // 13: turntable.Change.set_retention:type_name -> turntable.Retention
 	7,  // 14: turntable.Change.update:type_name -> turntable.Removal
-	13, // 15: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	13, // 16: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	13, // 17: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	13, // 18: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	13, // 19: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	13, // 20: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	13, // 21: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	13, // 22: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	14, // 23: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	15, // 15: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	15, // 16: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	15, // 17: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	15, // 18: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	15, // 19: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	15, // 20: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	15, // 21: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	15, // 22: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	16, // 23: turntable.Change.edit_table:type_name -> turntable.Change.Edit
 	0,  // 24: turntable.Record.ticket:type_name -> turntable.Ticket
 	8,  // 25: turntable.Record.writes:type_name -> turntable.Write
 	9,  // 26: turntable.Record.change:type_name -> turntable.Change
-	2,  // 27: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 28: turntable.Change.Alteration.was:type_name -> turntable.Column
-	9,  // 29: turntable.Change.Edit.steps:type_name -> turntable.Change
-	5,  // 30: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	5,  // 31: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 27: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 28: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 29: turntable.Change.Alteration.was:type_name -> turntable.Column
+	9,  // 30: turntable.Change.Edit.steps:type_name -> turntable.Change
+	5,  // 31: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	5,  // 32: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	11, // 33: turntable.Lineage.Fork.history:type_name -> turntable.History
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -1706,7 +1879,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

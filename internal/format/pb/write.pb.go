@@ -41,9 +41,10 @@ type UploadMessage struct {
 	Requests uint64 `protobuf:"varint,9,opt,name=requests,proto3" json:"requests,omitempty"`
 	// In a request, from format 4 on: the incarnation origin asks that the pack be stamped with this
 	// revision or a later one, and be of this epoch or a later one.
-	Origin        uint64 `protobuf:"varint,10,opt,name=origin,proto3" json:"origin,omitempty"`
-	Stamp         int64  `protobuf:"varint,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	StampEpoch    uint64 `protobuf:"varint,12,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
+	Origin        uint64   `protobuf:"varint,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	Stamp         int64    `protobuf:"varint,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	StampEpoch    uint64   `protobuf:"varint,12,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
+	History       *History `protobuf:"bytes,13,opt,name=history,proto3" json:"history,omitempty"` // that has the stamp's revision
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +156,13 @@ func (x *UploadMessage) GetStampEpoch() uint64 {
 	return 0
 }
 
+func (x *UploadMessage) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type CommitMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -169,7 +177,8 @@ type CommitMessage struct {
 	//	*CommitMessage_Backlog_
 	Kind isCommitMessage_Kind `protobuf_oneof:"kind"`
 	// From format 4 on: the catalog's revision at the last swap that the sender knows of.
-	LastSwap      int64 `protobuf:"varint,11,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
+	LastSwap      int64    `protobuf:"varint,11,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
+	History       *History `protobuf:"bytes,12,opt,name=history,proto3" json:"history,omitempty"` // that has last_swap
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +291,13 @@ func (x *CommitMessage) GetLastSwap() int64 {
 		return x.LastSwap
 	}
 	return 0
+}
+
+func (x *CommitMessage) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 type isCommitMessage_Kind interface {
@@ -818,7 +834,7 @@ var File_write_proto protoreflect.FileDescriptor
 
 const file_write_proto_rawDesc = "" +
 	"\n" +
-	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\x9e\x02\n" +
+	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xcc\x02\n" +
 	"\rUploadMessage\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
@@ -832,7 +848,8 @@ const file_write_proto_rawDesc = "" +
 	" \x01(\x04R\x06origin\x12\x14\n" +
 	"\x05stamp\x18\v \x01(\x03R\x05stamp\x12\x1f\n" +
 	"\vstamp_epoch\x18\f \x01(\x04R\n" +
-	"stampEpochJ\x04\b\x04\x10\x05\"\x8c\n" +
+	"stampEpoch\x12,\n" +
+	"\ahistory\x18\r \x01(\v2\x12.turntable.HistoryR\ahistoryJ\x04\b\x04\x10\x05\"\xba\n" +
 	"\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
@@ -843,7 +860,8 @@ const file_write_proto_rawDesc = "" +
 	"\aforward\x18\x06 \x01(\v2 .turntable.CommitMessage.ForwardH\x00R\aforward\x12<\n" +
 	"\aresults\x18\a \x01(\v2 .turntable.CommitMessage.ResultsH\x00R\aresults\x12<\n" +
 	"\abacklog\x18\t \x01(\v2 .turntable.CommitMessage.BacklogH\x00R\abacklog\x12\x1b\n" +
-	"\tlast_swap\x18\v \x01(\x03R\blastSwap\x1a\xbf\x01\n" +
+	"\tlast_swap\x18\v \x01(\x03R\blastSwap\x12,\n" +
+	"\ahistory\x18\f \x01(\v2\x12.turntable.HistoryR\ahistory\x1a\xbf\x01\n" +
 	"\x03Ack\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.turntable.TicketR\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
@@ -911,30 +929,33 @@ var file_write_proto_goTypes = []any{
 	(*CommitMessage_Entry)(nil),   // 6: turntable.CommitMessage.Entry
 	(*CommitMessage_Results)(nil), // 7: turntable.CommitMessage.Results
 	(*CommitMessage_Backlog)(nil), // 8: turntable.CommitMessage.Backlog
-	(*Ticket)(nil),                // 9: turntable.Ticket
-	(*GroupHead)(nil),             // 10: turntable.GroupHead
-	(*Record)(nil),                // 11: turntable.Record
-	(*Write)(nil),                 // 12: turntable.Write
-	(*Change)(nil),                // 13: turntable.Change
+	(*History)(nil),               // 9: turntable.History
+	(*Ticket)(nil),                // 10: turntable.Ticket
+	(*GroupHead)(nil),             // 11: turntable.GroupHead
+	(*Record)(nil),                // 12: turntable.Record
+	(*Write)(nil),                 // 13: turntable.Write
+	(*Change)(nil),                // 14: turntable.Change
 }
 var file_write_proto_depIdxs = []int32{
-	9,  // 0: turntable.CommitMessage.claim:type_name -> turntable.Ticket
-	4,  // 1: turntable.CommitMessage.ack:type_name -> turntable.CommitMessage.Ack
-	5,  // 2: turntable.CommitMessage.forward:type_name -> turntable.CommitMessage.Forward
-	7,  // 3: turntable.CommitMessage.results:type_name -> turntable.CommitMessage.Results
-	8,  // 4: turntable.CommitMessage.backlog:type_name -> turntable.CommitMessage.Backlog
-	9,  // 5: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
-	10, // 6: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
-	11, // 7: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
-	6,  // 8: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
-	12, // 9: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
-	13, // 10: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
-	12, // 11: turntable.CommitMessage.Entry.parts:type_name -> turntable.Write
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 0: turntable.UploadMessage.history:type_name -> turntable.History
+	10, // 1: turntable.CommitMessage.claim:type_name -> turntable.Ticket
+	4,  // 2: turntable.CommitMessage.ack:type_name -> turntable.CommitMessage.Ack
+	5,  // 3: turntable.CommitMessage.forward:type_name -> turntable.CommitMessage.Forward
+	7,  // 4: turntable.CommitMessage.results:type_name -> turntable.CommitMessage.Results
+	8,  // 5: turntable.CommitMessage.backlog:type_name -> turntable.CommitMessage.Backlog
+	9,  // 6: turntable.CommitMessage.history:type_name -> turntable.History
+	10, // 7: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
+	11, // 8: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
+	12, // 9: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
+	6,  // 10: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
+	13, // 11: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
+	14, // 12: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
+	13, // 13: turntable.CommitMessage.Entry.parts:type_name -> turntable.Write
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_write_proto_init() }

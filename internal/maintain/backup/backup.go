@@ -47,6 +47,9 @@ type Backup struct {
 	Unreadable []table.ID
 	// Packs, unless it is nil, has the table.Digest of the key of each recent pack that was stored before the backup. See ListPacks.
 	Packs map[uint64]bool
+	// History had made all that the backup holds by its swap at the revision LastSwap.
+	History  table.History
+	LastSwap int64
 }
 
 // Take reads a backup. Nodes may be writing meanwhile.
@@ -89,6 +92,11 @@ func Take(ctx context.Context, c *catalog.Client) (*Backup, error) {
 		return nil, err
 	}
 	b.Format, b.RestoredIn = view.Format, restoredIn(view.Issued)
+	last, err := c.LastSwap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	b.History, b.LastSwap = last.Lineage.Current(), last.Revision
 	after, err := c.State(ctx)
 	b.Quiet = len(view.Members) == 0 && after.Position == state.Position
 	return b, err

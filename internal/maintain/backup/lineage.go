@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -71,6 +72,22 @@ func (s *sources) listRestores(ctx context.Context, objects store.Store, state c
 		}
 	}
 	return nil
+}
+
+// forgot reports whether nodes have gone on from a snapshot that lacked what a history did at a revision. No client was told of that.
+func (s *sources) forgot(restoredIn table.Epoch, h table.History, revision int64) bool {
+	h.RestoredIn = restoredIn // which the zero History does not say
+	later := s.forks[sort.Search(len(s.forks), func(i int) bool { return h.Before(s.forks[i].History) }):]
+	return slices.ContainsFunc(later, func(f table.Fork) bool { return f.History.RestoredIn == restoredIn && f.Revision < revision })
+}
+
+// passOverForgotten takes the tables out of each source that has seen what was then forgotten. The store has all that it says rightly of them.
+func (s *sources) passOverForgotten() {
+	for i, b := range s.all {
+		if s.forgot(b.RestoredIn, b.History, b.LastSwap) {
+			s.all[i] = &Backup{Cluster: b.Cluster, Time: b.Time, Format: b.Format, Settings: b.Settings, RestoredIn: b.RestoredIn, Groups: b.Groups, Traces: b.Traces}
+		}
+	}
 }
 
 // elsewhere returns those of b's restores that were made on another copy of the store.

@@ -58,7 +58,8 @@ func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]in
 	read := func(key string, offset, size int64) {
 		reads.Go(func() error {
 			log, err := r.readPart(reading, key, offset, size)
-			if log.RestoredIn >= newest.RestoredIn { // or else that restore has dealt with it
+			dealtWith := log.RestoredIn < newest.RestoredIn // by that restore
+			if !dealtWith && !r.sources.forgot(log.RestoredIn, log.History, log.Through) {
 				all.add(log)
 			}
 			return err

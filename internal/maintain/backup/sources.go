@@ -40,6 +40,7 @@ type sources struct {
 	since   int64    // the revision at which that was read
 	kept    []string // the keys of those under overwrittenPrefix
 	markers []rollback.Marker
+	forks   []table.Fork // that the store has notes of, in order
 
 	restores    map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
 	lastPack    table.Position  // the highest when the restore began to read, or lastMarker
@@ -106,6 +107,10 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 	if err != nil {
 		return nil, err
 	}
+	if from.forks, err = rollback.ListForks(ctx, s, table.History{}); err != nil {
+		return nil, err
+	}
+	from.passOverForgotten()
 	if rest := from.passOverForeign(cluster, isRestore(view.Issued)); len(from.all) == 0 {
 		from.all = []*Backup{rest}
 	}

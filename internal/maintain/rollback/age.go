@@ -38,7 +38,7 @@ func recordedIn(state catalog.State) Marker {
 
 // nextMarker returns the marker that follows the recorded one.
 func nextMarker(state catalog.State) Marker {
-	m := Marker{Position: state.Position, LastTable: state.LastTable, Cluster: state.Cluster}
+	m := Marker{Position: state.Position, LastTable: state.LastTable, Cluster: state.Cluster, History: state.History}
 	if state.Format.Allows(table.FormatGuarded) {
 		m.Count = recordedIn(state).Count + 1
 	}
@@ -139,7 +139,7 @@ func (g *Guard) extend(ctx context.Context, state catalog.State) error {
 // proveShared returns once this node's store has a marker that was recorded after the node started. A copy that
 // was made a moment ago has all the earlier ones. The members get to record it first, so that their store stays
 // the cluster's. If they were only paused, and this node is on a copy, they stop when they miss its marker.
-func (g *Guard) proveShared(ctx context.Context) error {
+func (g *Guard) proveShared(ctx context.Context, before catalog.Standing) error {
 	view, err := g.Catalog.View(ctx)
 	if err != nil {
 		return err
@@ -149,11 +149,15 @@ func (g *Guard) proveShared(ctx context.Context) error {
 			return err
 		}
 	}
-	state, err := g.Catalog.State(ctx)
-	if err != nil {
+	if err := g.checkAge(ctx); err != nil {
 		return err
 	}
-	if err := g.checkAge(ctx); err != nil {
+	// A member's marker has made this needless, and this node's own would tell others that it is.
+	if err := g.beginHistory(ctx, before); err != nil {
+		return err
+	}
+	state, err := g.Catalog.State(ctx)
+	if err != nil {
 		return err
 	}
 	// A full store or catalog is still good for reads, takes no write that could go astray, and needs nodes to free it.

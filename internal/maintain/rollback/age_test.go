@@ -247,7 +247,7 @@ func TestAClientThatWasOutOfTouchWaitsForAComparison(t *testing.T) {
 	if _, err := c.State(t.Context()); err != nil || c.Floor(t.Context(), "probe") == nil {
 		t.Errorf("reading the state gave %v, or ended the doubt", err)
 	}
-	c.Reassure()
+	must(t, c.Reassure(t.Context()))
 	must(t, c.Floor(t.Context(), "probe"))
 }
 

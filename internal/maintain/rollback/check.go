@@ -13,7 +13,7 @@ func Check(ctx context.Context, c *catalog.Client, s store.Store) error {
 	if err != nil {
 		return err
 	}
-	pack, err := PackAbove(ctx, s, state.Position)
+	pack, err := packAbove(ctx, s, state)
 	if err != nil {
 		return err
 	}

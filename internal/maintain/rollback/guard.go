@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -70,6 +71,7 @@ type Guard struct {
 	Log    *slog.Logger
 
 	cluster string
+	noted   atomic.Pointer[table.History] // see NoteHistory
 
 	mu       sync.Mutex
 	required Marker    // the last that is known to have been recorded
@@ -82,7 +84,11 @@ type Guard struct {
 func (g *Guard) Admit(ctx context.Context) error {
 	var complained time.Time
 	for began := time.Now(); ; {
-		err := g.admit(catalog.EvenIfHeld(ctx))
+		life := g.Catalog.InOneLife(catalog.EvenIfHeld(ctx))
+		err := g.admit(life)
+		if err == nil {
+			err = g.Catalog.Reassure(life)
+		}
 		if err == nil {
 			g.Catalog.Release()
 			return nil
@@ -126,7 +132,11 @@ func (g *Guard) admit(ctx context.Context) error {
 			return err
 		}
 	}
-	pack, err := PackAbove(ctx, g.Store, before.Position)
+	standing, err := g.Catalog.Standing(ctx)
+	if err != nil {
+		return err
+	}
+	pack, err := packAbove(ctx, g.Store, before)
 	if err != nil {
 		return err
 	}
@@ -163,7 +173,7 @@ func (g *Guard) admit(ctx context.Context) error {
 			return err
 		}
 	}
-	return g.proveShared(ctx)
+	return g.proveShared(ctx, standing)
 }
 
 // christen makes a new cluster, unless another node is quicker, and admits this node to it.
@@ -219,6 +229,9 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Marker, cat
 		return nil, state, err
 	}
 	for _, m := range markers {
+		if m.leftBehindBy(state) {
+			continue
+		}
 		// An etcd's revision may have been raised past the markers', as its own advice for a restore has it.
 		forgotten := m.Epoch == state.Epoch && m.Count > recordedIn(state).Count+1
 		if m.Cluster != state.Cluster || state.Less(m.Position) || forgotten {
@@ -252,6 +265,8 @@ func (g *Guard) Run(ctx context.Context) {
 	g.keepUp(ctx)
 	if err := g.Catalog.Barred(); errors.Is(err, table.ErrUnsupportedFormat) {
 		return // the store is no longer this build's to write to
+	} else if errors.Is(err, catalog.ErrReplaced) {
+		return // what this node has seen no longer counts
 	} else if isVerdict(err) {
 		g.Log.Error("refusing all reads and writes until this node is restarted; "+remedy, "error", err)
 	}
@@ -260,7 +275,7 @@ func (g *Guard) Run(ctx context.Context) {
 	if g.Look(last) != nil {
 		return // a marker would make the wrong store look like the right one
 	}
-	m := Marker{Position: g.Position(), Cluster: g.cluster}
+	m := Marker{History: g.Catalog.Lineage().Current(), Position: g.Position(), Cluster: g.cluster}
 	if recorded, _ := g.requirement(); recorded.Count > 0 && recorded.Epoch == m.Epoch { // so no restore lies between them
 		m.Count = recorded.Count + 1
 	}
@@ -277,6 +292,7 @@ func (g *Guard) keepUp(ctx context.Context) {
 	defer cancel()
 	doubts := g.Catalog.DoubtAfter(outOfTouch)
 	watches.Go(func() { g.settleDoubts(ctx, doubts) })
+	watches.Go(func() { g.keepNoting(ctx) })
 	requests := make(chan struct{}, 1)
 	watches.Go(func() {
 		g.Catalog.WatchMarker(ctx, func(key string) {
@@ -329,23 +345,33 @@ func (g *Guard) settleDoubts(ctx context.Context, doubts <-chan struct{}) {
 		case <-doubts:
 		case <-again:
 		}
-		state, err := g.Catalog.State(ctx) // so that an outage of the catalog costs no listings
-		if err == nil {
-			_, state, err = g.compare(ctx, table.Position{})
-		}
-		if err == nil {
-			err = CheckSwaps(ctx, g.Catalog, g.Store)
-		}
+		err := g.settleDoubt(g.Catalog.InOneLife(ctx))
 		// A mismatch may be the store's fault, which Look deals with and which can pass.
-		if again = nil; err == nil {
-			g.learn(recordedIn(state))
-			g.Catalog.Reassure()
-		} else if errors.Is(err, catalog.ErrRewound) {
+		if again = nil; errors.Is(err, catalog.ErrRewound) {
 			g.Catalog.Bar(err)
-		} else {
+		} else if err != nil {
 			again = time.After(retryPause)
 		}
 	}
+}
+
+func (g *Guard) settleDoubt(ctx context.Context) error {
+	standing, err := g.Catalog.Standing(ctx) // which also keeps an outage of the catalog from costing listings
+	if err != nil {
+		return err
+	}
+	_, state, err := g.compare(ctx, table.Position{})
+	if err != nil {
+		return err
+	}
+	if err := CheckSwaps(ctx, g.Catalog, g.Store); err != nil {
+		return err
+	}
+	if err := g.beginHistory(ctx, standing); err != nil {
+		return err
+	}
+	g.learn(recordedIn(state))
+	return g.Catalog.Reassure(ctx)
 }
 
 // Tend compares again, and leaves and records a marker. A node that

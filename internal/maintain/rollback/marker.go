@@ -33,7 +33,7 @@ const (
 	oldPrefix = "watermarks/"
 )
 
-// Marker is one rollback marker. Its key is rollback-markers/POSITION-LASTTABLE[.COUNT]-CLUSTER.
+// Marker is one rollback marker. Its key is rollback-markers/POSITION-LASTTABLE[.COUNT[.HISTORY]]-CLUSTER.
 type Marker struct {
 	table.Position
 	// LastTable is an id that the catalog had given out. A table that has had no checkpoint leaves
@@ -42,11 +42,26 @@ type Marker struct {
 	Cluster   string
 	// Count is one more than that of the marker which the catalog had recorded, or zero before table.FormatGuarded.
 	// Unlike a revision, nothing but a node that has checked the catalog can raise it. A restore starts it anew.
-	Count uint64
+	Count   uint64
+	History table.History
+}
+
+// leftBehindBy reports whether m is of an earlier history than the catalog's. Whoever began that has seen m, unless m came too late to count.
+// A restore's marker has neither a history nor a count, and is above every epoch before it.
+func (m Marker) leftBehindBy(state catalog.State) bool {
+	ofRestore := m.Count == 0 && m.History == table.History{}
+	return m.Cluster == state.Cluster && !ofRestore && leftBehind(m.History, state)
+}
+
+func leftBehind(h table.History, state catalog.State) bool {
+	return h != state.History && !state.History.Before(h)
 }
 
 // Key returns the name of its object.
 func (m Marker) Key() string {
+	if m.History != (table.History{}) {
+		return fmt.Sprintf("%s%s-%d.%d.%s-%s", prefix, m.Position, m.LastTable, m.Count, m.History, m.Cluster)
+	}
 	if m.Count > 0 {
 		return fmt.Sprintf("%s%s-%d.%d-%s", prefix, m.Position, m.LastTable, m.Count, m.Cluster)
 	}
@@ -62,9 +77,10 @@ func parseMarker(key string) (Marker, bool) {
 	}
 	position, ok := table.ParsePosition(fields[0])
 	lastTable, counted, _ := strings.Cut(fields[1], ".")
+	counted, history, _ := strings.Cut(counted, ".")
 	last, err := strconv.ParseUint(lastTable, 10, 64)
 	count, badCount := strconv.ParseUint(cmp.Or(counted, "0"), 10, 64)
-	return Marker{position, table.ID(last), fields[2], count}, ok && err == nil && badCount == nil
+	return Marker{position, table.ID(last), fields[2], count, table.ParseHistory(history)}, ok && err == nil && badCount == nil
 }
 
 // Leave stores m.
@@ -116,12 +132,18 @@ func EpochOfSpares(ctx context.Context, s store.Store) (epoch table.Epoch, _ err
 
 // PackAbove returns the position of a pack, with or without rows, that was named after p, or else p.
 func PackAbove(ctx context.Context, s store.Store, p table.Position) (table.Position, error) {
+	return packAbove(ctx, s, catalog.State{Position: p})
+}
+
+// packAbove is PackAbove for a catalog's position, but passes over the packs of its earlier histories.
+func packAbove(ctx context.Context, s store.Store, state catalog.State) (table.Position, error) {
+	p := state.Position
 	for _, folder := range []string{table.PackPrefix, table.StampPrefix} {
 		for o, err := range s.List(ctx, folder, folder+p.String()+"~") {
 			if err != nil {
 				return p, err
 			}
-			if above, ok := table.ParsePosition(strings.TrimPrefix(o.Key, folder)); ok {
+			if above, ok := table.ParsePosition(strings.TrimPrefix(o.Key, folder)); ok && !leftBehind(table.HistoryOf(o.Key), state) {
 				return above, confirm(ctx, s, o.Key)
 			}
 		}
@@ -153,6 +175,7 @@ func Youngest(ctx context.Context, s store.Store) (highest string, age time.Dura
 // Behind reports whether markers, which were listed before state was read, show that its catalog is empty or has been further.
 func Behind(state catalog.State, markers []Marker) bool {
 	return state.Cluster == "" || slices.ContainsFunc(markers, func(m Marker) bool {
-		return state.Less(m.Position) || m.Epoch == state.Epoch && m.Count > recordedIn(state).Count+1
+		further := state.Less(m.Position) || m.Epoch == state.Epoch && m.Count > recordedIn(state).Count+1
+		return further && !m.leftBehindBy(state)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -28,8 +27,11 @@ func (g *Guard) AwaitEvidence(ctx context.Context, revision int64, awaitStamp fu
 		if err != nil {
 			return err
 		}
-		before := catalog.LastSwap{Position: table.Position{Epoch: epoch, Revision: revision - 1}, RestoredIn: last.RestoredIn, PackStores: last.PackStores}
-		if revision, err = StampAbove(ctx, g.Store, before); err != nil || revision == 0 {
+		last.Position = table.Position{Epoch: epoch, Revision: revision - 1}
+		if revision, err = StampAbove(ctx, g.Store, last); err != nil || revision == 0 {
+			return errNoEvidence
+		}
+		if g.Catalog.Confirm(ctx) != nil || g.Catalog.Lineage().Current() != last.Lineage.Current() { // The stamp may have come too late.
 			return errNoEvidence
 		}
 	}

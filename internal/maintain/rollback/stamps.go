@@ -31,12 +31,19 @@ func CheckSwaps(ctx context.Context, c SwapReader, s store.Store) error {
 	if err != nil {
 		return err
 	}
+	if err := checkHistory(ctx, c, s, before); err != nil {
+		return err
+	}
+	before.Revision = max(before.Revision, before.Lineage.Last().Revision)
 	stamp, err := StampAbove(ctx, s, before)
 	if err != nil || stamp == 0 {
 		return err
 	}
 	// Other nodes may be making swaps, but a sound catalog is never behind what the store showed earlier.
 	after, err := c.LastSwap(ctx)
+	if err == nil && after.Lineage.Current() != before.Lineage.Current() { // which may have left that stamp behind
+		return CheckSwaps(ctx, c, s)
+	}
 	if err == nil && after.RestoredIn == before.RestoredIn && after.Revision < stamp {
 		return fmt.Errorf("%w: its last swap was at revision %d, but the store has seen one at revision %d; %s",
 			catalog.ErrRewound, after.Revision, stamp, remedy)
@@ -45,11 +52,11 @@ func CheckSwaps(ctx context.Context, c SwapReader, s store.Store) error {
 }
 
 // StampAbove returns a stamp above a swap's revision, of an epoch that was open then or is later, or else 0.
-// The stamps from before a restore count in another catalog's revisions, and are passed over.
+// The stamps from before a restore count in another catalog's revisions, and are passed over. So are those that the lineage has forgotten.
 func StampAbove(ctx context.Context, s store.Store, last catalog.LastSwap) (int64, error) {
 	from := table.Position{Epoch: max(last.Epoch+1-min(last.Epoch+1, table.OpenEpochs), last.RestoredIn), Revision: last.Revision}
 	for _, prefix := range []string{table.StampPrefix, table.PackPrefix} {
-		if stamp, err := stampUnder(ctx, s, prefix, from, !last.PackStores); err != nil || stamp != 0 {
+		if stamp, err := stampUnder(ctx, s, prefix, from, last); err != nil || stamp != 0 {
 			return stamp, err
 		}
 	}
@@ -58,19 +65,19 @@ func StampAbove(ctx context.Context, s store.Store, last catalog.LastSwap) (int6
 
 // stampUnder need only look above from's revision in each epoch, since no stamp is above the position in its name.
 // It skips the rest, unless the store lists everything anyway, as pack stores do.
-func stampUnder(ctx context.Context, s store.Store, prefix string, from table.Position, skip bool) (int64, error) {
+func stampUnder(ctx context.Context, s store.Store, prefix string, from table.Position, last catalog.LastSwap) (int64, error) {
 	const page = 1000
 	passed := 0
 	for o, err := range s.List(ctx, prefix, prefix+from.String()+"~") {
 		if err != nil {
 			return 0, err
 		}
-		if stamp := table.StampOf(o.Key); stamp > from.Revision {
+		if stamp := table.StampOf(o.Key); stamp > from.Revision && !last.Lineage.Forgot(table.HistoryOf(o.Key), stamp) {
 			return stamp, confirm(ctx, s, o.Key)
 		}
 		at, ok := table.ParsePosition(o.Key[len(prefix):])
-		if passed++; skip && ok && passed >= page && at.Epoch > from.Epoch && at.Revision <= from.Revision {
-			return stampUnder(ctx, s, prefix, table.Position{Epoch: at.Epoch, Revision: from.Revision}, skip)
+		if passed++; !last.PackStores && ok && passed >= page && at.Epoch > from.Epoch && at.Revision <= from.Revision {
+			return stampUnder(ctx, s, prefix, table.Position{Epoch: at.Epoch, Revision: from.Revision}, last)
 		}
 	}
 	return 0, nil
@@ -160,7 +167,7 @@ func hasOrHad(ctx context.Context, s store.Store, last catalog.LastSwap, object 
 		return false, nil
 	}
 	epoch, _ := table.EpochOf(object.Key)
-	before := catalog.LastSwap{Position: table.Position{Epoch: epoch, Revision: object.Swap - 1}, RestoredIn: last.RestoredIn}
+	before := catalog.LastSwap{Position: table.Position{Epoch: epoch, Revision: object.Swap - 1}, RestoredIn: last.RestoredIn, Lineage: last.Lineage}
 	stamp, err := StampAbove(ctx, s, before)
 	return stamp != 0, err
 }

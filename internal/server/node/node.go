@@ -124,10 +124,10 @@ type Node struct {
 
 // Run serves until ctx ends, and then drains.
 //
-// A node that has slept through a restore starts afresh, since nothing that it remembers can be trusted.
+// A node that has slept through a restore, or has seen what the catalog has forgotten, starts afresh, since nothing that it remembers can be trusted.
 func Run(ctx context.Context, c Config) error {
 	for {
-		if err := new(Node).run(ctx, c); !errors.Is(err, catalog.ErrRestored) {
+		if err := new(Node).run(ctx, c); !errors.Is(err, catalog.ErrReplaced) {
 			return err
 		} else if ctx.Err() != nil {
 			return nil
@@ -200,8 +200,8 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	case <-ctx.Done():
 	case err = <-failed:
 	case <-n.catalog.Restored():
-		err = catalog.ErrRestored
-		n.log.Warn("starting afresh", "reason", err)
+		err = catalog.ErrReplaced
+		n.log.Warn("starting afresh", "reason", n.catalog.Barred())
 	}
 
 	n.drain(server)
@@ -263,6 +263,7 @@ func (n *Node) connect() (err error) {
 	c.Catalog.LocalIP, c.Catalog.Latency, c.Catalog.OnCall, c.Catalog.Held = c.DialFrom, c.CatalogLatency, n.metrics.catalogCalls.Inc, true
 	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
 	c.Catalog.Timing, c.Catalog.BeforeShowing = c.timing(), n.beforeShowing
+	c.Catalog.NoteHistory = func(ctx context.Context, l table.Lineage) error { return n.guard.NoteHistory(ctx, l) }
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -136,10 +135,11 @@ func ifNoted(unnoted, refusal error) error {
 
 // Created must succeed before a new table is acknowledged.
 func (a Alterer) Created(ctx context.Context, name string) error {
-	var noting sync.WaitGroup
-	defer noting.Wait()
-	noting.Go(func() { a.Notes.Created(ctx, name) })
-	return a.Writes.AwaitStamp(ctx)
+	if err := a.Writes.AwaitStamp(ctx); err != nil {
+		return err
+	}
+	a.Notes.Created(ctx, name) // A restore believes that note, so it must not be of a creation that the catalog may yet forget.
+	return nil
 }
 
 // try returns the root after a change. The holder checks again; this spares it the requests that are plainly wrong, and says why.

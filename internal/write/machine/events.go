@@ -33,7 +33,7 @@ type Attempt struct {
 }
 
 // Event is one of the types below, or else an *Attempt, a peer's message (commit.Message, upload.Received,
-// *Notice), member.Changed, commit.EpochSeen, upload.Stored, which answers upload.Put,
+// *Notice), member.Changed, commit.EpochSeen, the catalog's new table.Lineage, upload.Stored, which answers upload.Put,
 // upload.Tick, which comes every member.TickInterval, or commit.Wake, at the time that Machine.Next returned.
 type Event any
 
@@ -47,6 +47,11 @@ type (
 		Probe
 		Err error
 	}
+	// Confirmed answers Confirm, which it repeats. Any new table.Lineage that the catalog has shown must come first.
+	Confirmed struct {
+		Confirm
+		Failed bool
+	}
 	// Returned answers Call.
 	Returned struct {
 		Session table.Incarnation
@@ -55,7 +60,7 @@ type (
 )
 
 // Effect is one of the types below, or else an *Attempt, upload.Put, upload.Send or upload.OverBudget.
-// Put, Probe and Call get exactly one answer each, in bounded time.
+// Put, Probe, Confirm and Call get exactly one answer each, in bounded time.
 type Effect any
 
 type (
@@ -64,6 +69,11 @@ type (
 		Write bool
 		Epoch table.Epoch
 		Sent  time.Duration
+	}
+	// Confirm asks the catalog for its history, now that the store has some stamps.
+	Confirm struct {
+		history table.History
+		stamps  stamps
 	}
 	// Call is a commit machine's request to the catalog or the store.
 	Call struct {

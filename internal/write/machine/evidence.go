@@ -20,6 +20,9 @@ import (
 // The driver gives a pack its stamp only together with the versions up to it, so that a restore has them too (package versionlog).
 // Only a full store gets a stamp without them. That lets reads go on, but the outcome of a version stays unknown.
 //
+// Nodes look for stamps only before they accept a catalog, so a stamp that is stored after that look proves nothing. Hence a stamp
+// counts only once it is confirmed: the catalog, asked after the stamp was durable, is still in the stamp's table.History.
+//
 // A stamp is always the revision of a swap that has landed, so no crash can make a sound catalog look old.
 // The catalog counts some other changes as swaps, such as a new table or token. Their stamps are asked for with Attempt.Stamp.
 
@@ -28,6 +31,8 @@ const (
 	stampWait = 10 * time.Second
 	// shortStampWait keeps the answers of a node that is cut off within 5 s of the cut.
 	shortStampWait = 1500 * time.Millisecond
+	// maxConfirms may be in flight, so that a stamp seldom waits for the confirmation of an earlier one.
+	maxConfirms = 4
 )
 
 type evidence struct {
@@ -36,12 +41,45 @@ type evidence struct {
 	swap int64
 	// stamp is what this node's packs are stamped with: the most that it or a peer has asked for.
 	stamp table.Position
-	// asked is the highest stamp that this node has asked for, and stored the highest that it knows to be durable.
-	asked, stored int64
-	logged        int64 // like stored, but with its part of the version log
-	whole         int64 // like logged, but with no gaps in that log
-	uploads       int   // that it has in flight for that
-	waiting       []unstamped
+	// lineage is the catalog's. Its current history has all the revisions here.
+	lineage table.Lineage
+
+	asked   int64 // the highest stamp that this node has asked for
+	uploads int   // that it has in flight for that
+	// Of the stamps that are durable, it has asked the catalog to confirm those in confirming, in so many requests that are in flight.
+	durable, confirming, confirmed stamps
+	confirms                       int
+	lastDurable                    string // the object, which many results in a row share
+	waiting                        []unstamped
+}
+
+// stamps is the highest of some stamps.
+type stamps struct {
+	stored int64
+	logged int64 // like stored, but with its part of the version log
+	whole  int64 // like logged, but with no gaps in that log
+}
+
+func stampsOf(object string) (s stamps) {
+	if s.stored = table.StampOf(object); !table.LacksLog(object) {
+		s.logged = s.stored
+	}
+	if !table.HasGaps(object) {
+		s.whole = s.logged
+	}
+	return s
+}
+
+func (s *stamps) add(t stamps) {
+	*s = stamps{max(s.stored, t.stored), max(s.logged, t.logged), max(s.whole, t.whole)}
+}
+
+// cover reports whether an attempt needs no other stamp.
+func (s stamps) cover(u unstamped) bool {
+	if u.Stamp != 0 && !u.NeedsLog {
+		return u.swap <= s.stored
+	}
+	return u.swap <= s.logged
 }
 
 // unstamped is an attempt that has landed. It counts time in ticks, so that a pause of this process is not held against it.
@@ -64,7 +102,7 @@ func (m *Machine) answer(a *Attempt) {
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
 	if !m.config.AwaitStamps || !m.guarded() || !landed || maintenance {
 		m.emit(a)
-	} else if e.swap <= e.logged {
+	} else if e.swap <= e.confirmed.logged {
 		m.release(unstamped{Attempt: a, swap: e.swap})
 	} else {
 		m.holdBack(a)
@@ -73,7 +111,7 @@ func (m *Machine) answer(a *Attempt) {
 
 // release answers an attempt that has its stamp.
 func (m *Machine) release(u unstamped) {
-	if u.Stamp == 0 && u.swap > m.evidence.whole {
+	if u.Stamp == 0 && u.swap > m.evidence.confirmed.whole {
 		u.GapWait = max(stampWait-u.waited, shortStampWait)
 	}
 	m.emit(u.Attempt)
@@ -81,9 +119,9 @@ func (m *Machine) release(u unstamped) {
 
 func (m *Machine) stampOnly(a *Attempt) {
 	e := &m.evidence
-	has := e.stored
+	has := e.confirmed.stored
 	if a.NeedsLog {
-		a.Stamp, has = e.stored, e.logged
+		a.Stamp, has = e.confirmed.stored, e.confirmed.logged
 	}
 	if e.swap, a.Result.Outcome = max(e.swap, a.Stamp), commit.Landed; a.Stamp <= has {
 		m.emit(a)
@@ -101,7 +139,8 @@ func (m *Machine) holdBack(a *Attempt) {
 
 // askForStamp makes one request for all the attempts that have landed in a step.
 func (m *Machine) askForStamp() {
-	if e := &m.evidence; len(e.waiting) > 0 && e.waiting[len(e.waiting)-1].swap > e.asked {
+	e := &m.evidence
+	if n := len(e.waiting); n > 0 && e.waiting[n-1].swap > e.asked && !e.durable.cover(e.waiting[n-1]) {
 		m.uploadNothing(m.noQuorum() != nil)
 	}
 }
@@ -117,12 +156,13 @@ func (m *Machine) uploadNothing(here bool) {
 func (m *Machine) addStamp(request *upload.Message) {
 	if e := &m.evidence; len(request.Rows) > 0 && len(e.waiting) > 0 {
 		request.Origin, request.StampEpoch, request.Stamp = uint64(m.status.Self), uint64(e.stamp.Epoch), e.stamp.Revision
+		request.History = m.History().Proto()
 	}
 }
 
 // takeStamp believes only a member. Any other node may have slept through a restore, and count in another catalog's revisions.
 func (m *Machine) takeStamp(request *upload.Message) {
-	if request.Stamp == 0 {
+	if request.Stamp == 0 || !m.evidence.lineage.Has(table.HistoryFromProto(request.History), request.Stamp) {
 		return
 	}
 	if _, isMember := m.status.View.Find(table.Incarnation(request.Origin)); isMember {
@@ -130,26 +170,78 @@ func (m *Machine) takeStamp(request *upload.Message) {
 	}
 }
 
-// onDurable acknowledges the attempts that an object's stamp covers.
+// onDurable takes an object's stamp. If that has come without its log, the attempts that needed the log are given up.
 func (m *Machine) onDurable(object string) {
 	e := &m.evidence
-	stamp, logged := table.StampOf(object), !table.LacksLog(object)
-	if e.stored = max(e.stored, stamp); logged {
-		e.logged = max(e.logged, stamp)
+	if object == e.lastDurable && !table.LacksLog(object) || table.HistoryOf(object) != m.History() {
+		return
 	}
-	if logged && !table.HasGaps(object) {
-		e.whole = max(e.whole, stamp)
+	got := stampsOf(object)
+	e.lastDurable = object
+	if e.durable.add(got); got.logged < got.stored {
+		m.giveUp(func(u unstamped) bool { return u.swap <= got.stored && !e.durable.cover(u) })
 	}
-	n := 0
-	for ; n < len(e.waiting) && e.waiting[n].swap <= stamp; n++ {
-		if u := e.waiting[n]; logged || u.Stamp != 0 && !u.NeedsLog {
-			m.release(u)
-		} else {
-			u.Result.Outcome = commit.Unknown // The version stays, since it has landed.
-			m.emit(u.Attempt)
+}
+
+// giveUp ends the wait of some attempts. Their results keep their versions, since those have landed.
+func (m *Machine) giveUp(which func(unstamped) bool) {
+	m.evidence.waiting = slices.DeleteFunc(m.evidence.waiting, func(u unstamped) bool {
+		if !which(u) {
+			return false
+		}
+		u.Result.Outcome = commit.Unknown
+		m.emit(u.Attempt)
+		return true
+	})
+}
+
+// confirmStamps makes one request for all the attempts whose stamps have become durable in a step.
+func (m *Machine) confirmStamps() {
+	e := &m.evidence
+	if e.durable == e.confirming || e.confirms == maxConfirms {
+		return
+	}
+	for _, u := range e.waiting {
+		if u.swap > e.durable.stored { // as are all that follow
+			return
+		}
+		if e.durable.cover(u) && !e.confirming.cover(u) {
+			e.confirming, e.confirms = e.durable, e.confirms+1
+			m.emit(Confirm{m.History(), e.durable})
+			return
 		}
 	}
-	e.waiting = slices.Delete(e.waiting, 0, n)
+}
+
+// onConfirmed acknowledges the attempts that the stamps cover.
+func (m *Machine) onConfirmed(c Confirmed) {
+	e := &m.evidence
+	if e.confirms--; c.Failed || c.history != m.History() {
+		return
+	}
+	e.confirmed.add(c.stamps)
+	e.waiting = slices.DeleteFunc(e.waiting, func(u unstamped) bool {
+		if !e.confirmed.cover(u) {
+			return false
+		}
+		m.release(u)
+		return true
+	})
+}
+
+// onLineage gives up the attempts whose swaps the catalog may have forgotten. The others need a stamp of its new history.
+func (m *Machine) onLineage(next table.Lineage) {
+	e, was := &m.evidence, m.History()
+	m.giveUp(func(u unstamped) bool { return !next.Has(was, u.swap) })
+	if !next.Has(was, max(e.swap, e.stamp.Revision)) {
+		e.swap = e.confirmed.stored
+		for _, u := range e.waiting {
+			e.swap = max(e.swap, u.swap)
+		}
+		e.stamp.Revision = e.swap
+	}
+	e.lineage, e.asked, e.durable, e.confirming = next, 0, e.confirmed, e.confirmed
+	m.receiveEarly()
 }
 
 // chaseStamps gives up on the attempts that have waited too long. If the others' requests
@@ -169,7 +261,8 @@ func (m *Machine) chaseStamps() {
 		m.emit(u.Attempt)
 		return true
 	})
-	if len(e.waiting) > 0 && e.uploads == 0 {
+	e.confirming = e.confirmed // A confirmation that has failed, or hangs, is asked for again.
+	if e.uploads == 0 && slices.ContainsFunc(e.waiting, func(u unstamped) bool { return !e.durable.cover(u) }) {
 		m.uploadNothing(true)
 	}
 }

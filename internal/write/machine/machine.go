@@ -57,7 +57,7 @@ type Machine struct {
 
 	current *Session   // nil while the node is no member
 	fenced  []*Session // those that are still settling their writes
-	// early holds messages from or for an incarnation that the view does not have yet.
+	// early holds messages from or for an incarnation that the view does not have yet, or of a history that the node has not heard of.
 	early []commit.Message
 
 	store   storeHealth
@@ -103,6 +103,10 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.stepUploads(e)
 	case commit.Message:
 		m.receive(e)
+	case Confirmed:
+		m.onConfirmed(e)
+	case table.Lineage:
+		m.onLineage(e)
 	case Returned:
 		m.onReturned(e)
 	default:
@@ -111,6 +115,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 	}
 	m.uploadAgain()
 	m.askForStamp()
+	m.confirmStamps()
 	return m.effects
 }
 
@@ -330,8 +335,11 @@ func (m *Machine) Next() time.Duration {
 	return m.uploads.Next()
 }
 
-// Stamped returns the highest stamp that the node knows to be durable.
-func (m *Machine) Stamped() int64 { return m.evidence.stored }
+// Stamped returns the highest stamp that the node knows to count.
+func (m *Machine) Stamped() int64 { return m.evidence.confirmed.stored }
+
+// History returns the current one of the last table.Lineage.
+func (m *Machine) History() table.History { return m.evidence.lineage.Current() }
 
 // Ready is nil while the node takes writes, and otherwise says why it does not.
 func (m *Machine) Ready() error { return m.refusal }

@@ -54,6 +54,10 @@ func (m *Machine) onStatus(status member.Status) {
 	s.view = status.View
 	m.stepSession(s, view)
 	m.stepSession(s, commit.QuorumChanged{HasQuorum: status.HasQuorum()})
+	m.receiveEarly()
+}
+
+func (m *Machine) receiveEarly() {
 	early := m.early
 	m.early = nil
 	for _, e := range early {
@@ -63,7 +67,8 @@ func (m *Machine) onStatus(status member.Status) {
 
 func (m *Machine) receive(e commit.Message) {
 	switch s := m.current; {
-	case max(e.From, e.To) <= m.status.View.Issued:
+	case m.evidence.lineage.Forgot(e.History, e.LastSwap): // Its results may be of versions that have since gone to others.
+	case max(e.From, e.To) <= m.status.View.Issued && !m.History().Before(e.History):
 		if s != nil && e.To == s.Self {
 			m.evidence.swap = max(m.evidence.swap, e.LastSwap)
 			m.stepSession(s, e)
@@ -138,7 +143,7 @@ func (m *Machine) stepSession(s *Session, event commit.Event) {
 		switch e := effect.(type) {
 		case commit.Message:
 			if m.guarded() {
-				e.LastSwap = m.evidence.swap
+				e.LastSwap, e.History = m.evidence.swap, m.History()
 			}
 			m.emit(Send{s.address(e.To), e})
 		case commit.Answer:

@@ -27,6 +27,7 @@ var (
 // lone is a member without peers, in virtual time.
 type lone struct {
 	*Machine
+	slowToConfirm bool // the test answers each Confirm itself
 	clock         time.Duration
 	reads, writes answer
 	replies       map[time.Duration][]Event
@@ -44,6 +45,7 @@ func newLone() *lone {
 
 func (l *lone) step(event Event) {
 	reply := func(a answer, e Event) { l.replies[l.clock+a.after] = append(l.replies[l.clock+a.after], e) }
+	var confirms []Confirm
 	for _, effect := range l.Step(commit.Now{Monotonic: l.clock}, event) {
 		l.log = append(l.log, effect)
 		switch e := effect.(type) {
@@ -52,8 +54,15 @@ func (l *lone) step(event Event) {
 			reply(a, Probed{e, a.err})
 		case upload.Put:
 			reply(l.writes, upload.Stored{Pack: e.Pack, Object: map[bool]string{true: table.PackPrefixOf(1) + "a"}[l.writes.err == nil]})
+		case Confirm:
+			confirms = append(confirms, e)
 		case *Attempt:
 			l.answered = append(l.answered, e)
+		}
+	}
+	for _, c := range confirms {
+		if !l.slowToConfirm {
+			l.step(Confirmed{Confirm: c})
 		}
 	}
 }

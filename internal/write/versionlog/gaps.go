@@ -301,8 +301,8 @@ func (f *filler) storeAll(ctx context.Context, gap *catalog.Gap, logs []table.Lo
 }
 
 func (f *filler) put(gap *catalog.Gap, log table.Log, entries []table.LogEntry) bool {
-	log.Entries = entries
-	err := f.store(Part{Epoch: gap.Epoch, Bytes: log.Marshal()})
+	log.Entries, log.History, log.Through = entries, gap.History, gap.Head.Revision
+	err := f.store(Part{History: gap.History, Epoch: gap.Epoch, Bytes: log.Marshal()})
 	if err == nil {
 		f.progressed.Store(true)
 	}

@@ -60,8 +60,9 @@ type Catalog interface {
 
 // Part is what a pack must end in to get a stamp.
 type Part struct {
-	Stamp int64 // or 0, for a part that fills a gap
-	Gaps  bool  // the log may have some up to the stamp
+	History table.History
+	Stamp   int64 // or 0, for a part that fills a gap
+	Gaps    bool  // the log may have some up to the stamp
 	// Lacking is for a stamp that goes without its part, for which the store had no room.
 	Lacking bool
 	// Epoch is the least that the pack may be named after, so that garbage collection sees its versions before it takes the pack.
@@ -84,6 +85,7 @@ type Log struct {
 	hasGaps           bool
 	pending           []*version
 	epoch, restoredIn table.Epoch
+	history           table.History // of all those revisions
 	// last has each table's newest record that has been seen, but only if it is a checkpoint's, and otherwise nil.
 	last map[table.ID][]byte
 
@@ -113,6 +115,13 @@ type watch struct {
 // New returns a log that works until ctx ends. It makes no request until it is used. store must store a part as a pack without rows.
 func New(ctx context.Context, c Catalog, store func(Part) error) *Log {
 	return &Log{ctx: ctx, catalog: c, window: maxWindow, gaps: newGaps(ctx, c, store), changed: make(chan struct{}), last: map[table.ID][]byte{}}
+}
+
+// Enter says that the catalog has been found in a history. No stamp of an earlier one is given from then on.
+func (l *Log) Enter(h table.History) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.enter(h)
 }
 
 // Logged returns the empty part with the highest stamp, up to a given one, that needs no more.
@@ -150,6 +159,9 @@ func (l *Log) Stored(p Part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.settle(p, time.Since(p.made) < slowAfter)
+	if p.History != l.history {
+		return
+	}
 	l.unnoted += l.advance(p.Stamp)
 	if l.unnoted < noteBytes || l.noting {
 		return
@@ -171,6 +183,17 @@ func (l *Log) Failed(p Part) {
 }
 
 // All methods below but findParents, follow and onChanges are called with l.mu held.
+
+// enter forgets what is logged, so that the next stamp waits for a catch-up, and with it for the note of its history.
+func (l *Log) enter(h table.History) {
+	if !l.history.Before(h) {
+		return
+	}
+	l.history, l.logged, l.seen, l.pending = h, 0, 0, nil
+	if w := l.watch; w != nil && !w.heard.IsZero() {
+		w.end()
+	}
+}
 
 // send returns the part for some versions if the window has room, and otherwise an empty one with an earlier stamp.
 func (l *Log) send(versions []*version, stamp int64) Part {
@@ -284,7 +307,7 @@ func ifCheckpoint(record []byte) []byte {
 }
 
 func (l *Log) part(versions []*version, stamp int64) Part {
-	log := table.Log{RestoredIn: l.restoredIn}
+	log := table.Log{RestoredIn: l.restoredIn, History: l.history, Through: stamp}
 	for _, v := range versions {
 		if v.parent.Record != nil || v.parent.FirstRoot != nil {
 			log.Entries = append(log.Entries, v.parent)
@@ -292,9 +315,9 @@ func (l *Log) part(versions []*version, stamp int64) Part {
 		log.Entries = append(log.Entries, table.LogEntry{Table: v.Table, Record: v.Record})
 	}
 	if log.Entries == nil {
-		return Part{Stamp: stamp, Gaps: l.hasGaps}
+		return Part{History: l.history, Stamp: stamp, Gaps: l.hasGaps}
 	}
-	return Part{Stamp: stamp, Gaps: l.hasGaps, Epoch: l.epoch, Bytes: log.Marshal()}
+	return Part{History: l.history, Stamp: stamp, Gaps: l.hasGaps, Epoch: l.epoch, Bytes: log.Marshal()}
 }
 
 // keepWatching is for a caller that waits for the watch. A silence counts across callers, since each may give up before it is too long.
@@ -321,6 +344,7 @@ func (l *Log) follow(ctx context.Context, w *watch, after int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.watch = nil
+	l.wake()
 	clear(l.last) // The next watch leaves out what others have logged.
 	if l.abandoned(w) {
 		l.pending, l.seen = nil, l.logged
@@ -334,6 +358,10 @@ func (l *Log) abandoned(w *watch) bool {
 func (l *Log) onChanges(w *watch, c catalog.Changes) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.enter(c.History); c.History != l.history {
+		w.end()
+		return
+	}
 	if w.heard.IsZero() { // It has caught up from what is logged.
 		l.pending, l.seen, w.took = nil, l.logged, time.Since(w.began)
 	}
