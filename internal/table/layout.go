@@ -58,6 +58,7 @@ func StampOf(key string) int64 {
 	if !stamped {
 		return 0
 	}
+	digits, _, _ = strings.Cut(digits, ".") // see StampedIn
 	swap, err := strconv.ParseInt(digits, 16, 64)
 	if err != nil {
 		return 0
