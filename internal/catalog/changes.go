@@ -213,8 +213,8 @@ func (c *Client) catchUp(ctx context.Context, after, through int64) (changes Cha
 	if err != nil {
 		return changes, gaps, err
 	}
-	through = min(through, max(lastChange(resp, 5), lastChange(resp, 6)))
-	changes = Changes{Through: through, Logged: int64(numberAtEnd(valueOf(resp, 0))), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
+	lastSwap := max(lastChange(resp, 5), lastChange(resp, 6))
+	changes = Changes{Through: min(through, lastSwap), Logged: int64(numberAtEnd(valueOf(resp, 0))), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
 	changes.RestoredIn, after = epochOfRestore(valueOf(resp, 2)), max(after, changes.Logged)
 	gaps.read(resp, 4)
 	var tables []*newest
@@ -253,6 +253,9 @@ func (c *Client) catchUp(ctx context.Context, after, through int64) (changes Cha
 	slices.SortFunc(changes.Landings, func(a, b Landing) int {
 		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Version, b.Version))
 	})
+	if n := len(changes.Landings); n > 0 { // A restore writes versions without a swap.
+		changes.Through = max(changes.Through, changes.Landings[n-1].Revision)
+	}
 	changes.Opened = behind != nil
 	err = c.openGaps(ctx, behind, after, &gaps)
 	return changes, gaps, err
