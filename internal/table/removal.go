@@ -42,19 +42,20 @@ type Removal struct {
 	// Expire: under Rule, these rows are too old from the time Due on, in Unix microseconds.
 	Rule Retention
 	Due  int64
-	// Recoverable says that they were in the table when the rule was set. See Retention.NextRow.
+	// Recoverable says that earlier versions show them until they are erased, since the rule or the clock may be wrong.
+	// Only the expiries of earlier releases lack it.
 	Recoverable bool
 }
 
 // Retention makes rows leave a table once their time in a column is older than Keep. The zero
 // value keeps them for ever.
-// A rule keeps a table's size level: in a test at steady load, three successive peaks were 496, 533 and 473 KB. What it saves a real table
+// A rule keeps a table's size level: in a test at steady load, three successive peaks were 891, 1,097 and 982 KB. What it saves a real table
 // was not measured. Off because it removes rows for good. Set one if rows may or must go at some age (journal/r2-6-deletes.md).
 type Retention struct {
 	Field FieldID
 	Keep  time.Duration
-	// NextRow is, for each content, the table's next id when the rule was set. The rule may be a
-	// mistake, so the rows below it stay in earlier versions until they are erased, as deleted rows do.
+	// NextRow is, for each content, the table's next id when the rule was set.
+	// Earlier releases make an expiry Recoverable only for the rows below it.
 	NextRow [len(Contents)]RowID
 }
 

@@ -41,6 +41,8 @@ type sources struct {
 	kept    []string // the keys of those under overwrittenPrefix
 	markers []rollback.Marker
 	forks   []table.Fork // that the store has notes of, in order
+	// knownPackStores is the last table.PackStoresSetting that the cluster is known to have had.
+	knownPackStores string
 
 	restores    map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
 	lastPack    table.Position  // the highest when the restore began to read, or lastMarker
@@ -227,11 +229,12 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		moved, _ := table.ParsePosition(strings.TrimPrefix(move.Key, table.PackMovesPrefix))
 		all.Epoch = max(all.Epoch, moved.Epoch)
 	}
-	if err := s.checkPackStores(ctx, o, string(all.Settings[table.PackStoresSetting]), report); err != nil {
+	s.knownPackStores = string(all.Settings[table.PackStoresSetting])
+	if err := s.checkPackStores(ctx, o, report); err != nil {
 		return all, err
 	}
 	if o.PackStores != nil {
-		if all.Settings[table.PackStoresSetting], err = o.PackStores(ctx, all.Cluster, string(all.Settings[table.PackStoresSetting])); err != nil {
+		if all.Settings[table.PackStoresSetting], err = o.PackStores(ctx, all.Cluster, s.knownPackStores); err != nil {
 			return all, err
 		}
 	}
@@ -246,7 +249,8 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		}
 	}
 	maps.DeleteFunc(all.Settings, func(key string, value []byte) bool {
-		return len(value) == 0 && key == table.PackStoresSetting || strings.HasPrefix(key, publicationSettings)
+		noPackStores := len(value) == 0 && key == table.PackStoresSetting
+		return noPackStores || strings.HasPrefix(key, publicationSettings) || strings.HasPrefix(key, table.MainStoreSettings)
 	})
 	known, err := s.noShorterUntil(ctx, objects, all.EpochLength())
 	if err != nil {
@@ -261,11 +265,11 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 
 // checkPackStores names the loss of writes that have left no trace, because both stores of their packs are empty, or not the cluster's.
 // It refuses at once: PackStores would make those stores the cluster's, and a second run would find nothing wrong.
-func (s *sources) checkPackStores(ctx context.Context, o Options, known string, report *Report) error {
+func (s *sources) checkPackStores(ctx context.Context, o Options, report *Report) error {
 	if o.EmptyPackStores == nil || s.settled && !s.wentOn() {
 		return nil
 	}
-	empty, err := o.EmptyPackStores(ctx, s.newest().Cluster, known)
+	empty, err := o.EmptyPackStores(ctx, s.newest().Cluster, s.knownPackStores)
 	if err != nil || empty < 2 {
 		return err
 	}
@@ -319,6 +323,9 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 		}
 		s.kept = append(s.kept, key)
 	}
+	if err := rollback.LeaveFormat(ctx, objects, all.View.Format); err != nil { // The restore may raise it.
+		return err
+	}
 	if err := c.Overwrite(ctx, all); err != nil {
 		return err
 	}
@@ -329,13 +336,14 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 		return fmt.Errorf("the catalog is restored, but the store has not been told; run this again with --overwrite: %w", err)
 	}
 	// And so does every copy of the store that was made before now. A node that has started meanwhile has recorded its own.
-	if all.View.Format.Allows(table.FormatGuarded) {
-		if _, err := c.RecordMarker(ctx, "", marker.Key()); err != nil {
-			return fmt.Errorf("the catalog is restored, but does not name the store's marker; run this again with --overwrite: %w", err)
-		}
+	if _, err := c.RecordMarker(ctx, "", marker.Key()); err != nil {
+		return fmt.Errorf("the catalog is restored, but does not name the store's marker; run this again with --overwrite: %w", err)
 	}
 	if err := s.checkNoNodeWoke(ctx, objects, all); err != nil {
 		return err
+	}
+	if err := (Notes{Catalog: c, Store: objects}).EarlierRevocations(ctx); err != nil {
+		return fmt.Errorf("the catalog is restored, but the store lacks notes of its revoked tokens; run this again with --overwrite: %w", err)
 	}
 	_ = objects.Delete(ctx, s.kept) // If they stay, the next restore has one more old backup.
 	return nil

@@ -40,7 +40,7 @@ type Marker struct {
 	// no other lasting trace in the store, and a restore must not give its id to another.
 	LastTable table.ID
 	Cluster   string
-	// Count is one more than that of the marker which the catalog had recorded, or zero before table.FormatGuarded.
+	// Count is one more than that of the marker which the catalog had recorded, or zero until a node has joined, and at format 3.
 	// Unlike a revision, nothing but a node that has checked the catalog can raise it. A restore starts it anew.
 	Count   uint64
 	History table.History
@@ -170,6 +170,11 @@ func Youngest(ctx context.Context, s store.Store) (highest string, age time.Dura
 		highest = o.Key
 	}
 	return highest, age, nil
+}
+
+// LastTrace tells when the store took its last marker.
+func LastTrace(ctx context.Context, s *store.S3) (store.Trace, error) {
+	return s.LastTrace(ctx, prefix)
 }
 
 // Behind reports whether markers, which were listed before state was read, show that its catalog is empty or has been further.

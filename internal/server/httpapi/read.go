@@ -5,13 +5,12 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks", "from_row"}
+var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks", "from_row", "partial"}
 
 // rowIDsHeader is no parameter, so that a client can send it to a release that does not know it.
 const rowIDsHeader = "Turntable-Row-Ids"
@@ -45,6 +44,11 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 			p.fail("from_row needs the version of the read that it continues")
 		}
 	}
+	// partial=true reads what erasure has left of an earlier version, which is no gain to measure. Off because the answer is then not
+	// the table as it was. Use it to rescue rows after a 410 (journal/r5-whole-versions.md).
+	if q.Partial = p.flag("partial"); q.Partial && follow {
+		p.fail("partial=true is not for follow=true, which never passes a gap")
+	}
 	if p.err != nil {
 		return p.err
 	}
@@ -65,6 +69,9 @@ func (h *handler) sendRows(ctx context.Context, w http.ResponseWriter, s *stream
 	if err != nil {
 		return err
 	}
+	if err := h.checkAfter(ctx, s.r, q.After, result.Generation); err != nil {
+		return err
+	}
 	if q.Content == table.OfRejects {
 		result.Schema = slices.Clone(result.Schema)
 		result.Schema[0].Name = rejectVersion
@@ -82,8 +89,6 @@ func scanQuery(p *parameters) scan.Query {
 	if version := p.number("version"); version >= 0 {
 		q.Version = new(uint64(version))
 	}
-	if columns, given := p.text("columns"); given {
-		q.Columns = strings.Split(columns, ",")
-	}
+	q.Columns = p.list("columns")
 	return q
 }
