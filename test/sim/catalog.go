@@ -129,6 +129,13 @@ func (c *catalog) call(p *process, timeout time.Duration, cutOff bool, fail func
 	return r
 }
 
+// confirm always finds the same history, since this catalog never goes back.
+func (c *catalog) confirm(p *process, e machine.Confirm) {
+	c.call(p, callTimeout, p.host.noCatalog, func() { p.step(machine.Confirmed{Confirm: e, Failed: true}) }, func(*request) func() {
+		return func() { p.step(machine.Confirmed{Confirm: e}) }
+	})
+}
+
 func (c *catalog) arrive(r *request) {
 	switch {
 	case r.held:

@@ -303,6 +303,8 @@ func (p *process) carryOut(effect machine.Effect) {
 		p.stage.happen(momentPut, p)
 	case machine.Probe:
 		p.store.probe(p, e)
+	case machine.Confirm:
+		p.catalog.confirm(p, e)
 	case machine.Call:
 		p.call(p.incarnation(e.Session), e.Effect)
 	}
