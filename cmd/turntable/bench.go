@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,6 +33,7 @@ type benchFlags struct {
 
 	scale              float64
 	singleTable        bool
+	burst              time.Duration
 	realDepots         bool
 	traffic            []string
 	shard, startAt     string
@@ -69,6 +71,7 @@ func benchCommand() *cobra.Command {
 	cmd.Flags().StringVar(&f.record, "record", "", "write every attempt and read to this file, as JSON")
 	cmd.Flags().SortFlags = false
 	cmd.MarkFlagsMutuallyExclusive("scale", "rate")
+	cmd.MarkFlagsMutuallyExclusive("burst", "flood")
 	cmd.MarkFlagsMutuallyExclusive("door", "real-depots")
 	cmd.MarkFlagsMutuallyExclusive("door", "tls")
 	cmd.MarkFlagsMutuallyExclusive("tables", "single-table")
@@ -83,6 +86,8 @@ func benchCommand() *cobra.Command {
 func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	c := &f.config
 	flags.Float64Var(&f.scale, "scale", 1, "multiple of the Harrowgate load, which is 3,000 writes/s of about 20 rows")
+	// To measure many small writers, with their readers (journal/r5-peak-day-load.md).
+	flags.BoolVar(&c.Shape.PeakDay, "peak-day", false, "send the peak day's load instead: at --scale 1, 100,000 writes/s of about five rows, with lookups and followers")
 	flags.Float64Var(&c.Shape.Rate, "rate", 0, "writes a second over all shards, in place of --scale")
 	flags.IntVar(&c.Shape.Tables, "tables", load.Tables, "how many tables: four hot ones, then a Zipf tail")
 	// To find the limit of one hot table (journal/3-uneven-traffic.md).
@@ -105,8 +110,9 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.Overload, "overload", false, "do not retry a write that got 429, to measure goodput")
 	// To see what clients that give up do to an overloaded cluster (journal/r3-2-overload.md).
 	flags.DurationVar(&c.Impatience, "impatience", 0, "hang up on an attempt after this long, and retry at once on a new connection; 5s in a flood")
-	// This and --flood-cpu are for timing the recovery from an overload (journal/r2-4-overload.md, journal/r3-2-overload.md).
+	// This, --burst and --flood-cpu are for timing the recovery from an overload (journal/r2-4-overload.md, journal/r3-2-overload.md).
 	flags.Float64Var(&c.Flood.Rate, "flood", 0, "send this many writes a second when the warm-up ends, then the usual load again, and time the recovery")
+	flags.DurationVar(&f.burst, "burst", 0, "a flood of twice the load for so long, in which no write is dropped")
 	flags.BoolVar(&f.floodCPU, "flood-cpu", false, "like --flood, but all nodes share one node's --node-cores for that time")
 	flags.DurationVar(&c.Flood.Length, "flood-length", 0, "how long the flood lasts; 15s by default")
 	flags.Float64Var(&c.Flood.BestRate, "best-rate", 0, "the cluster's best rate, with which to compare its rate in the flood")
@@ -115,7 +121,7 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.PlainRate, "floor-rate", 200, "")
 	_ = flags.MarkDeprecated("floor-rate", "use --plain-rate") // it exists
 	// To time and check reads while the cluster takes writes (used in journal/6-benchmarks.md).
-	flags.StringSliceVar(&c.Probes, "probes", nil, fmt.Sprintf("time reads beside the load, any of %v", bench.AllProbes))
+	flags.StringSliceVar(&c.Probes, "probes", nil, fmt.Sprintf("time reads beside the load, any of %v; NAME=RATE gives one a rate of its own", bench.AllProbes))
 	flags.Float64Var(&c.ProbeRate, "probe-rate", 5, "probes of each kind a second; with faults, 50 by default")
 	// To see what deletes and expiry cost writers (journal/r3-5-mistakes.md).
 	flags.DurationVar(&c.Retention, "retention", 0, "keep the four hot tables' rows for so long, and delete a parcel from the hottest once a second")
@@ -186,6 +192,15 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 		c.Faults = bench.Outside(f.faultLog)
 	}
 	imply(f.singleTable, map[string]string{"tables": "1"})
+	if c.Shape.PeakDay {
+		c.Shape.Rate = cmp.Or(c.Shape.Rate, f.scale*load.PeakRate)
+		scale := c.Shape.Rate / load.PeakRate
+		imply(true, map[string]string{
+			"tables": fmt.Sprint(load.PeakTables), "depots": fmt.Sprint(load.PeakDepots),
+			"probes": fmt.Sprint(bench.Lookup, "=", scale*load.PeakLookups), "followers": fmt.Sprint(int(scale * load.PeakFollowers)),
+		})
+		imply(c.Door == bench.HTTP, map[string]string{"tls": "true"})
+	}
 	imply(f.cloud, map[string]string{"catalog-members": "3", "catalog-latency": "5ms", "peer-latency": "1ms"})
 	imply(f.cloud && f.up.StoreProfile == "", map[string]string{"store-latency": "25ms"})
 	imply(c.Flood.Rate > 0 || f.floodCPU, map[string]string{"flood-length": "15s", "duration": "25s", "impatience": "5s", "overload": "true"})
@@ -200,6 +215,9 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 		}
 	}
 	c.Shape.Rate = cmp.Or(c.Shape.Rate, f.scale*load.Rate)
+	if f.burst != 0 {
+		c.Flood.Rate, c.Flood.Length = 2*c.Shape.Rate, f.burst
+	}
 	for _, t := range f.traffic {
 		c.Shape.Traffic = append(c.Shape.Traffic, load.Traffic(t))
 	}
@@ -209,8 +227,8 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	if f.startAt != "" && c.StartAt.UnmarshalText([]byte(f.startAt)) != nil {
 		return fmt.Errorf("--start-at must be like %s, not %q", time.Now().UTC().Format(time.RFC3339), f.startAt)
 	}
-	if slices.ContainsFunc(c.Probes, func(p string) bool { return !slices.Contains(bench.AllProbes, p) }) {
-		return fmt.Errorf("--probes must be among %v", bench.AllProbes)
+	if err := f.settleProbes(); err != nil {
+		return err
 	}
 	if c.Retention != 0 && (c.Retention < 0 || len(c.Probes) > 0 || c.Followers.Count > 0 || c.Shape.Shards > 1) {
 		return errors.New("--retention must be above 0, and can't be checked beside probes, faults, followers or other shards")
@@ -221,10 +239,25 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	if c.Duration <= 0 || c.Warmup < 0 || c.ProbeRate <= 0 {
 		return errors.New("--duration and --probe-rate must be above 0, and --warmup not below it")
 	}
-	if l := c.Flood.Length; l != 0 && (l%time.Second != 0 || c.Warmup%time.Second != 0 || c.Warmup == 0 || l >= c.Duration) {
+	if l := c.Flood.Length; l != 0 && (l < 0 || l%time.Second != 0 || c.Warmup%time.Second != 0 || c.Warmup == 0 || l >= c.Duration) {
 		return errors.New("a flood needs a --warmup and a --flood-length of whole seconds, and a longer --duration")
 	}
 	return errors.Join(err, c.Shape.Validate())
+}
+
+// settleProbes takes the rates out of the probes' names.
+func (f *benchFlags) settleProbes() error {
+	c := &f.config
+	c.ProbeRates = map[string]float64{}
+	for i, probe := range c.Probes {
+		name, given, hasRate := strings.Cut(probe, "=")
+		rate, _ := strconv.ParseFloat(given, 64) // 0 if it is no number
+		if badRate := hasRate && !(rate > 0); badRate || !slices.Contains(bench.AllProbes, name) {
+			return fmt.Errorf("--probes must be among %v, each with or without a rate such as =100, not %q", bench.AllProbes, probe)
+		}
+		c.Probes[i], c.ProbeRates[name] = name, rate
+	}
+	return nil
 }
 
 func (f *benchFlags) run(cmd *cobra.Command) error {

@@ -63,10 +63,11 @@ type Config struct {
 	// Plain, if set, is sampled PlainRate times a second.
 	Plain     *Plain
 	PlainRate float64
-	// Probes, of AllProbes, are each sent ProbeRate times a second.
-	Probes    []string
-	ProbeRate float64
-	Followers Followers
+	// Probes, of AllProbes, are each sent ProbeRate times a second, unless ProbeRates has another rate for them.
+	Probes     []string
+	ProbeRate  float64
+	ProbeRates map[string]float64
+	Followers  Followers
 	// Retention, if set, is how long the hot tables keep their rows, while a parcel is deleted from the first each second.
 	Retention time.Duration
 
@@ -110,8 +111,8 @@ type run struct {
 	mu        sync.Mutex
 	record    *history.Record
 	timings   []timing
-	recent    Waits   // since the last line of progress
-	hotWrites []int32 // the first table's acknowledged writes
+	recent    Waits      // since the last line of progress
+	hotWrites []hotWrite // the first table's acknowledged writes
 	removals  removals
 }
 
@@ -186,7 +187,7 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 	}
 	r.links = newLinks(r.cluster, cmp.Or(c.Connections, DefaultConnections))
 	if slices.Contains(c.Probes, ReadBack) {
-		r.readBackEvery = int32(max(c.Shape.Rate/c.ProbeRate, 1))
+		r.readBackEvery = int32(max(c.Shape.Rate/c.rateOf(ReadBack), 1))
 	}
 	if c.Door == Kafka {
 		if err := r.openKafka(); err != nil {
@@ -305,14 +306,13 @@ func (r *run) startProbes(ctx, loading context.Context) {
 	if r.Plain != nil && r.PlainRate > 0 {
 		start(classPlain, r.PlainRate, r.Plain.sample)
 	}
-	if slices.Contains(r.Probes, Parcel) {
-		start(Parcel, r.ProbeRate, r.probeParcel)
+	for class, probe := range map[string]func(context.Context) error{Parcel: r.probeParcel, Lookup: r.probeLookup, Fresh: r.probeFresh, Iceberg: r.probeIceberg} {
+		if slices.Contains(r.Probes, class) {
+			start(class, r.rateOf(class), probe)
+		}
 	}
 	if r.Retention > 0 {
 		start(classDelete, 1, r.deleteParcel)
-	}
-	if slices.Contains(r.Probes, Iceberg) {
-		start(Iceberg, r.ProbeRate, r.probeIceberg)
 	}
 }
 

@@ -55,7 +55,7 @@ type depot struct {
 
 // makeDepots makes a token for each depot that the plan has.
 func (r *run) makeDepots(ctx context.Context) error {
-	r.depots = &depots{byNumber: make([]*depot, load.Depots+r.Shape.Shards)}
+	r.depots = &depots{byNumber: make([]*depot, r.Shape.DepotCount()+r.Shape.Shards)}
 	for i, w := range r.plan.Writes {
 		if r.depots.byNumber[w.Depot] == nil {
 			r.depots.byNumber[w.Depot] = &depot{name: r.plan.Producer(int32(i)), node: int(w.Node)}

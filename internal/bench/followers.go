@@ -119,7 +119,7 @@ func (r *run) followOn(ctx context.Context, f *follower, node int, answered func
 	late := time.AfterFunc(attemptTimeout, cancel)
 	defer late.Stop()
 	last := f.marks[len(f.marks)-1]
-	first := history.Read{Table: int16(f.table), Node: int16(node), Sent: r.now()}
+	first := history.Read{Table: int32(f.table), Node: int16(node), Sent: r.now()}
 	return r.cluster.get(ctx, node, r.followedPath(f.table, last.version, "follow=true&marks=true"), func(response *http.Response) (err error) {
 		late.Stop()
 		answered()

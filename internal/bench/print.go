@@ -14,7 +14,8 @@ var classTitles = [][2]string{
 	{classHottest, "hottest table"}, {classAll, "all tables"}, {classCold, "cold half"}, {classLarge, "large batches"},
 	{classSlow, "slow depots"}, {classBack, "cut-off depots, to write again"}, {classBystander, "the others, for the next 5 s"},
 	{classFirst, "first 5 minutes"}, {classLast, "last 5 minutes"}, {classDelete, "deleting a parcel"}, {classPlain, "a plain commit (PUT, then swap)"},
-	{ReadBack, "read back on another node"}, {Parcel, "look up one parcel"}, {Iceberg, "load through Iceberg"},
+	{ReadBack, "read back on another node"}, {Parcel, "look up one parcel"}, {Lookup, "look up a recent parcel"},
+	{Fresh, "read a fresh row"}, {Iceberg, "load through Iceberg"},
 	{classFollow, "acknowledgment to follower"}, {classLateness, "generator's own lateness"},
 }
 

@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sort"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
@@ -16,12 +18,18 @@ const (
 	ReadBack = "read_back"
 	// Parcel looks up one parcel, from any time of the run, in the first table.
 	Parcel = "parcel"
+	// Lookup is Parcel, but nine times in ten for a parcel of the last minute.
+	Lookup = "lookup"
+	// Fresh reads one row of the first table's last acknowledged write, among the rows from its version on.
+	Fresh = "fresh"
 	// Iceberg loads the first table through the Iceberg REST catalog.
 	Iceberg = "iceberg"
 )
 
 // AllProbes lists the probes.
-var AllProbes = []string{ReadBack, Parcel, Iceberg}
+var AllProbes = []string{ReadBack, Parcel, Lookup, Fresh, Iceberg}
+
+func (c *Config) rateOf(probe string) float64 { return cmp.Or(c.ProbeRates[probe], c.ProbeRate) }
 
 // maxProbes bounds the probes of one kind that are in flight. Beyond it a probe fails unsent.
 const maxProbes = 2000
@@ -92,28 +100,60 @@ func (r *run) probeReadBack(ctx context.Context, attempt history.Attempt) {
 	})
 }
 
-// hotWrite returns one of the first table's acknowledged writes, waiting for the first if need be.
-func (r *run) hotWrite(ctx context.Context) (int32, error) {
+// hotWrite is one of the first table's acknowledged writes.
+type hotWrite struct {
+	write    int32
+	version  uint64
+	answered time.Duration
+}
+
+// awaitHotWrites returns them, oldest first, and waits for the first if need be.
+func (r *run) awaitHotWrites(ctx context.Context) ([]hotWrite, error) {
 	for ; ctx.Err() == nil; time.Sleep(retryGap) {
 		r.mu.Lock()
 		writes := r.hotWrites
 		r.mu.Unlock()
 		if len(writes) > 0 {
-			return writes[rand.IntN(len(writes))], nil
+			return writes, nil
 		}
 	}
-	return 0, ctx.Err()
+	return nil, ctx.Err()
 }
 
 func (r *run) probeParcel(ctx context.Context) error {
-	write, err := r.hotWrite(ctx)
+	writes, err := r.awaitHotWrites(ctx)
 	if err != nil {
 		return err
 	}
+	return r.findParcel(ctx, writes[rand.IntN(len(writes))].write, "")
+}
+
+func (r *run) probeLookup(ctx context.Context) error {
+	writes, err := r.awaitHotWrites(ctx)
+	if err != nil {
+		return err
+	}
+	if since := writes[len(writes)-1].answered - time.Minute; rand.IntN(10) > 0 {
+		writes = writes[sort.Search(len(writes)-1, func(i int) bool { return writes[i].answered >= since }):]
+	}
+	return r.findParcel(ctx, writes[rand.IntN(len(writes))].write, "")
+}
+
+func (r *run) probeFresh(ctx context.Context) error {
+	writes, err := r.awaitHotWrites(ctx)
+	if err != nil {
+		return err
+	}
+	last := writes[len(writes)-1]
+	return r.findParcel(ctx, last.write, fmt.Sprint("&after=", last.version-1))
+}
+
+// findParcel reads one row of an acknowledged write by its parcel, with more parameters if there are any.
+func (r *run) findParcel(ctx context.Context, write int32, more string) error {
 	row := rand.Int32N(r.plan.Writes[write].Rows)
 	parcel := string(r.plan.AppendParcel(nil, write, row))
 	read := history.Read{Node: int16(rand.IntN(len(r.links)))}
-	if err := r.readRows(ctx, &read, "where=parcel.eq."+parcel); err != nil {
+	if err := r.readRows(ctx, &read, "where=parcel.eq."+parcel+more); err != nil {
 		return err
 	}
 	var want history.Tally

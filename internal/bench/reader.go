@@ -158,7 +158,7 @@ func splitIntoWindows(table int, base uint64, chain []history.Version) (reads []
 			rows += w.Rows
 		}
 		if rows >= windowRows || i == len(chain)-1 {
-			reads = append(reads, history.Read{Table: int16(table), After: base, Version: v.Version, Pinned: true})
+			reads = append(reads, history.Read{Table: int32(table), After: base, Version: v.Version, Pinned: true})
 			sizes = append(sizes, rows)
 			base, rows = v.Version, 0
 		}

@@ -52,11 +52,11 @@ func (r *run) endRetention(ctx context.Context) error {
 // deleteParcel takes one of the first table's newest rows, which retention has not had yet.
 func (r *run) deleteParcel(ctx context.Context) error {
 	const newest = 2000
-	if _, err := r.hotWrite(ctx); err != nil {
+	if _, err := r.awaitHotWrites(ctx); err != nil {
 		return err
 	}
 	r.mu.Lock()
-	write := r.hotWrites[len(r.hotWrites)-1-rand.IntN(min(len(r.hotWrites), newest))]
+	write := r.hotWrites[len(r.hotWrites)-1-rand.IntN(min(len(r.hotWrites), newest))].write
 	chosen := rowOf{write, rand.Int32N(r.plan.Writes[write].Rows)}
 	r.mu.Unlock()
 	path := "/v1/tables/" + r.record.Tables[0] + "/rows?where=parcel.eq." + string(r.plan.AppendParcel(nil, write, chosen.row))
@@ -76,7 +76,7 @@ func (r *run) checkRemovals(ctx context.Context, table int, chain []history.Vers
 	var seen map[rowOf]int
 	err := r.cluster.persist(ctx, windowTimeout, func(ctx context.Context, node int) error {
 		seen = map[rowOf]int{}
-		return r.eachRow(ctx, &history.Read{Table: int16(table), Node: int16(node)}, "", func(write, row int32) { seen[rowOf{write, row}]++ })
+		return r.eachRow(ctx, &history.Read{Table: int32(table), Node: int16(node)}, "", func(write, row int32) { seen[rowOf{write, row}]++ })
 	})
 	if err != nil {
 		return 0, err

@@ -33,7 +33,7 @@ func (r *Report) Summary() (s Summary) {
 	add := func(key string, value float64) { s = append(s, Figure{key, shorten(value)}) }
 	for _, c := range classTitles {
 		if w := r.Waits[c[0]]; w.Count() > 0 {
-			if !slices.Contains([]string{classLarge, classSlow, classBack, classBystander, classFirst, classLast, classLateness}, c[0]) {
+			if !slices.Contains([]string{classLarge, classSlow, classBack, classBystander, classFirst, classLast, classLateness, Lookup, Fresh}, c[0]) {
 				add(c[0]+"_p50_ms", w.Percentile(50))
 			}
 			add(c[0]+"_p99_ms", w.Percentile(99))

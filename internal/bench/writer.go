@@ -158,7 +158,7 @@ func (r *run) acknowledged(ctx context.Context, attempt history.Attempt) {
 	r.mu.Lock()
 	r.recent.add(attempt.Answered - w.Due)
 	if w.Table == 0 {
-		r.hotWrites = append(r.hotWrites, attempt.Write)
+		r.hotWrites = append(r.hotWrites, hotWrite{attempt.Write, attempt.Version, attempt.Answered})
 	}
 	r.mu.Unlock()
 	if r.readBackEvery > 0 && attempt.Write%r.readBackEvery == 0 {

@@ -23,7 +23,7 @@ def in_background(work: Callable[..., T], *arguments: object) -> "Future[T]":
     def run() -> None:
         try:
             future.set_result(work(*arguments))
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001, since whoever waits for the future gets it
             future.set_exception(error)
 
     try:

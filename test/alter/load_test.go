@@ -46,7 +46,7 @@ func TestDropsAndRenamesUnderLoadAndFaults(t *testing.T) {
 			for node := s.nodes[i%len(s.nodes)]; running.Err() == nil; time.Sleep(rand.N(10 * time.Millisecond)) {
 				mu.Lock()
 				a := history.Attempt{Write: int32(len(record.Writes)), Node: int16(i % len(s.nodes))}
-				record.Writes = append(record.Writes, history.Write{Rows: rowsInWrite, Table: int16(i % 2)})
+				record.Writes = append(record.Writes, history.Write{Rows: rowsInWrite, Table: int32(i % 2)})
 				mu.Unlock()
 				id, table := keyOf(a.Write), record.Tables[i%2]
 				a.Sent = time.Since(record.Start)

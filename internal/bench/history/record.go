@@ -22,7 +22,7 @@ type Record struct {
 type Write struct {
 	Due   time.Duration `json:"due"`
 	Rows  int32         `json:"rows"`
-	Table int16         `json:"table"`
+	Table int32         `json:"table"`
 	// After, unless it is 0, is 1 more than the index of a write that must land before this one.
 	After int32 `json:"after,omitempty"`
 	// Deletes makes it a delete, with no Rows. Reads of its table must then be of all rows.
@@ -71,7 +71,7 @@ type Read struct {
 	Rows    Tally  `json:"rows"`
 	// Pinned tells that the client asked for Version, not for the newest.
 	Pinned bool  `json:"pinned,omitempty"`
-	Table  int16 `json:"table"`
+	Table  int32 `json:"table"`
 	Node   int16 `json:"node"`
 }
 

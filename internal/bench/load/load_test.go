@@ -41,7 +41,7 @@ func near(t *testing.T, what string, got, want float64) {
 func TestHarrowgateLoad(t *testing.T) {
 	p := plan(t, time.Minute)
 	near(t, "writes/s", perSecond(p, func(Write) bool { return true }), 3000)
-	for table := range int16(4) {
+	for table := range int32(4) {
 		near(t, "a hot table", perSecond(p, func(w Write) bool { return w.Table == table }), 300)
 	}
 	near(t, "the cold half", perSecond(p, func(w Write) bool { return w.Table >= 200 }), 192)
@@ -71,7 +71,7 @@ func TestUnevenTraffic(t *testing.T) {
 	p = plan(t, time.Minute, Moving, Backlog, Repeats, OneNode)
 	near(t, "large batches", perSecond(p, func(w Write) bool { return w.Large() }), 5)
 	near(t, "repeats", perSecond(p, func(w Write) bool { return w.Repeat != Once }), 900)
-	hottest := map[int16]bool{}
+	hottest := map[int32]bool{}
 	for _, w := range p.Writes {
 		if w.Rank == 0 {
 			if hottest[w.Table] = true; w.Node != 0 {

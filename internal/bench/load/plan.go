@@ -71,7 +71,7 @@ const (
 	// Uneven's mean is unevenMedian × e^(unevenSpread²/2), which is 20 rows.
 	unevenMedian, unevenSpread, unevenMost = 9.75, 1.2, 2000
 	repeatShare                            = 0.3
-	maxCount                               = 1<<15 - 1 // of tables, and of nodes
+	maxNodes, maxTables, maxDepots         = 1<<15 - 1, 1_000_000, 10_000_000
 )
 
 // Shape describes a load. Equal shapes give equal schedules.
@@ -81,12 +81,14 @@ type Shape struct {
 	Names   Names     `json:"names"`
 	Traffic []Traffic `json:"traffic,omitempty"`
 	Seed    uint64    `json:"seed"`
+	// PeakDay gives the writes the sizes of the peak day, and deals them out among the tables as it does.
+	PeakDay bool `json:"peak_day,omitempty"`
 	// Surge, if set, is a time with another rate.
 	Surge Surge `json:"surge,omitzero"`
 	// OwnConnections, if set, gives each depot its own token and connection, and makes a tenth of
 	// them slow. It is the time in which they connect, each with one write besides the usual load.
 	OwnConnections time.Duration `json:"own_connections,omitempty"`
-	// Depots is how many there are, if fewer than usual.
+	// Depots is how many there are, if not the usual number.
 	Depots int `json:"depots,omitempty"`
 	// Shard, from 1 to Shards, is the part of the depots that this plan is for.
 	Shard  int `json:"shard"`
@@ -105,10 +107,10 @@ func (s Shape) Validate() error {
 	switch {
 	case !(s.Rate > 0):
 		return fmt.Errorf("the rate must be above 0, not %v", s.Rate)
-	case s.Tables < 1 || s.Tables > maxCount:
-		return fmt.Errorf("there must be 1 to %d tables, not %d", maxCount, s.Tables)
-	case s.Depots < 0 || s.Depots > Depots:
-		return fmt.Errorf("there must be 1 to %d depots, not %d", Depots, s.Depots)
+	case s.Tables < 1 || s.Tables > maxTables:
+		return fmt.Errorf("there must be 1 to %d tables, not %d", maxTables, s.Tables)
+	case s.Depots < 0 || s.Depots > maxDepots:
+		return fmt.Errorf("there must be 1 to %d depots, not %d", maxDepots, s.Depots)
 	case s.OwnConnections > 0 && s.has(Backlog):
 		return fmt.Errorf("real depots have no %s", Backlog)
 	case s.Shard < 1 || s.Shard > s.Shards:
@@ -123,6 +125,9 @@ func (s Shape) Validate() error {
 	}
 	return nil
 }
+
+// DepotCount returns how many depots there are, over all shards.
+func (s Shape) DepotCount() int { return cmp.Or(s.Depots, Depots) }
 
 func (s Shape) has(t Traffic) bool { return slices.Contains(s.Traffic, t) }
 
@@ -142,8 +147,8 @@ type Write struct {
 	Depot    int32
 	Sequence uint32 // 0 for a write that is named by a key
 	Rows     int32
-	Table    int16
-	Rank     int16 // of its table at that moment; 0 is the hottest
+	Table    int32
+	Rank     int32 // of its table at that moment; 0 is the hottest
 	Node     int16 // of the first attempt
 	Repeat   Repeat
 	// Spare is set for a write that is not sent when due, but if its depot's connection breaks.
@@ -170,13 +175,13 @@ func NewPlan(s Shape, nodes int, length time.Duration) (*Plan, error) {
 		return nil, err
 	}
 	expected := (s.Rate*length.Seconds() + max(s.Surge.Rate-s.Rate, 0)*(s.Surge.To-s.Surge.From).Seconds()) / float64(s.Shards)
-	if expected > 1<<(writeBits-1) || nodes < 1 || nodes > maxCount {
+	if expected > 1<<(writeBits-1) || nodes < 1 || nodes > maxNodes {
 		return nil, fmt.Errorf("cannot plan %.0f writes through %d nodes: split the run into shards", expected, nodes)
 	}
 	p := &Plan{Writes: make([]Write, 0, int(expected*1.02)), tag: rand.Uint64N(1 << tagBits), start: time.Now().UnixMicro()}
 	p.spellSeconds(length)
 	random := rand.New(rand.NewPCG(s.Seed, uint64(s.Shard)))
-	shares, depots := cumulativeShares(s.Tables), cmp.Or(s.Depots, Depots)
+	shares, depots := s.cumulativeShares(), s.DepotCount()
 	if s.OwnConnections > 0 {
 		depots = (depots + s.Shards - 1) / s.Shards * s.Shards // so that each one drawn below is among those that connect
 	}
@@ -185,11 +190,13 @@ func NewPlan(s Shape, nodes int, length time.Duration) (*Plan, error) {
 		draw := random.Float64()
 		depot := int(draw*float64(depots))/s.Shards*s.Shards + s.Shard - 1
 		w := Write{
-			Due: due, Depot: int32(depot), Rank: int16(sort.SearchFloat64s(shares, draw)),
+			Due: due, Depot: int32(depot), Rank: int32(sort.SearchFloat64s(shares, draw)),
 			Rows: leastRows + random.Int32N(mostRows-leastRows+1), Node: int16(random.IntN(nodes)),
 		}
 		if s.has(Uneven) {
-			w.Rows = int32(min(max(math.Round(unevenMedian*math.Exp(unevenSpread*random.NormFloat64())), 1), unevenMost))
+			w.Rows = logNormalRows(unevenMedian, unevenSpread, random)
+		} else if s.PeakDay {
+			w.Rows = logNormalRows(peakMedian, peakSpread, random)
 		}
 		if s.has(Repeats) && random.Float64() < repeatShare {
 			w.Repeat = Racing + Repeat(random.IntN(2))
@@ -198,11 +205,11 @@ func NewPlan(s Shape, nodes int, length time.Duration) (*Plan, error) {
 	}
 	if s.has(Backlog) && s.Shard == 1 {
 		for due := backlogGap; due < length; due += backlogGap {
-			p.Writes = append(p.Writes, Write{Due: due, Depot: Depots, Rows: backlogRows, Node: int16(random.IntN(nodes))})
+			p.Writes = append(p.Writes, Write{Due: due, Depot: int32(max(depots, Depots)), Rows: backlogRows, Node: int16(random.IntN(nodes))})
 		}
 	}
 	for depot := s.Shard - 1; s.OwnConnections > 0 && depot < depots; depot += s.Shards {
-		spare := Write{Depot: int32(depot), Rows: (leastRows + mostRows) / 2, Rank: int16(sort.SearchFloat64s(shares, float64(depot)/float64(depots)))}
+		spare := Write{Depot: int32(depot), Rows: (leastRows + mostRows) / 2, Rank: int32(sort.SearchFloat64s(shares, float64(depot)/float64(depots)))}
 		first := spare
 		spare.Spare, first.Due = true, time.Duration(random.Int64N(int64(s.OwnConnections)))
 		p.Writes = append(p.Writes, spare, first)
@@ -212,6 +219,10 @@ func NewPlan(s Shape, nodes int, length time.Duration) (*Plan, error) {
 	}
 	s.address(p.Writes, nodes)
 	return p, nil
+}
+
+func logNormalRows(median, spread float64, random *rand.Rand) int32 {
+	return int32(min(max(math.Round(median*math.Exp(spread*random.NormFloat64())), 1), unevenMost))
 }
 
 // next returns the Poisson arrival after the one at due. For bursts it draws at the
@@ -241,7 +252,7 @@ func (s Shape) address(writes []Write, nodes int) {
 		w.Table = w.Rank
 		if s.has(Moving) {
 			// A step of just under half makes a cold table the hottest each time.
-			w.Table = int16((int(w.Rank) + int(w.Due/period)*max(1, s.Tables/2-hotTables-1)) % s.Tables)
+			w.Table = int32((int(w.Rank) + int(w.Due/period)*max(1, s.Tables/2-hotTables-1)) % s.Tables)
 		}
 		w.Slow = s.OwnConnections > 0 && int(w.Depot)/s.Shards/2%slowEvery == slowEvery-1 // in pairs, so of both kinds of name
 		if s.has(Sticky) || s.OwnConnections > 0 {
@@ -259,24 +270,36 @@ func (s Shape) address(writes []Write, nodes int) {
 	}
 }
 
-// cumulativeShares returns, for each rank, the share of writes that go to it or a hotter
-// table: four equally hot tables, then a Zipf tail with exponent 1.
-func cumulativeShares(tables int) []float64 {
-	fullTail := 0.0
-	for k := 1; k <= Tables-hotTables; k++ {
-		fullTail += 1 / float64(k)
+// cumulativeShares returns, for each rank, the share of writes that go to it or a hotter table.
+func (s Shape) cumulativeShares() []float64 {
+	weigh := harrowgateWeights
+	if s.PeakDay {
+		weigh = peakWeights
 	}
-	shares, sum := make([]float64, tables), 0.0
-	for rank := range shares {
-		if rank < hotTables {
-			sum += fullTail * hotShare / (1 - hotTables*hotShare)
-		} else {
-			sum += 1 / float64(rank-hotTables+1)
-		}
+	shares, sum := weigh(s.Tables), 0.0
+	for rank, weight := range shares {
+		sum += weight
 		shares[rank] = sum
 	}
 	for rank := range shares {
 		shares[rank] /= sum
 	}
 	return shares
+}
+
+// harrowgateWeights has four equally hot tables, then a Zipf tail with exponent 1.
+func harrowgateWeights(tables int) []float64 {
+	fullTail := 0.0
+	for k := 1; k <= Tables-hotTables; k++ {
+		fullTail += 1 / float64(k)
+	}
+	weights := make([]float64, tables)
+	for rank := range weights {
+		if rank < hotTables {
+			weights[rank] = fullTail * hotShare / (1 - hotTables*hotShare)
+		} else {
+			weights[rank] = 1 / float64(rank-hotTables+1)
+		}
+	}
+	return weights
 }

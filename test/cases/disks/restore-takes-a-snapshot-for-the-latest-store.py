@@ -5,7 +5,17 @@ import datetime
 import json
 import time
 
-from _durability_parts import await_store, copy_disk, ids, keys, lose_catalog, start, swap_disk, tool, write
+from _durability_parts import (
+    await_store,
+    copy_disk,
+    ids,
+    keys,
+    lose_catalog,
+    start,
+    swap_disk,
+    tool,
+    write,
+)
 from harness import Cluster, expect, main, wait_until
 
 

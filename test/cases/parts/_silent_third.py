@@ -15,7 +15,7 @@ def silent_third(depots):
     hosts = ", ".join(c.parts[name]["host"] for name in silent)
     c.pause(*silent)
     for node in range(3, 9):
-        assert wait_until(lambda: c.append("t", [{"id": -node}], key=f"k{node}", node=node).status == 200, 30)
+        assert wait_until(lambda node=node: c.append("t", [{"id": -node}], key=f"k{node}", node=node).status == 200, 30)
     for how in ["hang", "are cut off"]:
         if how == "are cut off":
             rules = f"table ip cuts {{ chain input {{ type filter hook input priority 0; ip daddr {{ {hosts} }} drop; }}; }}\n"

@@ -22,7 +22,7 @@ import (
 )
 
 func main() {
-	for i := range %d {
+	for i := range CLIENTS {
 		go func() {
 			began := time.Now()
 			c, err := client.New(client.Config{URLs: os.Args[1:], Token: os.Getenv("TOKEN")})
@@ -36,9 +36,9 @@ func main() {
 			fmt.Println(time.Since(began).Seconds())
 		}()
 	}
-	time.Sleep(%d * time.Second)
+	time.Sleep(SECONDS * time.Second)
 }
-""" % (CLIENTS, PATIENCE + 1)
+""".replace("CLIENTS", str(CLIENTS)).replace("SECONDS", str(PATIENCE + 1))
 
 
 def case():
