@@ -51,14 +51,14 @@ class Polars(PyIceberg):
 
 class DuckDB:
     def __init__(self, cluster, url, base="iceberg"):
-        self.db = local.attach_duckdb(cluster, url, base)
+        self.db, self.cluster, self.url = local.attach_duckdb(cluster, url, base), cluster, url
 
     def read(self, table, where="true", version=None):
         at = f"AT (VERSION => {version})" if version else ""
         return self.db.execute(f"FROM turntable.default.{table} {at} WHERE {where}").to_arrow_table()
 
     def read_at(self, table, time):
-        return self.read(f"{table} AT (TIMESTAMP => TIMESTAMP '{time.replace(tzinfo=None)}')")
+        return DuckDB(self.cluster, self.url, "iceberg/history").read(f"{table} AT (TIMESTAMP => TIMESTAMP '{time.replace(tzinfo=None)}')")
 
     def tables(self):
         return [name for name, in self.db.execute("SHOW TABLES FROM turntable.default").fetchall()]

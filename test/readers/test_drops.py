@@ -6,9 +6,9 @@ from pyspark.sql import functions
 
 import engines
 import writers
-from test_overwrites import REFUSED, Busy, proxy, site, until_reported  # noqa: F401
+from test_overwrites import NOT_ALLOWED, REFUSED, Busy, proxy, site, until_reported  # noqa: F401
 from test_statements import TEN, new_table
-from writers import append, rows_in
+from writers import OVERWRITABLE, append, rows_in
 
 pytestmark = pytest.mark.xdist_group("overwrites")
 
@@ -41,7 +41,7 @@ def test_a_truncate_leaves_no_row_that_is_updated_meanwhile(site, proxy):  # noq
 
 
 def test_a_truncate_with_the_cache_on_leaves_no_row_from_before_it(site):  # noqa: F811
-    table, node = new_table(site)
+    table, node = new_table(site, properties=OVERWRITABLE)
     spark = writers.Spark(site, site.urls[0], cached=True, tells=True)
     spark.select(table)
     append(node, table, [(10, 0, 10)])
@@ -74,14 +74,14 @@ def test_an_overwrite_from_a_kept_dataframe_with_no_rows_takes_none_that_it_neve
     spark = writers.Spark(site, proxy.url, tells=tells)
     kept = until_reported(proxy, spark.spark.table(spark.name(table)).where("n >= 10").localCheckpoint)
     append(node, table, [(10, 0, 10)])
-    with pytest.raises(Exception, match=f"{REFUSED}|some, but not all, rows match"):
+    with pytest.raises(Exception, match=f"{REFUSED}|{NOT_ALLOWED}|some, but not all, rows match"):
         kept.writeTo(spark.name(table)).overwrite(functions.expr(replaces))
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
 @pytest.mark.parametrize("marked", [False, True])
 def test_an_overwrite_that_finds_no_rows_takes_none_that_arrive_meanwhile(site, proxy, marked):  # noqa: F811
-    busy = Busy(site, proxy, tells=True)
+    busy = Busy(site, proxy, tells=True, properties=OVERWRITABLE)
     if not marked:
         busy.spark.spark.conf.unset(engines.Spark.WRITE_MARK)
     try:
@@ -92,7 +92,7 @@ def test_an_overwrite_that_finds_no_rows_takes_none_that_arrive_meanwhile(site, 
 
 
 def test_the_other_statements_land_with_those_settings(site):  # noqa: F811
-    table, node = new_table(site)
+    table, node = new_table(site, properties=OVERWRITABLE)
     spark = writers.Spark(site, site.urls[0], tells=True)
     spark.run(f"INSERT OVERWRITE {spark.name(table)} SELECT * FROM {spark.name(table)} WHERE n < 0")
     spark.insert(table, TEN[:3])

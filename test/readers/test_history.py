@@ -2,12 +2,14 @@
 
 import datetime
 import json
+import re
 import time
 
 import pytest
 
 import engines
 import local
+from proxy import Proxy
 from test_readers import GRACE_EPOCHS, Table, wait_until
 
 MAX_SNAPSHOTS = 256  # in internal/server/iceberg
@@ -127,6 +129,66 @@ def test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing(hasty, warm, 
     with pytest.raises(Exception, match="expired or removed"):
         spark.stream(table.name, tmp_path).processAllAvailable()
     assert spark.streamed(tmp_path) == list(range(len(table.rows)))
+
+
+@pytest.mark.parametrize("loaded", ["never", "after the first write", "just before that time"])
+def test_a_stream_from_a_time_gets_no_older_row(patient, tmp_path, loaded):
+    table, spark, starts = Table(patient), spark_on(patient), {}
+    for write in range(6):
+        if loaded == {1: "after the first write", 4: "just before that time"}.get(write):
+            snapshot_id(table)
+        time.sleep(0.01)
+        starts[len(table.rows)] = int(now().timestamp() * 1000)
+        time.sleep(0.01)
+        table.append(50)
+
+    def streamed_from(row):
+        stream = spark.stream(table.name, tmp_path / str(row), **{"stream-from-timestamp": starts[row]})
+        stream.processAllAvailable()
+        stream.stop()
+        return spark.streamed(tmp_path / str(row))
+
+    if loaded == "just before that time":
+        assert streamed_from(200) == list(range(200, 300))
+    else:
+        with pytest.raises(Exception, match="no-stream-can-start-exactly|NoSuchKeyException|Status Code: 404"):
+            print(len(streamed_from(200)), "rows")
+    assert streamed_from(0) == list(range(300))
+
+
+@pytest.mark.parametrize("loaded", [False, True])
+def test_a_read_from_the_latest_snapshot_replays_no_older_write(patient, loaded):
+    """Flink's streams start so by default, with this scan of Java's library."""
+    table, spark = Table(patient), spark_on(patient)
+    table.append(20)
+    if loaded:
+        snapshot_id(table)
+    for _ in range(5):
+        table.append(20)
+    java = spark.spark._jvm.org.apache.iceberg.spark.Spark3Util.loadIcebergTable(spark.spark._jsparkSession, f"{spark.catalog}.default.{table.name}")
+    latest = java.currentSnapshot().snapshotId()
+    table.append(3)
+    table.append(4)
+    java.refresh()
+    tasks = java.newIncrementalAppendScan().fromSnapshotInclusive(latest).planFiles().iterator()
+    assert sum(task.file().recordCount() for task in tasks) == 7
+
+
+def test_duckdb_with_a_slow_clock_reads_the_newest_rows(patient):
+    table = Table(patient)
+    table.append(10)
+    first = table.node.load(table.name)["metadata"]["snapshot-log"][-1]["timestamp-ms"]
+    time.sleep(0.1)
+    table.append(1)
+    time.sleep(21)
+
+    def as_if_slow(_, answer):
+        """Puts all that came after the first load into DuckDB's future."""
+        return re.sub(rb'(?<="timestamp-ms":)\d+', lambda t: b"%d" % (int(t[0]) + 3_600_000 * (int(t[0]) > first)), answer)
+
+    with Proxy(patient.urls[0]) as proxy:
+        proxy.rewrite = as_if_slow
+        assert len(engines.DuckDB(patient.token_only(), proxy.url).read(table.name)) == 11
 
 
 @pytest.fixture(scope="module")

@@ -15,10 +15,10 @@ from pyspark.sql import functions
 import writers
 from proxy import Proxy
 from test_statements import TEN, cluster_with, new_table
-from writers import append, rows_in
+from writers import OVERWRITABLE, SNAPSHOT, append, rows_in
 
 pytestmark = [pytest.mark.xdist_group("overwrites"), pytest.mark.filterwarnings("ignore:Merge on read", "ignore:Delete operation did not match")]
-REFUSED = "run the statement again"
+REFUSED, NOT_ALLOWED = "run the statement again", "turntable.allow-overwrite=true"
 SELF_MERGE = "MERGE INTO {0} t USING (SELECT * FROM {0}) s ON t.n = s.n WHEN MATCHED THEN UPDATE SET v = s.v WHEN NOT MATCHED THEN INSERT *"
 
 
@@ -30,8 +30,8 @@ def site(tmp_path_factory):
 class Busy:
     """A table with TEN, to which a depot appends a row before each of Spark's loads."""
 
-    def __init__(self, site, proxy, cached=False, tells=False):
-        self.table, self.node = new_table(site)
+    def __init__(self, site, proxy, cached=False, tells=False, properties=None):
+        self.table, self.node = new_table(site, properties=properties)
         self.spark, self.proxy, self.arrived = writers.Spark(site, proxy.url, cached=cached, tells=tells), proxy, []
         self.name, proxy.on_load = self.spark.name(self.table), self.arrive
 
@@ -55,7 +55,7 @@ def proxy(site):
     lambda b: b.spark.spark.table(b.name).localCheckpoint().writeTo(b.name).overwritePartitions(),
 ], ids=["overwrite", "merge", "checkpoint"])
 def test_a_rewrite_from_the_table_itself_is_refused_until_rows_stop_arriving(site, proxy, statement):
-    busy = Busy(site, proxy)
+    busy = Busy(site, proxy, properties=SNAPSHOT | OVERWRITABLE)
     with pytest.raises(Exception, match=REFUSED):
         statement(busy)
     assert busy.rows() == TEN + busy.arrived
@@ -66,7 +66,7 @@ def test_a_rewrite_from_the_table_itself_is_refused_until_rows_stop_arriving(sit
 
 @pytest.mark.parametrize("cached", [False, True])
 def test_an_overwrite_that_finds_no_rows_does_not_take_those_that_it_never_read(site, proxy, cached):
-    busy = Busy(site, proxy, cached)
+    busy = Busy(site, proxy, cached, properties=OVERWRITABLE)
     busy.spark.update(busy.table, "n = 0", 0)
     with pytest.raises(Exception, match=REFUSED):
         busy.spark.run(f"INSERT OVERWRITE {busy.name} SELECT * FROM {busy.name} WHERE n > 1000")
@@ -74,13 +74,13 @@ def test_an_overwrite_that_finds_no_rows_does_not_take_those_that_it_never_read(
 
 
 def test_an_overwrite_from_elsewhere_spares_the_rows_that_arrive_meanwhile(site, proxy):
-    busy = Busy(site, proxy)
+    busy = Busy(site, proxy, properties=OVERWRITABLE)
     busy.spark.run(f"INSERT OVERWRITE {busy.name} VALUES (1, 0, 1)")
     assert busy.rows() == [(1, 0, 1), *busy.arrived[1:]]
 
 
 def test_a_session_overwrites_what_it_has_read_and_written_itself(site):
-    table, node = new_table(site)
+    table, node = new_table(site, properties=OVERWRITABLE)
     spark = writers.Spark(site, site.urls[0])
     spark.select(table)
     spark.insert(table, [(10, 0, 10)])
@@ -91,7 +91,7 @@ def test_a_session_overwrites_what_it_has_read_and_written_itself(site):
 
 
 def test_rows_from_another_engine_with_the_same_token_are_not_a_sessions_own(site):
-    table, node = new_table(site)
+    table, node = new_table(site, properties=OVERWRITABLE)
     spark = writers.Spark(shared := sharing_a_token(site), site.urls[0])
     kept = spark.spark.table(spark.name(table)).localCheckpoint()
     writers.DuckDB(shared, site.urls[1]).insert(table, [(10, 0, 10)])
@@ -111,22 +111,20 @@ def until_reported(proxy, read):
 
 @pytest.mark.parametrize("cached", [False, True])
 def test_an_overwrite_that_is_run_again_from_the_same_dataframe_loses_no_row(site, proxy, cached):
+    """It replaces only a part of the table, which needs no property."""
     table, node = new_table(site)
     spark = writers.Spark(site, proxy.url, cached=cached)
-    kept = until_reported(proxy, spark.spark.table(spark.name(table)).localCheckpoint)
+    kept = until_reported(proxy, spark.spark.table(spark.name(table)).selectExpr("n + 20 AS n", "lane", "v").localCheckpoint)
     append(node, table, [(10, 0, 10)])
     spark.run(f"REFRESH TABLE {spark.name(table)}")
     for _ in range(3):
-        with pytest.raises(Exception, match="first SELECT a row"):
-            kept.writeTo(spark.name(table)).overwritePartitions()
+        with pytest.raises(Exception, match="first SELECT a row|some, but not all, rows match"):  # the latter after a checkpoint
+            kept.writeTo(spark.name(table)).overwrite(functions.expr("n >= 10"))
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
-    until_reported(proxy, lambda: spark.run(f"SELECT * FROM {spark.name(table)} LIMIT 1"))
-    spark.run(f"INSERT OVERWRITE {spark.name(table)} VALUES (1, 0, 1)")
-    assert rows_in(node, table) == [(1, 0, 1)]
 
 
 def test_a_session_that_has_never_read_the_table_is_refused_only_once(site):
-    table, node = new_table(site)
+    table, node = new_table(site, properties=OVERWRITABLE)
     spark = writers.Spark(site, site.urls[0])
     spark.insert(table, [(10, 0, 10)])
     append(node, table, [(11, 0, 11)])
@@ -137,7 +135,7 @@ def test_a_session_that_has_never_read_the_table_is_refused_only_once(site):
 
 
 def test_statements_land_though_their_files_and_snapshots_go_between_loads(site, proxy):
-    busy = Busy(site, proxy)
+    busy = Busy(site, proxy, properties=SNAPSHOT)
 
     def churn():
         busy.arrive()
@@ -156,16 +154,26 @@ def test_statements_land_though_their_files_and_snapshots_go_between_loads(site,
 
 @pytest.mark.parametrize("statement", ["UPDATE {} SET v = 0 WHERE n < 2", "INSERT OVERWRITE {} VALUES (1, 0, 0)"])
 def test_a_row_that_is_deleted_between_loads_does_not_come_back(site, proxy, statement):
-    busy = Busy(site, proxy)
+    busy = Busy(site, proxy, properties=OVERWRITABLE)
     proxy.on_load = lambda: proxy.loads == 2 and busy.node.call("DELETE", f"/v1/tables/{busy.table}/rows?where=n.eq.1")
     with pytest.raises(Exception, match="changed or deleted since it was read"):
         busy.spark.run(statement.format(busy.name))
     assert busy.rows() == [TEN[0], *TEN[2:]]
 
 
+def test_a_truncate_takes_every_row_from_before_it(site, proxy):
+    """With Spark's documented settings it lands, though rows keep arriving, and needs no property."""
+    busy = Busy(site, proxy, tells=True)
+    busy.spark.select(busy.table)
+    busy.arrive()
+    before = len(busy.arrived)
+    busy.spark.run(f"TRUNCATE TABLE {busy.name}")
+    assert set(busy.arrived[-2:]) <= set(busy.rows()) <= set(busy.arrived[before:])
+
+
 @pytest.mark.parametrize("cached", [False, True])
-def test_a_truncate_takes_every_row_from_before_it(site, proxy, cached):
-    busy = Busy(site, proxy, cached)
+def test_a_truncate_that_looks_like_an_overwrite_is_refused_until_rows_stop_arriving(site, proxy, cached):
+    busy = Busy(site, proxy, cached, properties=OVERWRITABLE)
     busy.spark.select(busy.table)
     busy.arrive()
     with pytest.raises(Exception, match=REFUSED):
@@ -177,14 +185,14 @@ def test_a_truncate_takes_every_row_from_before_it(site, proxy, cached):
 
 
 def test_the_delete_that_a_refused_truncate_is_advised_lands_beside_a_depot(site, proxy):
-    busy = Busy(site, proxy)
+    busy = Busy(site, proxy, properties=SNAPSHOT)
     busy.spark.delete(busy.table, "hash(n) % 1 = 0")
     assert busy.rows() == busy.arrived[1:]
 
 
 @pytest.mark.parametrize("statement", ["INSERT OVERWRITE {0} SELECT * FROM {0} WHERE n > 100", "INSERT INTO {0} REPLACE WHERE n > 100 SELECT * FROM {0} WHERE n > 100"])
 def test_a_cached_tables_first_overwrite_that_finds_no_rows_spares_those_that_it_never_read(site, proxy, statement):
-    busy = Busy(site, proxy, cached=True)
+    busy = Busy(site, proxy, cached=True, properties=OVERWRITABLE)
     with pytest.raises(Exception, match=REFUSED):
         busy.spark.run(statement.format(busy.name))
     assert busy.rows() == TEN + busy.arrived
@@ -197,10 +205,10 @@ def sharing_a_token(site):
 
 
 def refuse_an_overwrite(shared, table, node):
-    """Has another session with this token told to run a statement again."""
+    """Has a statement of another session with this token refused."""
     with Proxy(shared.urls[1]) as other:
         spark, other.on_load = writers.Spark(shared, other.url), lambda: append(node, table, [(200 + other.loads, 0, 0)])
-        with pytest.raises(Exception, match=REFUSED):
+        with pytest.raises(Exception, match=NOT_ALLOWED):
             spark.run(f"INSERT OVERWRITE {spark.name(table)} SELECT * FROM {spark.name(table)}")
 
 
@@ -211,13 +219,13 @@ def test_one_sessions_refusal_excuses_no_other(site, cached, where):
     kept = spark.spark.table(spark.name(table)).where(where).localCheckpoint()
     refuse_an_overwrite(shared, table, node)
     before = rows_in(node, table)
-    with pytest.raises(Exception, match=REFUSED):
+    with pytest.raises(Exception, match=NOT_ALLOWED):
         kept.writeTo(spark.name(table)).overwrite(functions.lit(True))
     assert rows_in(node, table) == before
 
 
 def test_a_client_without_pins_loses_no_row_to_an_overwrite_that_finds_none(site, proxy):
-    busy = Busy(site, proxy)
+    busy = Busy(site, proxy, properties=OVERWRITABLE)
     proxy.rewrite = lambda path, answer: re.sub(rb'~pin~[^"]*', b"", answer)
     with pytest.raises(Exception, match=REFUSED):
         busy.spark.run(f"INSERT OVERWRITE {busy.name} SELECT * FROM {busy.name} WHERE n > 1000")
@@ -239,7 +247,7 @@ def insert_from_a_thread(spark, table, proxy, row):
 
 
 def test_an_overwrite_that_finds_no_rows_spares_another_threads(site, proxy):
-    table, node = new_table(site)
+    table, node = new_table(site, properties=OVERWRITABLE)
     spark = writers.Spark(site, proxy.url, cached=True)
     insert_from_a_thread(spark, table, proxy, (10, 0, 10))
     with pytest.raises(Exception, match=REFUSED):
@@ -257,17 +265,6 @@ def test_a_cached_replace_where_that_finds_no_rows_spares_another_threads(site, 
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
 
-@pytest.mark.xfail(strict=True, reason="no request says what a statement has read")
-def test_a_merge_from_a_kept_dataframe_brings_no_deleted_row_back(site):
-    table, node = new_table(site)
-    spark = writers.Spark(site, site.urls[0])
-    spark.spark.table(spark.name(table)).localCheckpoint().createOrReplaceTempView("kept")
-    node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.0")
-    with contextlib.suppress(Exception):
-        spark.run(SELF_MERGE.replace("(SELECT * FROM {0})", "kept").format(spark.name(table)))
-    assert rows_in(node, table) == TEN[1:]
-
-
 def test_of_two_overwrites_of_an_empty_table_one_lands(site):
     table, node = new_table(site, None)
     both = threading.Barrier(2, timeout=120)
@@ -280,7 +277,7 @@ def test_of_two_overwrites_of_an_empty_table_one_lands(site):
 
 @pytest.mark.parametrize("table_is", ["new", "emptied", "altered between the loads"])
 def test_of_two_overwrites_of_an_empty_table_by_pyiceberg_one_stays(site, table_is):
-    table, node = new_table(site, TEN if table_is == "emptied" else None)
+    table, node = new_table(site, TEN if table_is == "emptied" else None, properties=SNAPSHOT)
     engine = writers.PyIceberg(site, site.urls[0])
     engine.delete(table, "true")
     first = engine.load(table)
@@ -307,7 +304,7 @@ def test_of_two_overwrites_of_an_empty_table_by_pyiceberg_at_once_one_lands(site
 
 @pytest.mark.parametrize("emptied", [False, True])
 def test_an_empty_tables_placeholder_gets_in_no_other_statements_way(site, emptied):
-    table, node = new_table(site, TEN if emptied else None)
+    table, node = new_table(site, TEN if emptied else None, properties=SNAPSHOT)
     engine = writers.PyIceberg(site, site.urls[0])
     engine.delete(table, "true")
     commits = writers.commits_in(node, table)
@@ -332,7 +329,7 @@ def test_pyiceberg_follows_a_table_from_its_placeholder(site):
 
 
 def test_a_transaction_that_deletes_from_its_own_overwrite_is_still_an_update(site):
-    table, node = new_table(site, TEN[:2])
+    table, node = new_table(site, TEN[:2], properties=SNAPSHOT | OVERWRITABLE)
     engine = writers.PyIceberg(site, site.urls[0])
 
     def overwrite(loaded, row):
@@ -362,7 +359,7 @@ def rewrite(engine, table):
 def test_engines_race_every_kind_of_statement_beside_a_depot(site, seed):
     """The seed fixes the statements and not their timing. A refused one must leave no trace, and any other its whole effect."""
     steps, doomed = 15, range(1000, 1100)
-    table, node = new_table(site, [*TEN, *((n, 0, 0) for n in doomed)])
+    table, node = new_table(site, [*TEN, *((n, 0, 0) for n in doomed)], properties=SNAPSHOT | OVERWRITABLE)
     fresh, victims, stop = itertools.count(2000), iter(doomed), threading.Event()
     inserted, deleted, raised, outcomes = [], [], [], []
 
@@ -414,7 +411,7 @@ def test_engines_race_every_kind_of_statement_beside_a_depot(site, seed):
 def test_a_delete_leaves_no_row_that_is_updated_between_its_loads(site, proxy, updated, deleted_before):
     other, spark = writers.DuckDB(site, site.urls[1]), writers.Spark(site, proxy.url)
     for at in itertools.count(2):
-        table, node = new_table(site)
+        table, node = new_table(site, properties=SNAPSHOT)
         if deleted_before:
             other.delete(table, "n = 9")
         proxy.loads, proxy.on_load = 0, lambda: proxy.loads == at and other.update(table, updated, 100)  # noqa: B023

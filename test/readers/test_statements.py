@@ -22,7 +22,7 @@ import values
 import writers
 from proxy import Proxy
 from test_readers import wait_until
-from writers import append, commits_in, rows_in
+from writers import OVERWRITABLE, SNAPSHOT, append, commits_in, rows_in
 
 pytestmark = [pytest.mark.xdist_group("statements"), pytest.mark.filterwarnings("ignore:Merge on read is not yet supported")]
 names = (f"s{i}" for i in itertools.count())
@@ -49,9 +49,11 @@ def writer(request, site):
     return request.param(site, site.urls[0])
 
 
-def new_table(cluster, rows=TEN, columns=writers.COLUMNS):
+def new_table(cluster, rows=TEN, columns=writers.COLUMNS, properties=None):
     name, node = next(names), cluster.node(1)
     node.create(name, columns)
+    if properties:
+        writers.choose(node, name, properties)
     if rows:
         append(node, name, rows)
     return name, node
@@ -63,7 +65,7 @@ def kinds(node, table):
 
 def test_a_hundred_statements_beside_depots_and_compaction(site):
     """The engines run at once. Each has its own lane of rows, and so its own model, but every file has rows of all three."""
-    table, node = new_table(site, None)
+    table, node = new_table(site, None, properties=SNAPSHOT | OVERWRITABLE)
     lanes, depots, rate = len(writers.ALL), 20, 300
     sent, stop, began = [0] * depots, threading.Event(), time.monotonic()
 
@@ -166,7 +168,7 @@ def test_a_delete_spares_nulls_whatever_file_they_are_in(site, writer, where):
 
 
 def test_equal_rows_survive_a_rewrite_once_each(site):
-    table, node = new_table(site, [(1, 0, 1)] * 3 + [(2, 0, 2)] * 2 + [(3, 0, 3)])
+    table, node = new_table(site, [(1, 0, 1)] * 3 + [(2, 0, 2)] * 2 + [(3, 0, 3)], properties=OVERWRITABLE)
     engine = writers.PyIceberg(site, site.urls[0])
     loaded = engine.load(table)
     node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.3")  # A survivor that has gone since must not come back.
@@ -179,7 +181,7 @@ def test_equal_rows_survive_a_rewrite_once_each(site):
 
 
 def test_of_two_overwrites_at_once_one_is_refused(site):
-    table, node = new_table(site, [(1, 0, 1), (2, 0, 2)])
+    table, node = new_table(site, [(1, 0, 1), (2, 0, 2)], properties=SNAPSHOT | OVERWRITABLE)
     engine = writers.PyIceberg(site, site.urls[0])
     first, second = engine.load(table), engine.load(table)
     first.overwrite(engine.arrow([(1, 0, 1)]))
@@ -234,7 +236,7 @@ def test_a_transaction_that_touches_a_table_late_gets_its_newest_rows(site):
 
 
 def test_deleting_every_row_spares_those_that_came_meanwhile(site, writer):
-    table, node = new_table(site)
+    table, node = new_table(site, properties=SNAPSHOT | OVERWRITABLE)
     writer.delete(table, "n = 3")
     with Proxy(site.urls[0], before=lambda: append(node, table, [(10, 0, 10)])) as proxy:
         type(writer)(site, proxy.url).delete(table, "n >= 0")
@@ -242,7 +244,7 @@ def test_deleting_every_row_spares_those_that_came_meanwhile(site, writer):
 
 
 def test_two_updates_of_one_row_conflict_and_two_deletes_do_not(site, writer):
-    table, node = new_table(site)
+    table, node = new_table(site, properties=SNAPSHOT)
     other = writers.DuckDB(site, site.urls[1])
     with Proxy(site.urls[0], before=lambda: other.update(table, "n = 4", 100)) as proxy:
         engine = type(writer)(site, proxy.url)
@@ -261,7 +263,7 @@ def test_two_updates_of_one_row_conflict_and_two_deletes_do_not(site, writer):
 
 
 def test_a_delete_of_a_row_that_was_updated_meanwhile_is_refused(site, writer):
-    table, node = new_table(site)
+    table, node = new_table(site, properties=SNAPSHOT)
     other = writers.DuckDB(site, site.urls[1])
     with Proxy(site.urls[0], before=lambda: other.update(table, "n = 4", 100)) as proxy:
         engine = type(writer)(site, proxy.url)
@@ -273,7 +275,7 @@ def test_a_delete_of_a_row_that_was_updated_meanwhile_is_refused(site, writer):
 
 
 def test_spark_overwrites_and_truncates(site):
-    table, node = new_table(site)
+    table, node = new_table(site, properties=OVERWRITABLE)
     spark = writers.Spark(site, site.urls[0])
     spark.run(f"INSERT OVERWRITE {spark.name(table)} VALUES (1, 0, 1), (20, 0, 20)")
     assert rows_in(node, table) == [(1, 0, 1), (20, 0, 20)]
@@ -489,7 +491,7 @@ def hasty(tmp_path_factory):
 
 
 def test_engines_paused_past_their_pins(hasty):
-    tables = [new_table(hasty) for _ in writers.ALL]
+    tables = [new_table(hasty, properties=SNAPSHOT) for _ in writers.ALL]
     idle, node = new_table(hasty)
     session = writers.Spark(hasty, hasty.urls[0]).load(idle)
     version = append(node, idle, [(10, 0, 10)])

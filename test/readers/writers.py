@@ -8,6 +8,14 @@ import engines
 
 COLUMNS = [{"name": "n", "type": "long", "required": True}, {"name": "lane", "type": "int"}, {"name": "v", "type": "long"}]
 ARROW = pyarrow.schema([pyarrow.field("n", pyarrow.int64(), nullable=False), ("lane", pyarrow.int32()), ("v", pyarrow.int64())])
+# Table properties.
+SNAPSHOT = {f"write.{statement}.isolation-level": "snapshot" for statement in ("delete", "update", "merge")}
+OVERWRITABLE = {"turntable.allow-overwrite": "true"}
+
+
+def choose(node, table, properties):
+    update = {"action": "set-properties", "updates": properties}
+    node.call("POST", f"/iceberg/rw/v1/namespaces/default/tables/{table}", json.dumps({"updates": [update]}))
 
 
 def rows_in(node, table, *where):

@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -14,7 +15,7 @@ func TestTheLastScanIsFoundAfterVeryMany(t *testing.T) {
 	r.Header.Set(clientHeader, "one")
 	const last = maxNotes + 100
 	for version := range uint64(last + 1) {
-		if err := node.noteForClient(r, scans, e.snap.Epoch, clientScan, version, 0); err != nil {
+		if err := node.note(ctx, clientPrefix(r, scans, e.snap.Epoch)+fmt.Sprintf(scanNote, version)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -65,6 +65,8 @@ type statement struct {
 	ontoNothing bool
 	// droppedPlaceholder says that it began by deleting from an empty table. See empty.go.
 	droppedPlaceholder bool
+	// retry is the name of the commit in whose place this statement lands, or zero. See isolation.go.
+	retry commitName
 }
 
 const (
@@ -147,6 +149,11 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {
 		return nil, err
+	}
+	// PyIceberg's delete has found no file if it saw an empty table, or if the files were compacted before its retry.
+	foundNoFile := rows.droppedPlaceholder || len(c.Updates) == 0
+	if foundNoFile && t.Head.Rows > 0 && checksOnRetry(r, t.Root.Annotations.Properties) {
+		return nil, conflict(runAgain, errRowsArrived)
 	}
 	change, err := s.plan(r, &t, c)
 	if err == nil && change.Kind == 0 {

@@ -84,6 +84,15 @@ var impliedProperties = map[string]string{
 	"format-version": strconv.Itoa(formatVersion), "write.format.default": "parquet", "write.parquet.compression-codec": "zstd",
 }
 
+// shredProperty is about variant columns, which no table has. DuckDB 2 sends it with every new table.
+const shredProperty = "write.parquet.shred-variants"
+
+// choices has the properties by which users steer engines' statements, each with its values.
+var choices = map[string][]string{
+	deleteIsolation: {serializableLevel, snapshotLevel}, updateIsolation: {serializableLevel, snapshotLevel}, mergeIsolation: {serializableLevel, snapshotLevel},
+	allowOverwrite: {"true", "false"},
+}
+
 // reservedProperties are the prefixes of those by which Iceberg controls how a table is written and maintained.
 var reservedProperties = []string{"write.", "commit.", "history.", "gc.", "schema.", "compatibility.", "encryption.", "format-version", "location"}
 
@@ -92,6 +101,11 @@ func setProperties(kept, properties map[string]string) error {
 	for _, key := range slices.Sorted(maps.Keys(properties)) {
 		value, fixed := properties[key], cmp.Or(ownProperties[key], writersProperties[key], impliedProperties[key])
 		switch {
+		case choices[key] != nil:
+			if kept[key] = strings.ToLower(value); !slices.Contains(choices[key], kept[key]) {
+				return table.Invalidf("the property %s must be %s, not %.40q", key, strings.Join(choices[key], " or "), value)
+			}
+		case key == shredProperty, key == retriesProperty && value == "1": // PyIceberg is shown the latter, and may copy it to a new table.
 		case fixed != "" && strings.EqualFold(value, fixed):
 		case fixed != "":
 			return unsupported("the property %s=%s: it is always %s", key, value, fixed)

@@ -19,6 +19,7 @@ type draft struct {
 	server  *Server
 	snap    *table.Snapshot
 	objects map[string][]byte
+	since   int64 // the Time of its new snapshots
 	// removing is how many rows have left the table since its newest snapshot.
 	removing int64
 	mayLack  bool           // some of those may be in no file any more
@@ -62,10 +63,14 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		return d, nil // The table has never had a row, or only the old end of the list has aged.
 	}
 	listed := len(d.Snapshots)
-	if err := d.extend(ctx, after.Version, id); err != nil {
+	changed, more := s.firstChange(ctx, snap, after.Version)
+	if d.since = d.Time; !more {
+		d.since = changed
+	}
+	if err := d.extend(ctx, after.Version, id, more); err != nil {
 		return nil, err
 	}
-	first, changed := &d.Snapshots[listed], s.firstChange(ctx, snap, after.Version)
+	first := &d.Snapshots[listed]
 	switch {
 	case listed > 0:
 		first.Changed = changed
@@ -96,8 +101,8 @@ func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (kn
 	return false, possible, err
 }
 
-// extend adds the snapshots that lead from version after to the head.
-func (d *draft) extend(ctx context.Context, after uint64, id int64) error {
+// extend adds the snapshots that lead from version after to the head. several says that more than one of those versions changes the table.
+func (d *draft) extend(ctx context.Context, after uint64, id int64, several bool) error {
 	manifest, err := d.server.cfg.Archive.Manifest(ctx, d.snap.Root)
 	if err != nil {
 		return err
@@ -113,11 +118,19 @@ func (d *draft) extend(ctx context.Context, after uint64, id int64) error {
 	}
 	d.uploads = uploads
 	added, all := slices.Concat(files.rest, c.whole, files.newer), slices.Concat(manifest.Files, files.older, files.newer)
-	switch {
-	case after == 0:
-		return d.addBase(ctx, id, manifest, all)
-	case !newBase:
-		return d.addAppend(id, added)
+	if after == 0 || !newBase {
+		add := func(id int64) error { return d.addAppend(id, added) }
+		if after == 0 {
+			add = func(id int64) error { return d.addBase(ctx, id, manifest, all) }
+		}
+		if !several {
+			return add(id)
+		}
+		// A stream that starts from now, as Flink's do, begins with the rows of the current snapshot. So that gets none of the older ones.
+		if err := add(drawID()); err != nil {
+			return err
+		}
+		return d.addAppend(id, nil)
 	}
 	if len(added) > 0 {
 		// It has the removed rows too, since incremental readers must get every append.
@@ -154,7 +167,7 @@ func (d *draft) next(id int64, files []table.DataFile) (snapshot, []file) {
 		entries[i] = file{DataFile: f, Snapshot: id, Version: d.Version}
 	}
 	return snapshot{
-		ID: id, Version: d.Version, Time: d.Time, Columns: len(d.Schema), Stem: newStem(d.snap), Added: countOf(files),
+		ID: id, Version: d.Version, Time: d.since, Columns: len(d.Schema), Stem: newStem(d.snap), Added: countOf(files),
 		Generation: d.Generation, SchemaID: d.schemaID(),
 	}, entries
 }

@@ -18,7 +18,7 @@ import (
 // snapshot again, with a schema that does not exist. A plain read gets the newest rows from it, and time travel fails.
 
 const (
-	// duckDBLead is how far back only the newest rows are offered, so that a client whose clock is slow gets them too.
+	// duckDBLead is how far back even historyBase offers only the newest rows, so that a client whose clock is a little slow gets them too.
 	duckDBLead = 20 * time.Second
 	// noSuchSchema is the stand-in's.
 	noSuchSchema = math.MaxInt32
@@ -26,6 +26,15 @@ const (
 
 func fromDuckDB(r *http.Request) bool {
 	return strings.Contains(strings.ToLower(r.UserAgent()), "duckdb")
+}
+
+// pastUntil returns the last time at which r's client may find an earlier snapshot. A plain read by a slow clock looks like
+// travel to that time, and must get the newest rows. So only the base URI for history has any such time.
+func pastUntil(r *http.Request) time.Time {
+	if strings.HasPrefix(r.URL.Path, historyBase+"/") {
+		return time.Now().Add(-duckDBLead)
+	}
+	return time.Time{}
 }
 
 // logForDuckDB replaces the snapshot log of m, which shows p. No snapshot but the newest stands for a time after pastUntil.

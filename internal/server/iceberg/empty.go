@@ -108,7 +108,7 @@ func (y *try) checkStillEmpty(ctx context.Context, t *table.Snapshot) error {
 	if !y.droppedPlaceholder || !y.fills() {
 		return nil
 	}
-	viewed, _ := versionOf(folderOf(y.list))
+	viewed, _ := versionOf(y.folder)
 	changed, err := y.changedBetween(ctx, t, viewed, t.Head.Version, isCommit)
 	if changed {
 		return errOverwrittenMeanwhile

@@ -52,19 +52,13 @@ func (s *Server) note(ctx context.Context, key string) error {
 
 // noteLoad notes that Java's client is about to be shown p.
 func (s *Server) noteLoad(r *http.Request, p *publication, now table.Epoch) error {
-	if err := s.note(r.Context(), notesPrefix(p.Table, now)+fmt.Sprintf(loadNote, p.Version, p.nextRow())); err != nil {
-		return err
-	}
-	return s.noteForClient(r, p.Table, now, clientLoad, p.Version, 0)
+	return s.note(r.Context(), notesPrefix(p.Table, now)+fmt.Sprintf(loadNote, p.Version, p.nextRow()))
 }
 
 // noteRefusal notes that the caller has been told to run a statement again, which will then read this version or a later one.
 func (y *try) noteRefusal(ctx context.Context, t *table.Snapshot, version uint64) error {
 	pin, _ := pinOf(y.request, t)
-	if err := y.note(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(refusalNote, table.Digest([]byte(callerOf(ctx).Name)), version, pin.id)); err != nil {
-		return err
-	}
-	return y.noteForClient(y.request, t.ID, t.Epoch, clientRefusal, version, 0)
+	return y.note(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(refusalNote, table.Digest([]byte(callerOf(ctx).Name)), version, pin.id))
 }
 
 // session tells one Spark application from another that has the same token.
@@ -74,10 +68,7 @@ func (y *try) session(ctx context.Context) uint64 {
 
 // noteSession notes which session's commit has a name.
 func (y *try) noteSession(ctx context.Context, t *table.Snapshot, name table.Name) error {
-	if err := y.note(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(sessionNote, y.session(ctx), commitDigest(name))); err != nil {
-		return err
-	}
-	return y.noteForClient(y.request, t.ID, t.Epoch, clientCommit, t.Head.Version, commitDigest(name))
+	return y.note(ctx, notesPrefix(t.ID, t.Epoch)+fmt.Sprintf(sessionNote, y.session(ctx), commitDigest(name)))
 }
 
 // commitDigest is the same for a commit's name and for those of its parts.

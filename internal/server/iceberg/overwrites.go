@@ -20,14 +20,22 @@ import (
 // If the source has rows that the target lacks, an overwrite or a MERGE doubles them. If it lacks rows that the target has, an
 // overwrite loses them. So those statements land only if no load that Java's client has been given (loads.go) can have been such
 // a source. Nothing says when a statement began, so loads count from notePeriod before its target's, or from the last
-// time that its token was told to run a statement again. The client's own count for longer (clients.go).
+// time that its token was told to run a statement again.
 // An UPDATE or a DELETE names each row that it changes, and needs none of this.
+//
+// The source may also be another engine's read, or one of any age. So an overwrite of all rows never takes a depot's, unless the table allows that.
+
+// allowOverwrite is the table property by which a user does.
+const allowOverwrite = "turntable.allow-overwrite"
+
+// These are the bounds of a search that has none.
+const anyVersion, anyRow = math.MaxUint64, math.MaxInt64
 
 // errUnknownSource is the reason for those refusals.
 var errUnknownSource = errors.New("the table has changed between Spark's loads of it, and the commit does not say which of them its statement read")
 
 // Two of Spark's settings, which docs/iceberg.md gives, tell what its requests would not show.
-// With both, a TRUNCATE lands beside appenders, and an overwrite with no rows is checked like any other. That gain was not measured. They
+// With both, statements have snapshot isolation (isolation.go), a TRUNCATE lands beside appenders, and an overwrite with no rows is checked like any other. That gain was not measured. They
 // are off until Spark sends them, since its cache is on by default and a node cannot see that. Set both whenever Spark changes rows with
 // cache-enabled false, and never send the header otherwise (journal/r4-31-truncate-beside-appenders.md).
 const (
@@ -53,13 +61,55 @@ var (
 	errUpdatedMeanwhile = errors.New("a row that this statement removes has been updated since it began")
 )
 
+var errOverwriteOfAll = table.Invalidf("this statement replaces every row of a table that is also written to over HTTP or by Kafka producers, "+
+	"so it would lose those that have arrived since its source was read. Nothing has been changed. To allow it, set the table property %s=true. "+
+	"To empty the table, delete its rows over HTTP, or set Spark up as docs/iceberg.md says, since its TRUNCATE otherwise looks like an overwrite", allowOverwrite)
+
+func allowsOverwrite(t *table.Snapshot) bool {
+	return t.Root.Annotations.Properties[allowOverwrite] == "true"
+}
+
+func byDepot(_ table.Kind, name table.Name) bool { return !isCommit(name) }
+
+// mayOverwrite reports whether a commit that drops files may be an overwrite, and not a delete. With no rows,
+// PyIceberg's overwrite still has an append, but Spark's can be told from a delete only by its two settings.
+func (y *try) mayOverwrite(change *rebase.Change) bool {
+	if change.Adds() || y.has(func(v *snapshotMetadata) bool { return v.Summary["operation"] == "append" || v.Summary[writeKey] != "" }) {
+		return true
+	}
+	return y.last().isSparks() && !cacheIsOff(y.request)
+}
+
+// checkOverwriteOfAll refuses an overwrite that removes every row of its view, if one of them is a depot's and the table does not allow it.
+func (y *try) checkOverwriteOfAll(ctx context.Context, t *table.Snapshot, view *publication, change *rebase.Change, removed table.RowSet) error {
+	if !change.DropsFiles() || allowsOverwrite(t) || !y.mayOverwrite(change) || removed.Len() < int64(view.nextRow())-view.Removed {
+		return nil
+	}
+	manifest, err := y.cfg.Archive.Manifest(ctx, t.Root)
+	if err != nil {
+		return err
+	}
+	// The history may no longer reach back to the oldest rows, so this counts those that are known to be engines'.
+	var engines int64
+	_, end := removed.Bounds()
+	found, err := y.findWrite(ctx, t, manifest.Trimmed, view.Version, end, func(kind table.Kind, w *table.Write, first table.RowID) bool {
+		n := removed.Within(first, first+table.RowID(w.Rows)).Len()
+		engines += n
+		return n > 0 && byDepot(kind, w.Name)
+	})
+	if depots := found || engines < removed.Len(); depots && err == nil {
+		return errOverwriteOfAll
+	}
+	return err
+}
+
 // checkSources refuses a commit from Java's client onto head that may have read other rows than its target has.
 // It returns the id from which on rows are to be spared, because they arrived while the statement ran.
 func (y *try) checkSources(ctx context.Context, t *table.Snapshot, head *publication, change *rebase.Change) (spareFrom table.RowID, err error) {
 	overwrites := y.has((*snapshotMetadata).overwrites) || change.DropsFiles() && (change.Adds() || y.last().Summary[writeKey] != "")
 	inserts, changesUnmatched := y.has((*snapshotMetadata).insertsUnmatched), y.has((*snapshotMetadata).changesUnmatched)
 	if !overwrites && !inserts && !change.Removes() {
-		return math.MaxInt64, nil
+		return anyRow, nil
 	}
 	target, err := y.targetOf(ctx, t, head, change)
 	switch {
@@ -68,7 +118,7 @@ func (y *try) checkSources(ctx context.Context, t *table.Snapshot, head *publica
 	case overwrites && target.Removed != head.Removed:
 		return 0, table.ErrConflict
 	case !overwrites && !inserts && !changesUnmatched:
-		return math.MaxInt64, nil
+		return anyRow, nil
 	}
 	since, _ := table.EpochOf(target.Stem)
 	from := target.Version
@@ -95,7 +145,7 @@ func (y *try) checkSources(ctx context.Context, t *table.Snapshot, head *publica
 		y.target = target
 		return target.nextRow(), nil
 	}
-	return math.MaxInt64, nil
+	return anyRow, nil
 }
 
 // targetOf returns the oldest view in whose folder the commit has files.
@@ -128,9 +178,6 @@ func (y *try) mayHaveReadEarlier(ctx context.Context, t *table.Snapshot, target 
 	if changed, err := y.changedBetween(ctx, t, notes.earliestLoad(target.Version), target.Version, notes.isOthers); changed || err != nil {
 		return changed, err
 	}
-	if changed, err := y.clientMayHaveReadEarlier(ctx, t, target.Version, true); changed || err != nil {
-		return changed, err
-	}
 	// With its cache on, Spark's threads share one loaded table. Another's commit then moves a statement's target after it has read.
 	if pin, pinned := pinOf(y.request, t); pinned {
 		first, _ := versionOf(pin.view)
@@ -149,6 +196,13 @@ func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publica
 		}
 		return removed, err
 	}
+	if y.target != nil && !allowsOverwrite(t) {
+		if found, err := y.hasUnscanned(ctx, t, removed, head.Version, byDepot); err != nil {
+			return removed, err
+		} else if found {
+			return removed, y.refuseForSource(ctx, t, head, adviceOnOverwrites)
+		}
+	}
 	if !change.DropsFiles() || change.Adds() {
 		return removed, nil
 	}
@@ -165,11 +219,8 @@ func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publica
 		return removed, err
 	}
 	found, err := y.hasRowOf(ctx, t, removed, from, head.Version, func(_ table.Kind, name table.Name) bool { return counts(name) })
-	if !found && err == nil && y.last().count("total-records") == 0 {
-		// It may also be an overwrite from a kept DataFrame that has no rows.
-		found, err = y.clientMayHaveReadEarlier(ctx, t, head.Version, false)
-	} else if !found && err == nil && y.last().isSparks() {
-		found, err = y.hasUnscanned(ctx, t, removed, head.Version)
+	if !found && err == nil && y.last().count("total-records") > 0 && y.last().isSparks() {
+		found, err = y.hasUnscanned(ctx, t, removed, head.Version, func(table.Kind, table.Name) bool { return true })
 	}
 	if found {
 		err = y.refuseForSource(ctx, t, head, adviceOnDrops)
@@ -177,16 +228,16 @@ func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publica
 	return removed, err
 }
 
-// hasUnscanned reports whether any of rows has arrived since the client's last scan, if it has made one. Spark's DELETE with a condition
-// begins with a scan, so such rows are being dropped by an overwrite that has found none in an earlier read. The report may be on its way.
-func (y *try) hasUnscanned(ctx context.Context, t *table.Snapshot, rows table.RowSet, head uint64) (bool, error) {
+// hasUnscanned reports whether a write that counts has added any of rows since the client's last scan, if it has made one. Spark's DELETE with a condition
+// begins with a scan, so such rows are being dropped by an overwrite from an earlier read. The report may be on its way.
+func (y *try) hasUnscanned(ctx context.Context, t *table.Snapshot, rows table.RowSet, head uint64, counts func(table.Kind, table.Name) bool) (bool, error) {
 	const looks, pause = 8, 250 * time.Millisecond
 	for look := 1; ; look++ {
 		scanned, err := y.lastScan(ctx, t, head)
 		if err != nil {
 			return false, err
 		}
-		found, err := y.hasRowOf(ctx, t, rows, scanned, head, func(table.Kind, table.Name) bool { return true })
+		found, err := y.hasRowOf(ctx, t, rows, scanned, head, counts)
 		if !found || err != nil || look == looks {
 			return found, err
 		}
@@ -201,7 +252,7 @@ func (y *try) hasUnscanned(ctx context.Context, t *table.Snapshot, rows table.Ro
 // loadedByStatement returns the view that the request's pin names, if that was loaded after the statement began. Otherwise it is nil.
 func (y *try) loadedByStatement(ctx context.Context, t *table.Snapshot) (*publication, error) {
 	pin, pinned := pinOf(y.request, t)
-	if !pinned || !strings.EqualFold(y.request.Header.Get(cacheHeader), "false") || !y.last().isSparks() {
+	if !pinned || !cacheIsOff(y.request) || !y.last().isSparks() {
 		return nil, nil
 	}
 	if state, err := y.stateOf(ctx, pin, t); err != nil || state.hasSeveralCommits() {
@@ -260,7 +311,7 @@ func (y *try) refuseForSource(ctx context.Context, t *table.Snapshot, head *publ
 
 // changedBetween reports whether, after one version and up to another, rows were added or removed by a write whose name counts.
 func (s *Server) changedBetween(ctx context.Context, t *table.Snapshot, after, through uint64, counts func(table.Name) bool) (bool, error) {
-	return s.findWrite(ctx, t, after, through, math.MaxInt64, func(_ table.Kind, w *table.Write, _ table.RowID) bool { return counts(w.Name) })
+	return s.findWrite(ctx, t, after, through, anyRow, func(_ table.Kind, w *table.Write, _ table.RowID) bool { return counts(w.Name) })
 }
 
 // findWrite reports whether any write that changed rows is wanted, among the versions after one and up to another that begin below

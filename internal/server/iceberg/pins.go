@@ -42,14 +42,13 @@ var (
 	errLapsed = errors.New("the view of the table that this commit is based on has lapsed")
 )
 
-// writersProperties make engines write position deletes, and leave conflicts to us.
+// writersProperties make engines write position deletes, in files that a node can read.
 var writersProperties = map[string]string{
 	"write.delete.mode": "merge-on-read", "write.update.mode": "merge-on-read", "write.merge.mode": "merge-on-read",
-	"write.delete.isolation-level": "snapshot", "write.update.isolation-level": "snapshot", "write.merge.isolation-level": "snapshot",
 	"write.delete.granularity":      "partition", // or Spark copies our position deletes into its own
 	"write.target-file-size-bytes":  "67108864",
 	"commit.manifest-merge.enabled": "false",
-	"commit.retry.num-retries":      "0", // A 409 means that the whole statement must be run again.
+	retriesProperty:                 "0", // A 409 means that the whole statement must be run again.
 	// A page and a dictionary of every column must fit in memory at once. DuckDB has one page for each row group, and takes this size for its rows.
 	"write.parquet.page-size-bytes": "8192", "write.parquet.dict-size-bytes": "8192", "write.parquet.page-row-limit": "1024",
 }

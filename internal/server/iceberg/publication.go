@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// maxSnapshots bounds the list of snapshots, which every load sends whole.
+	// maxSnapshots bounds the list of snapshots, which every load sends whole. One that follows a gap
+	// is never the last of its publication, and does not count, so the list may be twice as long.
 	maxSnapshots = 256
 	// A new base is due once the last one has so many files or snapshots on top of it.
 	maxAppendedFiles, maxAppendedSnapshots = 16, 32
@@ -101,7 +102,7 @@ type file struct {
 type snapshot struct {
 	ID      int64  `json:"id"`
 	Version uint64 `json:"version"` // also its sequence number
-	Time    int64  `json:"time"`    // of Version, in Unix microseconds
+	Time    int64  `json:"time"`    // from which on the table was as it shows, in Unix microseconds
 	// It has the first so many columns of that generation, which make the schema with this id.
 	Columns    int    `json:"columns"`
 	Generation uint64 `json:"generation,omitempty"`
@@ -201,8 +202,14 @@ func (h horizon) admitsKey(key string) bool {
 // listable returns the newest run of snapshots that may be handed out in epoch now. Cutting
 // only at the old end, and only at a base, keeps the chain whole from its first row.
 func listable(snapshots []snapshot, now table.Epoch) []snapshot {
+	oldest := len(snapshots)
+	for counted := 0; oldest > 0 && counted < maxSnapshots; oldest-- {
+		if snapshots[oldest-1].GapFrom == 0 {
+			counted++
+		}
+	}
 	for i, s := range snapshots {
-		if s.Base == nil || !servable(now).admits(s.Base.Epoch) || len(snapshots)-i > maxSnapshots {
+		if s.Base == nil || !servable(now).admits(s.Base.Epoch) || i < oldest {
 			continue
 		}
 		kept := slices.Clone(snapshots[i:])

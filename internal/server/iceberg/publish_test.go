@@ -139,7 +139,7 @@ func TestAnAppendCostsTheSameOnALargeTable(t *testing.T) {
 	w.puts.Store(0)
 	w.write()
 	loaded := load(t, w.node())
-	manifest := w.fetch(t, strings.Replace(loaded.chain()[1].ManifestList, listSuffix, manifestSuffix, 1))
+	manifest := w.fetch(t, strings.Replace(loaded.chain()[2].ManifestList, listSuffix, manifestSuffix, 1))
 	if size := len(manifest) + len(w.fetch(t, loaded.Location)); w.puts.Load() != 4 || size > 10<<10 {
 		t.Errorf("it cost %d PUTs, with %d bytes of metadata", w.puts.Load(), size)
 	}
@@ -336,7 +336,7 @@ func TestATableThatTakesOverANameListsNoIDThatAnotherMayHaveHad(t *testing.T) {
 		t.Error("a table that has only had the name itself has lost its versions as ids")
 	}
 	former[scans+1] = 1
-	for want := 1; want <= 2; want++ {
+	for want := 2; want <= 3; want++ { // The new list begins with two writes, and so has an empty append.
 		w.write()
 		loaded := load(t, node)
 		w.check(t, loaded)
@@ -360,7 +360,7 @@ func TestATableWhoseNameMayHaveBeenAnothersDrawsItsIDs(t *testing.T) {
 	}
 	w.snap.Root.Generation++ // as by a rename
 	w.write()
-	if chain := load(t, node).chain(); len(chain) != 1 || chain[0].ID < firstDrawnID {
+	if chain := load(t, node).chain(); len(chain) != 2 || min(chain[0].ID, chain[1].ID) < firstDrawnID {
 		t.Errorf("after a rename the snapshots are %+v", chain)
 	}
 }

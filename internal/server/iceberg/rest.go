@@ -17,11 +17,11 @@ import (
 // requestTimeout bounds a request, its wait in line included. One that has begun to publish goes on: see publishTimeout.
 const requestTimeout = time.Minute
 
-// The base URIs. Only the writers' one takes changes.
-const readersBase, writersBase = "/iceberg", "/iceberg/rw"
+// The base URIs. Only the writers' one takes changes. The third is for DuckDB's travel by timestamp (duckdb.go).
+const readersBase, writersBase, historyBase = "/iceberg", "/iceberg/rw", "/iceberg/history"
 
 // Bases lists the base URIs.
-var Bases = []string{readersBase, writersBase}
+var Bases = []string{readersBase, writersBase, historyBase}
 
 // forWriter reports whether r came through the base URI for engines that write.
 func forWriter(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, writersBase+"/") }
@@ -48,7 +48,7 @@ func (s *Server) endpoints(base string) []endpoint {
 		{http.MethodHead, TablePath, s.tableExists},
 		{http.MethodGet, TablePath + credentialsPath, s.loadCredentials},
 	}
-	if base == readersBase {
+	if base != writersBase {
 		return reads
 	}
 	return append(reads, []endpoint{
@@ -76,7 +76,7 @@ func (s *Server) routes() *http.ServeMux {
 			{http.MethodGet, namespacePath + "/views", s.listViews},
 			{http.MethodGet, namespacePath + "/views/{view}", loadView},
 		}
-		if base == readersBase {
+		if base != writersBase {
 			unlisted = append(unlisted, endpoint{http.MethodPost, TablePath + metricsPath, func(*http.Request) (any, error) { return nil, nil }})
 		}
 		for _, e := range append(s.endpoints(base), unlisted...) {
@@ -207,7 +207,8 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	} else if loads && fromJava(r) {
 		err = s.noteLoad(r, p, now)
 	}
-	if err == nil && fromPyIceberg(r) && mayPin(r, name) && t.Root.Name == name { // A staged table has another name so far.
+	staged := t.Root.Name != name // It has another name so far.
+	if err == nil && fromPyIceberg(r) && mayPin(r, name) && !staged {
 		err = s.addPlaceholder(r.Context(), &result.Metadata, p, now)
 	}
 	if err != nil {
@@ -217,15 +218,16 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		result.Metadata.Location = s.stagingFor(r, id) + path.Base(p.Stem)
 		result.Metadata.keepOnlyCurrentSchema()
 		maps.Copy(result.Metadata.Properties, writersProperties)
+		if !staged { // Its commit sends all properties back, as if the user had chosen them.
+			addIsolation(r, result.Metadata.Properties)
+		}
 	}
 	s.withholdOutdated(r, &result.Metadata, p)
 	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {
-		pastUntil := time.Now().Add(-duckDBLead)
-		if forWriter(r) {
-			pastUntil = time.Time{} // A statement reads the snapshot that it commits onto, whatever the clocks say.
-		}
-		result.Metadata.logForDuckDB(p, pastUntil)
+		result.Metadata.logForDuckDB(p, pastUntil(r))
+	} else if fromJava(r) && !forWriter(r) {
+		result.Metadata.guardStarts(p)
 	}
 	if !pinned && mayPin(r, name) {
 		result.Config["token"] = newPin(r, p, now)

@@ -75,7 +75,7 @@ func TestDuckDBIsToldThatTheHeadPrecedesItsQuery(t *testing.T) {
 		w.write()
 		load(t, node)
 	}
-	r, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, tablePath, nil), httptest.NewRecorder()
+	r, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, historyPath, nil), httptest.NewRecorder()
 	r.Header.Set("User-Agent", "duckdb/v1.5.5(linux_amd64)")
 	node.ServeHTTP(response, r)
 	var told loadResult

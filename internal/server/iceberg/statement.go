@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -53,8 +52,10 @@ func (n commitName) write(ctx context.Context, t *table.Snapshot) write.Write {
 func (st *statement) last() *snapshotMetadata { return &st.Snapshots[len(st.Snapshots)-1] }
 
 func (st *statement) name() commitName {
-	return commitName{st.last().ID, table.Digest([]byte(st.last().ManifestList))}
+	return cmp.Or(st.retry, commitName{st.last().ID, table.Digest([]byte(st.last().ManifestList))})
 }
+
+func (st *statement) isRetry() bool { return st.retry != commitName{} }
 
 // parent returns the id of the snapshot that the commit is based on, or -1.
 func (st *statement) parent() int64 { return *cmp.Or(st.Snapshots[0].Parent, new(int64(-1))) }
@@ -90,6 +91,9 @@ func (s *Server) commitStatement(r *http.Request, st statement, find func() (tab
 	}
 	defer release()
 	y := s.newTry(r, st)
+	if err := y.resume(r.Context()); err != nil {
+		return y.table, y.settle(err)
+	}
 	for range maxRebases {
 		var t table.Snapshot
 		if t, err = find(); err == nil {
@@ -102,8 +106,14 @@ func (s *Server) commitStatement(r *http.Request, st statement, find func() (tab
 			break
 		}
 	}
-	return y.table, y.settle(err)
+	err = y.settle(err)
+	if refused := asRefusal(r, err); refused != nil && refused.Code == http.StatusConflict && !y.isRetry() {
+		err = cmp.Or(y.keepForRetry(r.Context()), err)
+	}
+	return y.table, err
 }
+
+const runAgain = "%v. Nothing has been changed: run the statement again"
 
 // explain words the failure of a try for the user, who is told it only if it holds for all tries.
 func (y *try) explain(err error) error {
@@ -117,10 +127,10 @@ func (y *try) explain(err error) error {
 	}
 	for _, reason := range []error{
 		table.ErrConflict, table.ErrStale, rebase.ErrElsewhere, errLapsed, errRefusedBefore, errUnknownSource, errTooManyLoads,
-		errOverwrittenMeanwhile, errUpdatedMeanwhile,
+		errOverwrittenMeanwhile, errUpdatedMeanwhile, errRowsArrived,
 	} {
 		if errors.Is(why, reason) {
-			return errors.Join(conflict("%v. Nothing has been changed: run the statement again", why), err)
+			return errors.Join(conflict(runAgain, why), err)
 		}
 	}
 	return err
@@ -174,12 +184,6 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if err := y.checkStillEmpty(ctx, t); err != nil {
 		return err
 	}
-	spareFrom := table.RowID(math.MaxInt64)
-	if commit.Refreshes && view != nil {
-		if spareFrom, err = y.checkSources(ctx, t, view, change); err != nil {
-			return err
-		}
-	}
 	if change.IsLarge() {
 		release, err := y.largeCommits.Await(ctx, 1)
 		if err != nil {
@@ -191,20 +195,18 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	if _, end := removed.Bounds(); end > spareFrom {
-		removed = removed.Within(0, spareFrom)
+	if removed, err = y.judge(ctx, t, view, change, removed); err != nil {
+		return err
 	}
-	if commit.Refreshes && view != nil {
-		if removed, err = y.checkRemoval(ctx, t, view, change, removed); err != nil {
-			return err
-		}
-		if err := y.noteSession(ctx, t, w.Name); err != nil {
-			return err
-		}
-	}
+	merges := y.has((*snapshotMetadata).insertsUnmatched) || change.InsertsBeside(removed)
 	_, err = y.cfg.Statements.Edit(ctx, remove.Edit{
 		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: added,
 		Authorize: func() (string, error) {
+			if merges { // This comes last, since storing the rows may take long.
+				if err := y.checkOtherMerges(ctx, t, view); err != nil {
+					return "", err
+				}
+			}
 			if err := y.send(ctx, t.Epoch); err != nil {
 				return "", err
 			}
@@ -212,6 +214,30 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 		},
 	})
 	return err
+}
+
+// judge refuses a statement that may have been misled about the table's rows. Of the rows that it would remove, it returns those that are to go.
+func (y *try) judge(ctx context.Context, t *table.Snapshot, view *publication, change *rebase.Change, removed table.RowSet) (table.RowSet, error) {
+	if err := y.checkOverwriteOfAll(ctx, t, view, change, removed); err != nil {
+		return removed, err
+	}
+	if !change.Refreshes || view == nil {
+		if change.Removes() || y.droppedPlaceholder {
+			return removed, y.checkArrivals(t, view)
+		}
+		return removed, nil
+	}
+	spareFrom, err := y.checkSources(ctx, t, view, change)
+	if err != nil {
+		return removed, err
+	}
+	if _, end := removed.Bounds(); end > spareFrom {
+		removed = removed.Within(0, spareFrom)
+	}
+	if removed, err = y.checkRemoval(ctx, t, view, change, removed); err != nil {
+		return removed, err
+	}
+	return removed, y.noteSession(ctx, t, y.write(ctx, t).Name)
 }
 
 // folderOf returns the name of the view in whose folder a staged key lies.
@@ -236,7 +262,7 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 		Staging: y.stagingPrefix(ctx, t.ID), List: y.last().ManifestList, Rewrites: y.rewrites(), Refreshes: y.last().isJavas(),
 		Sparks: y.has((*snapshotMetadata).isSparks),
 	}
-	name := folderOf(y.list)
+	name := y.folder
 	if y.table != t.ID || !viewName.MatchString(name) {
 		return c, nil, table.Invalidf("%.300q is not under the location that this token was given for the table", c.List)
 	}

@@ -27,16 +27,18 @@ const (
 	maxAhead = 30 * time.Second
 )
 
-// firstChange returns the snapshot.Changed for snap's head, if the snapshot before shows after.
-func (s *Server) firstChange(ctx context.Context, snap *table.Snapshot, after uint64) int64 {
+// firstChange returns the snapshot.Changed for snap's head, if the snapshot before shows after. more says that it may not be the only change.
+func (s *Server) firstChange(ctx context.Context, snap *table.Snapshot, after uint64) (first int64, more bool) {
 	for r, err := range s.cfg.Archive.History(ctx, *snap, after) {
-		if err != nil {
-			return 0
-		} else if r.Kind != table.Checkpoint {
-			return r.Time
+		if err == nil && r.Kind == table.Checkpoint {
+			continue
 		}
+		if err != nil || first != 0 {
+			return first, true
+		}
+		first = r.Time
 	}
-	return snap.Head.Time
+	return cmp.Or(first, snap.Head.Time), false
 }
 
 // gapBefore returns the time in Unix microseconds from which no snapshot shows the table, until the i-th does. It is 0 if there is no such time.

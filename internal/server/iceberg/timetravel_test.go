@@ -81,10 +81,12 @@ func TestAnIdleStretchIsNoGap(t *testing.T) {
 	}
 }
 
+const historyPath = historyBase + "/v1/namespaces/default/tables/scans"
+
 // checkDuckDB looks times up as DuckDB does. A plain read must find the rows of that time or later ones, and
-// time travel, which needs the snapshot's schema, exactly those. Through the writers' base URI it must find the newest.
+// time travel, which needs the snapshot's schema, exactly those. Except through the base URI for history, it must find the newest.
 func (w *world) checkDuckDB(t *testing.T, began, now time.Time) {
-	for _, path := range []string{tablePath, writersPath} {
+	for _, path := range []string{tablePath, writersPath, historyPath} {
 		r, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
 		r.Header.Set("User-Agent", "duckdb/v1.5.5")
 		w.node().ServeHTTP(response, r)
@@ -101,7 +103,7 @@ func (w *world) checkDuckDB(t *testing.T, began, now time.Time) {
 			for _, e := range w.entries(t, s) {
 				rows += int(e.DataFile().Count())
 			}
-			if want := w.rowsAt(at); rows < want || travels && rows != want || path == writersPath && rows != len(w.appends) {
+			if want := w.rowsAt(at); rows < want || travels && rows != want || path != historyPath && rows != len(w.appends) {
 				t.Fatalf("%s: %v into the table's life it had %d rows, and DuckDB finds %d (by time travel too: %t)", path, at.Sub(began), want, rows, travels)
 			}
 		}

@@ -46,6 +46,7 @@ type try struct {
 	request *http.Request
 	table   table.ID // that the commit's files were staged for, whatever it is called now, or 0
 	list    string   // the key of the manifest list, or empty if the caller cannot have staged it
+	folder  string   // the name of the view for which its statement was staged
 	mark    string   // the key of this try's own, once it may have been put
 	// target is the view whose rows it overwrites, if it is an overwrite from Java's client.
 	target *publication
@@ -56,12 +57,12 @@ func (s *Server) newTry(r *http.Request, st statement) *try {
 	key, _ := strings.CutPrefix(st.last().ManifestList, s.url(""))
 	if _, err := fmt.Sscanf(key, table.StagingPrefix+"%d/", &y.table); err == nil &&
 		strings.HasPrefix(key, s.stagingPrefix(r.Context(), y.table)) && rebase.IsPlainKey(key) && len(key) <= maxListKey {
-		y.list = key
+		y.list, y.folder = key, folderOf(key)
 	}
 	return y
 }
 
-func (y *try) stem() string { return fmt.Sprintf("%s~%d", y.list, y.last().ID) }
+func (y *try) stem() string { return fmt.Sprintf("%s~%d", y.list, y.name().snapshot) }
 
 // marks is what a listing shows of a commit.
 type marks struct {
@@ -159,7 +160,7 @@ func (y *try) settle(failure error) error {
 	}
 	// The holder refuses every try for these reasons, which never pass.
 	forAll := errors.Is(failure, table.ErrConflict) || errors.Is(failure, table.ErrNameReused)
-	viewed, hasView := epochOfView(folderOf(y.list))
+	viewed, hasView := epochOfView(y.folder)
 	switch {
 	case m.sent && !forAll:
 		return unknown("it has been sent on")

@@ -9,6 +9,7 @@ from _engines_common import *
 def case():
     cluster = Cluster()
     cluster.create("hourly", id="long")
+    choose_snapshot_isolation(cluster, "hourly").ok()
     proxy = Proxy(cluster.url())
     table = pyiceberg(cluster, url=proxy.url).load_table("default.hourly")
     table.append(arrow([{"id": 1}, {"id": 2}]))

@@ -188,6 +188,11 @@ func (c *Change) Folders() []string {
 // Adds reports whether the commit has data files.
 func (c *Change) Adds() bool { return len(c.added) > 0 }
 
+// InsertsBeside reports whether the commit has position deletes, and more new rows than an update of the removed ones would bring.
+func (c *Change) InsertsBeside(removed table.RowSet) bool {
+	return len(c.addedDeletes) > 0 && !removed.IsEmpty() && countRows(c.added) > removed.Len()
+}
+
 // DropsFiles reports whether the commit lacks any of its parent's data files.
 func (c *Change) DropsFiles() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(c.dropped)), func(f file) bool { return !f.deletes })
