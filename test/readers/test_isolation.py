@@ -162,3 +162,13 @@ def test_only_an_overwrite_of_a_depots_rows_needs_the_property(site):  # noqa: F
     engine.load(table).overwrite(engine.arrow(TEN[:2]))
     spark.run(f"INSERT OVERWRITE {spark.name(table)} VALUES (5, 0, 5)")
     assert commits_in(node, table) == [("delete", 0, 10), ("append", 10, 0), ("update", 2, 10), ("update", 1, 2)]
+
+
+def test_duckdb_misses_no_row_if_the_table_demands_serializable(site, proxy):  # noqa: F811
+    table, node = new_table(site, properties={"write.delete.isolation-level": "serializable"})
+    engine, proxy.before = writers.DuckDB(site, proxy.url), lambda: append(node, table, [(1, 1, 1)])
+    with pytest.raises(Exception, match=REFUSED):
+        engine.delete(table, "n = 1")
+    assert commits_in(node, table) == []
+    engine.delete(table, "n = 1")
+    assert rows_in(node, table) == [TEN[0], *TEN[2:]]

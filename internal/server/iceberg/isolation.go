@@ -58,9 +58,17 @@ func addIsolation(r *http.Request, properties map[string]string) {
 	}
 }
 
+// demandsSerializable reports whether a user has named that level, and not just left it.
+func demandsSerializable(properties map[string]string) bool {
+	return slices.ContainsFunc(isolationProperties, func(key string) bool { return properties[key] == serializableLevel })
+}
+
 // checkArrivals has PyIceberg look at the rows that have arrived since its view, unless it has just done so.
+// DuckDB never looks, since its transactions have snapshot isolation. If a table demands more, any new row fails its statement.
 func (y *try) checkArrivals(t *table.Snapshot, view *publication) error {
-	if y.isRetry() || !checksOnRetry(y.request, t.Root.Annotations.Properties) {
+	properties := t.Root.Annotations.Properties
+	checked := checksOnRetry(y.request, properties) || demandsSerializable(properties) && !fromPyIceberg(y.request)
+	if y.isRetry() || !checked {
 		return nil
 	}
 	if view == nil && t.Head.Rows == 0 { // The view of an empty table has lapsed.

@@ -2,6 +2,7 @@
 import collections, re, time
 
 import _engines_common as engines
+from harness import wait_until
 from _errands_run import EPOCH
 from _mixed_clients import now
 from _mixed_foreign import prepare_engine
@@ -12,6 +13,7 @@ CONFLICT = re.compile("CommitFailedException|Conflict_409|409 \\(Conflict|Confli
 
 def open_accounts(client):
     client.create("accounts", id="long", trail="string")
+    assert wait_until(lambda: engines.choose_snapshot_isolation(client.cluster, "accounts", client.any_node()).status == 200, 60)
     client.sure("POST", "/v1/tables/accounts/rows", [{"id": id, "trail": ","} for id in range(ACCOUNTS)], headers={"Turntable-Producer": "opener", "Turntable-Sequence": "1"}).ok()
 
 
