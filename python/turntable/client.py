@@ -317,13 +317,16 @@ class Client:
         """Returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones may be missing."""
         return self._json("GET", f"{_path(table)}/producers/{_segment(producer)}")["last_sequence"]
 
-    def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None, generation=None):
+    def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None, generation=None, partial: bool = False):
         """Returns a pyarrow.Table, with b"turntable.version" and b"turntable.generation" in its schema's metadata.
 
         Give those back as after and generation to get only what is new in that same table.
         where is filters such as "depot.eq.harrowgate", "note.is.null" or "parcel.in." + json.dumps(parcels), all of which must hold.
+        A version that has lost rows to erasure is refused with version_expired. With partial it gives the rows that are left.
         """
         query = {"where": where, "version": version, "after": after, "limit": limit}
+        if partial:
+            query["partial"] = "true"
         encoded = urlencode({k: v for k, v in query.items() if v is not None}, doseq=True)
         if columns:  # Only the commas in names are escaped.
             encoded += "&columns=" + ",".join(quote(name, safe="") for name in columns)

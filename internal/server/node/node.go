@@ -275,7 +275,7 @@ func (n *Node) connect() (err error) {
 	})
 	n.liveness = newLiveness(n)
 	n.packs = packs.New(packs.Config{
-		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Log: n.log,
+		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Settings: n.catalog, Log: n.log,
 		// A doubt about the catalog ends only once two pack stores can be listed, which may take mending them first.
 		Needed: func(ctx context.Context) (map[string][]table.File, error) {
 			return n.maintainer.PacksOfTails(catalog.EvenIfHeld(ctx))
@@ -322,7 +322,7 @@ func (n *Node) connect() (err error) {
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
-		SaveTails: !c.TrustCatalog, Calendar: n.catalog.Calendar,
+		SaveTails: !c.TrustCatalog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLostIndex = n.maintainer.LostIndex
