@@ -10,7 +10,7 @@ tools-test-cuts tools-test-independent-short: system-tools
 tools-test-kafka: .venv-kafka/Client.class .venv-kafka/bin/kafkago .venv-kafka/rsyslog
 tools-test-kit: bin/kit
 tools-test-python: .venv-python/installed
-tools-test-readers: system-tools .venv-readers/installed
+tools-test-readers: system-tools .venv-readers/installed bin/kit bin/reference
 
 .PHONY: system-tools
 system-tools:
