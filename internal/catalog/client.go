@@ -71,15 +71,16 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	config   Config
-	router   *router
-	revision atomic.Int64 // the highest seen
-	swapSeen atomic.Int64 // see SwapSeen
-	barriers barriers
-	marker   atomic.Pointer[string] // see ExpectMarker
-	contact  contact
-	history  history
-	calls    *limit.Limit
+	config    Config
+	router    *router
+	revision  atomic.Int64                  // the highest seen
+	swapSeen  atomic.Int64                  // see SwapSeen
+	lanesSeen [table.MaxGroups]atomic.Int64 // see LaneSeen
+	barriers  barriers
+	marker    atomic.Pointer[string] // see ExpectMarker
+	contact   contact
+	history   history
+	calls     *limit.Limit
 	// storeRestart is nil until one has been seen.
 	storeRestart atomic.Pointer[StoreRestart]
 	calendar     atomic.Pointer[table.Calendar]
@@ -130,7 +131,7 @@ func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequ
 	if err := c.contact.check(ctx, false); err != nil {
 		return nil, err
 	}
-	resp, err := c.send(ctx, timeout, req)
+	resp, err := c.sendUnlessReplaying(ctx, timeout, req)
 	if err != nil {
 		return nil, err
 	}

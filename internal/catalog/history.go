@@ -147,13 +147,16 @@ func laterRemembered(revision int64, kv *mvccpb.KeyValue) int64 {
 
 // Standing is where the catalog stood before a node compared it with the store.
 type Standing struct {
+	LastSwap int64 // the revision of any group's
+	Claim    ReplayClaim
+
 	next  table.Lineage // with a history that forks there, or nil if the format allows none
 	still []*pb.Compare // that it stands there
 }
 
 // Standing reads it, even while other calls are barred.
 func (c *Client) Standing(ctx context.Context) (s Standing, _ error) {
-	operations := []*pb.RequestOp{get(formatReachedKey(table.FormatHistories)), get(restoreKey), get(lineageKey)}
+	operations := []*pb.RequestOp{get(formatReachedKey(table.FormatHistories)), get(restoreKey), get(lineageKey), get(replayKey)}
 	first := len(operations)
 	for _, keys := range milestones {
 		operations = append(operations, getRange(keys[0], keys[1]))
@@ -170,22 +173,31 @@ func (c *Client) Standing(ctx context.Context) (s Standing, _ error) {
 	for i := range milestones {
 		fork.Revision = max(fork.Revision, lastChange(resp, first+i))
 	}
-	s = Standing{lineage.Then(fork), []*pb.Compare{is(lineageKey, valueOf(resp, 2))}}
+	s = Standing{LastSwap: lastChange(resp, first), Claim: decodeClaim(valueOf(resp, 3)), next: lineage.Then(fork)}
+	s.still = []*pb.Compare{is(lineageKey, valueOf(resp, 2)), is(replayKey, valueOf(resp, 3))}
 	for _, keys := range milestones {
 		s.still = append(s.still, unchangedSince(fork.Revision, keys[0], keys[1]))
 	}
 	return s, nil
 }
 
-// BeginHistory follows a comparison that has found nothing in the store against the catalog. Both, and Standing, need one ctx from InOneLife.
+// HasHistories reports whether the cluster's format does.
+func (s Standing) HasHistories() bool { return s.next != nil }
+
+func (s Standing) begin() []*pb.RequestOp {
+	return []*pb.RequestOp{
+		put(lineageKey, table.Marshal(s.next.Proto())), put(historyKey, []byte(s.next.Current().String())), remove(replayAckPrefix, endOf(replayAckPrefix)),
+	}
+}
+
+// BeginHistory follows a comparison that has found nothing in the store against the catalog, and nothing to replay. Both, and Standing, need one ctx from InOneLife.
 //
 // It does nothing if the catalog has moved since s. Whoever moved it has then either begun a history, or never lost touch with this one.
 func (c *Client) BeginHistory(ctx context.Context, s Standing) error {
 	if s.next == nil {
 		return nil
 	}
-	begin := []*pb.RequestOp{put(lineageKey, table.Marshal(s.next.Proto())), put(historyKey, []byte(s.next.Current().String()))}
-	if _, err := c.send(ctx, callTimeout, &pb.TxnRequest{Compare: s.still, Success: begin}); err != nil {
+	if _, err := c.send(ctx, callTimeout, &pb.TxnRequest{Compare: s.still, Success: append(s.begin(), remove(replayKey, ""))}); err != nil {
 		return err
 	}
 	return c.Confirm(EvenIfHeld(ctx))

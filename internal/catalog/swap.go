@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -50,8 +52,9 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 			storeStartsAtMost(s.StoreRestarts + 1),
 		},
 		Success: append(make([]*pb.RequestOp, 0, 1+len(s.Versions)), put(headKey, encodeGroupHead(s.Head()))),
-		Failure: []*pb.RequestOp{get(viewIDKey), get(headKey), get(epochKey), get(storeStartKey)},
+		Failure: []*pb.RequestOp{get(viewIDKey), get(headKey), get(epochKey), get(storeStartKey), get(laneKey(s.Group)), get(historyKey), getAll(groupPrefix)},
 	}
+	req.Compare = append(req.Compare, inLane(s)...)
 	if s.Parent.Sequence > 0 {
 		above := table.Ticket{Counter: s.Ticket.Counter, Incarnation: s.Ticket.Incarnation + 1}
 		req.Compare = append(req.Compare, compare(headKey, pb.Compare_LESS, encodeTicket(above)))
@@ -71,12 +74,15 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 		c.sawSwap(resp.Header.Revision)
 		return table.NotRefused, s.Head(), nil
 	}
-	c.sawSwap(lastChange(resp, 1))
+	lane, lastSwap := max(lastChange(resp, 4), lastChange(resp, 5)), lastChange(resp, 6)
+	c.sawSwap(lastSwap)
+	raise(&c.lanesSeen[s.Group], lane)
 	head, err := decodeGroupHead(s.Group, valueOf(resp, 1))
 	if err != nil {
 		return table.NotRefused, head, err
 	}
 	refusal := s.Check(numberAtEnd(valueOf(resp, 0)), head, table.Epoch(numberAtEnd(valueOf(resp, 2))))
+	refusal = cmp.Or(refusal, s.CheckLane(lane, lastSwap))
 	if starts := c.sawStoreStart(found(resp, 3)); refusal == table.NotRefused && starts > s.StoreRestarts+1 {
 		refusal = table.StoreRestarted
 	} else if refusal == table.NotRefused && claimsName(s) {
@@ -90,9 +96,11 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 // SwapSeen returns the revision of the last swap that Swap has made, or whose effects it or Load has seen.
 func (c *Client) SwapSeen() int64 { return c.swapSeen.Load() }
 
-func (c *Client) sawSwap(revision int64) {
-	for old := c.swapSeen.Load(); old < revision && !c.swapSeen.CompareAndSwap(old, revision); {
-		old = c.swapSeen.Load()
+func (c *Client) sawSwap(revision int64) { raise(&c.swapSeen, revision) }
+
+func raise(highest *atomic.Int64, to int64) {
+	for old := highest.Load(); old < to && !highest.CompareAndSwap(old, to); {
+		old = highest.Load()
 	}
 }
 
@@ -157,10 +165,11 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 	for _, t := range tables {
 		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t), int64(pageRecords/len(tables))))
 	}
-	resp, err := c.do(ctx, operations...)
+	resp, err := c.do(ctx, append(operations, get(laneKey(g)), get(historyKey))...)
 	if err != nil {
 		return loaded, err
 	}
+	loaded.Lane = max(lastChange(resp, len(operations)), lastChange(resp, len(operations)+1))
 	c.sawSwap(lastChange(resp, 0))
 	if loaded.Head, err = decodeGroupHead(g, valueOf(resp, 0)); err != nil {
 		return loaded, err
@@ -187,6 +196,7 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 			slog.Warn("could not load a table", "id", t.Table, "error", err)
 			continue
 		}
+		s.Changed = max(lastChange(resp, 2+2*i), lastChange(resp, 3+2*i))
 		loaded.Tables = append(loaded.Tables, s)
 	}
 	return loaded, nil

@@ -55,7 +55,8 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 	}
 	if !slices.ContainsFunc(snap.Tail, func(r table.Record) bool {
 		loggedAgain := r.Kind == table.Checkpoint && r.Version == snap.Root.Through+1 // with the next version
-		return r.Version > saved && !loggedAgain && r.Epoch.ClosedAt(e)
+		unlogged := r.Anchor != 0 || r.Node == table.Replayer                         // perhaps, since no answer has waited for its stamp
+		return r.Version > saved && !loggedAgain && (unlogged || r.Epoch.ClosedAt(e))
 	}) {
 		return nil
 	}

@@ -261,6 +261,7 @@ func (r *Record) Proto() *pb.Record {
 		Version: r.Version, Time: r.Time, Ticket: r.Ticket.Proto(), Node: r.Node, Epoch: uint64(r.Epoch),
 		FirstRow: int64(r.FirstRow), TableRows: r.TableRows, Writes: make([]*pb.Write, len(r.Writes)), Change: r.Change.Proto(),
 		RejectsReceived: r.Rejects.Received, RejectsHeld: r.Rejects.Held,
+		Cursor: r.Cursor.Proto(), MadeIn: uint64(r.MadeIn), Anchor: r.Anchor,
 	}
 	writes := make([]pb.Write, len(r.Writes))
 	for i := range r.Writes {
@@ -280,6 +281,7 @@ func RecordFromProto(p *pb.Record) (r Record, err error) {
 		Version: p.Version, Time: p.Time, Node: p.Node, Epoch: Epoch(p.Epoch),
 		FirstRow: RowID(p.FirstRow), TableRows: p.TableRows, Writes: make([]Write, len(p.Writes)),
 		Rejects: RejectCounts{Received: p.RejectsReceived, Held: p.RejectsHeld},
+		Cursor:  CursorFromProto(p.Cursor), MadeIn: Epoch(p.MadeIn), Anchor: p.Anchor,
 	}
 	if r.Future, err = futureOf(p); err != nil {
 		return r, err

@@ -28,6 +28,9 @@ const (
 	FormatHistories
 )
 
+// FormatLanes begins packs with an index of their convoys, and gives each record a Cursor.
+const FormatLanes = FormatHistories
+
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatGuarded
 

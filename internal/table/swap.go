@@ -8,7 +8,7 @@ type GroupHead struct {
 }
 
 // Swap is the one catalog transaction that makes versions, for any tables of one group. A table
-// gets one, or more if all but its last are removals. It may be sent any number of times: at most one copy lands, and every condition that
+// may get several. It may be sent any number of times: at most one copy lands, and every condition that
 // refuses one copy, once it has failed, fails for ever. So any definite answer settles all
 // earlier copies too.
 type Swap struct {
@@ -25,6 +25,10 @@ type Swap struct {
 	Oldest   Epoch     // of the objects that the versions bring in
 	// StoreRestarts is how many restarts of the store those objects are known to have survived or followed.
 	StoreRestarts int64
+	// Lane is the revision at which the group's lane was last opened or ended, as the holder knew it.
+	Lane int64
+	// Reach, unless it is 0, is the revision from which a replay might not find the packs of its foreseen versions. See ReplayReach.
+	Reach int64
 }
 
 // Version is one table's part in a swap.
@@ -52,10 +56,12 @@ const (
 	NameTaken
 	// StoreRestarted: the catalog has noted more than Swap.StoreRestarts. Check does not cover that either.
 	StoreRestarted
+	// LaneMoved: the group has another lane than Swap.Lane, or some group has had a swap at Swap.Reach or later. CheckLane covers that.
+	LaneMoved
 )
 
 func (r Refusal) String() string {
-	return [...]string{"none", "view_moved", "head_moved", "ticket_too_low", "epoch_closed", "name_taken", "store_restarted"}[r]
+	return [...]string{"none", "view_moved", "head_moved", "ticket_too_low", "epoch_closed", "name_taken", "store_restarted", "lane_moved"}[r]
 }
 
 // Check is the swap's condition. The catalog evaluates the same four comparisons
@@ -70,6 +76,14 @@ func (s *Swap) Check(view uint64, head GroupHead, now Epoch) Refusal {
 		return TicketTooLow
 	case s.Oldest.ClosedAt(now):
 		return EpochClosed
+	}
+	return NotRefused
+}
+
+// CheckLane is the rest of the swap's condition, given the revisions of its group's lane and of the last swap of any group.
+func (s *Swap) CheckLane(lane, lastSwap int64) Refusal {
+	if lane > s.Lane || s.Reach != 0 && lastSwap >= s.Reach {
+		return LaneMoved
 	}
 	return NotRefused
 }
@@ -91,6 +105,7 @@ type News struct {
 // A table that was asked for and is in none of the lists could not be read.
 type GroupSnapshot struct {
 	Head   GroupHead
+	Lane   int64 // as in Swap
 	Tables []Snapshot
 	// TooLong lists the tables whose tails were left out, so as not to hold up the others.
 	TooLong []ID

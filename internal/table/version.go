@@ -127,6 +127,12 @@ type Record struct {
 	// Update has more, which are that one's parts.
 	Writes []Write
 	Change Change // unless Kind is Append
+
+	// These are zero before FormatLanes, and in the archived history. See lane.go.
+	Cursor Cursor
+	MadeIn Epoch // had begun before its swap
+	// Anchor is 0 unless the version is foreseen. It is then the catalog's revision at the table's last anchor, or at a later swap.
+	Anchor int64
 }
 
 // Restorer is the Node of a version that a restore has made.
@@ -305,6 +311,6 @@ type Snapshot struct {
 	// after Root.Through, or after the version that the reader asked from if that is later.
 	Tail  []Record
 	Epoch Epoch // the cluster's, at that moment
-	// Changed is the catalog's revision of the table's last change. Only a read of many tables sets it.
+	// Changed is the catalog's revision of the table's last change. Only a read of many tables, or a holder's load, sets it.
 	Changed int64
 }

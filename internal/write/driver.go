@@ -122,6 +122,11 @@ func (s *Service) carryOut(effect machine.Effect) {
 		go s.putPack(e, s.machine.History())
 	case machine.Confirm:
 		go func() { s.post(machine.Confirmed{Confirm: e, Failed: s.config.Catalog.Confirm(s.ctx) != nil}) }()
+	case machine.OpenLanes:
+		go func() {
+			revision, _ := s.config.Catalog.OpenLanes(s.ctx, e.Groups) // The next write tries again.
+			s.post(machine.LanesOpened{OpenLanes: e, Revision: revision})
+		}()
 	case machine.Probe:
 		go s.probe(e)
 	case machine.Call:

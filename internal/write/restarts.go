@@ -33,7 +33,10 @@ func (s *Service) swap(swap *table.Swap) func() commit.Event {
 		sent, missing := look()
 		refusal, head, err := s.config.Catalog.Swap(s.ctx, &sent)
 		s.metrics.swapped(swap, refusal, err, began)
-		return commit.Swapped{Swap: swap, Refusal: refusal, Head: head, Missing: missing, Unknown: err != nil, LastSwap: s.config.Catalog.SwapSeen()}
+		return commit.Swapped{
+			Swap: swap, Refusal: refusal, Head: head, Missing: missing, Unknown: err != nil,
+			Lane: s.config.Catalog.LaneSeen(swap.Group), LastSwap: s.config.Catalog.SwapSeen(),
+		}
 	}
 }
 

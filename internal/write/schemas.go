@@ -85,7 +85,7 @@ func (c *Schemas) Prepare(ctx context.Context, name string, parse func(table.Roo
 			file, err = parse(known.Root)
 		}
 	}
-	w := Write{Table: known.ID, TableName: name, Generation: known.Root.Generation, Began: start.Epoch, File: file}
+	w := Write{Table: known.ID, TableName: name, Generation: known.Root.Generation, Fields: known.Root.LastField, Began: start.Epoch, File: file}
 	if file.OtherNames {
 		w.LastField = known.Root.LastField // One of them may be a column by now, which only the holder knows.
 	}

@@ -203,6 +203,7 @@ type Write struct {
 	TableName  string
 	Generation uint64
 	LastField  table.FieldID // see commit.Entry
+	Fields     table.FieldID // likewise
 	Began      table.Epoch   // likewise
 	rows.File
 	// Name is made up by the node if it is zero. Digest is the table.Digest of the body.
@@ -231,7 +232,7 @@ func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Roo
 func (s *Service) Append(w Write) (table.Receipt, error) {
 	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
-		ResumesBefore: w.ResumesBefore, Began: w.Began,
+		Fields: w.Fields, ResumesBefore: w.ResumesBefore, Began: w.Began,
 		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
 	}}
 	began := time.Since(s.started)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"strconv"
 	"time"
@@ -52,6 +53,7 @@ type catalog struct {
 // group is the tables that share a turn.
 type group struct {
 	head    table.GroupHead
+	lane    int64
 	holders []*incarnation // those that believe they hold its turn
 }
 
@@ -247,7 +249,7 @@ func (c *catalog) alive(inc table.Incarnation) bool {
 
 func (c *catalog) snapshot(t *history, after uint64) table.Snapshot {
 	from := min(max(after, t.root.Through), t.head.Version)
-	return table.Snapshot{ID: t.id, Head: t.head, Root: t.root, Tail: t.records[from:], Epoch: c.epoch}
+	return table.Snapshot{ID: t.id, Head: t.head, Root: t.root, Tail: t.records[from:], Epoch: c.epoch, Changed: c.stamps.of(t.id, t.head.Version)}
 }
 
 // reached returns the objects that the tails refer to.
@@ -269,7 +271,7 @@ func (c *catalog) load(by *incarnation, e commit.Load) {
 	c.counts[LoadedTables] += len(e.Tables)
 	fail := func() { by.step(commit.Loaded{Load: e, Failed: true}) }
 	c.call(p, callTimeout, p.host.noCatalog || p.host.hung, fail, func(*request) func() {
-		reply := commit.Loaded{Load: e, GroupSnapshot: table.GroupSnapshot{Head: c.groups[e.Group].head}, LastSwap: c.stamps.ofGroup[e.Group]}
+		reply := commit.Loaded{Load: e, GroupSnapshot: table.GroupSnapshot{Head: c.groups[e.Group].head, Lane: c.groups[e.Group].lane}, LastSwap: c.stamps.ofGroup[e.Group]}
 		for _, asked := range e.Tables {
 			switch t := c.table(asked.Table); {
 			case t.noLoads:
@@ -313,6 +315,7 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.counts[LateSwaps]++
 		}
 		refusal := c.Bug.onSwap(s, c.view.ID, g.head).Check(c.view.ID, g.head, c.epoch)
+		refusal = cmp.Or(refusal, s.CheckLane(g.lane, c.stamps.lastSwap()))
 		noted := c.restarts.noted
 		if refusal == table.NotRefused && noted > look.survived {
 			refusal = table.StoreRestarted
@@ -321,12 +324,14 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.counts[NamesTaken]++
 		} else if refusal == table.NotRefused {
 			c.land(by, s)
+		} else if refusal == table.LaneMoved {
+			c.counts[LanesMoved]++
 		} else {
 			c.tracef("the catalog refuses %s's swap %d of group %d: %s", p.host.name, s.Head().Sequence, s.Group, refusal)
 			c.counts[Refusals]++
 			c.counts[Refusals+Counter(refusal)]++
 		}
-		reply := commit.Swapped{Swap: s, Refusal: refusal, Head: g.head, Missing: look.missing, LastSwap: c.stamps.ofGroup[s.Group]}
+		reply := commit.Swapped{Swap: s, Refusal: refusal, Head: g.head, Lane: g.lane, Missing: look.missing, LastSwap: c.stamps.lastSwap()}
 		return func() {
 			if refusal != table.NotRefused {
 				p.restartsSeen = noted
@@ -347,7 +352,9 @@ func (c *catalog) land(by *incarnation, s *table.Swap) {
 		t, r := c.table(v.Table), v.Record
 		c.tracef("the catalog takes %s's version %d of %s", by.process.host.name, r.Version, t.name)
 		c.watch.onVersion(t, s, v)
-		c.counts[Versions]++
+		if c.counts[Versions]++; r.Anchor != 0 {
+			c.counts[Foreseen]++
+		}
 		t.head, t.records = r.Head(), append(t.records, *r)
 		if v.Root != nil {
 			t.root = *v.Root

@@ -340,18 +340,25 @@ func (t *attempt) noteStall(now time.Duration) {
 	h.stall, table.stall = max(h.stall, t.waited(now)), max(table.stall, t.waited(now))
 }
 
-func (c *clients) onCommitting(a *machine.Attempt) {
+func (c *clients) onNumbered(a *machine.Attempt) {
 	t := a.Caller.(*attempt)
+	if t.id == a.Write.Attempt {
+		return
+	}
 	if c.attempts[t.id] == t { // It has been uploaded again, so its earlier entry must never land.
 		c.watch.onAnswer(t, commit.Result{Outcome: commit.NotWritten})
 		c.counts[UploadedAgain]++
 		earlier := *t
 		earlier.outcome, c.attempts[t.id] = commit.NotWritten, &earlier
 	}
-	if t.rows != nil {
+	t.id, c.attempts[a.Write.Attempt] = a.Write.Attempt, t
+}
+
+func (c *clients) onCommitting(a *machine.Attempt) {
+	t := a.Caller.(*attempt)
+	if c.onNumbered(a); t.rows != nil && t.landedIn == 0 {
 		t.object = c.store.objects[a.Write.File.Object]
 	}
-	t.id, c.attempts[a.Write.Attempt] = a.Write.Attempt, t
 	if !t.inquiry {
 		t.object.named++
 	}

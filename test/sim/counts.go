@@ -71,6 +71,9 @@ const (
 	TooLate // attempts that began so long ago that their table may have forgotten their name
 	// FailedLooks comes only with Options.Restarts.
 	FailedLooks
+	Foreseen   // versions
+	Lanes      // times that some were opened
+	LanesMoved // swaps that were refused for that
 	counters
 )
 
@@ -84,6 +87,7 @@ var counterNames = [counters]string{
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
+	"foreseen", "lanes", "lanes-moved",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -279,10 +280,14 @@ func (p *process) carryOut(effect machine.Effect) {
 	switch e := effect.(type) {
 	case *machine.Attempt:
 		if e.Err != nil {
-			e.Result.Outcome = commit.NotWritten
+			e.Result.Outcome = cmp.Or(e.Result.Outcome, commit.NotWritten)
 		}
 		p.clients.answer(e.Caller.(*attempt), e.Result)
 		p.checkStamp(e)
+	case machine.Described:
+		p.clients.onNumbered(e.Attempt)
+	case machine.OpenLanes:
+		p.catalog.openLanes(p, e)
 	case machine.Committing:
 		for _, a := range e.Attempts {
 			p.clients.onCommitting(a)

@@ -38,7 +38,7 @@ func (p *process) checkStamp(a *machine.Attempt) {
 	if p.TrustCatalog || !landed || kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable {
 		return
 	}
-	if swap := p.stamps.ofTable[a.Table][a.Result.Version-1]; swap > p.stamps.durable {
+	if swap := p.anchorOf(p.catalog.table(a.Table), a.Result.Version); swap > p.stamps.durable {
 		p.violate(Stamped, "%s acknowledges the swap at %d, and the store knows only of %d", p.host.name, swap, p.stamps.durable)
 	}
 }

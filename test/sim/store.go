@@ -108,7 +108,7 @@ func (s *store) put(p *process, epoch table.Epoch, body []byte, done func(key st
 }
 
 func (s *store) putStamped(p *process, epoch table.Epoch, stamp int64, body []byte, done func(key string)) *object {
-	o := &object{key: table.PackPrefixOf(epoch) + strconv.Itoa(len(s.objects)), epoch: epoch, by: p.host, bytes: body, restarts: s.restarts.noted}
+	o := &object{key: table.PackPrefix + table.Position{Epoch: epoch, Revision: s.stamps.revision}.String() + "-" + strconv.Itoa(len(s.objects)), epoch: epoch, by: p.host, bytes: body, restarts: s.restarts.noted}
 	if stamp != 0 {
 		o.key = table.Stamped(o.key, stamp)
 	}

@@ -131,7 +131,7 @@ func (w *watch) checkRows(write *table.Write) {
 	switch {
 	case attempt == nil:
 		w.violate(ExactlyOnce, "a swap has %+v, which no one sent", write)
-	case o == nil || !o.durable || o != attempt.object:
+	case o == nil || !o.durable || o != attempt.object && !o.describes(write):
 		w.violate(Readable, "attempt %v is in a swap, and its pack %q is not durable", attempt.id, f.Object)
 	case f.Offset+f.Length > int64(len(o.bytes)) || !bytes.Equal(o.bytes[f.Offset:][:f.Length], attempt.rows) ||
 		f.Checksum != table.Checksum(attempt.rows):
@@ -247,6 +247,9 @@ func (w *watch) checkChange(t *history, s table.Version) {
 
 func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 	attempt := w.clients.attempts[landing.Attempt]
+	if attempt != nil && attempt.rows != nil { // A convoy may land it from another pack than the one that its origin hears of.
+		attempt.object = w.store.objects[landing.File.Object]
+	}
 	switch {
 	case attempt == nil || attempt.write.table != t || attempt.write.name != landing.Name || attempt.digest != landing.Digest ||
 		r.Change != attempt.write.change && r.Kind != table.Append && r.Change.Removal == nil:
@@ -506,6 +509,8 @@ func describe(v any) string {
 		return text
 	case *machine.Attempt:
 		return fmt.Sprintf("Attempt %v of %v at %d, %d bytes: %+v %v", e.Write.Attempt, e.Write.Name, e.Table, len(e.Rows), e.Result, e.Err)
+	case machine.Described:
+		return "Described " + describe(e.Attempt)
 	case machine.Committing:
 		return fmt.Sprintf("Committing %d", len(e.Attempts))
 	case upload.Put:

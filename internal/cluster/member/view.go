@@ -40,6 +40,7 @@ const (
 	BrokenLink   Reason = "its link to one member is broken"
 	Outnumbered  Reason = "more nodes were cut off from the members than were members"
 	SmallerSide  Reason = "it was on the smaller side of a cut"
+	NoReplayAck  Reason = "it did not acknowledge the claim of a node that replayed the last packs"
 	OldFormat    Reason = "it was not running when the cluster was raised from format 3"
 )
 
@@ -167,4 +168,20 @@ func (v View) Migrated(by string) View {
 	next := v.without(all, by)
 	next.Format = table.OldestFormat
 	return next
+}
+
+// Issuing returns the next view, whose Issued is a new incarnation for a replay.
+func (v View) Issuing() View {
+	next := v.without(nil, "")
+	next.Issued++
+	return next
+}
+
+// WithoutSilent returns the next view, less some members that have not acknowledged a replay's claim.
+func (v View) WithoutSilent(silent []table.Incarnation, by string) View {
+	verdicts := map[table.Incarnation]Reason{}
+	for _, m := range silent {
+		verdicts[m] = NoReplayAck
+	}
+	return v.without(verdicts, by)
 }

@@ -1120,6 +1120,9 @@ type Record struct {
 	Change          *Change                `protobuf:"bytes,10,opt,name=change,proto3" json:"change,omitempty"`
 	RejectsReceived int64                  `protobuf:"varint,14,opt,name=rejects_received,json=rejectsReceived,proto3" json:"rejects_received,omitempty"`
 	RejectsHeld     int64                  `protobuf:"varint,15,opt,name=rejects_held,json=rejectsHeld,proto3" json:"rejects_held,omitempty"`
+	Cursor          *Cursor                `protobuf:"bytes,11,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	MadeIn          uint64                 `protobuf:"varint,12,opt,name=made_in,json=madeIn,proto3" json:"made_in,omitempty"`
+	Anchor          int64                  `protobuf:"varint,13,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1238,6 +1241,217 @@ func (x *Record) GetRejectsHeld() int64 {
 	return 0
 }
 
+func (x *Record) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *Record) GetMadeIn() uint64 {
+	if x != nil {
+		return x.MadeIn
+	}
+	return 0
+}
+
+func (x *Record) GetAnchor() int64 {
+	if x != nil {
+		return x.Anchor
+	}
+	return 0
+}
+
+// How far a table has got in a lane.
+type Cursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoredIn    uint64                 `protobuf:"varint,1,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
+	Lane          int64                  `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
+	Convoy        uint64                 `protobuf:"varint,3,opt,name=convoy,proto3" json:"convoy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cursor) Reset() {
+	*x = Cursor{}
+	mi := &file_table_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cursor) ProtoMessage() {}
+
+func (x *Cursor) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Cursor) GetRestoredIn() uint64 {
+	if x != nil {
+		return x.RestoredIn
+	}
+	return 0
+}
+
+func (x *Cursor) GetLane() int64 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Cursor) GetConvoy() uint64 {
+	if x != nil {
+		return x.Convoy
+	}
+	return 0
+}
+
+type Convoy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Cursor        *Cursor                `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Entries       [][]byte               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"` // each a CommitMessage.Entry
+	Offsets       []int64                `protobuf:"varint,5,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	Start         int64                  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Convoy) Reset() {
+	*x = Convoy{}
+	mi := &file_table_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Convoy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Convoy) ProtoMessage() {}
+
+func (x *Convoy) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Convoy.ProtoReflect.Descriptor instead.
+func (*Convoy) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Convoy) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Convoy) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *Convoy) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Convoy) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Convoy) GetOffsets() []int64 {
+	if x != nil {
+		return x.Offsets
+	}
+	return nil
+}
+
+func (x *Convoy) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+// What a pack with convoys begins with.
+type PackIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Convoys       []*Convoy              `protobuf:"bytes,1,rep,name=convoys,proto3" json:"convoys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackIndex) Reset() {
+	*x = PackIndex{}
+	mi := &file_table_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackIndex) ProtoMessage() {}
+
+func (x *PackIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackIndex.ProtoReflect.Descriptor instead.
+func (*PackIndex) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PackIndex) GetConvoys() []*Convoy {
+	if x != nil {
+		return x.Convoys
+	}
+	return nil
+}
+
 // One unbroken life of the catalog.
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1250,7 +1464,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1476,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1489,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{11}
+	return file_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *History) GetRestoredIn() uint64 {
@@ -1309,7 +1523,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1535,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1548,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12}
+	return file_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lineage) GetForks() []*Lineage_Fork {
@@ -1358,7 +1572,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1584,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1654,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1666,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1722,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[17]
+	mi := &file_table_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1734,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[17]
+	mi := &file_table_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1788,7 @@ type Lineage_Fork struct {
 
 func (x *Lineage_Fork) Reset() {
 	*x = Lineage_Fork{}
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1800,7 @@ func (x *Lineage_Fork) String() string {
 func (*Lineage_Fork) ProtoMessage() {}
 
 func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1813,7 @@ func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Fork.ProtoReflect.Descriptor instead.
 func (*Lineage_Fork) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12, 0}
+	return file_table_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Lineage_Fork) GetHistory() *History {
@@ -1748,7 +1962,7 @@ const file_table_proto_rawDesc = "" +
 	"\bmanifest\x18\x02 \x01(\tR\bmanifest\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1a\n" +
 	"\bunerased\x18\x04 \x01(\x04R\bunerasedB\x06\n" +
-	"\x04kind\"\x8c\x03\n" +
+	"\x04kind\"\xe8\x03\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
@@ -1763,7 +1977,24 @@ const file_table_proto_rawDesc = "" +
 	"\x06change\x18\n" +
 	" \x01(\v2\x11.turntable.ChangeR\x06change\x12)\n" +
 	"\x10rejects_received\x18\x0e \x01(\x03R\x0frejectsReceived\x12!\n" +
-	"\frejects_held\x18\x0f \x01(\x03R\vrejectsHeldJ\x06\b\xe8\a\x10\xe9\a\"Z\n" +
+	"\frejects_held\x18\x0f \x01(\x03R\vrejectsHeld\x12)\n" +
+	"\x06cursor\x18\v \x01(\v2\x11.turntable.CursorR\x06cursor\x12\x17\n" +
+	"\amade_in\x18\f \x01(\x04R\x06madeIn\x12\x16\n" +
+	"\x06anchor\x18\r \x01(\x03R\x06anchorJ\x06\b\xe8\a\x10\xe9\a\"U\n" +
+	"\x06Cursor\x12\x1f\n" +
+	"\vrestored_in\x18\x01 \x01(\x04R\n" +
+	"restoredIn\x12\x12\n" +
+	"\x04lane\x18\x02 \x01(\x03R\x04lane\x12\x16\n" +
+	"\x06convoy\x18\x03 \x01(\x04R\x06convoy\"\xa7\x01\n" +
+	"\x06Convoy\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12)\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x11.turntable.CursorR\x06cursor\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x18\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\x12\x18\n" +
+	"\aoffsets\x18\x05 \x03(\x03R\aoffsets\x12\x14\n" +
+	"\x05start\x18\x06 \x01(\x03R\x05start\"8\n" +
+	"\tPackIndex\x12+\n" +
+	"\aconvoys\x18\x01 \x03(\v2\x11.turntable.ConvoyR\aconvoys\"Z\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vrestored_in\x18\x01 \x01(\x04R\n" +
 	"restoredIn\x12\x16\n" +
@@ -1787,7 +2018,7 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
@@ -1800,14 +2031,17 @@ var file_table_proto_goTypes = []any{
 	(*Write)(nil),             // 8: turntable.Write
 	(*Change)(nil),            // 9: turntable.Change
 	(*Record)(nil),            // 10: turntable.Record
-	(*History)(nil),           // 11: turntable.History
-	(*Lineage)(nil),           // 12: turntable.Lineage
-	nil,                       // 13: turntable.Annotations.PropertiesEntry
-	nil,                       // 14: turntable.Annotations.CommentsEntry
-	(*Change_Alteration)(nil), // 15: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 16: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 17: turntable.Change.Checkpoint
-	(*Lineage_Fork)(nil),      // 18: turntable.Lineage.Fork
+	(*Cursor)(nil),            // 11: turntable.Cursor
+	(*Convoy)(nil),            // 12: turntable.Convoy
+	(*PackIndex)(nil),         // 13: turntable.PackIndex
+	(*History)(nil),           // 14: turntable.History
+	(*Lineage)(nil),           // 15: turntable.Lineage
+	nil,                       // 16: turntable.Annotations.PropertiesEntry
+	nil,                       // 17: turntable.Annotations.CommentsEntry
+	(*Change_Alteration)(nil), // 18: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 19: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 20: turntable.Change.Checkpoint
+	(*Lineage_Fork)(nil),      // 21: turntable.Lineage.Fork
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
@@ -1816,39 +2050,42 @@ var file_table_proto_depIdxs = []int32{
 	4,  // 3: turntable.Root.intake:type_name -> turntable.Intake
 	5,  // 4: turntable.Root.annotations:type_name -> turntable.Annotations
 	2,  // 5: turntable.Intake.renamed:type_name -> turntable.Column
-	13, // 6: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	14, // 7: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	16, // 6: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	17, // 7: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
 	6,  // 8: turntable.Removal.rule:type_name -> turntable.Retention
 	2,  // 9: turntable.Change.add_column:type_name -> turntable.Column
-	17, // 10: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	20, // 10: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
 	7,  // 11: turntable.Change.delete:type_name -> turntable.Removal
 	7,  // 12: turntable.Change.expire:type_name -> turntable.Removal
 	6,  // 13: turntable.Change.set_retention:type_name -> turntable.Retention
 	7,  // 14: turntable.Change.update:type_name -> turntable.Removal
-	15, // 15: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	15, // 16: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	15, // 17: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	15, // 18: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	15, // 19: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	15, // 20: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	15, // 21: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	15, // 22: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	16, // 23: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	18, // 15: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	18, // 16: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	18, // 17: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	18, // 18: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	18, // 19: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	18, // 20: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	18, // 21: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	18, // 22: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	19, // 23: turntable.Change.edit_table:type_name -> turntable.Change.Edit
 	0,  // 24: turntable.Record.ticket:type_name -> turntable.Ticket
 	8,  // 25: turntable.Record.writes:type_name -> turntable.Write
 	9,  // 26: turntable.Record.change:type_name -> turntable.Change
-	18, // 27: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
-	2,  // 28: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 29: turntable.Change.Alteration.was:type_name -> turntable.Column
-	9,  // 30: turntable.Change.Edit.steps:type_name -> turntable.Change
-	5,  // 31: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	5,  // 32: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	11, // 33: turntable.Lineage.Fork.history:type_name -> turntable.History
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	11, // 27: turntable.Record.cursor:type_name -> turntable.Cursor
+	11, // 28: turntable.Convoy.cursor:type_name -> turntable.Cursor
+	12, // 29: turntable.PackIndex.convoys:type_name -> turntable.Convoy
+	21, // 30: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 31: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 32: turntable.Change.Alteration.was:type_name -> turntable.Column
+	9,  // 33: turntable.Change.Edit.steps:type_name -> turntable.Change
+	5,  // 34: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	5,  // 35: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	14, // 36: turntable.Lineage.Fork.history:type_name -> turntable.History
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -1879,7 +2116,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

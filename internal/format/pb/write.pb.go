@@ -41,10 +41,19 @@ type UploadMessage struct {
 	Requests uint64 `protobuf:"varint,9,opt,name=requests,proto3" json:"requests,omitempty"`
 	// In a request, from format 4 on: the incarnation origin asks that the pack be stamped with this
 	// revision or a later one, and be of this epoch or a later one.
-	Origin        uint64   `protobuf:"varint,10,opt,name=origin,proto3" json:"origin,omitempty"`
-	Stamp         int64    `protobuf:"varint,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	StampEpoch    uint64   `protobuf:"varint,12,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
-	History       *History `protobuf:"bytes,13,opt,name=history,proto3" json:"history,omitempty"` // that has the stamp's revision
+	Origin     uint64   `protobuf:"varint,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	Stamp      int64    `protobuf:"varint,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	StampEpoch uint64   `protobuf:"varint,12,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
+	History    *History `protobuf:"bytes,13,opt,name=history,proto3" json:"history,omitempty"` // that has the stamp's revision
+	// In a request, from format 5 on: descriptions[i], unless it is empty, lets ids[i] ride in a convoy of tables[i].
+	Tables       []uint64 `protobuf:"varint,14,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	Descriptions [][]byte `protobuf:"bytes,15,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
+	JoinStamped  bool     `protobuf:"varint,16,opt,name=join_stamped,json=joinStamped,proto3" json:"join_stamped,omitempty"` // the store has a stamp that follows the origin's join
+	// In an answer: relayed[i] says that ids[i] is in a convoy.
+	Relayed []bool `protobuf:"varint,17,rep,packed,name=relayed,proto3" json:"relayed,omitempty"`
+	// A stamp without gaps that the uploader has confirmed in history, after the restore in the epoch restored_in.
+	Confirmed     int64  `protobuf:"varint,18,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	RestoredIn    uint64 `protobuf:"varint,19,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +172,48 @@ func (x *UploadMessage) GetHistory() *History {
 	return nil
 }
 
+func (x *UploadMessage) GetTables() []uint64 {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *UploadMessage) GetDescriptions() [][]byte {
+	if x != nil {
+		return x.Descriptions
+	}
+	return nil
+}
+
+func (x *UploadMessage) GetJoinStamped() bool {
+	if x != nil {
+		return x.JoinStamped
+	}
+	return false
+}
+
+func (x *UploadMessage) GetRelayed() []bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
+func (x *UploadMessage) GetConfirmed() int64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *UploadMessage) GetRestoredIn() uint64 {
+	if x != nil {
+		return x.RestoredIn
+	}
+	return 0
+}
+
 type CommitMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -175,6 +226,8 @@ type CommitMessage struct {
 	//	*CommitMessage_Forward_
 	//	*CommitMessage_Results_
 	//	*CommitMessage_Backlog_
+	//	*CommitMessage_Relay_
+	//	*CommitMessage_LaneOver
 	Kind isCommitMessage_Kind `protobuf_oneof:"kind"`
 	// From format 4 on: the catalog's revision at the last swap that the sender knows of.
 	LastSwap      int64    `protobuf:"varint,11,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
@@ -286,6 +339,24 @@ func (x *CommitMessage) GetBacklog() *CommitMessage_Backlog {
 	return nil
 }
 
+func (x *CommitMessage) GetRelay() *CommitMessage_Relay {
+	if x != nil {
+		if x, ok := x.Kind.(*CommitMessage_Relay_); ok {
+			return x.Relay
+		}
+	}
+	return nil
+}
+
+func (x *CommitMessage) GetLaneOver() *Cursor {
+	if x != nil {
+		if x, ok := x.Kind.(*CommitMessage_LaneOver); ok {
+			return x.LaneOver
+		}
+	}
+	return nil
+}
+
 func (x *CommitMessage) GetLastSwap() int64 {
 	if x != nil {
 		return x.LastSwap
@@ -324,6 +395,14 @@ type CommitMessage_Backlog_ struct {
 	Backlog *CommitMessage_Backlog `protobuf:"bytes,9,opt,name=backlog,proto3,oneof"`
 }
 
+type CommitMessage_Relay_ struct {
+	Relay *CommitMessage_Relay `protobuf:"bytes,13,opt,name=relay,proto3,oneof"`
+}
+
+type CommitMessage_LaneOver struct {
+	LaneOver *Cursor `protobuf:"bytes,14,opt,name=lane_over,json=laneOver,proto3,oneof"`
+}
+
 func (*CommitMessage_Claim) isCommitMessage_Kind() {}
 
 func (*CommitMessage_Ack_) isCommitMessage_Kind() {}
@@ -333,6 +412,10 @@ func (*CommitMessage_Forward_) isCommitMessage_Kind() {}
 func (*CommitMessage_Results_) isCommitMessage_Kind() {}
 
 func (*CommitMessage_Backlog_) isCommitMessage_Kind() {}
+
+func (*CommitMessage_Relay_) isCommitMessage_Kind() {}
+
+func (*CommitMessage_LaneOver) isCommitMessage_Kind() {}
 
 // FitnessMessage is repeated to every member while the sender is not fit for any role.
 type FitnessMessage struct {
@@ -600,6 +683,8 @@ type CommitMessage_Entry struct {
 	ByConditions  bool                   `protobuf:"varint,70,opt,name=by_conditions,json=byConditions,proto3" json:"by_conditions,omitempty"`
 	SearchedBelow int64                  `protobuf:"varint,71,opt,name=searched_below,json=searchedBelow,proto3" json:"searched_below,omitempty"`
 	Hold          int64                  `protobuf:"varint,72,opt,name=hold,proto3" json:"hold,omitempty"` // nanoseconds
+	Fields        int32                  `protobuf:"varint,8,opt,name=fields,proto3" json:"fields,omitempty"`
+	Relayed       bool                   `protobuf:"varint,9,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,19 +810,94 @@ func (x *CommitMessage_Entry) GetHold() int64 {
 	return 0
 }
 
-// The three lists have one item for each attempt of the receiver's.
+func (x *CommitMessage_Entry) GetFields() int32 {
+	if x != nil {
+		return x.Fields
+	}
+	return 0
+}
+
+func (x *CommitMessage_Entry) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
+}
+
+type CommitMessage_Relay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Convoys       []*Convoy              `protobuf:"bytes,2,rep,name=convoys,proto3" json:"convoys,omitempty"`
+	Patience      int64                  `protobuf:"varint,3,opt,name=patience,proto3" json:"patience,omitempty"` // nanoseconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitMessage_Relay) Reset() {
+	*x = CommitMessage_Relay{}
+	mi := &file_write_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitMessage_Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitMessage_Relay) ProtoMessage() {}
+
+func (x *CommitMessage_Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_write_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitMessage_Relay.ProtoReflect.Descriptor instead.
+func (*CommitMessage_Relay) Descriptor() ([]byte, []int) {
+	return file_write_proto_rawDescGZIP(), []int{1, 3}
+}
+
+func (x *CommitMessage_Relay) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *CommitMessage_Relay) GetConvoys() []*Convoy {
+	if x != nil {
+		return x.Convoys
+	}
+	return nil
+}
+
+func (x *CommitMessage_Relay) GetPatience() int64 {
+	if x != nil {
+		return x.Patience
+	}
+	return 0
+}
+
+// The lists have one item for each attempt of the receiver's.
 type CommitMessage_Results struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serials       []uint64               `protobuf:"varint,1,rep,packed,name=serials,proto3" json:"serials,omitempty"`
 	Outcomes      []uint32               `protobuf:"varint,2,rep,packed,name=outcomes,proto3" json:"outcomes,omitempty"`
 	Versions      []uint64               `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Anchors       []int64                `protobuf:"varint,4,rep,packed,name=anchors,proto3" json:"anchors,omitempty"` // may end early
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitMessage_Results) Reset() {
 	*x = CommitMessage_Results{}
-	mi := &file_write_proto_msgTypes[7]
+	mi := &file_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +909,7 @@ func (x *CommitMessage_Results) String() string {
 func (*CommitMessage_Results) ProtoMessage() {}
 
 func (x *CommitMessage_Results) ProtoReflect() protoreflect.Message {
-	mi := &file_write_proto_msgTypes[7]
+	mi := &file_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +922,7 @@ func (x *CommitMessage_Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMessage_Results.ProtoReflect.Descriptor instead.
 func (*CommitMessage_Results) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 3}
+	return file_write_proto_rawDescGZIP(), []int{1, 4}
 }
 
 func (x *CommitMessage_Results) GetSerials() []uint64 {
@@ -786,6 +946,13 @@ func (x *CommitMessage_Results) GetVersions() []uint64 {
 	return nil
 }
 
+func (x *CommitMessage_Results) GetAnchors() []int64 {
+	if x != nil {
+		return x.Anchors
+	}
+	return nil
+}
+
 type CommitMessage_Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []uint64               `protobuf:"varint,1,rep,packed,name=tables,proto3" json:"tables,omitempty"`
@@ -795,7 +962,7 @@ type CommitMessage_Backlog struct {
 
 func (x *CommitMessage_Backlog) Reset() {
 	*x = CommitMessage_Backlog{}
-	mi := &file_write_proto_msgTypes[8]
+	mi := &file_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +974,7 @@ func (x *CommitMessage_Backlog) String() string {
 func (*CommitMessage_Backlog) ProtoMessage() {}
 
 func (x *CommitMessage_Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_write_proto_msgTypes[8]
+	mi := &file_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +987,7 @@ func (x *CommitMessage_Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMessage_Backlog.ProtoReflect.Descriptor instead.
 func (*CommitMessage_Backlog) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 4}
+	return file_write_proto_rawDescGZIP(), []int{1, 5}
 }
 
 func (x *CommitMessage_Backlog) GetTables() []uint64 {
@@ -834,7 +1001,7 @@ var File_write_proto protoreflect.FileDescriptor
 
 const file_write_proto_rawDesc = "" +
 	"\n" +
-	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xcc\x02\n" +
+	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\x84\x04\n" +
 	"\rUploadMessage\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
@@ -849,8 +1016,14 @@ const file_write_proto_rawDesc = "" +
 	"\x05stamp\x18\v \x01(\x03R\x05stamp\x12\x1f\n" +
 	"\vstamp_epoch\x18\f \x01(\x04R\n" +
 	"stampEpoch\x12,\n" +
-	"\ahistory\x18\r \x01(\v2\x12.turntable.HistoryR\ahistoryJ\x04\b\x04\x10\x05\"\xba\n" +
-	"\n" +
+	"\ahistory\x18\r \x01(\v2\x12.turntable.HistoryR\ahistory\x12\x16\n" +
+	"\x06tables\x18\x0e \x03(\x04R\x06tables\x12\"\n" +
+	"\fdescriptions\x18\x0f \x03(\fR\fdescriptions\x12!\n" +
+	"\fjoin_stamped\x18\x10 \x01(\bR\vjoinStamped\x12\x18\n" +
+	"\arelayed\x18\x11 \x03(\bR\arelayed\x12\x1c\n" +
+	"\tconfirmed\x18\x12 \x01(\x03R\tconfirmed\x12\x1f\n" +
+	"\vrestored_in\x18\x13 \x01(\x04R\n" +
+	"restoredInJ\x04\b\x04\x10\x05\"\xda\f\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -859,7 +1032,9 @@ const file_write_proto_rawDesc = "" +
 	"\x03ack\x18\x05 \x01(\v2\x1c.turntable.CommitMessage.AckH\x00R\x03ack\x12<\n" +
 	"\aforward\x18\x06 \x01(\v2 .turntable.CommitMessage.ForwardH\x00R\aforward\x12<\n" +
 	"\aresults\x18\a \x01(\v2 .turntable.CommitMessage.ResultsH\x00R\aresults\x12<\n" +
-	"\abacklog\x18\t \x01(\v2 .turntable.CommitMessage.BacklogH\x00R\abacklog\x12\x1b\n" +
+	"\abacklog\x18\t \x01(\v2 .turntable.CommitMessage.BacklogH\x00R\abacklog\x126\n" +
+	"\x05relay\x18\r \x01(\v2\x1e.turntable.CommitMessage.RelayH\x00R\x05relay\x120\n" +
+	"\tlane_over\x18\x0e \x01(\v2\x11.turntable.CursorH\x00R\blaneOver\x12\x1b\n" +
 	"\tlast_swap\x18\v \x01(\x03R\blastSwap\x12,\n" +
 	"\ahistory\x18\f \x01(\v2\x12.turntable.HistoryR\ahistory\x1a\xbf\x01\n" +
 	"\x03Ack\x12)\n" +
@@ -872,7 +1047,7 @@ const file_write_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.turntable.CommitMessage.EntryR\aentries\x12\x1f\n" +
 	"\vholder_gone\x18\x03 \x01(\bR\n" +
-	"holderGone\x1a\xb6\x03\n" +
+	"holderGone\x1a\xe8\x03\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12&\n" +
 	"\x05write\x18\x02 \x01(\v2\x10.turntable.WriteR\x05write\x12)\n" +
@@ -889,11 +1064,18 @@ const file_write_proto_rawDesc = "" +
 	"\x05began\x18\x1d \x01(\x04R\x05began\x12#\n" +
 	"\rby_conditions\x18F \x01(\bR\fbyConditions\x12%\n" +
 	"\x0esearched_below\x18G \x01(\x03R\rsearchedBelow\x12\x12\n" +
-	"\x04hold\x18H \x01(\x03R\x04holdJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1a[\n" +
+	"\x04hold\x18H \x01(\x03R\x04hold\x12\x16\n" +
+	"\x06fields\x18\b \x01(\x05R\x06fields\x12\x18\n" +
+	"\arelayed\x18\t \x01(\bR\arelayedJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1ah\n" +
+	"\x05Relay\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\x12+\n" +
+	"\aconvoys\x18\x02 \x03(\v2\x11.turntable.ConvoyR\aconvoys\x12\x1a\n" +
+	"\bpatience\x18\x03 \x01(\x03R\bpatience\x1au\n" +
 	"\aResults\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\x04R\aserials\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\rR\boutcomes\x12\x1a\n" +
-	"\bversions\x18\x03 \x03(\x04R\bversions\x1a!\n" +
+	"\bversions\x18\x03 \x03(\x04R\bversions\x12\x18\n" +
+	"\aanchors\x18\x04 \x03(\x03R\aanchors\x1a!\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\x04R\x06tablesB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\tJ\x04\b\n" +
@@ -918,7 +1100,7 @@ func file_write_proto_rawDescGZIP() []byte {
 	return file_write_proto_rawDescData
 }
 
-var file_write_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_write_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_write_proto_goTypes = []any{
 	(*UploadMessage)(nil),         // 0: turntable.UploadMessage
 	(*CommitMessage)(nil),         // 1: turntable.CommitMessage
@@ -927,35 +1109,41 @@ var file_write_proto_goTypes = []any{
 	(*CommitMessage_Ack)(nil),     // 4: turntable.CommitMessage.Ack
 	(*CommitMessage_Forward)(nil), // 5: turntable.CommitMessage.Forward
 	(*CommitMessage_Entry)(nil),   // 6: turntable.CommitMessage.Entry
-	(*CommitMessage_Results)(nil), // 7: turntable.CommitMessage.Results
-	(*CommitMessage_Backlog)(nil), // 8: turntable.CommitMessage.Backlog
-	(*History)(nil),               // 9: turntable.History
-	(*Ticket)(nil),                // 10: turntable.Ticket
-	(*GroupHead)(nil),             // 11: turntable.GroupHead
-	(*Record)(nil),                // 12: turntable.Record
-	(*Write)(nil),                 // 13: turntable.Write
-	(*Change)(nil),                // 14: turntable.Change
+	(*CommitMessage_Relay)(nil),   // 7: turntable.CommitMessage.Relay
+	(*CommitMessage_Results)(nil), // 8: turntable.CommitMessage.Results
+	(*CommitMessage_Backlog)(nil), // 9: turntable.CommitMessage.Backlog
+	(*History)(nil),               // 10: turntable.History
+	(*Ticket)(nil),                // 11: turntable.Ticket
+	(*Cursor)(nil),                // 12: turntable.Cursor
+	(*GroupHead)(nil),             // 13: turntable.GroupHead
+	(*Record)(nil),                // 14: turntable.Record
+	(*Write)(nil),                 // 15: turntable.Write
+	(*Change)(nil),                // 16: turntable.Change
+	(*Convoy)(nil),                // 17: turntable.Convoy
 }
 var file_write_proto_depIdxs = []int32{
-	9,  // 0: turntable.UploadMessage.history:type_name -> turntable.History
-	10, // 1: turntable.CommitMessage.claim:type_name -> turntable.Ticket
+	10, // 0: turntable.UploadMessage.history:type_name -> turntable.History
+	11, // 1: turntable.CommitMessage.claim:type_name -> turntable.Ticket
 	4,  // 2: turntable.CommitMessage.ack:type_name -> turntable.CommitMessage.Ack
 	5,  // 3: turntable.CommitMessage.forward:type_name -> turntable.CommitMessage.Forward
-	7,  // 4: turntable.CommitMessage.results:type_name -> turntable.CommitMessage.Results
-	8,  // 5: turntable.CommitMessage.backlog:type_name -> turntable.CommitMessage.Backlog
-	9,  // 6: turntable.CommitMessage.history:type_name -> turntable.History
-	10, // 7: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
-	11, // 8: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
-	12, // 9: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
-	6,  // 10: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
-	13, // 11: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
-	14, // 12: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
-	13, // 13: turntable.CommitMessage.Entry.parts:type_name -> turntable.Write
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 4: turntable.CommitMessage.results:type_name -> turntable.CommitMessage.Results
+	9,  // 5: turntable.CommitMessage.backlog:type_name -> turntable.CommitMessage.Backlog
+	7,  // 6: turntable.CommitMessage.relay:type_name -> turntable.CommitMessage.Relay
+	12, // 7: turntable.CommitMessage.lane_over:type_name -> turntable.Cursor
+	10, // 8: turntable.CommitMessage.history:type_name -> turntable.History
+	11, // 9: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
+	13, // 10: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
+	14, // 11: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
+	6,  // 12: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
+	15, // 13: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
+	16, // 14: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
+	15, // 15: turntable.CommitMessage.Entry.parts:type_name -> turntable.Write
+	17, // 16: turntable.CommitMessage.Relay.convoys:type_name -> turntable.Convoy
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_write_proto_init() }
@@ -970,6 +1158,8 @@ func file_write_proto_init() {
 		(*CommitMessage_Forward_)(nil),
 		(*CommitMessage_Results_)(nil),
 		(*CommitMessage_Backlog_)(nil),
+		(*CommitMessage_Relay_)(nil),
+		(*CommitMessage_LaneOver)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -977,7 +1167,7 @@ func file_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_write_proto_rawDesc), len(file_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

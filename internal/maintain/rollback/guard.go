@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -63,6 +64,10 @@ type Guard struct {
 	Migrate func(context.Context) error
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
+	// Self, if set, returns the node's incarnation, or 0 while it is no member.
+	Self func() table.Incarnation
+	// Archive, if set, is the node's own, which a replay then warms.
+	Archive *archive.Archive
 	// Stamps says that acknowledgments wait for stamps, without which CheckLastObjects would take a lost pack for an old store.
 	Stamps bool
 	Log    *slog.Logger

@@ -21,7 +21,7 @@ func (g *Guard) beginHistory(ctx context.Context, before catalog.Standing) error
 		return nil
 	}
 	// A full catalog takes no history, and needs nodes to free it.
-	if err := g.Catalog.BeginHistory(ctx, before); !catalog.IsFull(err) {
+	if err := g.recover(ctx, before); !catalog.IsFull(err) || before.Claim.By != 0 {
 		return err
 	}
 	return nil

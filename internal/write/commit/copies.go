@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -42,6 +43,8 @@ type copies struct {
 	unbroken uint64
 	// known is the highest sequence number that it has heard of.
 	known uint64
+	// opened is as table.Swap.Lane, and revision is the catalog's at the last swap of any group, as far as this node knows.
+	opened, revision int64
 	// swapping keeps head still while a swap that builds on it may land.
 	swapping bool
 	// readEpoch was read together with a head that is no newer than known. So a write that is in
@@ -67,6 +70,14 @@ type tableCopy struct {
 	root  table.Root
 	index index
 	used  time.Duration
+
+	// These are of the head's record. anchor is 0 if there is none, and otherwise the revision whose stamp makes the head outlive the catalog.
+	kind   table.Kind
+	madeIn table.Epoch
+	cursor table.Cursor
+	anchor int64
+	// passed is the last convoy that this node has disbanded.
+	passed table.Cursor
 
 	// The copy is the table as of the group's swap asOf, or a later one, if it is valid. It is of no use
 	// if that is below missed, which is the newest swap that it should have been given and could not.
@@ -168,6 +179,7 @@ func (c *copies) onLoaded(e *Loaded) {
 		c.restUntil = c.now + member.TickInterval
 	} else {
 		c.observe(e.Head, e.Load.Stamp)
+		c.opened, c.revision = max(c.opened, e.Lane), max(c.revision, e.LastSwap)
 	}
 	for _, asked := range e.Load.Tables {
 		t := c.tables[asked.Table]
@@ -211,13 +223,13 @@ func (c *copies) observe(h table.GroupHead, stamp uint64) {
 	}
 }
 
-// apply takes the swap after the group's head, which is known to have landed.
-func (c *copies) apply(s *table.Swap) {
+// apply takes the swap after the group's head, which is known to have landed by a revision.
+func (c *copies) apply(s *table.Swap, revision int64) {
 	assert(s.Parent == c.head && !c.swapping, "swaps are applied in order")
 	c.head = s.Head()
 	c.known = max(c.known, c.head.Sequence)
 	for _, v := range s.Versions {
-		if t := c.tables[v.Table]; t != nil && !t.advance(v.Record) {
+		if t := c.tables[v.Table]; t != nil && !t.advance(v.Record, revision) {
 			t.missed = c.head.Sequence // A load in flight may have been served before this swap.
 		}
 	}
@@ -231,24 +243,33 @@ func (t *tableCopy) adopt(s *table.Snapshot, x *index) {
 			x = indexOf(s)
 		}
 		t.head, t.root, t.index = s.Head, s.Root, *x
+		if t.anchor = 0; len(s.Tail) > 0 {
+			t.noteHead(&s.Tail[len(s.Tail)-1], s.Changed)
+		}
 	}
 	for i := range s.Tail {
-		t.advance(&s.Tail[i])
+		t.advance(&s.Tail[i], s.Changed)
 	}
 	assert(t.head.Version >= s.Head.Version, "a load leaves no gap")
 }
 
-// advance applies a record that is known to have landed, if it is the next one. It reports whether
+// advance applies a record that is known to have landed by a revision, if it is the next one. It reports whether
 // the copy then has that record.
-func (t *tableCopy) advance(r *table.Record) bool {
+func (t *tableCopy) advance(r *table.Record, revision int64) bool {
 	if t.root.Schema != nil && r.Version == t.head.Version+1 {
 		t.head = r.Head()
+		t.noteHead(r, revision)
 		if root, err := t.root.Apply(r.Change); err == nil {
 			t.root = root
 		}
 		t.index.remember(r)
 	}
 	return t.head.Version >= r.Version
+}
+
+// noteHead takes the head's record. If that has been restored, its anchor may count in another catalog's revisions.
+func (t *tableCopy) noteHead(r *table.Record, revision int64) {
+	t.kind, t.madeIn, t.cursor, t.anchor = r.Kind, r.MadeIn, r.Cursor, min(cmp.Or(r.Anchor, revision), revision)
 }
 
 func (c *copies) onNamesLoaded(e NamesLoaded) {

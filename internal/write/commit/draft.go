@@ -1,7 +1,9 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -19,6 +21,11 @@ type version struct {
 	table   *tableCopy
 	change  table.Change
 	entries []*waiting
+	convoy  *convoy // if its entries are one
+}
+
+func appendTo(t *tableCopy) version {
+	return version{table: t, change: table.Change{Kind: table.Append}}
 }
 
 // draft chooses what goes into one swap. An entry or a table that has to wait holds up no other.
@@ -32,15 +39,19 @@ type draft struct {
 	holds   holds
 	maySwap bool
 	naming  bool
+	crowded bool // the last draft was full
 
 	versions []version
 	results  []Result
 	// passedOver: an entry waits for a draft of the other sort. unchecked: one waits for the group's head to be read.
 	passedOver, unchecked bool
+	// again, unless it is 0, is when an entry that waits for a convoy stops doing so.
+	again time.Duration
 
 	operations, bytes int
 	// These are of the table at hand: the names that are in the swap, and the versions after its removals.
 	names          map[table.Name]bool
+	foreseen       []version
 	writes, change version
 	// outdated is its removals that wait for a hold, and go back to their origins once they have one.
 	outdated []*waiting
@@ -54,7 +65,7 @@ func (d *draft) full() bool {
 func (d *draft) fill() {
 	order, reached := d.queue.order, 0
 	for ; reached < len(order) && !d.full(); reached++ {
-		if q := order[reached]; len(q.ready) > 0 {
+		if q := order[reached]; len(q.ready)+len(q.convoys) > 0 {
 			d.fillFrom(q, d.copies.get(q.id))
 		}
 	}
@@ -63,7 +74,7 @@ func (d *draft) fill() {
 	}
 }
 
-// fillFrom makes a version of each of a table's removals, one of its writes, and then one of a change.
+// fillFrom makes a version of each of a table's removals and convoys, one of its other writes, and then one of a change.
 // The change lands last, because the others were judged against the root from before it.
 func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 	if !d.copies.usable(t) {
@@ -71,8 +82,8 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 	}
 	j := &judge{env: d.copies.env, tableCopy: t, readEpoch: d.copies.readEpoch}
 	clear(d.names)
-	d.outdated = nil
-	d.writes, d.change = version{table: t, change: table.Change{Kind: table.Append}}, version{table: t}
+	d.outdated, d.foreseen, d.writes, d.change = nil, d.foreseen[:0], appendTo(t), version{table: t}
+	d.fillFromConvoys(q, j)
 	for _, w := range q.ready {
 		for next := w.state == ready; next && !d.full() && d.consider(q, j, w) && w.Write.Name.Kind == table.ByStream; {
 			w = q.early[table.StreamName(w.Write.Name.Key, w.Write.End())]
@@ -85,7 +96,7 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 		d.holds.begin(d.outdated)
 		d.unchecked = true // The answer to this swap, or else to a check, brings the draft that sends them back.
 	}
-	for _, v := range []version{d.writes, d.change} {
+	for _, v := range append(d.foreseen, d.writes, d.change) {
 		if len(v.entries) > 0 {
 			d.versions = append(d.versions, v)
 		}
@@ -106,7 +117,8 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	}
 	switch r := j.rule(w); {
 	case r.action == admit:
-		return d.maySwap && d.add(j, w, r.change)
+		awaitsRelay := w.Relayed && d.waitUntil(w.arrived+relayWait)
+		return d.maySwap && !awaitsRelay && d.add(j, w, r.change)
 	case w.state == parked:
 	case r.action == postpone:
 	case r.outcome == Outdated && w.Hold > 0 && !d.holds.isFor(w):
@@ -134,7 +146,7 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 	switch {
 	case removal != nil:
-		d.versions = append(d.versions, version{j.tableCopy, *removal, []*waiting{w}})
+		d.versions = append(d.versions, version{table: j.tableCopy, change: *removal, entries: []*waiting{w}})
 		d.operations, d.bytes = d.operations+1, d.bytes+removalBytes(removal.Removal)+len(removal.Removal.Marker)
 	case w.Change.Kind == table.Append:
 		n := len(d.writes.entries)
@@ -158,32 +170,47 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 	return true
 }
 
+// record returns the version's record. base says when and by whom it is made.
+func (v *version) record(parent table.Head, base table.Record) *table.Record {
+	r := &base
+	r.Kind, r.Change, r.Writes = v.change.Kind, v.change, make([]table.Write, 0, len(v.entries))
+	for _, w := range v.entries {
+		r.Writes, r.Epoch = append(append(r.Writes, w.Write), w.Parts...), max(r.Epoch, w.Epoch)
+	}
+	r.Follow(parent)
+	if r.Kind == table.SetRetention && !r.Change.Retention.IsZero() {
+		// Only here is it known which rows come before the rule.
+		for _, content := range table.Contents {
+			r.Change.Retention.NextRow[content] = parent.Of(content).NextRow
+		}
+	}
+	return r
+}
+
 // swap returns the transaction that makes the draft's versions.
 func (d *draft) swap(ticket table.Ticket) *table.Swap {
 	c := d.copies
 	s := &table.Swap{
-		Group: c.group, View: c.view.ID, Parent: c.head, Ticket: ticket,
+		Group: c.group, View: c.view.ID, Parent: c.head, Ticket: ticket, Lane: c.opened,
 		Versions: make([]table.Version, len(d.versions)), Oldest: d.versions[0].entries[0].Epoch,
 	}
 	for i, v := range d.versions {
-		r := &table.Record{
-			Kind: v.change.Kind, Change: v.change, Time: c.wall, Ticket: ticket, Node: c.Name, Epoch: c.epoch,
-			Writes: make([]table.Write, 0, len(v.entries)), Future: c.view.Format.Future(),
-		}
-		for _, w := range v.entries {
-			r.Writes = append(append(r.Writes, w.Write), w.Parts...)
-			r.Epoch, s.Oldest = max(r.Epoch, w.Epoch), min(s.Oldest, w.Epoch)
-		}
-		parent := v.table.head
+		parent, cursor, anchor := v.table.head, v.table.cursor.Or(table.Cursor{Lane: c.lane()}), v.table.anchor
 		if i > 0 && d.versions[i-1].table == v.table {
-			parent = s.Versions[i-1].Record.Head()
+			before := s.Versions[i-1].Record
+			parent, cursor, anchor = before.Head(), before.Cursor, before.Anchor // After an anchor, the swap's other versions are anchors too.
 		}
-		r.Follow(parent)
-		if r.Kind == table.SetRetention && !r.Change.Retention.IsZero() {
-			// Only here is it known which rows come before the rule.
-			for _, content := range table.Contents {
-				r.Change.Retention.NextRow[content] = parent.Of(content).NextRow
-			}
+		base := table.Record{Time: c.wall, Ticket: ticket, Node: c.Name, Epoch: c.epoch, Future: c.view.Format.Future()}
+		switch {
+		case v.convoy != nil:
+			reach := v.convoy.revision + table.ReplayReach(c.Groups)
+			base.Time, base.Cursor, base.MadeIn, base.Anchor, s.Reach = v.convoy.time, v.convoy.cursor, c.epoch, anchor, min(cmp.Or(s.Reach, reach), reach)
+		case c.view.Format.Allows(table.FormatLanes):
+			base.Cursor, base.MadeIn = cursor.Or(v.table.passed), c.epoch
+		}
+		r := v.record(parent, base)
+		for _, w := range v.entries {
+			s.Oldest = min(s.Oldest, w.Epoch)
 		}
 		s.Versions[i] = table.Version{Table: v.table.id, Record: r}
 		if r.Kind != table.Append && v.change.Removal == nil {

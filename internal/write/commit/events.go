@@ -21,8 +21,14 @@ type (
 	// Wake comes at the time that Machine.Next returned.
 	Wake struct{}
 	// Submit asks for durable writes, or changes, to be committed. Each gets one Result.
-	// Their serial numbers must rise, from one Submit to the next as well.
+	// No serial number may be used twice.
 	Submit struct{ Entries []Entry }
+	// Relay hands on some convoys that have become durable in one pack. They get no Result here.
+	Relay struct {
+		Convoys []table.Convoy
+		// Patience is how long they should wait for an earlier convoy.
+		Patience time.Duration
+	}
 	// ViewChanged brings a newer view. If this node is not in it, it is fenced.
 	ViewChanged struct {
 		ID      uint64
@@ -67,6 +73,7 @@ type (
 		Unknown bool
 		Refusal table.Refusal
 		Head    table.GroupHead // as a refused swap found it
+		Lane    int64           // likewise
 		// Missing is the objects that the store may have lost in a restart. If there are any, no copy of the swap can land.
 		Missing []string
 		// LastSwap is as in Message.
@@ -82,6 +89,7 @@ type (
 func (Tick) event()           {}
 func (Wake) event()           {}
 func (Submit) event()         {}
+func (Relay) event()          {}
 func (Message) event()        {}
 func (ViewChanged) event()    {}
 func (QuorumChanged) event()  {}
@@ -124,6 +132,11 @@ type (
 	Swap struct{ *table.Swap }
 	// TrialSwap sends a swap that can only be refused; see trial.go.
 	TrialSwap struct{ Asked time.Duration }
+	// LaneEnded says that a lane in which this node has relayed convoys is no longer its group's.
+	LaneEnded struct {
+		Group table.Group
+		Lane  table.Lane
+	}
 	// Answer ends some of the attempts that were submitted.
 	Answer struct{ Results []Result }
 )
@@ -134,6 +147,7 @@ func (LoadNames) effect() {}
 func (Lookup) effect()    {}
 func (Swap) effect()      {}
 func (TrialSwap) effect() {}
+func (LaneEnded) effect() {}
 func (Answer) effect()    {}
 
 // Entry is one thing to commit: a write, or a change with a write that has no rows.
@@ -151,6 +165,8 @@ type Entry struct {
 	// LastField, unless it is 0, is that root's too. The write had fields without a column's
 	// name, so it is stale once a column is added. Like the generation, it only rises.
 	LastField table.FieldID
+	// Fields is that root's LastField in any case. A catalog that has gone back may give those ids to other columns.
+	Fields table.FieldID
 	// Inquiry marks a write that never lands, and only asks whether its name has.
 	Inquiry bool
 	// ResumesBefore lets a stream's write land in any place, if the stream has had no write in this
@@ -163,6 +179,10 @@ type Entry struct {
 	Hold time.Duration
 	// Waited is how much of its deadline the write has spent in earlier packs. It stays on its origin.
 	Waited time.Duration
+	// InLane says that it has been described to an uploader, and so may land without being forwarded. It stays on its origin too.
+	InLane bool
+	// Relayed says that its uploader has put it into a convoy, and sent that to the holder.
+	Relayed bool
 }
 
 // LengthensTail reports whether a table whose tail is too long must do without the entry.
@@ -204,4 +224,6 @@ type Result struct {
 	Attempt table.Attempt
 	Outcome Outcome
 	Version uint64 // for Landed and Duplicate
+	// Anchor, unless it is 0, is a revision whose stamp makes the outcome outlive the catalog. Otherwise that takes the stamp of the last swap.
+	Anchor int64
 }

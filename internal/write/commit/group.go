@@ -103,7 +103,7 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 		g.onClaim(from, msg.Ticket)
 	case Ack:
 		if s := msg.Swap; s != nil && g.flight == nil && s.Parent == g.copies.head {
-			g.copies.apply(s)
+			g.copies.apply(s, msg.LastSwap)
 		}
 		g.copies.known = max(g.copies.known, msg.Sequence)
 		g.turns.tell(g.turns.OnAck(from, msg.Ticket))
@@ -114,6 +114,13 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 		if needsLoad := g.enqueue(from, msg.Entries); g.flight != nil && !needsLoad && !msg.HolderGone {
 			return // This is most messages, and the swap's answer is what they wait for.
 		}
+	case Convoys:
+		if needsLoad := g.onRelay(from, msg.Relay); g.flight != nil && !needsLoad {
+			return
+		}
+	case LaneOver:
+		g.emit(LaneEnded{g.id, msg.Lane})
+		return
 	case Results:
 		g.outbox.hear(from, msg.Results)
 	case Backlog:
@@ -239,7 +246,7 @@ func (g *group) keepsClassicTurn() bool {
 func (g *group) needsTurn() bool {
 	return slices.ContainsFunc(g.queue.order, func(q *tableQueue) bool {
 		t := g.copies.get(q.id)
-		return q.size > 0 && len(q.ready) > 0 && g.now >= t.restUntil && (t.index.complete() || !t.loadingNames)
+		return q.size > 0 && len(q.ready)+len(q.convoys) > 0 && g.now >= t.restUntil && (t.index.complete() || !t.loadingNames)
 	})
 }
 

@@ -22,6 +22,9 @@ type holder struct {
 	landed *table.Swap
 	// swapTime is how long the quicker swaps take. gathered, unless it is 0, is when the next may go.
 	swapTime, gathered time.Duration
+	// again, unless it is 0, is when an entry that the last draft left waiting has waited enough. crowded says that that draft was full.
+	again   time.Duration
+	crowded bool
 	// badView is a view in which a swap was refused because a newer one exists.
 	badView uint64
 	// namingDue says that the next draft is for a change of a name. Two are never in a row while anything else waits.
@@ -61,7 +64,9 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 		// Most of the work of judging it can be done now, while the previous swap is in flight.
 		t.index.ruleOut(e.Write.Name, &w.own)
 		repeated = !g.queue.add(w) || repeated
-		g.gathered = cmp.Or(g.gathered, g.now+g.swapTime/gatherShare)
+		if !e.Relayed { // A relay brings all of a pack's writes at once.
+			g.gathered = cmp.Or(g.gathered, g.now+g.swapTime/gatherShare)
+		}
 	}
 	// These would wait as long on any other node. An answer keeps their origin from taking the turn for them.
 	serving := g.turns.holding() && g.membership == active && g.roles.fit(g.Self) && g.catalogWait() < member.StuckAfter
@@ -100,13 +105,13 @@ func (g *group) serve() {
 // next one may be far off. If this node may swap, it also returns the draft of that swap.
 func (g *group) choose(maySwap bool) draft {
 	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: g.names}
-	d.holds = g.holds
+	d.holds, d.crowded = g.holds, g.crowded
 	d.fill()
 	if len(d.versions) == 0 && d.passedOver { // It is still empty, so it can be of the other sort.
 		d.naming, d.passedOver = !d.naming, false
 		d.fill()
 	}
-	g.namingDue = !d.naming && d.passedOver
+	g.namingDue, g.crowded, g.again = !d.naming && d.passedOver, !d.naming && d.full(), d.again
 	g.queue.tidy()
 	g.conclude(d.results)
 	return d
@@ -134,14 +139,11 @@ func (g *group) load(check bool) {
 
 func (g *group) onLookedUp(e LookedUp) {
 	if w := g.queue.entries[e.Lookup.Attempt]; w != nil && w.state == lookingUp {
-		about := &w.own
-		if e.Lookup.Name != w.Write.Name {
-			about = &w.end
-		}
 		if e.Failed {
+			w.convoy = nil
 			g.queue.tables[w.Table].park(w)
 		} else {
-			*about = archived{e.Lookup.Through, e.Landing}
+			*w.about(e.Lookup.Name) = archived{e.Lookup.Through, e.Landing}
 			g.queue.restore(w)
 		}
 	}
@@ -180,24 +182,25 @@ func (g *group) onSwapped(e Swapped) {
 	}
 	g.flight, g.copies.swapping = nil, false
 	g.swapTime = min(g.since(f.asked), g.swapTime+g.swapTime/gatherShare+time.Millisecond)
+	g.copies.opened, g.copies.revision = max(g.copies.opened, e.Lane), max(g.copies.revision, e.LastSwap)
 	g.turns.trial.prove()
 	g.turns.tell(g.turns.EndSwap())
 	if e.Refusal == table.NotRefused {
-		g.onLanded(f)
+		g.onLanded(f, e.LastSwap)
 	} else {
 		g.onRefused(f, e)
 	}
 	g.advance()
 }
 
-func (g *group) onLanded(f *flight) {
-	g.copies.apply(f.Swap)
+func (g *group) onLanded(f *flight, revision int64) {
+	g.copies.apply(f.Swap, revision)
 	g.copies.observe(f.Head(), f.stamp)
 	var results []Result
 	for i, v := range f.versions {
-		number := f.Versions[i].Record.Version
+		number, anchor := f.Versions[i].Record.Version, f.Versions[i].Record.Anchor
 		for _, w := range v.entries {
-			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number})
+			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number, Anchor: cmp.Or(anchor, revision)})
 			g.queue.drop(w)
 			g.holds.release(w)
 		}

@@ -36,6 +36,8 @@ func refuse(o Outcome) ruling { return ruling{action: answer, outcome: o} }
 
 // judge rules on one table's entries, for one swap. It changes nothing but what the entries
 // remember of the archive, and the table's reservation for a removal. Its copy must be usable.
+//
+// A replay's judge has no env. It goes only by the table and the entry, and so admits all that a holder's does.
 type judge struct {
 	*env
 	*tableCopy
@@ -46,6 +48,8 @@ type judge struct {
 	ends     map[string]table.Place
 	removals int
 	removing table.RowSet
+	// foreseen is how many writes their convoys have.
+	foreseen int
 	// updating says that one of them is an update, and replacing which rows those remove.
 	updating  bool
 	replacing table.RowSet
@@ -59,14 +63,11 @@ func (j *judge) rule(w *waiting) ruling {
 	if r := j.onRepeat(w); r.action != admit {
 		return r
 	}
+	if r := j.onMoment(w); r.action != admit {
+		return r
+	}
 	switch {
-	case w.Epoch+table.NameEpochs/2 <= j.epoch:
-		return refuse(Unknown) // It is so old that, had it landed, its name might be forgotten.
-	case w.Epoch.ClosedAt(j.readEpoch) || !j.alive(w.Write.Attempt.Origin):
-		return refuse(NotWritten)
-	case w.Epoch.ClosedAt(j.epoch):
-		return ruling{action: reload} // It would get the whole swap refused.
-	case max(w.Generation, w.Change.Generation) > j.root.Generation:
+	case max(w.Generation, w.Change.Generation) > j.root.Generation || w.Fields > j.root.LastField:
 		return ruling{action: block} // Its sender has seen a newer root than ours.
 	case j.mayHaveForgotten(w):
 		return refuse(Forgotten)
@@ -78,6 +79,22 @@ func (j *judge) rule(w *waiting) ruling {
 		return j.onRemoval(w)
 	}
 	return j.onChange(w)
+}
+
+func (j *judge) replaying() bool { return j.env == nil }
+
+// onMoment admits an entry that the present view and epoch allow.
+func (j *judge) onMoment(w *waiting) ruling {
+	switch {
+	case j.replaying():
+	case w.Epoch+table.NameEpochs/2 <= j.epoch:
+		return refuse(Unknown) // It is so old that, had it landed, its name might be forgotten.
+	case w.Epoch.ClosedAt(j.readEpoch) || !j.alive(w.Write.Attempt.Origin):
+		return refuse(NotWritten)
+	case w.Epoch.ClosedAt(j.epoch):
+		return ruling{action: reload} // It would get the whole swap refused.
+	}
+	return ruling{}
 }
 
 // mayHaveForgotten reports whether the dedup index may have lost the entry's name since its request began.
@@ -140,7 +157,7 @@ func (j *judge) onAppend(w *waiting) ruling {
 	switch {
 	case w.Generation < j.root.Generation || w.LastField != 0 && w.LastField < j.root.LastField:
 		return refuse(Stale)
-	case j.tailIsFull(j.MaxTail, 0) || w.Write.Name.Kind == table.ByStream && !j.inOrder(w):
+	case !j.replaying() && j.tailIsFull(j.MaxTail, j.foreseen), w.Write.Name.Kind == table.ByStream && !j.inOrder(w):
 		return ruling{action: block}
 	}
 	return ruling{}
@@ -183,7 +200,7 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	switch _, end := asked.Rows.Bounds(); {
 	case asked.Seen > j.head.Version || end > j.head.Of(asked.Content).NextRow || asked.Large != (w.Write.File.Length > 0):
 		return refuse(Invalid)
-	case j.tailIsFull(j.MaxTail, j.removals+1+len(w.Parts)):
+	case j.tailIsFull(j.MaxTail, j.foreseen+j.removals+1+len(w.Parts)):
 		return ruling{action: block} // The table's writes have been promised the last place in its tail.
 	case !j.index.removals.reserve(w, j.now):
 		return ruling{action: block}

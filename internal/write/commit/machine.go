@@ -12,10 +12,12 @@
 //   - turns.go has its claims. roles.go says who should claim, and trial.go who may.
 //   - queue.go has the writes that wait for its next swap, and lookups.go their reads of the store.
 //   - copies.go has what it knows of each table.
+//   - convoys.go has the queue's writes that are to land together, in their lane's order.
 //   - holds.go has the tables whose writes wait for a delete.
 //   - backlog.go has the tables that take no more writes.
 //
 // judge.go decides about one write, given its table's copy, and draft.go fills a swap with those that pass.
+// replay.go uses both to make again the versions that a catalog has forgotten.
 //
 // One Machine serves one incarnation. Once fenced it only settles the writes that it had
 // taken; the node joins again with a new one.
@@ -133,6 +135,8 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		} else {
 			m.submit(e.Entries)
 		}
+	case Relay:
+		m.each(func(g *group) { g.relay(e) })
 	case Message:
 		if int(e.Group) < m.Groups && m.membership != fenced && e.From != m.Self && m.alive(e.From) {
 			m.groups[e.Group].receive(e.From, &e)
@@ -180,8 +184,11 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 func (m *Machine) Next() time.Duration {
 	next := time.Duration(math.MaxInt64)
 	for i := range m.groups {
-		if g := &m.groups[i]; g.flight == nil && g.gathered > m.now {
-			next = min(next, g.gathered)
+		g := &m.groups[i]
+		for _, at := range [...]time.Duration{g.gathered, g.again} {
+			if g.flight == nil && at > m.now {
+				next = min(next, at)
+			}
 		}
 	}
 	return next
@@ -200,7 +207,7 @@ func (m *Machine) submit(entries []Entry) {
 		switch id := e.Table.Group(m.Groups); {
 		case m.membership != active:
 			m.answers = append(m.answers, Result{Attempt: e.Write.Attempt, Outcome: NotWritten})
-		case e.LengthensTail() && m.Backlogged(e.Table):
+		case e.LengthensTail() && !e.InLane && m.Backlogged(e.Table):
 			m.answers = append(m.answers, Result{Attempt: e.Write.Attempt, Outcome: Backlogged})
 		default:
 			taken[id] = append(taken[id], m.groups[id].outbox.add(e))

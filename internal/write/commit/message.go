@@ -35,6 +35,8 @@ type Message struct {
 	HolderGone bool
 	Results    []Result   // Results
 	Tables     []table.ID // Backlog, in order
+	Relay      Relay      // Convoys
+	Lane       table.Lane // LaneOver
 }
 
 // MessageKind is the type of a Message.
@@ -50,6 +52,10 @@ const (
 	Results
 	// Backlog names all the group's tables whose tails are too long.
 	Backlog
+	// Convoys relays some of the sender's convoys to the holder.
+	Convoys
+	// LaneOver answers that, if their lane has ended.
+	LaneOver
 )
 
 // Proto returns m's form on the wire.
@@ -67,6 +73,9 @@ func (m *Message) Proto() *pb.CommitMessage {
 		results := &pb.CommitMessage_Results{Serials: make([]uint64, n), Outcomes: make([]uint32, n), Versions: make([]uint64, n)}
 		for i, r := range m.Results {
 			results.Serials[i], results.Outcomes[i], results.Versions[i] = r.Attempt.Serial, uint32(r.Outcome), r.Version
+			if r.Anchor != 0 {
+				results.Anchors = append(append(results.Anchors, make([]int64, i-len(results.Anchors))...), r.Anchor)
+			}
 		}
 		p.Kind = &pb.CommitMessage_Results_{Results: results}
 	case Backlog:
@@ -75,6 +84,10 @@ func (m *Message) Proto() *pb.CommitMessage {
 			backlog.Tables = append(backlog.Tables, uint64(id))
 		}
 		p.Kind = &pb.CommitMessage_Backlog_{Backlog: backlog}
+	case Convoys:
+		p.Kind = &pb.CommitMessage_Relay_{Relay: m.Relay.proto()}
+	case LaneOver:
+		p.Kind = &pb.CommitMessage_LaneOver{LaneOver: table.Cursor{Lane: m.Lane}.Proto()}
 	}
 	return p
 }
@@ -98,16 +111,28 @@ func (m *Message) forwardProto() *pb.CommitMessage_Forward {
 	}, len(m.Entries))
 	for i := range m.Entries {
 		e, entry := &m.Entries[i], &parts[i].entry
-		entry.Table, entry.Write, entry.Change = uint64(e.Table), &parts[i].write, e.Change.Proto()
-		entry.Epoch, entry.ResumesBefore, p.Entries[i] = uint64(e.Epoch), e.ResumesBefore, entry
-		entry.Generation, entry.LastField, entry.Inquiry = e.Generation, int32(e.LastField), e.Inquiry
-		entry.Began = uint64(e.Began)
-		entry.ByConditions, entry.SearchedBelow, entry.Hold = e.ByConditions, int64(e.SearchedBelow), int64(e.Hold)
-		e.Write.FillProto(entry.Write, &p.Objects)
-		for j := range e.Parts {
-			entry.Parts = append(entry.Parts, new(pb.Write))
-			e.Parts[j].FillProto(entry.Parts[j], &p.Objects)
-		}
+		entry.Write, p.Entries[i] = &parts[i].write, entry
+		e.fillProto(entry, &p.Objects)
+	}
+	return p
+}
+
+// fillProto is table.Write.FillProto for an entry. p must have a Write.
+func (e *Entry) fillProto(p *pb.CommitMessage_Entry, objects *[]string) {
+	p.Table, p.Change, p.Epoch, p.Began, p.ResumesBefore = uint64(e.Table), e.Change.Proto(), uint64(e.Epoch), uint64(e.Began), e.ResumesBefore
+	p.Generation, p.LastField, p.Fields, p.Inquiry, p.Relayed = e.Generation, int32(e.LastField), int32(e.Fields), e.Inquiry, e.Relayed
+	p.ByConditions, p.SearchedBelow, p.Hold = e.ByConditions, int64(e.SearchedBelow), int64(e.Hold)
+	e.Write.FillProto(p.Write, objects)
+	for j := range e.Parts {
+		p.Parts = append(p.Parts, new(pb.Write))
+		e.Parts[j].FillProto(p.Parts[j], objects)
+	}
+}
+
+func (r *Relay) proto() *pb.CommitMessage_Relay {
+	p := &pb.CommitMessage_Relay{Convoys: make([]*pb.Convoy, len(r.Convoys)), Patience: int64(r.Patience)}
+	for i := range r.Convoys {
+		p.Object, p.Convoys[i] = r.Convoys[i].Object, r.Convoys[i].Proto()
 	}
 	return p
 }
@@ -128,6 +153,11 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 		m.Kind, err = Forward, m.readForward(kind.Forward)
 	case *pb.CommitMessage_Results_:
 		m.Kind, err = Results, m.readResults(kind.Results)
+	case *pb.CommitMessage_Relay_:
+		m.Kind, m.Relay.Patience = Convoys, time.Duration(kind.Relay.Patience)
+		m.Relay.Convoys, err = table.ConvoysFromProto(kind.Relay.Convoys, kind.Relay.Object)
+	case *pb.CommitMessage_LaneOver:
+		m.Kind, m.Lane = LaneOver, table.CursorFromProto(kind.LaneOver).Lane
 	case *pb.CommitMessage_Backlog_:
 		m.Kind = Backlog
 		for _, id := range kind.Backlog.Tables {
@@ -164,23 +194,25 @@ func (m *Message) readAck(p *pb.CommitMessage_Ack) (err error) {
 func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 	m.Entries, m.HolderGone = make([]Entry, len(p.Entries)), p.HolderGone
 	for i, entry := range p.Entries {
-		e := &m.Entries[i]
-		e.Table, e.Epoch, e.ResumesBefore = table.ID(entry.Table), table.Epoch(entry.Epoch), entry.ResumesBefore
-		e.Generation, e.LastField, e.Inquiry = entry.Generation, table.FieldID(entry.LastField), entry.Inquiry
-		e.Began = table.Epoch(entry.Began)
-		e.ByConditions, e.SearchedBelow, e.Hold = entry.ByConditions, table.RowID(entry.SearchedBelow), time.Duration(entry.Hold)
-		var changeErr error
-		e.Write, err = table.WriteFromProto(entry.Write, p.Objects)
-		for _, stored := range entry.Parts {
-			part, partErr := table.WriteFromProto(stored, p.Objects)
-			e.Parts, err = append(e.Parts, part), cmp.Or(err, partErr)
-		}
-		e.Change, changeErr = table.ChangeFromProto(entry.Change)
-		if err != nil || changeErr != nil {
-			return cmp.Or(err, changeErr)
+		if m.Entries[i], err = entryFromProto(entry, p.Objects); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func entryFromProto(p *pb.CommitMessage_Entry, objects []string) (e Entry, err error) {
+	e.Table, e.Epoch, e.Began, e.ResumesBefore = table.ID(p.Table), table.Epoch(p.Epoch), table.Epoch(p.Began), p.ResumesBefore
+	e.Generation, e.LastField, e.Fields, e.Inquiry, e.Relayed = p.Generation, table.FieldID(p.LastField), table.FieldID(p.Fields), p.Inquiry, p.Relayed
+	e.ByConditions, e.SearchedBelow, e.Hold = p.ByConditions, table.RowID(p.SearchedBelow), time.Duration(p.Hold)
+	var changeErr error
+	e.Write, err = table.WriteFromProto(p.Write, objects)
+	for _, stored := range p.Parts {
+		part, partErr := table.WriteFromProto(stored, objects)
+		e.Parts, err = append(e.Parts, part), cmp.Or(err, partErr)
+	}
+	e.Change, changeErr = table.ChangeFromProto(p.Change)
+	return e, cmp.Or(err, changeErr)
 }
 
 func (m *Message) readResults(p *pb.CommitMessage_Results) error {
@@ -192,6 +224,9 @@ func (m *Message) readResults(p *pb.CommitMessage_Results) error {
 		m.Results[i] = Result{Attempt: table.Attempt{Origin: m.To, Serial: serial}, Outcome: Unknown, Version: p.Versions[i]}
 		if o := p.Outcomes[i]; o > 0 && o < uint32(outcomes) {
 			m.Results[i].Outcome = Outcome(o)
+		}
+		if i < len(p.Anchors) {
+			m.Results[i].Anchor = p.Anchors[i]
 		}
 	}
 	return nil

@@ -44,7 +44,7 @@ type attemptState uint8
 const (
 	// unexposed: the entry has been nowhere but in this machine's queue, so it cannot land.
 	unexposed attemptState = iota
-	// exposed: it has been forwarded or swapped, so it may land without our hearing of it.
+	// exposed: it has been in a lane, forwarded or swapped, so it may land without our hearing of it.
 	exposed
 	// answered: its client has been told. This is final.
 	answered
@@ -62,11 +62,18 @@ type attempt struct {
 func (e *Entry) HasTimeLeft() bool { return e.Waited < writeDeadline-resendAfter }
 
 func (o *outbox) add(e *Entry) *attempt {
-	n := len(o.attempts)
-	assert(n == 0 || o.attempts[n-1].Write.Attempt.Serial < e.Write.Attempt.Serial, "serial numbers rise")
+	at, found := o.search(e.Write.Attempt.Serial)
+	assert(!found, "a serial number is used once")
 	a := &attempt{Entry: *e, began: o.now}
-	o.attempts, o.open = append(o.attempts, a), o.open+1
+	if e.InLane {
+		a.state = exposed
+	}
+	o.attempts, o.open = slices.Insert(o.attempts, at, a), o.open+1
 	return a
+}
+
+func (o *outbox) search(serial uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(o.attempts, serial, func(a *attempt, serial uint64) int { return cmp.Compare(a.Write.Attempt.Serial, serial) })
 }
 
 // direct says where attempts go from now on, and whether that node is only a successor.
@@ -113,9 +120,7 @@ func (o *outbox) find(id table.Attempt) *attempt {
 	if id.Origin != o.Self {
 		return nil
 	}
-	i, found := slices.BinarySearchFunc(o.attempts, id.Serial, func(a *attempt, serial uint64) int {
-		return cmp.Compare(a.Write.Attempt.Serial, serial)
-	})
+	i, found := o.search(id.Serial)
 	if !found || o.attempts[i].state == answered {
 		return nil
 	}

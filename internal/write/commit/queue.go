@@ -31,6 +31,8 @@ type tableQueue struct {
 	// early is the parked writes of streams, by name, so that one that overtook the write before it
 	// still gets into the same version.
 	early map[table.Name]*waiting
+	// convoys are in their lanes' order.
+	convoys []*convoy
 }
 
 type waitingState uint8
@@ -40,6 +42,8 @@ const (
 	ready waitingState = iota
 	// parked: likewise, but it is judged again only at the next tick or load, or behind its stream's write before it.
 	parked
+	// riding: it is in no list, and is judged with its convoy.
+	riding
 	// lookingUp: it is in no list, until the store has been asked about its name.
 	lookingUp
 	// swapping: it is in no list, but in a draft or in the swap in flight.
@@ -59,6 +63,15 @@ type waiting struct {
 	blocked bool
 	// own and end say what is known of its name, and of its stream's end.
 	own, end archived
+	convoy   *convoy // or nil
+}
+
+// about returns what is known of the entry's own name, or else of its stream's end.
+func (w *waiting) about(name table.Name) *archived {
+	if name == w.Write.Name {
+		return &w.own
+	}
+	return &w.end
 }
 
 // add reports whether there was room. A change always finds some: a checkpoint is what a full table needs most.
@@ -71,7 +84,9 @@ func (q *queue) add(w *waiting) bool {
 	if w.LengthensTail() && !hasRoom(t.size, len(q.entries), maxQueued) {
 		return false
 	}
-	q.entries[w.Write.Attempt], t.ready, t.size = w, append(t.ready, w), t.size+1
+	if q.entries[w.Write.Attempt], t.size = w, t.size+1; w.state == ready {
+		t.ready = append(t.ready, w)
+	}
 	return true
 }
 
@@ -88,8 +103,11 @@ func (t *tableQueue) park(w *waiting) {
 // restore takes back an entry that was in no list.
 func (q *queue) restore(w *waiting) {
 	assert(w.state == lookingUp || w.state == swapping, "an entry is in one list at most")
-	t := q.tables[w.Table]
-	w.state, t.ready = ready, append(t.ready, w)
+	if t := q.tables[w.Table]; w.convoy == nil {
+		w.state, t.ready = ready, append(t.ready, w)
+	} else {
+		w.state = riding
+	}
 }
 
 func (q *queue) drop(w *waiting) {

@@ -23,13 +23,14 @@ type Attempt struct {
 	Caller   any // for whoever submits it
 
 	Uploaded time.Duration // when it began to be committed
-	// Err, unless it is nil, says why the attempt never got that far. Otherwise Result is its answer.
+	// Err, unless it is nil, says why the attempt never got that far. Its Result then has an outcome only if that is unknown.
 	Err    error
 	Result commit.Result
 	// GapWait, unless it is zero, is how long the answer may still wait for the version log, which may have a gap in the attempt's table.
 	GapWait time.Duration
 
 	taken, sent table.Epoch // in which its first upload began, and its last
+	numbered    bool        // before that upload
 }
 
 // Event is one of the types below, or else an *Attempt, a peer's message (commit.Message, upload.Received,
@@ -52,6 +53,11 @@ type (
 		Confirm
 		Failed bool
 	}
+	// LanesOpened answers OpenLanes, which it repeats. Revision is 0 if it failed.
+	LanesOpened struct {
+		OpenLanes
+		Revision int64
+	}
 	// Returned answers Call.
 	Returned struct {
 		Session table.Incarnation
@@ -60,7 +66,7 @@ type (
 )
 
 // Effect is one of the types below, or else an *Attempt, upload.Put, upload.Send or upload.OverBudget.
-// Put, Probe, Confirm and Call get exactly one answer each, in bounded time.
+// Put, Probe, Confirm, OpenLanes and Call get exactly one answer each, in bounded time.
 type Effect any
 
 type (
@@ -75,6 +81,15 @@ type (
 		history table.History
 		stamps  stamps
 	}
+	// OpenLanes writes the lane keys of some groups in the catalog, which counts as a swap for stamps.
+	OpenLanes struct {
+		Groups []table.Group
+
+		history      table.History
+		self, issued table.Incarnation // as the view had them before
+	}
+	// Described tells of an attempt that has been numbered, and may from now on reach a holder in a convoy.
+	Described struct{ *Attempt }
 	// Call is a commit machine's request to the catalog or the store.
 	Call struct {
 		Session table.Incarnation
@@ -90,6 +105,6 @@ type (
 		To     []member.Member
 		Notice *Notice
 	}
-	// Committing tells of attempts whose objects are durable. It comes before any effect that has their entries.
+	// Committing tells of attempts whose objects are durable. It comes before any effect that has their entries, unless those are Described.
 	Committing struct{ Attempts []*Attempt }
 )

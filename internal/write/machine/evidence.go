@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 // A catalog may come back from a snapshot that lacks its last swaps, after every node that knew of them has
 // died. Only the store can then tell. So an attempt that has landed is acknowledged only once the store has an
 // object whose name is stamped with the revision of its swap, or of a later one. Package rollback looks for those.
+//
+// Most appends need only the stamp of an earlier swap, their table's anchor, which is stored already. See lanes.go.
 //
 // The stamp rides in the next pack. The origin asks for one by uploading no rows, so it is hedged and kept within
 // the budget like any write. Only the acknowledgment waits for that: the turn and the next swap know nothing of it.
@@ -49,8 +52,8 @@ type evidence struct {
 	// Of the stamps that are durable, it has asked the catalog to confirm those in confirming, in so many requests that are in flight.
 	durable, confirming, confirmed stamps
 	confirms                       int
-	lastDurable                    string // the object, which many results in a row share
-	waiting                        []unstamped
+	lastDurable                    string      // the object, which many results in a row share
+	waiting                        []unstamped // in the order of their swaps
 }
 
 // stamps is the highest of some stamps.
@@ -96,14 +99,19 @@ func (e *evidence) raiseStamp(epoch table.Epoch, swap int64) {
 // answer gives an attempt its result, unless that must wait for a stamp. No client waits for the versions that maintenance makes.
 func (m *Machine) answer(a *Attempt) {
 	e, kind := &m.evidence, a.Change.Kind
+	if forNow := a.Result.Outcome == commit.NotWritten || a.Result.Outcome == commit.Backlogged; forNow && a.InLane {
+		a.Result.Outcome = commit.Unknown // A replay would know nothing of the reason.
+	}
 	landed := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate
+	refusedInLane := a.InLane && a.Result.Outcome != commit.Unknown && a.Result.Outcome != commit.Forgotten
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
-	if !m.config.AwaitStamps || !landed || maintenance {
+	switch anchor := min(cmp.Or(a.Result.Anchor, e.swap), e.swap); {
+	case !m.config.AwaitStamps || maintenance, !landed && !refusedInLane:
 		m.emit(a)
-	} else if e.swap <= e.confirmed.logged {
-		m.release(unstamped{Attempt: a, swap: e.swap})
-	} else {
-		m.holdBack(a)
+	case anchor <= e.confirmed.logged:
+		m.release(unstamped{Attempt: a, swap: anchor})
+	default:
+		m.holdBack(a, anchor)
 	}
 }
 
@@ -124,15 +132,17 @@ func (m *Machine) stampOnly(a *Attempt) {
 	if e.swap, a.Result.Outcome = max(e.swap, a.Stamp), commit.Landed; a.Stamp <= has {
 		m.emit(a)
 	} else {
-		m.holdBack(a)
+		m.holdBack(a, e.swap)
 	}
 }
 
-func (m *Machine) holdBack(a *Attempt) {
+// holdBack has an attempt wait for the stamp of a swap.
+func (m *Machine) holdBack(a *Attempt, swap int64) {
 	e := &m.evidence
 	// The attempt's epoch was open when it landed, and only the open ones are searched for stamps.
-	e.raiseStamp(max(m.epoch, a.Epoch), e.swap)
-	e.waiting = append(e.waiting, unstamped{Attempt: a, swap: e.swap})
+	e.raiseStamp(max(m.epoch, a.Epoch), swap)
+	at, _ := slices.BinarySearchFunc(e.waiting, swap+1, func(u unstamped, after int64) int { return cmp.Compare(u.swap, after) })
+	e.waiting = slices.Insert(e.waiting, at, unstamped{Attempt: a, swap: swap})
 }
 
 // askForStamp makes one request for all the attempts that have landed in a step.
@@ -199,25 +209,36 @@ func (m *Machine) confirmStamps() {
 	if e.durable == e.confirming || e.confirms == maxConfirms {
 		return
 	}
-	for _, u := range e.waiting {
-		if u.swap > e.durable.stored { // as are all that follow
-			return
-		}
-		if e.durable.cover(u) && !e.confirming.cover(u) {
-			e.confirming, e.confirms = e.durable, e.confirms+1
-			m.emit(Confirm{m.History(), e.durable})
-			return
-		}
+	if e.awaitsConfirmation() || e.confirms == 0 && m.usesLanes() {
+		e.confirming, e.confirms = e.durable, e.confirms+1
+		m.emit(Confirm{m.History(), e.durable})
 	}
 }
 
-// onConfirmed acknowledges the attempts that the stamps cover.
-func (m *Machine) onConfirmed(c Confirmed) {
-	e := &m.evidence
-	if e.confirms--; c.Failed || c.history != m.History() {
-		return
+func (e *evidence) awaitsConfirmation() bool {
+	for _, u := range e.waiting {
+		if u.swap > e.durable.stored { // as are all that follow
+			break
+		}
+		if e.durable.cover(u) && !e.confirming.cover(u) {
+			return true
+		}
 	}
-	e.confirmed.add(c.stamps)
+	return false
+}
+
+func (m *Machine) onConfirmed(c Confirmed) {
+	if m.evidence.confirms--; !c.Failed && c.history == m.History() {
+		m.onEvident(c.stamps)
+	}
+}
+
+// onEvident acknowledges the attempts that some confirmed stamps cover.
+func (m *Machine) onEvident(s stamps) {
+	e := &m.evidence
+	e.durable.add(s)
+	e.confirming.add(s)
+	e.confirmed.add(s)
 	e.waiting = slices.DeleteFunc(e.waiting, func(u unstamped) bool {
 		if !e.confirmed.cover(u) {
 			return false

@@ -4,7 +4,7 @@
 //
 // A write is uploaded (package upload) and then committed (package commit). This package takes it
 // from one to the other, keeps a commit machine for each incarnation (sessions.go), holds an acknowledgment back until
-// the store has evidence of it (evidence.go), judges the store (store.go and reads.go), and works out which nodes are fit for a role (fitness.go).
+// the store has evidence of it (evidence.go), spares most writes that wait (lanes.go), judges the store (store.go and reads.go), and works out which nodes are fit for a role (fitness.go).
 package machine
 
 import (
@@ -65,6 +65,7 @@ type Machine struct {
 	fitness fitness
 
 	evidence evidence
+	lanes    lanes
 
 	// These are what settle last concluded.
 	refusal   error
@@ -77,6 +78,7 @@ type Machine struct {
 
 // New returns a machine that refuses writes until the node is a member and has reached the store.
 func New(c Config) *Machine {
+	c.Upload.Groups = c.Commit.Groups
 	return &Machine{
 		config: c, refusal: errNoMember,
 		uploads: upload.New(c.Upload), uploading: map[uint64]*Attempt{}, lastID: c.Random,
@@ -89,23 +91,30 @@ func New(c Config) *Machine {
 func (m *Machine) Step(now commit.Now, event Event) []Effect {
 	clear(m.effects)
 	m.now, m.effects = now, m.effects[:0]
+	m.uploads.SetWall(now.Wall)
 	switch e := event.(type) {
 	case *Attempt:
 		m.submit(e)
 	case upload.Received:
 		m.takeStamp(e.Message)
+		e.MayRide = m.believe(e)
 		m.stepUploads(e)
 	case commit.Wake:
 		m.stepUploads(upload.Wake{})
 		m.stepSessions(e)
 	case upload.Stored:
-		m.store.writes.ended(e.Object != "")
+		if m.store.writes.ended(e.Object != ""); m.usesLanes() {
+			m.onDurable(e.Object)
+		}
 		m.stepUploads(e)
 	case commit.Message:
 		m.receive(e)
 	case Confirmed:
 		m.onConfirmed(e)
+	case LanesOpened:
+		m.onLanesOpened(e)
 	case table.Lineage:
+		m.endLanes()
 		m.onLineage(e)
 	case Returned:
 		m.onReturned(e)
@@ -114,6 +123,8 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.settle()
 	}
 	m.uploadAgain()
+	m.useLanes()
+	m.trail()
 	m.askForStamp()
 	m.confirmStamps()
 	return m.effects
@@ -242,16 +253,17 @@ func (m *Machine) submit(a *Attempt) {
 		m.fail(a, m.refusal)
 	case m.current.Backlogged(a.Table):
 		a.Result.Outcome = commit.Backlogged
-		m.emit(a)
+		m.answer(a)
 	default:
 		m.lastID++
 		a.taken, a.sent = cmp.Or(a.taken, m.epoch), m.epoch
 		m.uploading[m.lastID] = a
-		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows})
+		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Table: a.Table, Description: m.describe(a)})
 	}
 }
 
 func (m *Machine) stepUploads(event upload.Event) {
+	var durable []upload.Durable
 	for _, effect := range m.uploads.Step(m.now.Monotonic, event) {
 		switch e := effect.(type) {
 		case upload.Put:
@@ -262,9 +274,20 @@ func (m *Machine) stepUploads(event upload.Event) {
 			m.commit(m.onUploaded(e.Results))
 		case upload.Send:
 			m.addStamp(e.Message)
+			m.vouch(e.Message)
 			m.emit(e)
 		case upload.OverBudget:
 			m.emit(e)
+		case upload.LaneWanted:
+			m.openLanes()
+		case upload.Durable:
+			durable = append(durable, e)
+		}
+	}
+	// This node's own attempts must be waiting by now, since it may be their holder too.
+	for _, e := range durable {
+		if s := m.current; s != nil {
+			m.stepSession(s, commit.Relay(e))
 		}
 	}
 }
@@ -280,9 +303,10 @@ func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
 			continue
 		}
 		delete(m.uploading, r.ID)
+		a.InLane, a.Relayed = a.InLane || r.Described, r.Relayed
 		// The epoch is the pack's, which another node may have named: garbage collection goes by that.
 		switch epoch, ok := table.EpochOf(r.Object); {
-		case ok && m.covers(a, epoch):
+		case ok && epoch <= a.lastEpoch():
 			a.Write.File.Object, a.Write.File.Offset, a.Epoch = r.Object, r.Offset, epoch
 			durable = append(durable, a)
 		case m.store.state(m.now.Monotonic) == throttled:
@@ -294,17 +318,15 @@ func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
 	return durable
 }
 
-// covers reports whether an attempt may be committed from a pack of an epoch. A table
+// lastEpoch is that of the last pack from which an attempt may be committed. A table
 // keeps a name for table.RequestEpochs longer than a repeat may begin, so a write can spend some of those here.
-func (m *Machine) covers(a *Attempt, pack table.Epoch) bool {
-	return pack <= a.taken+table.RequestEpochs/2
-}
+func (a *Attempt) lastEpoch() table.Epoch { return a.taken + table.RequestEpochs/2 }
 
 // outlastedItsPack reports whether a write that is certain never to land could do so from a new pack.
 // The holder may have seen one more epoch than this node. A write gets one pack for each epoch at most.
 func (m *Machine) outlastedItsPack(a *Attempt) bool {
 	return a.Result.Outcome == commit.NotWritten && a.Change.Kind == table.Append && a.Rows != nil && len(a.Parts) == 0 &&
-		a.Epoch.ClosedAt(m.epoch+1) && a.sent < m.epoch && m.covers(a, m.epoch) && a.HasTimeLeft()
+		a.Epoch.ClosedAt(m.epoch+1) && a.sent < m.epoch && m.epoch <= a.lastEpoch() && a.HasTimeLeft()
 }
 
 // uploadAgain starts those writes anew, but with the deadlines that they had. How long a write
@@ -313,7 +335,7 @@ func (m *Machine) uploadAgain() {
 	for len(m.outlasted) > 0 {
 		a := m.outlasted[0]
 		m.outlasted[0], m.outlasted, a.Result = nil, m.outlasted[1:], commit.Result{}
-		if a.Write.Name == a.Write.Attempt.Name() {
+		if a.Write.Name == a.Write.Attempt.Name() && !a.InLane { // Otherwise a replay could land it under both names.
 			a.Write.Name = table.Name{}
 		}
 		m.submit(a)
@@ -321,11 +343,17 @@ func (m *Machine) uploadAgain() {
 }
 
 func (m *Machine) fail(a *Attempt, err error) {
-	a.Err = err
+	if a.Err = err; a.InLane {
+		a.Err, a.Result.Outcome = doubt(err), commit.Unknown
+	}
 	m.emit(a)
 }
 
-func (m *Machine) emit(e Effect) { m.effects = append(m.effects, e) }
+func (m *Machine) emit(e Effect) {
+	if a, ok := e.(*Attempt); !ok || a.Caller != (unawaited{}) {
+		m.effects = append(m.effects, e)
+	}
+}
 
 // Next returns when the machine needs a Wake, unless another event comes first.
 func (m *Machine) Next() time.Duration {

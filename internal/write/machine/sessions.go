@@ -1,11 +1,13 @@
 package machine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
 const maxEarlyMessages = 1 << 14
@@ -13,10 +15,11 @@ const maxEarlyMessages = 1 << 14
 // Session is one incarnation's commit machine, and the attempts that wait for it.
 type Session struct {
 	*commit.Machine
-	view    member.View
-	serial  uint64
-	waiting map[uint64]*Attempt // by serial number
-	entries []commit.Entry      // a buffer
+	view      member.View
+	serial    uint64
+	firstSwap int64               // a revision after its join, or 0
+	waiting   map[uint64]*Attempt // by serial number
+	entries   []commit.Entry      // a buffer
 }
 
 func (s *Session) address(p table.Incarnation) string {
@@ -40,6 +43,10 @@ func (m *Machine) onStatus(status member.Status) {
 	view := commit.ViewChanged{ID: status.View.ID, Members: status.View.Incarnations(), Format: status.View.Format}
 	if old := m.current; old != nil && old.Self != status.Self {
 		m.current, m.fenced = nil, append(m.fenced, old)
+		if m.endLanes(); len(m.uploading) > 0 { // They may have been numbered in its name.
+			m.refusal = errNoMember
+			m.stepUploads(upload.Abandon{})
+		}
 		m.stepSession(old, view)
 	}
 	if status.Self == 0 {
@@ -78,7 +85,15 @@ func (m *Machine) receive(e commit.Message) {
 	}
 }
 
-// commit numbers attempts whose objects are durable, names those that have no name, and submits them.
+// number numbers an attempt, and names it if it has no name.
+func (s *Session) number(a *Attempt) {
+	s.serial++
+	if a.Write.Attempt, a.numbered = (table.Attempt{Origin: s.Self, Serial: s.serial}), true; a.Write.Name == (table.Name{}) {
+		a.Write.Name = a.Write.Attempt.Name()
+	}
+}
+
+// commit submits attempts whose objects are durable.
 func (m *Machine) commit(attempts []*Attempt) {
 	if err := m.noQuorum(); err != nil || len(attempts) == 0 {
 		for _, a := range attempts {
@@ -89,16 +104,15 @@ func (m *Machine) commit(attempts []*Attempt) {
 	s := m.current
 	s.entries = s.entries[:0]
 	for _, a := range attempts {
-		s.serial++
-		a.Write.Attempt, a.Uploaded = table.Attempt{Origin: s.Self, Serial: s.serial}, m.now.Monotonic
-		if a.Write.Name == (table.Name{}) {
-			a.Write.Name = a.Write.Attempt.Name()
+		if !a.numbered {
+			s.number(a)
 		}
+		a.Uploaded, a.numbered = m.now.Monotonic, false
 		if len(a.Parts) > 0 {
 			ofParts, _ := table.EpochOf(a.Parts[0].File.Object)
 			a.Epoch = min(a.Epoch, ofParts)
 		}
-		s.waiting[s.serial], s.entries = a, append(s.entries, a.Entry)
+		s.waiting[a.Write.Attempt.Serial], s.entries = a, append(s.entries, a.Entry)
 	}
 	m.emit(Committing{attempts})
 	m.stepSession(s, commit.Submit{Entries: s.entries})
@@ -108,6 +122,7 @@ func (m *Machine) onReturned(e Returned) {
 	switch answer := e.Event.(type) {
 	case commit.Swapped:
 		m.evidence.swap = max(m.evidence.swap, answer.LastSwap)
+		m.onOwnSwap(answer)
 	case commit.NamesLoaded:
 		m.store.onRead(answer.Names != nil)
 		m.reads.ended(read{session: e.Session, table: answer.Table}, answer.Undelivered)
@@ -152,11 +167,18 @@ func (m *Machine) stepSession(s *Session, event commit.Event) {
 				a := s.waiting[r.Attempt.Serial]
 				delete(s.waiting, r.Attempt.Serial)
 				a.Result, a.Waited = r, a.Waited+m.now.Monotonic-a.Uploaded
+				if r.Outcome == commit.Landed {
+					s.firstSwap = cmp.Or(s.firstSwap, m.evidence.swap)
+				}
 				if m.outlastedItsPack(a) {
 					m.outlasted = append(m.outlasted, a)
 				} else {
 					m.answer(a)
 				}
+			}
+		case commit.LaneEnded:
+			if m.uploads.Lane(e.Group) == e.Lane {
+				m.uploads.SetLane(e.Group, table.Lane{})
 			}
 		case commit.LoadNames, commit.Lookup:
 			m.store.reads.began()

@@ -24,7 +24,7 @@ func TestEachRequestOfAPeerIsChargedOnce(t *testing.T) {
 	} {
 		s.run(step.after)
 		before := s.budget.balance
-		s.step(Received{"peer", &Message{Requests: uint64(step.count)}})
+		s.step(Received{From: "peer", Message: &Message{Requests: uint64(step.count)}})
 		if got := before - s.budget.balance; math.Abs(got-step.charged) > 0.01 {
 			t.Errorf("%s was charged %v, want %v", step.what, got, step.charged)
 		}

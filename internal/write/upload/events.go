@@ -2,6 +2,7 @@ package upload
 
 import (
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
@@ -19,11 +20,15 @@ type (
 		Rows []byte
 		// Here has this node upload them itself, as it does bulk writes.
 		Here bool
+		// Description, unless it is nil, lets the write ride in a convoy of Table. See lanes.go.
+		Table       table.ID
+		Description []byte
 	}
 	// Received is a message from a peer.
 	Received struct {
 		From    string
 		Message *Message
+		MayRide bool // its described writes may go into convoys
 	}
 	// Stored answers Put. Object is the pack's key, or "" if it could not be stored.
 	Stored struct {
@@ -51,13 +56,20 @@ type (
 		To      string
 		Message *Message
 	}
-	// Put stores Parts, side by side, under a new key. It gets one Stored, in bounded time.
+	// Put stores Parts, of which the first may be the pack's index, side by side under a new key. It gets one Stored, in bounded time.
 	Put struct {
 		Pack  uint64
 		Epoch table.Epoch // of the key; package machine fills it in
 		Stamp int64       // likewise, or 0 for none
 		Parts [][]byte
 	}
+	// Durable tells of convoys that have just become so, all in one pack. An earlier one should follow within Patience, if at all.
+	Durable struct {
+		Convoys  []table.Convoy
+		Patience time.Duration
+	}
+	// LaneWanted says that a write could have ridden in a lane of this node's, had it had one.
+	LaneWanted struct{}
 	// Done ends some of the writes that were submitted.
 	Done struct{ Results []Result }
 	// OverBudget says that the cluster has made so many requests more than its budget allows.
@@ -69,6 +81,8 @@ type Result struct {
 	ID     uint64
 	Object string
 	Offset int64
+	// Described says that an uploader was given its description, and Relayed that it is in a convoy in Object.
+	Described, Relayed bool
 }
 
 // Message is a request to upload, which has Rows, the answer to one, or without Ids a count of Requests.
@@ -97,8 +111,9 @@ func (o *outbox) to(address string, size int) *Message {
 func Receive(from string, m *Message) (Received, error) {
 	request := len(m.Rows) == len(m.Ids)
 	answer := len(m.Rows) == 0 && (m.Refused || m.Object != "" && len(m.Offsets) == len(m.Ids))
-	if !request && !answer {
+	fits := func(n int) bool { return n == 0 || n == len(m.Ids) }
+	if !request && !answer || !fits(len(m.Relayed)) || !fits(len(m.Tables)) || len(m.Descriptions) != len(m.Tables) {
 		return Received{}, table.ErrMalformed
 	}
-	return Received{from, m}, nil
+	return Received{From: from, Message: m}, nil
 }

@@ -12,7 +12,7 @@
 // puts whatever it is sent into packs. budget.go keeps the whole cluster within --put-budget.
 //
 // Nothing here is needed for safety, except that a write is reported durable only once a pack
-// that holds it is. Any node may upload any write, any number of times.
+// that holds it is, and that no two convoys (lanes.go) get one number. Any node may upload any write, any number of times.
 package upload
 
 import (
@@ -21,6 +21,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Never is a time that does not come.
@@ -41,6 +43,7 @@ type Config struct {
 	// Budget is how many PUT-priced requests a second the cluster may make, or 0 for any number.
 	Budget          float64
 	RequestsPerPack int
+	Groups          int           // of tables
 	Gap             time.Duration // between packs, while the cluster has one uploader
 	Copies          int           // the most packs that a write goes in; 1 turns hedging off
 	MinLate         time.Duration // the least time that an uploader gets before the next is asked too
@@ -60,8 +63,10 @@ type Machine struct {
 	stored       time.Duration // when either last stored a pack
 	lastPack     uint64
 	budget       budget
+	lanes        [table.MaxGroups]lane
 
 	now     time.Duration
+	wall    int64
 	effects []Effect
 	results []Result
 }
@@ -70,6 +75,7 @@ type Machine struct {
 func New(c Config) *Machine {
 	c.RequestsPerPack, c.Copies = cmp.Or(c.RequestsPerPack, 1), cmp.Or(c.Copies, defaultCopies)
 	c.Gap, c.MinLate = cmp.Or(c.Gap, defaultGap), cmp.Or(c.MinLate, defaultMinLate)
+	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
 	m := &Machine{Config: c, rank: -1}
 	m.origin = origin{m: m, byID: map[uint64]*write{}, peers: peers{}, sweepAt: Never}
 	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: copyRate}
@@ -86,7 +92,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case Submit:
 		m.origin.submit(e)
 	case Received:
-		m.receive(e.From, e.Message)
+		m.receive(e.From, e.Message, e.MayRide)
 	case Stored:
 		assert(m.shared.onStored(e) || m.bulk.onStored(e), "only a pack in flight ends")
 	case MembersChanged:
@@ -121,7 +127,7 @@ func (m *Machine) gone(address string) bool {
 	return address != m.Self && !slices.Contains(m.members, address)
 }
 
-func (m *Machine) receive(from string, msg *Message) {
+func (m *Machine) receive(from string, msg *Message, mayRide bool) {
 	switch {
 	case len(msg.Ids) == 0:
 		m.budget.charge(from, msg.Requests)
@@ -130,13 +136,13 @@ func (m *Machine) receive(from string, msg *Message) {
 	default:
 		// A peer with another view may have split further than this one's has room for.
 		m.shared.sharers = 1 << min(int(msg.Splits), m.origin.mostSplits())
-		m.shared.take(from, msg)
+		m.shared.take(from, msg, mayRide)
 	}
 }
 
 func (m *Machine) send(to string, msg *Message) {
 	if to == m.Self {
-		m.receive(to, msg)
+		m.receive(to, msg, true)
 	} else {
 		m.emit(Send{To: to, Message: msg})
 	}

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A node sends its writes to the member whose rank is its own rank modulo 2^splits, so with no
@@ -67,6 +69,10 @@ type write struct {
 	due    time.Duration
 	asked  []ask
 	place  [maxAsks]ask // where asked lies
+
+	table       table.ID
+	description []byte // or nil
+	described   bool   // to the first uploader that it asked
 }
 
 type ask struct {
@@ -91,7 +97,7 @@ func (w *write) atWork() (n int) {
 
 func (o *origin) submit(e Submit) {
 	assert(o.byID[e.ID] == nil, "an id is used once")
-	w := &write{id: e.ID, rows: e.Rows, bulk: e.Here}
+	w := &write{id: e.ID, rows: e.Rows, bulk: e.Here, table: e.Table, description: e.Description}
 	if size, room := len(e.Rows), batchBytes*o.thrift(); size > smallRows {
 		w.bulk = o.weight+size > room
 		w.weight = min(size, room/2)
@@ -113,14 +119,21 @@ func (o *origin) choose(w *write) string {
 	if w.bulk || left == 0 || m.rank < 0 {
 		return last
 	}
+	first := o.first(m.rank)
+	if w.description != nil { // All of a group's writes must meet in its lane.
+		first = o.first(int(w.table.Group(m.Groups)))
+	}
 	for i := range m.members {
-		candidate := m.members[(m.rank%(1<<o.splits)+i)%len(m.members)]
+		candidate := m.members[(first+i)%len(m.members)]
 		if o.peers[candidate].usable(m.now) && w.find(candidate) < 0 {
 			return candidate
 		}
 	}
 	return last
 }
+
+// first returns the rank of the uploader that is asked first by the node of rank n, or for the group n.
+func (o *origin) first(n int) int { return n % (1 << o.splits) % len(o.m.members) }
 
 func (o *origin) next() time.Duration {
 	if len(o.unsent) > 0 {
@@ -211,16 +224,26 @@ func (o *origin) ask(w *write, requests *outbox) {
 	}
 	o.sweepAt = min(o.sweepAt, w.due)
 	if w.bulk {
-		m.bulk.take(to, &Message{Ids: []uint64{w.id}, Rows: [][]byte{w.rows}})
+		m.bulk.take(to, &Message{Ids: []uint64{w.id}, Rows: [][]byte{w.rows}}, false)
 		return
 	}
 	o.peers.asked(to, m.now)
 	r := requests.to(to, len(w.rows))
 	r.Ids, r.Rows, r.Splits = append(r.Ids, w.id), append(r.Rows, w.rows), uint32(o.splits)
+	describe := w.description != nil && len(w.asked) == 1
+	if describe || len(r.Tables) > 0 {
+		r.Tables, r.Descriptions = padded(r.Tables, len(r.Ids)), padded(r.Descriptions, len(r.Ids))
+	}
+	if describe {
+		r.Tables[len(r.Ids)-1], r.Descriptions[len(r.Ids)-1], w.described = uint64(w.table), w.description, true
+	}
 	if w.atWork() == 1 {
 		r.Load += int64(len(w.rows))
 	}
 }
+
+// padded returns s with as many zero values as make it n long.
+func padded[T any](s []T, n int) []T { return append(s, make([]T, n-len(s))...) }
 
 func (o *origin) onAnswer(from string, msg *Message) {
 	now := o.m.now
@@ -238,7 +261,7 @@ func (o *origin) onAnswer(from string, msg *Message) {
 				// The writes of one answer all waited for the same pack, so they make one sample.
 				o.learn(w, from, i == len(msg.Ids)/2)
 			}
-			o.finish(w, Result{Object: msg.Object, Offset: msg.Offsets[i]})
+			o.finish(w, Result{Object: msg.Object, Offset: msg.Offsets[i], Relayed: len(msg.Relayed) > 0 && msg.Relayed[i]})
 		}
 	}
 	if now >= o.settled && from == o.choose(&write{}) {
@@ -300,7 +323,7 @@ func (o *origin) fail(w *write, uploader string) {
 
 func (o *origin) finish(w *write, r Result) {
 	assert(w.state != finished, "a write gets one result")
-	r.ID, w.rows, w.state, o.weight = w.id, nil, finished, o.weight-w.weight
+	r.ID, r.Described, w.rows, w.state, o.weight = w.id, w.described, nil, finished, o.weight-w.weight
 	delete(o.byID, w.id)
 	o.m.results = append(o.m.results, r)
 }

@@ -24,7 +24,7 @@ func (s *solo) wantAsked(uploaders ...string) {
 }
 
 func (s *solo) answer(from string, ids ...uint64) {
-	s.step(Received{from, &Message{Ids: ids, Object: from, Offsets: make([]int64, len(ids))}})
+	s.step(Received{From: from, Message: &Message{Ids: ids, Object: from, Offsets: make([]int64, len(ids))}})
 }
 
 func TestALateWriteGoesToTheNextMemberAndAtLastIsUploadedHere(t *testing.T) {
@@ -44,7 +44,7 @@ func TestALateWriteGoesToTheNextMemberAndAtLastIsUploadedHere(t *testing.T) {
 func TestARefusedWriteGoesOnAtOnce(t *testing.T) {
 	s := newOrigin(t)
 	s.write(1, 1000)
-	s.step(Received{"a", &Message{Ids: []uint64{1}, Refused: true}})
+	s.step(Received{From: "a", Message: &Message{Ids: []uint64{1}, Refused: true}})
 	s.write(2, 1000)
 	s.wantAsked("a", "b", "b")
 	// With fewer than three uploaders at work, the next is not a last resort.
@@ -134,7 +134,7 @@ func TestRequestsAreBatchedAndBounded(t *testing.T) {
 func TestSplitsStopAtOneUploaderForEachMember(t *testing.T) {
 	s := newOrigin(t)
 	s.write(1, 1000)
-	s.step(Received{"a", &Message{Ids: []uint64{1}, Object: "a", Offsets: []int64{0}, Load: 1 << 60}})
+	s.step(Received{From: "a", Message: &Message{Ids: []uint64{1}, Object: "a", Offsets: []int64{0}, Load: 1 << 60}})
 	if s.origin.splits != 2 || s.origin.choose(&write{}) != "self" {
 		t.Errorf("%d splits", s.origin.splits)
 	}

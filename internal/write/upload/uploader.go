@@ -3,6 +3,8 @@ package upload
 import (
 	"slices"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // The writes that arrive between two packs form a block. A block goes into the next pack, and
@@ -49,8 +51,9 @@ type uploader struct {
 }
 
 type block struct {
-	writes []request
-	bytes  int
+	writes  []request
+	convoys []table.Convoy // once it has been in a pack
+	bytes   int
 	// It has been put in copies packs, of which flying are in flight, and is to go in early
 	// more without waiting to be late.
 	copies, flying, early int
@@ -66,18 +69,23 @@ type request struct {
 	origin string
 	id     uint64
 	rows   []byte
+	// It rides in a convoy of its table if it has a description, may ride, and finds a lane.
+	table           table.ID
+	description     []byte
+	mayRide, riding bool
 }
 
 type pack struct {
 	id     uint64
 	blocks []*block
-	bytes  int
+	bytes  int // of rows
+	index  int // the bytes before those
 	sent   time.Duration
 }
 
 // take accepts or refuses a request. Admission control bounds this node's own rows, so for
 // them there is nearly always room.
-func (u *uploader) take(origin string, msg *Message) {
+func (u *uploader) take(origin string, msg *Message, mayRide bool) {
 	m := u.m
 	if origin != m.Self && (!m.health.Fit || u.waitingBytes >= maxWaitingBytes) || u.waitingBytes >= 4*maxWaitingBytes {
 		m.send(origin, &Message{Ids: msg.Ids, Refused: true, Load: m.shared.load})
@@ -90,7 +98,12 @@ func (u *uploader) take(origin string, msg *Message) {
 			u.blocks = append(u.blocks, &block{began: m.now})
 		}
 		b := u.blocks[len(u.blocks)-1]
-		b.writes, b.bytes = append(b.writes, request{origin, id, msg.Rows[i]}), b.bytes+size
+		r := request{origin: origin, id: id, rows: msg.Rows[i]}
+		if len(msg.Tables) > 0 {
+			r.table, r.description = table.ID(msg.Tables[i]), msg.Descriptions[i]
+		}
+		r.mayRide = mayRide
+		b.writes, b.bytes = append(b.writes, r), b.bytes+size
 		u.waitingBytes, u.spare = u.waitingBytes+size, u.spare+float64(size)/3
 	}
 }
@@ -170,6 +183,9 @@ func (u *uploader) sendPack() {
 		default:
 			continue
 		}
+		if b.copies == 0 {
+			u.m.formConvoys(b)
+		}
 		b.copies, b.flying, b.sent = b.copies+1, b.flying+1, now
 		p.blocks, p.bytes = append(p.blocks, b), p.bytes+b.bytes
 		for i := range b.writes {
@@ -177,6 +193,9 @@ func (u *uploader) sendPack() {
 		}
 	}
 	assert(len(parts) > 0, "a pack that is due is not empty")
+	if index := table.MarshalIndex(convoysOf(p.blocks, "", 0)); index != nil {
+		p.index, parts = len(index), slices.Insert(parts, 0, index)
+	}
 	gap := u.gap()
 	u.paced = min(max(u.paced, now)+gap, now+burst*gap)
 	u.free = u.paced - (burst-1)*gap
@@ -205,7 +224,11 @@ func (u *uploader) onStored(e Stored) bool {
 	if e.Object != "" {
 		u.m.stored, u.window = u.m.now, min(u.window+0.25, maxPacks)
 		u.latency.observe(u.m.now - p.sent)
-		u.settle(p.blocks, e.Object)
+		convoys := convoysOf(p.blocks, e.Object, int64(p.index))
+		u.settle(p.blocks, e.Object, int64(p.index))
+		if len(convoys) > 0 {
+			u.m.emit(Durable{convoys, u.lateAfter()})
+		}
 		return true
 	}
 	u.window = max(u.window/2, minPacks)
@@ -214,7 +237,7 @@ func (u *uploader) onStored(e Stored) bool {
 		for _, b := range u.blocks {
 			b.copies = maxAttempts
 		}
-		u.settle(slices.DeleteFunc(slices.Clone(u.blocks), func(b *block) bool { return b.flying > 0 }), "")
+		u.settle(slices.DeleteFunc(slices.Clone(u.blocks), func(b *block) bool { return b.flying > 0 }), "", 0)
 	}
 	return true
 }
@@ -228,19 +251,21 @@ func (u *uploader) hopeless(b *block) bool {
 	return !b.settled && (u.m.now-u.m.stored > recent || b.flying == 0 && b.copies >= maxAttempts)
 }
 
-// settle tells the origins that blocks lie side by side in an object, or with "" that they failed.
-func (u *uploader) settle(blocks []*block, object string) {
+// settle tells the origins that blocks lie side by side in an object from an offset on, or with "" that they failed.
+func (u *uploader) settle(blocks []*block, object string, start int64) {
 	var answers outbox
-	var start int64
 	for _, b := range blocks {
 		offset := start
 		for _, w := range b.writes { // a block that is settled already has none
 			a := answers.to(w.origin, 0)
 			a.Object, a.Refused, a.Load = object, object == "", u.m.shared.load
 			a.Ids, a.Offsets = append(a.Ids, w.id), append(a.Offsets, offset)
+			if w.riding || len(a.Relayed) > 0 {
+				a.Relayed = append(padded(a.Relayed, len(a.Ids)-1), w.riding)
+			}
 			offset, u.waitingBytes = offset+int64(len(w.rows)), u.waitingBytes-len(w.rows)
 		}
-		b.settled, b.writes, start = true, nil, start+int64(b.bytes)
+		b.settled, b.writes, b.convoys, start = true, nil, nil, start+int64(b.bytes)
 	}
 	u.blocks = slices.DeleteFunc(u.blocks, func(b *block) bool { return b.settled })
 	assert(len(u.blocks) > 0 || u.waitingBytes == 0, "only blocks wait")

@@ -190,7 +190,7 @@ func TestAFullPackDoesNotWaitToGather(t *testing.T) {
 	}
 	s.run(90 * ms)
 	for id := range uint64(maxPackBytes/megabyte + 1) {
-		s.step(Received{"peer", &Message{Ids: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
+		s.step(Received{From: "peer", Message: &Message{Ids: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
 	}
 	s.run(25 * ms)
 	if len(s.sends) != 1 || s.packs[burst] != maxPackBytes || len(s.packs) != burst+1 {
@@ -211,7 +211,7 @@ func TestAPackThatIsDueIsNeverEmpty(t *testing.T) {
 func TestABlockThatHasFilledUpIsStillHedged(t *testing.T) {
 	s := newSolo(t, 0, slow)
 	const writes = batchBytes/30_000 + 1
-	s.step(Received{"peer", &Message{Ids: make([]uint64, writes), Rows: slices.Repeat([][]byte{allRows[:30_000]}, writes)}})
+	s.step(Received{From: "peer", Message: &Message{Ids: make([]uint64, writes), Rows: slices.Repeat([][]byte{allRows[:30_000]}, writes)}})
 	if s.run(100 * ms); len(s.sends) != 1 {
 		t.Errorf("%d answers, after packs of %v", len(s.sends), s.packs)
 	}
@@ -247,7 +247,7 @@ func TestAnUploaderHoldsOnlySoManyBytes(t *testing.T) {
 	s := newSolo(t, 0, slices.Repeat([]fate{slow}, minPacks)...)
 	const room = maxWaitingBytes / megabyte
 	for id := range uint64(2 * room) {
-		s.step(Received{"peer", &Message{Ids: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
+		s.step(Received{From: "peer", Message: &Message{Ids: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
 	}
 	if len(s.sends) != room || !s.sends[0].Message.Refused || !s.Busy() {
 		t.Errorf("%d were refused", len(s.sends))
@@ -265,7 +265,7 @@ func TestAnUploaderHoldsOnlySoManyBytes(t *testing.T) {
 func TestAnUnfitNodeRefusesOthersWrites(t *testing.T) {
 	s := newSolo(t, 0)
 	s.step(HealthChanged{Fit: false})
-	s.step(Received{"peer", &Message{Ids: []uint64{1}, Rows: [][]byte{allRows[:10]}}})
+	s.step(Received{From: "peer", Message: &Message{Ids: []uint64{1}, Rows: [][]byte{allRows[:10]}}})
 	if len(s.sends) != 1 || !s.sends[0].Message.Refused || len(s.packs) > 0 {
 		t.Errorf("sent %+v and packs of %v", s.sends, s.packs)
 	}
@@ -282,7 +282,7 @@ func TestNothingIsCopiedOnceTheStoreIsGivenUp(t *testing.T) {
 func TestAPeersSplitsAreBoundedByTheView(t *testing.T) {
 	s := newSolo(t, 0)
 	s.step(MembersChanged{[]string{"self", "peer"}})
-	s.step(Received{"peer", &Message{Ids: []uint64{1}, Rows: [][]byte{allRows[:10]}, Splits: 64}})
+	s.step(Received{From: "peer", Message: &Message{Ids: []uint64{1}, Rows: [][]byte{allRows[:10]}, Splits: 64}})
 	if gap := s.shared.gap(); gap != 2*defaultGap {
 		t.Errorf("a gap of %v", gap)
 	}

@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// This file is what a replay needs of the catalog. rollback/replay.go has the rules.
+
+const (
+	// replayKey holds a ReplayClaim. While it exists, the catalog refuses every transaction of a node but those of its guard.
+	replayKey = Prefix + "replay"
+	// replayAckPrefix has a key for each member that has acknowledged that claim.
+	replayAckPrefix = replayKey + "/"
+)
+
+// ReplayClaim is one node's claim on the turns of all groups. It is zero if there is none.
+type ReplayClaim struct {
+	By table.Incarnation
+	// From is the revision of the oldest pack that the replay must read. It is kept here, since the replay's own swaps move the catalog on.
+	From int64
+}
+
+func decodeClaim(b []byte) (claim ReplayClaim) {
+	if len(b) == 16 {
+		claim = ReplayClaim{table.Incarnation(binary.BigEndian.Uint64(b)), int64(numberAtEnd(b))}
+	}
+	return claim
+}
+
+func (r ReplayClaim) encode() []byte {
+	return slices.Concat(number(uint64(r.By)), number(uint64(r.From)))
+}
+
+// sendUnlessReplaying is send for a node's own work. If it meets a replay, the node is in doubt until its guard has seen that end.
+func (c *Client) sendUnlessReplaying(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if !c.config.Held || ctx.Value(evenIfHeldKey{}) != nil {
+		return c.send(ctx, timeout, req)
+	}
+	resp, err := c.send(ctx, timeout, &pb.TxnRequest{
+		Compare: append(slices.Clip(req.Compare), is(replayKey, nil)),
+		Success: req.Success,
+		Failure: append(slices.Clip(req.Failure), get(replayKey)),
+	})
+	if err != nil || resp.Succeeded || len(found(resp, len(req.Failure))) == 0 {
+		return resp, err
+	}
+	c.contact.mu.Lock()
+	defer c.contact.mu.Unlock()
+	if c.contact.silence != 0 { // Otherwise no guard is there yet to end the doubt, and the next call meets the replay again.
+		c.contact.doubt()
+	}
+	return nil, errInDoubt
+}
+
+// Recovery is what has become of the catalog since a Standing.
+type Recovery struct {
+	Moved bool
+	Claim ReplayClaim
+	// Progress rises with each step of that replay.
+	Progress     int64
+	Acknowledged []table.Incarnation
+}
+
+// Recovery reads it, even while other calls are barred.
+func (c *Client) Recovery(ctx context.Context, since Standing) (r Recovery, _ error) {
+	reads := []*pb.RequestOp{get(replayKey), getAll(groupPrefix), get(viewIDKey), getAll(replayAckPrefix)}
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Compare: since.still, Success: reads, Failure: reads})
+	if err != nil {
+		return r, err
+	}
+	r = Recovery{Moved: !resp.Succeeded, Claim: decodeClaim(valueOf(resp, 0)), Progress: max(lastChange(resp, 1), lastChange(resp, 2))}
+	for _, kv := range found(resp, 3) {
+		r.Acknowledged = append(r.Acknowledged, table.Incarnation(numberAtEnd(kv.Key)))
+	}
+	return r, nil
+}
+
+// ClaimReplay is BeginHistory for a node that has something to replay. next is the view that gives out the claim's incarnation.
+// It takes the place of any earlier claim, and reports whether the catalog still stood where it had.
+func (c *Client) ClaimReplay(ctx context.Context, s Standing, next member.View, from int64) (bool, error) {
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Compare: s.still, Success: append(s.begin(),
+		put(replayKey, ReplayClaim{next.Issued, from}.encode()), put(viewKey, table.Marshal(next.Proto())), put(viewIDKey, number(next.ID)),
+	)})
+	return err == nil && resp.Succeeded, err
+}
+
+// AcknowledgeReplay gives a claim a member's acknowledgment.
+func (c *Client) AcknowledgeReplay(ctx context.Context, claim ReplayClaim, self table.Incarnation) error {
+	_, err := c.send(ctx, callTimeout, &pb.TxnRequest{
+		Compare: []*pb.Compare{is(replayKey, claim.encode())}, Success: []*pb.RequestOp{put(replayAckPrefix+string(number(uint64(self))), nil)},
+	})
+	return err
+}
+
+// EndReplay lets the nodes go on, and reports whether the claim was still this one.
+func (c *Client) EndReplay(ctx context.Context, claim ReplayClaim) (bool, error) {
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{
+		Compare: []*pb.Compare{is(replayKey, claim.encode())}, Success: []*pb.RequestOp{remove(replayKey, endOf(replayAckPrefix))},
+	})
+	return err == nil && resp.Succeeded, err
+}
+
+// HeadRecords returns the newest record of each of some tables. It leaves out those that have none, or a damaged one.
+func (c *Client) HeadRecords(ctx context.Context, ids []table.ID) (map[table.ID]table.Record, error) {
+	heads := map[table.ID]table.Record{}
+	for some := range slices.Chunk(ids, maxOperations) {
+		var operations []*pb.RequestOp
+		for _, id := range some {
+			operations = append(operations, getRecords(id, NoTail, 0, 1))
+		}
+		resp, err := c.do(ctx, operations...)
+		if err != nil {
+			return nil, err
+		}
+		for i, id := range some {
+			if r, err := table.Unmarshal(valueOf(resp, i), table.RecordFromProto); err == nil && r.Version > 0 {
+				heads[id] = r
+			}
+		}
+	}
+	return heads, nil
+}

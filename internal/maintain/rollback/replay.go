@@ -1,0 +1,255 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/replay"
+)
+
+// A catalog that passes every comparison may still lack foreseen versions (table/lane.go) that clients were told of. The store
+// then looks just as if the nodes had crashed before their swaps. So whoever begins a history first lands every convoy that could have been one.
+//
+// If there are any, it claims the turns of all groups, under a new incarnation. The claim and its acknowledgments go through the catalog,
+// which refuses all other work until the replay has ended. Members that do not acknowledge are fenced. Any node takes over a replay that has stopped.
+
+const (
+	// A member meets the claim with its next heartbeat, and has ackPatience to acknowledge it.
+	ackPatience = time.Second
+	// replayPatience is how long a replay may make no progress before another node takes it over.
+	replayPatience = ackPatience + 1500*time.Millisecond
+	replayPoll     = 25 * time.Millisecond
+	tablesAtOnce   = 16
+	// A replay's swap stays well within etcd's limits.
+	replayVersions, replayWrites = 100, 1024
+)
+
+var errOvertaken = errors.New("another node has begun to replay the packs")
+
+// plan is the versions that a replay has to add. They have no ticket yet.
+type plan struct {
+	groups   int
+	from     int64 // as in catalog.ReplayClaim
+	restarts int64 // of the store, before it was read
+	records  map[table.ID][]table.Record
+	err      error
+}
+
+// recover begins a history, and returns once that or another node's has all that the packs can give it.
+func (g *Guard) recover(ctx context.Context, before catalog.Standing) error {
+	if !before.HasHistories() {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(catalog.EvenIfHeld(ctx))
+	defer cancel()
+	var planned chan plan
+	for {
+		// On a busy cluster this returns at once, and when all nodes start together it spares all but one the rest of their reads.
+		if done, err := g.awaitOthers(ctx, before, planned != nil); done || err != nil {
+			return err
+		}
+		if planned == nil {
+			planned = make(chan plan, 1)
+			go func() { planned <- g.plan(ctx, before) }()
+		}
+		select {
+		case <-time.After(replayPoll):
+		case p := <-planned:
+			if err := cmp.Or(p.err, ctx.Err()); err != nil {
+				return err
+			}
+			if err := g.carryOut(ctx, before, p); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// awaitOthers reports whether the catalog has moved and no replay is under way, so that nothing is left to do. It waits for a
+// replay that makes progress. One that has stopped, and is the same as before, it leaves to the caller. stopped says that this is known.
+func (g *Guard) awaitOthers(ctx context.Context, before catalog.Standing, stopped bool) (done bool, _ error) {
+	var progress int64
+	for since := time.Now(); ; time.Sleep(replayPoll) {
+		now, err := g.Catalog.Recovery(ctx, before)
+		if err != nil || now.Claim.By == 0 || stopped && !now.Moved {
+			return now.Moved, err
+		}
+		if self := g.self(); self != 0 && !slices.Contains(now.Acknowledged, self) {
+			_ = g.Catalog.AcknowledgeReplay(ctx, now.Claim, self) // The next round makes up for it.
+		}
+		switch {
+		case now.Progress != progress:
+			progress, since = now.Progress, time.Now()
+		case time.Since(since) < replayPatience:
+		case now.Moved:
+			return false, errOvertaken // and has stopped, so the comparison starts again
+		default:
+			return false, nil
+		}
+	}
+}
+
+func (g *Guard) self() table.Incarnation {
+	if g.Self == nil {
+		return 0
+	}
+	return g.Self()
+}
+
+// plan reads the catalog in many calls. They count only if it then still stands where it did before them.
+func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
+	p = plan{restarts: g.Catalog.StoreRestart().Count, records: map[table.ID][]table.Record{}}
+	last, err := g.Catalog.LastSwap(ctx)
+	if p.groups, p.err = g.Catalog.Groups(ctx); err != nil || p.err != nil || last.Revision == 0 {
+		return plan{err: cmp.Or(err, p.err)}
+	}
+	p.groups = cmp.Or(p.groups, table.DefaultGroups)
+	if p.from = max(before.LastSwap-table.ReplayReach(p.groups), 0); before.Claim.By != 0 {
+		p.from = before.Claim.From
+	}
+	convoys, err := replay.Find(ctx, g.Store, table.Position{Epoch: last.Epoch + 1 - min(last.Epoch+1, table.OpenEpochs), Revision: p.from})
+	if err == nil {
+		err = g.planTables(ctx, convoys, last.Epoch, p.records)
+	}
+	if err == nil && last.PackStores {
+		err = replay.Secure(ctx, g.Store, slices.Concat(slices.Collect(maps.Values(p.records))...))
+	}
+	p.err = err
+	return p
+}
+
+func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Convoy, epoch table.Epoch, into map[table.ID][]table.Record) error {
+	heads, err := g.Catalog.HeadRecords(ctx, slices.Collect(maps.Keys(convoys)))
+	if err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	archived := cmp.Or(g.Archive, archive.New(g.Store))
+	tables, ctx := errgroup.WithContext(ctx)
+	tables.SetLimit(tablesAtOnce)
+	for id, head := range heads {
+		next := commit.NextConvoys(&head, epoch, convoys[id])
+		if len(next) == 0 {
+			continue
+		}
+		tables.Go(func() error {
+			var records []table.Record
+			t, err := g.Catalog.ReadID(ctx, id, 0)
+			if err == nil {
+				records, err = replay.Table(ctx, archived, &t, next, table.Ticket{})
+			}
+			if errors.Is(err, catalog.ErrUnreadable) || archive.IsDamage(err) { // One table's damage must not stop the others.
+				g.Log.Error("cannot replay a damaged table's last packs; if the catalog has gone back, it may lack their writes", "id", id, "error", err)
+				return nil
+			}
+			if mu.Lock(); len(records) > 0 {
+				into[id] = records
+			}
+			mu.Unlock()
+			return err
+		})
+	}
+	return tables.Wait()
+}
+
+// carryOut does nothing if the catalog has moved.
+func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) error {
+	if len(p.records) == 0 {
+		return g.Catalog.BeginHistory(ctx, before)
+	}
+	view, err := g.Catalog.View(ctx)
+	if err != nil {
+		return err
+	}
+	view = view.Issuing()
+	if claimed, err := g.Catalog.ClaimReplay(ctx, before, view, p.from); !claimed {
+		return err
+	}
+	claim := catalog.ReplayClaim{By: view.Issued, From: p.from}
+	if view, err = g.awaitTurns(ctx, before, claim, view); err != nil {
+		return unfinished(err)
+	}
+	var groups errgroup.Group
+	for group := range table.Group(p.groups) {
+		groups.Go(func() error {
+			return g.swapAll(ctx, p, table.Swap{Group: group, View: view.ID, Ticket: table.Ticket{Incarnation: claim.By}})
+		})
+	}
+	if err := groups.Wait(); err != nil {
+		return unfinished(err)
+	}
+	if ended, err := g.Catalog.EndReplay(ctx, claim); !ended {
+		return unfinished(cmp.Or(err, errOvertaken))
+	}
+	g.Log.Info("replayed the writes that the last packs had and the catalog did not", "tables", len(p.records))
+	return nil
+}
+
+// unfinished hides what kind of error has ended a replay, since none of them lets a node go on.
+func unfinished(err error) error { return fmt.Errorf("replaying the last packs: %s", err.Error()) }
+
+// awaitTurns returns a view in which every member has acknowledged the claim.
+func (g *Guard) awaitTurns(ctx context.Context, before catalog.Standing, claim catalog.ReplayClaim, view member.View) (member.View, error) {
+	for began := time.Now(); ; time.Sleep(replayPoll) {
+		now, err := g.Catalog.Recovery(ctx, before)
+		if err != nil || now.Claim != claim {
+			return view, cmp.Or(err, errOvertaken)
+		}
+		silent := slices.DeleteFunc(view.Incarnations(), func(m table.Incarnation) bool { return m == g.self() || slices.Contains(now.Acknowledged, m) })
+		if len(silent) == 0 {
+			return view, nil
+		}
+		// A starting node has waited for the members' marker already, and they have not made one.
+		if time.Since(began) < ackPatience && (g.self() != 0 || time.Since(began) < ackPatience/4) {
+			continue
+		}
+		next, fenced, err := g.Catalog.Propose(ctx, member.Propose{Next: view.WithoutSilent(silent, g.Address), Removed: silent})
+		if !fenced {
+			return view, cmp.Or(err, errOvertaken)
+		}
+		return next, nil
+	}
+}
+
+// swapAll lands one group's part of a plan. s has the group, the view and the ticket's incarnation.
+func (g *Guard) swapAll(ctx context.Context, p plan, s table.Swap) error {
+	loaded, err := g.Catalog.Load(ctx, s.Group, nil, false)
+	if err != nil {
+		return err
+	}
+	s.Parent, s.Ticket.Counter, s.Lane, s.StoreRestarts = loaded.Head, loaded.Head.Ticket.Counter+1, loaded.Lane, p.restarts
+	var versions []table.Version
+	for id, records := range p.records {
+		for i := 0; i < len(records) && id.Group(p.groups) == s.Group; i++ {
+			records[i].Ticket, versions = s.Ticket, append(versions, table.Version{Table: id, Record: &records[i]})
+		}
+	}
+	for len(versions) > 0 {
+		s.Versions, s.Oldest = nil, math.MaxUint64
+		for writes := 0; len(versions) > 0 && len(s.Versions) < replayVersions && writes < replayWrites; versions = versions[1:] {
+			r := versions[0].Record
+			epoch, _ := table.EpochOf(r.Writes[0].File.Object)
+			s.Versions, s.Oldest, writes = append(s.Versions, versions[0]), min(s.Oldest, epoch), writes+len(r.Writes)
+		}
+		refusal, head, err := g.Catalog.Swap(ctx, &s)
+		if err != nil || refusal != table.NotRefused {
+			return cmp.Or(err, fmt.Errorf("a swap was refused: %s", refusal))
+		}
+		s.Parent = head
+	}
+	return nil
+}

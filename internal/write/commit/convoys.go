@@ -1,0 +1,222 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// An uploader relays each convoy (table/lane.go) to the holder as soon as it is durable. The holder lands a table's convoys in
+// order, each as a foreseen version. A convoy that cannot land so is disbanded: its entries go on as if their origins alone
+// had forwarded them, and the version that takes them is an anchor. Disbanding is always safe, and only costs a wait for a stamp.
+
+// relayWait is how long an entry that has overtaken its convoy's relay waits for that.
+const relayWait = 20 * time.Millisecond
+
+// convoy is one that waits in its table's queue.
+type convoy struct {
+	cursor   table.Cursor
+	time     int64
+	revision int64 // in its pack's name
+	size     int
+	entries  []*waiting // fewer than size, if some were taken already
+	// due is when it has waited long enough for the convoy before it, or for a lookup.
+	due time.Duration
+}
+
+// count returns how many of its entries are in a state.
+func (c *convoy) count(state waitingState) (n int) {
+	for _, w := range c.entries {
+		if w.convoy == c && w.state == state {
+			n++
+		}
+	}
+	return n
+}
+
+// Describe returns what a pack's index says of an entry. No convoy can land it from a pack of a later epoch than last.
+func (e *Entry) Describe(last table.Epoch) []byte {
+	p := &pb.CommitMessage_Entry{Write: new(pb.Write)}
+	e.fillProto(p, new([]string))
+	p.Table, p.Epoch, p.Relayed, p.Write.Object, p.Write.Offset = 0, uint64(last), false, 0, 0
+	return table.Marshal(p)
+}
+
+// entriesOf returns a convoy's entries, or nil if any is malformed or too old for its pack.
+func entriesOf(c *table.Convoy) []Entry {
+	epoch, _ := table.EpochOf(c.Object)
+	entries := make([]Entry, len(c.Entries))
+	for i, description := range c.Entries {
+		e, err := table.Unmarshal(description, func(p *pb.CommitMessage_Entry) (Entry, error) { return entryFromProto(p, nil) })
+		if err != nil || e.Epoch < epoch || e.Change.Kind != table.Append {
+			return nil
+		}
+		e.Table, e.Epoch, e.Write.File.Object, e.Write.File.Offset = c.Table, epoch, c.Object, c.Start+c.Offsets[i]
+		entries[i] = e
+	}
+	return entries
+}
+
+// relay sends the group's share of some convoys to its holder.
+func (g *group) relay(r Relay) {
+	r.Convoys = slices.DeleteFunc(slices.Clone(r.Convoys), func(c table.Convoy) bool { return c.Table.Group(g.Groups) != g.id })
+	if len(r.Convoys) == 0 || g.membership != active {
+		return
+	}
+	to := g.roles.holder(g.id)
+	if to == 0 {
+		to = g.roles.successor(g.id)
+	}
+	g.deliver(to, Message{Kind: Convoys, Relay: r})
+}
+
+// deliver is send for a message that may be for this node.
+func (g *group) deliver(to table.Incarnation, msg Message) {
+	if to == g.Self {
+		g.receive(to, &msg)
+	} else {
+		g.send(to, msg)
+	}
+}
+
+// onRelay queues some convoys of one lane and one pack. It reports whether any needs a load.
+func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
+	if len(r.Convoys) == 0 || g.Mode == Classic {
+		return false
+	}
+	lane := r.Convoys[0].Cursor.Lane
+	if g.copies.opened = max(g.copies.opened, lane.Revision); lane != g.copies.lane() {
+		g.deliver(from, Message{Kind: LaneOver, Lane: lane})
+	}
+	named, _ := table.ParsePosition(strings.TrimPrefix(r.Convoys[0].Object, table.PackPrefix))
+	for i := range r.Convoys {
+		sent := &r.Convoys[i]
+		if sent.Table.Group(g.Groups) != g.id {
+			continue
+		}
+		t := g.copies.get(sent.Table)
+		needsLoad = needsLoad || !g.copies.follows(t)
+		c := &convoy{cursor: sent.Cursor, time: sent.Time, revision: named.Revision, size: len(sent.Entries), due: g.now + r.Patience}
+		for _, e := range entriesOf(sent) {
+			g.queue.board(c, &waiting{Entry: e, arrived: g.now, stamp: g.copies.stamp})
+		}
+		if q := g.queue.tables[sent.Table]; len(c.entries) > 0 {
+			at, _ := slices.BinarySearchFunc(q.convoys, c, func(a, b *convoy) int { return a.cursor.Compare(b.cursor) })
+			q.convoys = slices.Insert(q.convoys, at, c)
+		}
+	}
+	return needsLoad
+}
+
+// board adds an entry to a convoy. If its origin has forwarded it already, it takes that entry's place, unless that is on its way.
+func (q *queue) board(c *convoy, w *waiting) {
+	if first := q.entries[w.Write.Attempt]; first != nil {
+		if first.convoy != nil || first.state == swapping {
+			return
+		}
+		q.drop(first)
+	}
+	if w.state, w.convoy = riding, c; q.add(w) {
+		c.entries = append(c.entries, w)
+	}
+}
+
+// fillFromConvoys makes a version of each of a table's next convoys, and disbands those that can have none.
+func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
+	q.convoys = slices.DeleteFunc(q.convoys, func(c *convoy) bool { return c.count(riding)+c.count(lookingUp) == 0 })
+	for _, c := range q.convoys {
+		d.lookUpNames(j, c)
+	}
+	cursor, kept := j.cursor, q.convoys[:0]
+	for i, c := range q.convoys {
+		if d.mustWait(j, c, cursor) {
+			kept = append(kept, q.convoys[i:]...)
+			break
+		}
+		// When swaps are full, one version for all that waits is the way to catch up.
+		merging := d.crowded && len(q.convoys) > 1 || len(d.writes.entries) > 0
+		if !merging && d.mayForesee(j, c, cursor) && d.takeWhole(q, j, c) {
+			cursor, kept = c.cursor, append(kept, c) // It stays, in case the swap is refused.
+			continue
+		}
+		j.passed = j.passed.Or(c.cursor)
+		q.disband(c)
+	}
+	q.convoys = kept
+}
+
+// lookUpNames asks the store about a convoy's names before any of its entries is judged, so that none has to go without the others.
+func (d *draft) lookUpNames(j *judge, c *convoy) {
+	for _, w := range c.entries {
+		if w.state == riding && !j.root.Erased {
+			if r := j.onRepeat(w); r.action == lookUp {
+				d.lookups.add(w, r.name, &j.index)
+			}
+		}
+	}
+}
+
+// mustWait reports whether a convoy, and so all behind it, stays out of this swap. cursor is its table's, after those before it.
+func (d *draft) mustWait(j *judge, c *convoy, cursor table.Cursor) bool {
+	if d.naming {
+		d.passedOver = true
+		return true
+	}
+	if !d.maySwap || d.full() || d.holds.keepsBack(c.entries[0]) {
+		return true
+	}
+	reached := cursor.Or(j.passed).Or(table.Cursor{Lane: d.copies.lane()})
+	early := c.cursor.Compare(reached) > 0 && !c.cursor.Follows(reached)
+	return (early || c.count(lookingUp) > 0) && d.waitUntil(c.due)
+}
+
+// waitUntil reports whether a time is still to come, and if so asks for another draft then.
+func (d *draft) waitUntil(t time.Duration) bool {
+	if t > d.copies.now {
+		d.again = min(cmp.Or(d.again, t), t)
+	}
+	return t > d.copies.now
+}
+
+// mayForesee reports whether a replay would take a convoy next, and would find both it and its parent.
+func (d *draft) mayForesee(j *judge, c *convoy, cursor table.Cursor) bool {
+	// A quarter of the reach is left for the swaps that this node has yet to hear of.
+	recent := c.revision+table.ReplayReach(j.Groups)*3/4 > d.copies.revision
+	return c.cursor.Lane == d.copies.lane() && c.cursor.Follows(cursor) && c.count(riding) == c.size && recent &&
+		(cursor != j.cursor || j.headIsKept(c.entries[0].Epoch)) && !j.tailIsFull(j.MaxTail, j.foreseen+c.size)
+}
+
+// headIsKept reports whether the store keeps a table's head, once that is logged, for as long as an epoch is open.
+// A table's first root, and a checkpoint's record that has outlived its epoch, are logged again only with the next version.
+func (t *tableCopy) headIsKept(e table.Epoch) bool {
+	return t.anchor != 0 && (t.kind != table.Checkpoint || t.madeIn >= e)
+}
+
+// takeWhole puts a convoy's entries into the swap. If the judge admits them all, they get a version of their own.
+func (d *draft) takeWhole(q *tableQueue, j *judge, c *convoy) bool {
+	for _, w := range c.entries {
+		if !d.consider(q, j, w) {
+			return false
+		}
+	}
+	d.writes.convoy, j.foreseen = c, j.foreseen+c.size
+	d.foreseen, d.writes = append(d.foreseen, d.writes), appendTo(j.tableCopy)
+	return true
+}
+
+func (t *tableQueue) disband(c *convoy) {
+	for _, w := range c.entries {
+		if w.convoy = nil; w.state == riding {
+			w.state, t.ready = ready, append(t.ready, w)
+		}
+	}
+}
+
+// lane returns the group's, as far as this node knows.
+func (c *copies) lane() table.Lane {
+	return table.Lane{RestoredIn: c.Self.RestoredIn(), Revision: c.opened}
+}

@@ -1,0 +1,167 @@
+package machine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/upload"
+)
+
+// This file has a node's three parts in the lanes (table/lane.go).
+//
+// As an origin it describes a write before the upload. From then on a replay may land that write, whatever becomes of this node.
+// So the write is never called not written, and any other refusal waits until the store would make a replay refuse it too.
+//
+// As an uploader it opens lanes. It uses one only once the version log has all that came before it, since a replay then ignores earlier lanes.
+//
+// As a holder it asks for stamps that no one waits for, which keep the version log close behind the foreseen versions.
+
+const (
+	// reopenAfter keeps two nodes that each think they lead a group from taking its lane back and forth.
+	reopenAfter = 500 * time.Millisecond
+	// A holder asks for a stamp after trailSwaps swaps with foreseen versions, or trailFor after the first.
+	// The next uploader can then catch up with the catalog without opening a gap.
+	trailSwaps, trailFor = 32, time.Second
+)
+
+type lanes struct {
+	// opening, unless it is nil, is the lanes that wait for the catalog or, once they have a revision, for their stamp.
+	opening *LanesOpened
+	next    time.Duration // from when others may be opened
+	// vouched is the last incarnation whose join is known to be stamped, so that no rollback can give it out again.
+	vouched table.Incarnation
+
+	// This node has made so many swaps with foreseen versions since it last asked for their stamp, the first at a time.
+	swaps int
+	since time.Duration
+}
+
+// unawaited is the Caller of an attempt that this node makes only to have a stamp stored.
+type unawaited struct{}
+
+// describe numbers an attempt that may ride in a lane, and returns its description. For any other it returns nil.
+func (m *Machine) describe(a *Attempt) []byte {
+	allowed := m.config.AwaitStamps && m.config.Commit.Mode == commit.Shared && m.status.View.Format.Allows(table.FormatLanes)
+	if !allowed || a.Change.Kind != table.Append || len(a.Parts) > 0 || a.Inquiry || len(a.Rows) == 0 {
+		return nil
+	}
+	m.current.number(a)
+	m.emit(Described{a})
+	return a.Describe(min(a.lastEpoch(), a.sent+table.OpenEpochs))
+}
+
+// doubt returns the error for an attempt that has reached a lane, and that its origin gives up for a reason.
+func doubt(reason error) error {
+	return fmt.Errorf("%w: the write had gone to an uploader, and %s", table.ErrOutcomeUnknown, reason.Error())
+}
+
+// vouch adds to a request for an upload who has described its writes, and to an answer what its origin need not confirm.
+func (m *Machine) vouch(msg *upload.Message) {
+	if s := m.current; len(msg.Descriptions) > 0 && s != nil {
+		msg.Origin, msg.History, msg.JoinStamped = uint64(s.Self), m.History().Proto(), s.joinStamped(&m.evidence)
+	} else if len(msg.Relayed) > 0 {
+		msg.Confirmed, msg.History, msg.RestoredIn = m.evidence.confirmed.whole, m.History().Proto(), uint64(m.status.View.Issued.RestoredIn())
+	}
+}
+
+func (s *Session) joinStamped(e *evidence) bool {
+	return s.firstSwap != 0 && s.firstSwap <= e.confirmed.stored
+}
+
+// believe takes what vouch has added to a member's message, and reports whether its writes may ride in a lane.
+func (m *Machine) believe(e upload.Received) (mayRide bool) {
+	msg := e.Message
+	if table.HistoryFromProto(msg.History) != m.History() {
+		return false
+	}
+	if n := msg.Confirmed; n > m.evidence.confirmed.whole && table.Epoch(msg.RestoredIn) == m.status.View.Issued.RestoredIn() {
+		m.onEvident(stamps{n, n, n})
+	}
+	origin := table.Incarnation(msg.Origin)
+	_, isMember := m.status.View.Find(origin)
+	return isMember && (msg.JoinStamped || origin <= m.lanes.vouched)
+}
+
+// openLanes asks for the lane of each group that this node leads and has none for.
+func (m *Machine) openLanes() {
+	l := &m.lanes
+	if l.opening != nil || m.now.Monotonic < l.next || m.refusal != nil || m.status.Slow {
+		return
+	}
+	open := OpenLanes{history: m.History(), self: m.status.Self, issued: m.status.View.Issued}
+	for g := range table.Group(m.current.Groups) {
+		if m.uploads.Leads(g) && m.uploads.Lane(g) == (table.Lane{}) {
+			open.Groups = append(open.Groups, g)
+		}
+	}
+	if open.Groups != nil {
+		l.opening, l.next = &LanesOpened{OpenLanes: open}, m.now.Monotonic+reopenAfter
+		m.emit(open)
+	}
+}
+
+func (m *Machine) onLanesOpened(e LanesOpened) {
+	if m.lanes.opening = nil; e.Revision != 0 && e.history == m.History() {
+		m.lanes.opening, m.evidence.swap = &e, max(m.evidence.swap, e.Revision)
+		m.stampUnawaited()
+	}
+}
+
+// useLanes hands the lanes that were opened to the uploader, once their stamp counts.
+func (m *Machine) useLanes() {
+	switch o := m.lanes.opening; {
+	case o == nil || o.Revision == 0:
+	case o.history != m.History() || o.self != m.status.Self || m.now.Monotonic > m.lanes.next+stampWait:
+		m.lanes.opening = nil
+	case o.Revision <= m.evidence.confirmed.whole:
+		for _, g := range o.Groups {
+			m.uploads.SetLane(g, table.Lane{RestoredIn: o.self.RestoredIn(), Revision: o.Revision})
+		}
+		m.lanes.opening, m.lanes.vouched = nil, o.issued
+	case o.Revision > m.evidence.confirmed.logged && len(m.evidence.waiting) == 0: // Its stamp has been given up.
+		m.lanes.opening = nil
+	}
+}
+
+// endLanes follows a new history or a new incarnation.
+func (m *Machine) endLanes() {
+	for g := range table.Group(table.MaxGroups) {
+		m.uploads.SetLane(g, table.Lane{})
+	}
+}
+
+// usesLanes reports whether this node has a lane or waits for one. It then confirms each stamp that it stores, and tells its origins.
+func (m *Machine) usesLanes() bool {
+	for g := range table.Group(table.MaxGroups) {
+		if m.uploads.Lane(g) != (table.Lane{}) && m.uploads.Leads(g) {
+			return true
+		}
+	}
+	return m.lanes.opening != nil
+}
+
+// onOwnSwap counts a swap that has landed, if no answer is going to wait for its stamp.
+func (m *Machine) onOwnSwap(e commit.Swapped) {
+	if !e.Unknown && e.Refusal == table.NotRefused && slices.ContainsFunc(e.Swap.Versions, func(v table.Version) bool { return v.Record.Anchor != 0 }) {
+		m.lanes.swaps, m.lanes.since = m.lanes.swaps+1, cmp.Or(m.lanes.since, m.now.Monotonic)
+	}
+}
+
+// trail asks for the stamp of those swaps, when it is time.
+func (m *Machine) trail() {
+	l := &m.lanes
+	if due := l.swaps >= trailSwaps || m.now.Monotonic >= l.since+trailFor || m.draining; l.swaps > 0 && due {
+		l.swaps, l.since = 0, 0
+		m.stampUnawaited()
+	}
+}
+
+func (m *Machine) stampUnawaited() {
+	if e := &m.evidence; e.swap > e.confirmed.logged {
+		m.holdBack(&Attempt{Caller: unawaited{}}, e.swap)
+	}
+}

@@ -1,0 +1,135 @@
+// Package replay reads from the store what commit.Replay needs to make again the versions that a catalog has forgotten.
+// A node does that before it begins a table.History, and a restore after it has read the version log.
+package replay
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+const (
+	packsAtOnce = 96
+	// firstBytes of a pack hold the index of some 400 writes. A longer one takes a second request.
+	firstBytes = 32 << 10
+)
+
+// Find returns the convoys in the packs of from's epoch and all later ones, but for those that are named after an earlier revision than from's.
+func Find(ctx context.Context, s store.Store, from table.Position) (map[table.ID][]table.Convoy, error) {
+	var mu sync.Mutex
+	all := map[table.ID][]table.Convoy{}
+	reads, reading := errgroup.WithContext(ctx)
+	reads.SetLimit(packsAtOnce)
+	err := list(reading, s, from, func(pack store.Object) {
+		reads.Go(func() error {
+			convoys, err := read(reading, s, pack)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, c := range convoys {
+				all[c.Table] = append(all[c.Table], c)
+			}
+			return err
+		})
+	})
+	return all, errors.Join(reads.Wait(), err)
+}
+
+// list skips each epoch's earlier packs, of which there may be thousands.
+func list(ctx context.Context, s store.Store, from table.Position, found func(store.Object)) error {
+	for o, err := range s.List(ctx, table.PackPrefix, table.PackPrefix+from.String()) {
+		if err != nil {
+			return err
+		}
+		switch at, ok := table.ParsePosition(o.Key[len(table.PackPrefix):]); {
+		case !ok:
+		case at.Revision < from.Revision && at.Epoch > from.Epoch:
+			return list(ctx, s, table.Position{Epoch: at.Epoch, Revision: from.Revision}, found)
+		case o.Size > int64(table.IndexHeaderBytes):
+			found(o)
+		}
+	}
+	return nil
+}
+
+// read passes over a pack that is damaged or gone. Its convoys may have other copies, and one pack must not stop all tables.
+func read(ctx context.Context, s store.Store, pack store.Object) (convoys []table.Convoy, err error) {
+	sound := store.WithCheck(ctx, func(b []byte) (err error) {
+		if table.IndexLength(b) <= int64(len(b)) {
+			_, err = table.ParseIndex(pack.Key, b)
+		}
+		return err
+	})
+	b, err := s.Get(sound, pack.Key, 0, min(pack.Size, firstBytes))
+	if length := table.IndexLength(b); err == nil && length > int64(len(b)) {
+		b, err = s.Get(sound, pack.Key, 0, min(pack.Size, length))
+	}
+	if err == nil {
+		convoys, err = table.ParseIndex(pack.Key, b)
+	}
+	if archive.IsDamage(err) {
+		slog.Warn("a replay goes without a pack that is lost or damaged", "pack", pack.Key, "error", err)
+		return nil, nil
+	}
+	return convoys, err
+}
+
+// Table returns the versions that some convoys, which are from commit.NextConvoys, add to a table with its whole tail.
+func Table(ctx context.Context, a *archive.Archive, t *table.Snapshot, next []table.Convoy, ticket table.Ticket) ([]table.Record, error) {
+	if len(next) == 0 || t.Root.Erased {
+		return nil, nil
+	}
+	names, err := a.Names(ctx, t.Root)
+	if err != nil {
+		return nil, err
+	}
+	return commit.Replay{Table: t, Convoys: next, Ticket: ticket, Older: names, Lookup: lookUpAll(ctx, names, next)}.Records()
+}
+
+// lookUpAll looks up the names of some convoys side by side. The judge asks for one at a time, and each may take several requests.
+func lookUpAll(ctx context.Context, names *archive.Names, convoys []table.Convoy) func(table.Name) (table.Landing, error) {
+	var ahead errgroup.Group
+	ahead.SetLimit(packsAtOnce)
+	lookups := map[table.Name]func() (table.Landing, error){}
+	for _, name := range commit.NamesIn(convoys) {
+		lookup := sync.OnceValues(func() (table.Landing, error) {
+			landing, _, err := names.Lookup(ctx, name)
+			return landing, err
+		})
+		if lookups[name] == nil {
+			lookups[name] = lookup
+			ahead.Go(func() error { _, err := lookup(); return err })
+		}
+	}
+	_ = ahead.Wait() // An error counts only if the judge needs that name.
+	return func(name table.Name) (table.Landing, error) { return lookups[name]() }
+}
+
+// Secure stores the packs of some replayed records again. With pack stores, one whose upload was cut short may be on only one of them.
+func Secure(ctx context.Context, s store.Store, records []table.Record) error {
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(packsAtOnce / 8)
+	seen := map[string]bool{}
+	for i := range records {
+		key := records[i].Writes[0].File.Object // A convoy lies in one pack.
+		if seen[key] {
+			continue
+		}
+		seen[key] = true
+		copies.Go(func() error {
+			body, err := s.Get(ctx, key, 0, -1)
+			if err != nil {
+				return err
+			}
+			return s.Put(ctx, key, body)
+		})
+	}
+	return copies.Wait()
+}

@@ -1,0 +1,85 @@
+package upload
+
+import (
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// An origin describes a write to the first uploader that it asks. If that one has the lane of the table's group (table/lane.go), the write
+// rides in a convoy: each pack with its rows describes it in an index. Package machine opens the lanes, and relays the durable convoys.
+
+// maxLaneTables bounds the tables whose convoys one lane counts. Beyond that another lane is opened.
+const maxLaneTables = 1 << 20
+
+// lane is this node's for one group. It has none while the id is zero.
+type lane struct {
+	id      table.Lane
+	convoys map[table.ID]uint64 // how many each table has had
+}
+
+// Leads reports whether origins send a group's writes to this node first, if they see the cluster as it does.
+func (m *Machine) Leads(g table.Group) bool {
+	return m.rank >= 0 && m.rank == m.origin.first(int(g))
+}
+
+// Lane returns this node's lane for a group, or the zero Lane.
+func (m *Machine) Lane(g table.Group) table.Lane { return m.lanes[g].id }
+
+// SetLane gives this node a lane that it has never had, or with the zero Lane takes one away.
+func (m *Machine) SetLane(g table.Group, id table.Lane) {
+	m.lanes[g] = lane{id, map[table.ID]uint64{}}
+}
+
+// SetWall sets the time, in Unix microseconds, that convoys get from now on.
+func (m *Machine) SetWall(wall int64) { m.wall = wall }
+
+// formConvoys numbers the described writes of a block that is about to go into its first pack.
+func (m *Machine) formConvoys(b *block) {
+	var offset int64
+	for i := range b.writes {
+		w := &b.writes[i]
+		if len(w.description) > 0 {
+			m.seat(b, w, offset)
+		}
+		offset += int64(len(w.rows))
+	}
+}
+
+func (m *Machine) seat(b *block, w *request, offset int64) {
+	g := w.table.Group(m.Groups)
+	l := &m.lanes[g]
+	if len(l.convoys) >= maxLaneTables {
+		*l = lane{}
+	}
+	if l.id == (table.Lane{}) {
+		if m.Leads(g) {
+			m.emit(LaneWanted{})
+		}
+		return
+	}
+	if w.riding = w.mayRide; !w.riding {
+		return
+	}
+	last := table.Cursor{Lane: l.id, Convoy: l.convoys[w.table]}
+	i := slices.IndexFunc(b.convoys, func(c table.Convoy) bool { return c.Table == w.table && c.Cursor == last })
+	if i < 0 || len(b.convoys[i].Entries) == table.MaxConvoyWrites {
+		last.Convoy++
+		l.convoys[w.table] = last.Convoy
+		i, b.convoys = len(b.convoys), append(b.convoys, table.Convoy{Table: w.table, Cursor: last, Time: m.wall})
+	}
+	c := &b.convoys[i]
+	c.Entries, c.Offsets = append(c.Entries, w.description), append(c.Offsets, offset)
+}
+
+// convoysOf returns the convoys of blocks that lie side by side in an object, from an offset on.
+func convoysOf(blocks []*block, object string, start int64) (convoys []table.Convoy) {
+	for _, b := range blocks {
+		for _, c := range b.convoys {
+			c.Object, c.Start = object, start
+			convoys = append(convoys, c)
+		}
+		start += int64(b.bytes)
+	}
+	return convoys
+}

@@ -1,0 +1,63 @@
+# Lanes: a write waits for the store once
+
+## The problem
+
+A write waited for two PUTs in a row: its pack, and after its swap a pack with a stamp and the version's record. The second is what lets
+an acknowledged write outlive the catalog. It took p99 on S3 latency from 101 ms to 174.
+
+## The design
+
+The pack says what the holder is going to do. If the holder then does just that, the store has all that is needed to make the version again, and no stamp is awaited.
+
+| word | meaning |
+| --- | --- |
+| lane | One uploader's right to order the writes of one group. Its id is the catalog's revision at which it was opened, with the epoch of the last restore. |
+| convoy | One table's writes in one block of a lane. Each table's are numbered from 1. ("Batch" already means one write's rows.) |
+| cursor | In each version's record: the group's lane, the last convoy that the table has passed, and the epoch. |
+| foreseen | Said of a version that is exactly the convoy after its parent's cursor. |
+| anchor | Any other version. A foreseen version's record names the revision of the last anchor before it. |
+| replay | Landing each table's next convoy, for as long as the store has it and the judge admits all of it. |
+
+1. **Open first, use later.** An uploader opens a lane by writing the group's lane key. It numbers no convoy until a stamp of that revision, with a version log
+   that has no gaps, is stored and confirmed. A new history ends all lanes. Every swap compares the lane key, so no version is foreseen in a former lane.
+2. **Packs describe their writes.** An origin numbers and names an attempt before the upload. Only the first uploader that it asks gets the description.
+   That one puts it into a convoy only if the origin's join is stamped, or a rollback could give its incarnation out again.
+3. **The uploader relays each durable convoy to the holder.** Origins forward as before, so a slow origin holds up no convoy, and a lost relay no write.
+4. **All or nothing.** The holder judges as before. Admitted writes that make up the next whole convoy become a foreseen version, with the convoy's time. The rest become one anchor.
+   It waits for a missing convoy about as long as a PUT takes, and then passes it.
+5. **An answer waits for the stamp of the table's anchor,** which is nearly always stored long since. So does a final refusal of a write that has reached a lane.
+   Such a write is never `not_written`: a timeout, a fence or a closed epoch makes it `unknown`.
+6. **The next convoy** of a table is number 1 of the newest lane above its cursor's, if the store has one, and otherwise the next in the cursor's lane.
+   A replay stops at the first convoy that is missing, whose epoch had closed, or of which the judge refuses any write.
+7. **Whoever begins a history replays first.** While it does, a key in the catalog bars every node's transactions, so nothing is read, swapped or collected.
+   Another node takes over a replay that has stopped. `restore` replays after it has read the version log.
+8. **A foreseen version's pack is recent:** the swap is refused if the catalog has made a swap more than `table.ReplayReach` revisions after the pack's name. So a start reads only the last seconds of packs.
+9. **The parent must be in the store.** A table's first root, and the checkpoint of a table at rest, are logged only with the next version. That version is therefore an anchor.
+   Garbage collection saves any tail with a foreseen version before it gives up that tail's packs.
+10. **Holders still ask for stamps,** a moment later and with no one waiting. They keep the version log close behind, and tell a lost pack from an old store.
+
+### Why nothing that was told is lost
+
+Take a version that a client was told of. Its anchor is logged, so either the catalog has the anchor, or the guard refuses the catalog and a restore brings it back.
+Each later version up to ours is one whole convoy, which was durable before its swap. A replay picks the same convoy: a newer lane could only outrank it if that lane had been used,
+and by rule 1 our version is then in the log. The replay admits the convoy because the holder did: it makes the same checks or fewer, against the same names or fewer.
+Whatever a replay adds beyond that was answered `unknown`, or not at all.
+
+### What differs from the study
+
+| the study | here | why |
+| --- | --- | --- |
+| A foreseen version has those of a convoy's writes that the pure judge admits. | It has them all. | Holder and replay need not agree on refusals, only "admitted here, so admitted there". Three of its rules fall away. The price is that a repeat makes an anchor. |
+| The group's head names its lanes, and a change of lanes is an anchor for the group. | A lane is stamped before it is used. | A replay needs no state of the group. With the study's rule, a gap in the version log beside a change of lanes loses acknowledged writes, and a dead uploader causes both. |
+| A replay hands convoys to a holder. | It runs before any node acts, like a restore, under a ticket of its own. | No reader, collector or membership change has to know of a half-replayed catalog. |
+| Packs carry a low-water mark. | The swap compares the pack's age in revisions. | It needs no feedback from holders to uploaders. |
+
+## What later steps need of the stored form
+
+- **One record for a swap.** Cursor and anchor are fields of a version, and a replay makes versions table by table. So they move into a swap's record as they are.
+  The anchor is a revision, and stays one.
+- **Fewer versions.** A convoy is whatever an uploader gives one number, so it may stretch with the load at no change of form. A holder whose swaps are full merges each table's convoys into one anchor.
+- **Groups side by side.** A lane belongs to one group, and nothing in it refers to another.
+- **`turntable groups N`.** Neither a convoy nor a cursor names a group, and lanes' ids compare across groups. The change must write every lane key, which ends all lanes.
+- **Kafka offsets that never change.** A replay gives each row the same version and id, each reject the same number, and each version the same time. An offset must be computed from those,
+  or from counts in the write's description (`CommitMessage.Entry`), and never from a ticket, a revision or a swap's sequence number. A record's partition must be chosen before the upload.

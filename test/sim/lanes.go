@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/machine"
+)
+
+func (c *catalog) openLanes(p *process, e machine.OpenLanes) {
+	fail := func() { p.step(machine.LanesOpened{OpenLanes: e}) }
+	c.call(p, callTimeout, p.host.losesSwaps(), fail, func(r *request) func() {
+		r.writes = true
+		c.counts[Lanes]++
+		c.stamps.revision++
+		reply := machine.LanesOpened{OpenLanes: e, Revision: c.stamps.revision}
+		for _, g := range e.Groups {
+			c.groups[g].lane = reply.Revision
+		}
+		return func() { p.step(reply) }
+	})
+}
+
+func (s *stamps) lastSwap() int64 { return slices.Max(s.ofGroup[:]) }
+
+// of returns the revision at which a version landed, or 0 for version 0.
+func (s *stamps) of(id table.ID, version uint64) int64 {
+	if version == 0 {
+		return 0
+	}
+	return s.ofTable[id][version-1]
+}
+
+// anchorOf returns the revision of the last version, up to a given one, that was not foreseen.
+func (w *world) anchorOf(t *history, version uint64) int64 {
+	for t.records[version-1].Anchor != 0 && w.stamps.of(t.id, version) > w.stamps.durable {
+		version--
+	}
+	return w.stamps.of(t.id, version)
+}
+
+// describes reports whether a pack's index has a write at that write's place.
+func (o *object) describes(w *table.Write) bool {
+	convoys, _ := table.ParseIndex(o.key, o.bytes)
+	return slices.ContainsFunc(convoys, func(c table.Convoy) bool { return slices.Contains(c.Offsets, w.File.Offset-c.Start) })
+}
