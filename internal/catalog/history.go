@@ -95,7 +95,7 @@ func (c *Client) sawHistory(resp *pb.TxnResponse, own int, known *knownHistory, 
 		c.Bar(fmt.Errorf("%w: it is from before the history %s", ErrRewound, was))
 		return c.Barred()
 	case c.history.known.Load() != known: // Another call has found out first.
-	case c.history.seen != 0 && !lineage.Has(was, c.history.seen), lastChange(resp, own) <= before:
+	case c.history.seen != 0 && !lineage.Has(was, c.history.seen), lastChange(resp, own) < before: // Equal, if this node has begun it.
 		return c.startAfresh(errForgotten)
 	default:
 		c.history.known.Store(&knownHistory{lineage, valueOf(resp, own)})

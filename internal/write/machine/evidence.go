@@ -252,13 +252,10 @@ func (m *Machine) chaseStamps() {
 	for i := range e.waiting {
 		e.waiting[i].waited += member.TickInterval
 	}
-	e.waiting = slices.DeleteFunc(e.waiting, func(u unstamped) bool {
-		if u.waited < limit {
-			return false
-		}
-		u.Result.Outcome = commit.Unknown // The version stays, since it has landed.
-		m.emit(u.Attempt)
-		return true
+	m.giveUp(func(u unstamped) bool {
+		// No stamp can be confirmed without the catalog, and the node has taken seconds to find that lost.
+		hopeless := m.status.NoCatalog && u.Stamp == 0
+		return hopeless || u.waited >= limit
 	})
 	e.confirming = e.confirmed // A confirmation that has failed, or hangs, is asked for again.
 	if e.uploads == 0 && slices.ContainsFunc(e.waiting, func(u unstamped) bool { return !e.durable.cover(u) }) {

@@ -3,7 +3,16 @@ import concurrent.futures
 import subprocess
 import time
 
-from _durability_parts import Proxy, lose_catalog, must, restore_anyway, start, stop, swap_disk, tool
+from _durability_parts import (
+    Proxy,
+    lose_catalog,
+    must,
+    restore_anyway,
+    start,
+    stop,
+    swap_disk,
+    tool,
+)
 from harness import Cluster, expect, wait_until
 
 
