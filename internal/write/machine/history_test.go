@@ -56,6 +56,8 @@ func TestWhatANewHistoryHasKeptNeedsAStampOfThatHistory(t *testing.T) {
 	l, _ := unconfirmed()
 	l.step(table.Lineage{{History: nextHistory, Revision: 50}})
 	l.step(Confirmed{Confirm: logged[Confirm](l)[0]})
+	l.clock = l.Next() // An origin leaves a gap between its requests.
+	l.step(commit.Wake{})
 	request := l.lastRequest()
 	check(t, len(l.answered) == 0 && table.HistoryFromProto(request.History) == nextHistory, "it asks for none")
 	l.slowToConfirm = false
