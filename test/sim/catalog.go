@@ -8,6 +8,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
 )
 
 // callTimeout is how long package catalog waits for an answer.
@@ -127,6 +128,13 @@ func (c *catalog) call(p *process, timeout time.Duration, cutOff bool, fail func
 		c.after(c.around(c.latency)+c.extra+p.host.farCatalog+c.network.resends(p.host, nil), func() { c.arrive(r) })
 	}
 	return r
+}
+
+// confirm always finds the same history, since this catalog never goes back.
+func (c *catalog) confirm(p *process, e machine.Confirm) {
+	c.call(p, callTimeout, p.host.noCatalog, func() { p.step(machine.Confirmed{Confirm: e, Failed: true}) }, func(*request) func() {
+		return func() { p.step(machine.Confirmed{Confirm: e}) }
+	})
 }
 
 func (c *catalog) arrive(r *request) {
