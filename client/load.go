@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"strconv"
 )
 
 // This file has what `turntable load` keeps in the cluster.
@@ -31,8 +32,13 @@ func (c *Client) SetLoadNote(ctx context.Context, table, name string, value any)
 
 // SeriesHasBegun reports whether a series' first write has landed.
 func (c *Client) SeriesHasBegun(ctx context.Context, table, series string) (bool, error) {
+	return c.HasLanded(ctx, table, series, 1)
+}
+
+// HasLanded reports whether one write of a series has landed.
+func (c *Client) HasLanded(ctx context.Context, table, series string, sequence uint64) (bool, error) {
 	var answer struct{ Landed bool }
-	header := http.Header{"Turntable-Series": {series}, "Turntable-Sequence": {"1"}}
+	header := http.Header{"Turntable-Series": {series}, "Turntable-Sequence": {strconv.FormatUint(sequence, 10)}}
 	err := c.do(ctx, &request{method: http.MethodOptions, path: tablePath(table) + "/rows", header: header, into: &answer})
 	return answer.Landed, err
 }

@@ -12,13 +12,13 @@ func loadCommand() *cobra.Command {
 	var options cli.LoadOptions
 	cmd := &cobra.Command{
 		Use:   "load [FILE...]",
-		Short: "Load CSV, NDJSON or Parquet into a table",
-		Long: "Load CSV, NDJSON or Parquet files, or standard input, into a table. CSV and NDJSON may be gzipped.\n" +
+		Short: "Load CSV, JSON or Parquet into a table",
+		Long: "Load CSV, JSON or Parquet files, or standard input, into a table. CSV and JSON may be gzipped.\n" +
 			"If there is no such table, it is created with columns inferred from the data.\n\n" +
 			"If a load is killed or stops at a bad row, run the same command again: every row lands once.",
 		Example: "  turntable load scans.csv\n" +
 			"  turntable load --table scans 2026-*.parquet\n" +
-			"  turntable load --dry-run --delimiter ';' --null NA survey.csv\n" +
+			"  turntable load --dry-run --decimal-comma --day-first --null NA survey.csv\n" +
 			"  zstdcat scans.ndjson.zst | turntable load --table scans",
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
 	}
@@ -27,19 +27,35 @@ func loadCommand() *cobra.Command {
 	// Give it to load a file twice on purpose, or for a new file that looks like an earlier one (journal/r2-1-load-identity.md).
 	cmd.Flags().StringVar(&options.As, "as", "", "a name that sets this load apart, so that files loaded before are loaded again")
 	cmd.Flags().BoolVar(&options.PartitionColumns, "partition-columns", true, "take a directory named COLUMN=VALUE as a column of the files below it")
-	cmd.Flags().StringVar(&options.Delimiter, "delimiter", "", "what separates a CSV file's fields: one character, or tab (default: tab for .tsv and .tab, else a comma)")
-	cmd.Flags().StringArrayVar(&options.Nulls, "null", nil, "a CSV field that stands for null unless it is quoted, such as NA; may repeat")
+	cmd.Flags().StringVar(&options.Delimiter, "delimiter", "", "what separates a CSV file's fields: one character, or tab (default: a comma, semicolon, tab or bar, as the file shows)")
+	cmd.Flags().StringArrayVar(&options.Dialect.Nulls, "null", nil, "a CSV field that stands for null unless it is quoted, such as NA; may repeat")
 	// For divert, see parseOptions in internal/server/httpapi/forms.go.
 	cmd.Flags().StringVar(&options.BadRows, "bad-rows", "refuse", "refuse, to stop at a bad row; or divert, to keep it as a reject and go on (CSV and NDJSON)")
-	// Lets a load finish that would stop at such a value, which is no gain to measure. Off because it changes values to fit a type that no
-	// one chose. Give it if those digits do not matter (journal/r4-32-inferred-types-changed-values.md).
-	cmd.Flags().BoolVar(&options.AllowRounding, "allow-rounding", false, "go on where an inferred type would round a value, drop its nanoseconds or read 007 as 7")
+	// Lets a load finish that would stop at such a value, which is no gain to measure. Off because it changes values to fit a
+	// type. Give it if those digits do not matter (journal/r4-32-inferred-types-changed-values.md).
+	cmd.Flags().BoolVar(&options.AllowRounding, "allow-rounding", false, "go on where a column's type would round a value, drop its nanoseconds or read 007 as 7")
 	// Lets such a pipe load, which is no gain to measure. Off because a program that dies in mid-line looks the same, and 1200 once landed
 	// as 12. Give it if you know that the input is complete (journal/r4-32-load-stored-a-cut-line.md).
 	cmd.Flags().BoolVar(&options.LastLineIsWhole, "last-line-is-whole", false, "take a pipe's last line even if it has no line end")
 	// Lets a copy of a file carry on its load without doubling rows, which is no gain to measure. Off because the rows of a different file
 	// that looks alike could be skipped. Give it if you know that it is a copy (journal/r4-32-load-depended-on-its-machine.md).
-	cmd.Flags().BoolVar(&options.SameFile, "same-file", false, "take a file for the one with its name and first row that was loaded from another place")
+	// --new is the other answer, for a job that exports new rows to one path (journal/r5-load-asks.md).
+	either := func(a *bool, nameA, usageA string, b *bool, nameB, usageB string) {
+		cmd.Flags().BoolVar(a, nameA, false, usageA)
+		cmd.Flags().BoolVar(b, nameB, false, usageB)
+		cmd.MarkFlagsMutuallyExclusive(nameA, nameB)
+	}
+	either(&options.SameFile, "same-file", "the file is one that was loaded before, moved, corrected or grown: load only its further rows",
+		&options.New, "new", "all the file's rows are new, although its path or its like was loaded before")
+	// Each pair settles a file that can be read in two ways, which is no gain to measure. Off because the wrong one changes values or rows.
+	// Give one when `load` asks for it (journal/r5-load-asks.md).
+	d := &options.Dialect
+	either(&d.Header, "header", "a CSV file's first row names its columns, even if it looks like values",
+		&d.NoHeader, "no-header", "a CSV file has only rows, with the table's columns in their order")
+	either(&d.DecimalComma, "decimal-comma", "numbers in CSV are written as in 1.234,5", &d.DecimalPoint, "decimal-point", "numbers in CSV are written as in 1,234.5")
+	either(&d.DayFirst, "day-first", "dates in CSV are written as in 31/01/2027", &d.MonthFirst, "month-first", "dates in CSV are written as in 01/31/2027")
+	either(&d.SkipTotals, "skip-totals", "leave out the rows of CSV that look like totals", &d.KeepTotals, "keep-totals", "load the rows of CSV that look like totals")
+	cmd.Flags().StringVar(&options.Encoding, "encoding", "", "the encoding of text without a byte order mark, such as windows-1252 (default: UTF-8)")
 	// Shows the inferred types while they can still be chosen, which is no gain to measure. Off because it loads nothing. Give it before a
 	// first load into a new table. No journal entry covers it.
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only print the columns that a new table would get; needs no cluster")

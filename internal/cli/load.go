@@ -32,19 +32,22 @@ func tableFor(paths []string) (string, error) {
 // LoadOptions is the flags of the command load.
 // The switches that are off by default are explained at their flags, in cmd/turntable/load.go.
 type LoadOptions struct {
-	Table, As, Delimiter           string
-	BadRows                        string // "divert", or else "refuse" or nothing
-	Nulls                          []string
-	PartitionColumns, SameFile     bool
-	AllowRounding, LastLineIsWhole bool
+	Table, As, Delimiter, Encoding  string
+	BadRows                         string       // "divert", or else "refuse" or nothing
+	Dialect                         load.Dialect // but for its Delimiter and Encoding
+	PartitionColumns, New, SameFile bool
+	AllowRounding, LastLineIsWhole  bool
 	// DryRun only shows the columns that a new table would get, and so needs no Client.
 	DryRun bool
 }
 
 // Load sends files, or standard input if there are none, to a table, whose name may be empty.
 func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin io.Reader) error {
-	delimiter, err := load.ParseDelimiter(o.Delimiter)
-	if err != nil {
+	var err error
+	if o.Dialect.Delimiter, err = load.ParseDelimiter(o.Delimiter); err != nil {
+		return err
+	}
+	if o.Dialect.Encoding, err = load.ParseEncoding(o.Encoding); err != nil {
 		return err
 	}
 	if !slices.Contains([]string{"", "refuse", "divert"}, o.BadRows) {
@@ -67,11 +70,7 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 	var printErr error
 	loader := load.Loader{
 		Client: s.Client, Table: name, As: o.As, Stdin: stdin, PartitionColumns: o.PartitionColumns, Divert: o.BadRows == "divert",
-		Dialect:       load.Dialect{Delimiter: delimiter, Nulls: o.Nulls},
-		AllowRounding: o.AllowRounding, LastLineIsWhole: o.LastLineIsWhole, SameFile: o.SameFile,
-		NoNotes: func() {
-			fmt.Fprintln(s.Err, "A node runs an earlier release, so this load is compared with others only by its files' names and first rows")
-		},
+		Dialect: o.Dialect, AllowRounding: o.AllowRounding, LastLineIsWhole: o.LastLineIsWhole, New: o.New, SameFile: o.SameFile,
 		Inferring: func(file string) { bar.print("Reading " + file + " to infer the columns") },
 		Created: func(t client.Table) {
 			bar.restart()
@@ -92,6 +91,9 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 			}
 			if len(p.LeftOut) > 0 {
 				fmt.Fprintf(s.Err, "%s: left out %q, since only a collection's features are rows\n", p.File, p.LeftOut)
+			}
+			if p.PassedOver != "" {
+				fmt.Fprintf(s.Err, "%s: passed over %s\n", p.File, p.PassedOver)
 			}
 			if p.NaNs > 0 {
 				fmt.Fprintf(s.Err, "%s: loaded %s as null, since no column can hold NaN\n", p.File, count(p.NaNs, "NaN"))
@@ -120,6 +122,9 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 // summary says only what was loaded before. Whether the table still has those rows is not known.
 func summary(name string, p load.Progress) string {
 	switch {
+	case p.Skipped > 0:
+		return fmt.Sprintf("%s: loaded %s into %s, and passed over the first %s, which an earlier load had. "+
+			"Changes to those are not loaded: for that, delete them and load the file with --as NAME", p.File, count(p.Rows, "row"), name, count(p.Skipped, "row"))
 	case !p.Resent:
 		return fmt.Sprintf("%s: loaded %s into %s", p.File, count(p.Rows, "row"), name)
 	case p.Rows == 0:

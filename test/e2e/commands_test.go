@@ -74,6 +74,7 @@ func TestCommands(t *testing.T) {
 	s.run("a load keeps every value", testLoadKeepsEveryValue)
 	s.run("a file that was saved anew", testLoadOfAFileThatWasSavedAnew)
 	s.run("a file that has lost a column", testLoadOfAFileThatHasLostAColumn)
+	s.run("a path with other contents", testLoadOfAPathWithOtherContents)
 	s.run("a copy of a file", testLoadOfACopy)
 	s.run("a file whose first row has changed", testLoadOfAFileWithAnotherFirstRow)
 	s.run("types that were inferred", testAnInferredTypeChangesNoValue)

@@ -32,9 +32,10 @@ func testLoadOfAFileWithAnotherFirstRow(t *testing.T, s site) {
 	sh.write("respelt.csv", quoted+"30,x\n")
 	sh.prints("load respelt.csv", "already loaded the rest")
 	sh.write("respelt.csv", strings.Replace(quoted, "\n0,", "\n-1,", 1))
-	sh.fails("load respelt.csv", "some of the same rows")
+	sh.fails("load respelt.csv", "has other contents now")
 	sh.write("respelt.csv", "n,s\n31,the next day's\n")
-	sh.prints("load respelt.csv", "loaded 1 row")
+	sh.fails("load respelt.csv", "--new")
+	sh.prints("load --new respelt.csv", "loaded 1 row")
 	sh.prints("describe respelt", "respelt: 32 rows")
 
 	sh.expect(false, "load --table respelt_pipe", quoted+"bad,x\n", "line 32")
@@ -59,7 +60,8 @@ func testAnInferredTypeChangesNoValue(t *testing.T, s site) {
 	sh.expect(false, "load --table micros", `{"w":9007199254740993}`, "would round")
 	sh.expect(false, "load --table micros", `{"at":"2026-03-31T08:15:00\u002e123456111Z"}`, "drop the nanoseconds")
 	sh.prints("create chosen at:timestamptz", "chosen")
-	sh.expect(true, "load --table chosen", nanos, "loaded 1 row")
+	sh.expect(false, "load --table chosen", nanos, "drop the nanoseconds")
+	sh.expect(true, "load --table chosen --allow-rounding", nanos, "loaded 1 row")
 
 	type row struct {
 		Zip int64 `parquet:"zip"`

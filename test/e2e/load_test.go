@@ -70,7 +70,7 @@ func testLoadOfFilesThatLookAlike(t *testing.T, s site) {
 		sh.prints("describe alike", "alike: 4 rows")
 	}
 	sh.fails("load --table alike copy/part.csv", "--as NAME")
-	sh.fails("load --table alike mar/part.csv jan/part.csv", "--as NAME")
+	sh.prints("load --table alike mar/part.csv jan/part.csv", "jan/part.csv: loaded nothing")
 	if err := os.Rename(filepath.Join(sh.dir, "jan"), filepath.Join(sh.dir, "moved")); err != nil {
 		t.Fatal(err)
 	}
@@ -82,14 +82,10 @@ func testLoadOfFilesThatLookAlike(t *testing.T, s site) {
 func testLoadOfAFileThatIsAllHeader(t *testing.T, s site) {
 	sh := s.shell()
 	sh.prints("create headers a:long b:string", "headers")
-	for name, content := range map[string]string{
-		"returns.csv": "a,b\r1,x\r2,y\r", "quote.csv": "a,b\"\n1,x\n2,y\n", "bare.csv": "1,x\n",
-	} {
-		sh.write(name, content)
-		sh.fails("load --table headers "+name, "no row")
-	}
-	sh.write("array.json", `[{"a":1,"b":"x"},{"a":2,"b":"y"}]`)
-	sh.fails("load --table headers array.json", "JSON array")
+	sh.write("quote.csv", "a,b\"\n1,x\n2,y\n")
+	sh.fails("load --table headers quote.csv", "no row")
+	sh.write("bare.csv", "1,x\n")
+	sh.fails("load --table headers bare.csv", "--no-header")
 	for _, content := range []string{"", "\n", "b,a\n"} {
 		sh.write("empty.csv", content)
 		sh.prints("load --table headers empty.csv", "loaded 0 rows")

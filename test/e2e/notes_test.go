@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/parquet-go/parquet-go"
 )
 
 // paddedRows returns lines of CSV, of which about twenty fill a batch.
@@ -26,7 +28,7 @@ func testLoadOfAFileThatWasSavedAnew(t *testing.T, s site) {
 	sh.prints("load saved.csv", "loaded 1 row")
 	const respelt = "ok,v,at\nTRUE,15e-1,2026-03-01 09:15:00.000+01:00\n"
 	sh.write("saved.csv", respelt)
-	sh.fails("load saved.csv", "some of the same rows")
+	sh.fails("load saved.csv", "has other contents now")
 	writeBelow(t, sh, "elsewhere/saved.csv", respelt)
 	sh.fails("load elsewhere/saved.csv", "another spelling")
 	sh.expect(true, "load --table saved", `{"v":2,"ok":true}`, "loaded 1 row")
@@ -38,7 +40,7 @@ func testLoadOfAFileThatWasSavedAnew(t *testing.T, s site) {
 	// The first has none of the earlier file's first batch, and the second has its first row only at the end.
 	for _, next := range [][]string{paddedRows(44, 50), slices.Concat(paddedRows(50, 75), lines[:1])} {
 		sh.write("window.csv", "n,s\n"+strings.Join(next, ""))
-		sh.fails("load window.csv", "some of the same rows")
+		sh.fails("load window.csv", "has other contents now")
 	}
 }
 
@@ -47,10 +49,74 @@ func testLoadOfAFileThatHasLostAColumn(t *testing.T, s site) {
 	sh.write("narrowed.csv", "parcel,grams,depot\nP1,8,York\nP2,9,York\n")
 	sh.prints("load narrowed.csv", "loaded 2 rows")
 	sh.write("narrowed.csv", "parcel\nP2\nP1\n")
-	sh.fails("load narrowed.csv", "a column that it now lacks")
+	sh.fails("load narrowed.csv", "has other contents now")
 	sh.prints("load --as narrow narrowed.csv", "loaded 2 rows")
 	sh.write("narrowed.csv", "parcel\nP3\n")
-	sh.prints("load narrowed.csv", "loaded 1 row")
+	sh.prints("load --new narrowed.csv", "loaded 1 row")
+}
+
+func testLoadOfAPathWithOtherContents(t *testing.T, s site) {
+	sh := s.shell()
+	for suffix, file := range map[string]func(...int64) string{
+		"csv":    func(ns ...int64) string { return "n,s\n" + eachAs("%d,\"a\nb\"\n\n", ns) },
+		"ndjson": func(ns ...int64) string { return eachAs(`{"n":%d}`+"\n", ns) },
+		"parquet": func(ns ...int64) string {
+			type row struct {
+				N int64 `parquet:"n"`
+			}
+			var rows []row
+			for _, n := range ns {
+				rows = append(rows, row{n})
+			}
+			var out strings.Builder
+			if err := parquet.Write(&out, rows); err != nil {
+				t.Fatal(err)
+			}
+			return out.String()
+		},
+	} {
+		name := "export_" + suffix
+		load := "load " + name + "." + suffix
+		sh.write(name+"."+suffix, file(1, 2))
+		sh.prints(load, "loaded 2 rows")
+		for _, step := range []struct {
+			rows       []int64
+			flag, says string
+		}{
+			{[]int64{1, 2, 3}, "--same-file", "loaded 1 row"},
+			{[]int64{10, 20, 30}, "--same-file", "passed over the first 3 rows"},
+			{[]int64{10, 20, 30, 4}, "--same-file", "loaded 1 row"},
+			{[]int64{1, 5}, "--new", "loaded 2 rows"},
+			{[]int64{6}, "--new", "loaded 1 row"},
+			{[]int64{1, 5}, "--new", "loaded 2 rows"},
+		} {
+			sh.write(name+"."+suffix, file(step.rows...))
+			sh.fails(load, "give --new")
+			sh.prints(load+" "+step.flag, step.says)
+			for _, again := range []string{"", " --new", " --same-file"} {
+				sh.prints(load+" --json"+again, `"rows":0`)
+			}
+		}
+		sh.prints("read "+name+" --columns n --format csv", "n\n1\n2\n3\n4\n1\n5\n6\n1\n5\n")
+		sh.prints("describe "+name, ": 9 rows")
+	}
+
+	// A job that always says --new carries on after a bad row has been corrected.
+	rows := "n,s\n" + strings.Join(paddedRows(0, 25), "")
+	sh.write("nightly.csv", rows)
+	sh.prints("load --new nightly.csv", "loaded 25 rows")
+	sh.write("nightly.csv", rows+"bad,x\n")
+	sh.fails("load --new nightly.csv", "line 27")
+	sh.write("nightly.csv", rows+"25,x\n")
+	sh.prints("load --new nightly.csv", "already loaded the rest")
+	sh.prints("describe nightly", ": 51 rows")
+}
+
+func eachAs(format string, ns []int64) (text string) {
+	for _, n := range ns {
+		text += fmt.Sprintf(format, n)
+	}
+	return text
 }
 
 func testLoadOfACopy(t *testing.T, s site) {

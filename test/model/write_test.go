@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -238,6 +239,8 @@ func (r *run) writeBadRow() {
 	}
 }
 
+var emptyRow = regexp.MustCompile(`(?m)^[ \t]*,[, \t]*\r?$`)
+
 // load appends a file with the command. The file is small, so that it becomes one write.
 func (r *run) load() {
 	longBytes := r.longBytes
@@ -251,10 +254,13 @@ func (r *run) load() {
 	var err error
 	files["parquet"], err = data.Parquet(columns, rows)
 	r.must(err)
+	if format == "csv" && emptyRow.Match(files[format]) {
+		format = "ndjson" // The command passes over such a row of CSV.
+	}
 	r.writes++
 	path := filepath.Join(r.TempDir(), fmt.Sprint("file", r.writes, ".", format))
 	r.must(os.WriteFile(path, files[format], 0o600))
-	r.command("load", "--table", r.table, path)
+	r.command("load", "--allow-rounding", "--decimal-point", "--table", r.table, path)
 	line := r.nextChange()
 	if len(line.Writes) != 1 {
 		r.Fatalf("loading %d rows as %s made %+v", len(rows), format, line)

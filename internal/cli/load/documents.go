@@ -14,6 +14,8 @@ import (
 var (
 	featureCollection = regexp.MustCompile(`^\s*\{\s*"type"\s*:\s*"FeatureCollection"`)
 	indentedObject    = regexp.MustCompile(`^\s*\{\s*\n`)
+	// A CSV header may start with a bracket too, as in "[id],[name]".
+	arrayStart = regexp.MustCompile(`^\s*\[\s*([]{["]|$)`)
 )
 
 const maxLeftOut = 16
@@ -24,6 +26,7 @@ type documents struct {
 	decoder *json.Decoder
 	// inFeatures says that the decoder is in a collection's list of features.
 	inFeatures bool
+	inArray    bool
 	leftOut    []string // the names of the collections' own members, up to maxLeftOut
 }
 
@@ -44,6 +47,24 @@ func (d *documents) appendValue(dst []byte) ([]byte, error) {
 	line := bytes.NewBuffer(dst)
 	err := json.Compact(line, value)
 	return append(line.Bytes(), '\n'), err
+}
+
+// appendElement appends the next element of one or more arrays, or returns io.EOF.
+func (d *documents) appendElement(dst []byte) (_ []byte, err error) {
+	for d.source.N = maxRecord; err == nil && !(d.inArray && d.decoder.More()); d.inArray = !d.inArray {
+		if d.inArray {
+			err = d.expect(']')
+		} else if err = d.expect('['); errors.Is(err, io.EOF) {
+			return dst, err
+		}
+	}
+	if err == nil {
+		dst, err = d.appendValue(dst)
+	}
+	if errors.Is(err, io.EOF) {
+		return dst, errors.New("the array has no end: has it been cut short?")
+	}
+	return dst, err
 }
 
 // appendFeature appends the next feature of one or more GeoJSON collections, or returns io.EOF.
@@ -104,7 +125,7 @@ func (d *documents) skipToFeatures() (found bool, err error) {
 func (d *documents) expect(want json.Delim) error {
 	got, err := d.decoder.Token()
 	if err == nil && got != want {
-		return fmt.Errorf("a GeoJSON FeatureCollection needs %s where this has %.40s", want, fmt.Sprint(got))
+		return fmt.Errorf("the JSON needs %s where it has %.40s", want, fmt.Sprint(got))
 	}
 	return err
 }

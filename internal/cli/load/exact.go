@@ -2,7 +2,6 @@ package load
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -11,21 +10,22 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/client"
-	"github.com/turntable-db/turntable/internal/format/interchange"
 )
 
 // A node refuses a value that does not fit its column, but it rounds to a double or a microsecond,
-// and reads 007 as 7. Whoever chooses such a type chooses that. Nobody has chosen a type that was
-// inferred, so load refuses those values itself, in this run and in later ones.
+// and reads 007 as 7. So load refuses those values itself, unless it is given --allow-rounding.
 
-// inferredTypes has the types that load chose and that could change a value, by each name that a write may use.
-type inferredTypes map[string]string
+// exactTypes has the types that could change a value and must not, by each name that a write may use.
+type exactTypes map[string]string
 
-func inferredIn(t client.Table) inferredTypes {
-	types := inferredTypes{}
-	for _, name := range t.Inferred {
-		if kind := typeIn(t, name); !slices.Contains([]string{"", "string", "json", "binary", "boolean", "date", "uuid"}, kind) {
-			types[cmp.Or(t.EarlierNames[name], name)] = kind
+func (l *Loader) exactIn(t client.Table) exactTypes {
+	if l.AllowRounding {
+		return nil
+	}
+	types := exactTypes{}
+	for _, c := range t.Columns {
+		if isNumeric(c.Type) || strings.HasPrefix(c.Type, "timestamp") {
+			types[c.Name] = c.Type
 		}
 	}
 	for earlier, present := range t.EarlierNames {
@@ -42,6 +42,9 @@ func changes(kind string, text []byte) string {
 		if finerThanMicros(text) {
 			return "drop the nanoseconds of"
 		}
+		return ""
+	}
+	if kind != "float" && !isCode(text) && (kind != "double" || keepsDigits(text)) {
 		return ""
 	}
 	f, err := strconv.ParseFloat(string(text), 64)
@@ -71,51 +74,26 @@ func finerThanMicros(text []byte) bool {
 	return len(bytes.TrimRight(digits, "0")) > micros-point-1
 }
 
-// inexact is the refusal of a value that an inferred type would change.
-type inexact struct{ error }
+const roundingAdvice = "Give --allow-rounding to store such values as that type can, or create a table with another type"
 
-func (types inferredTypes) checkValue(line int, name string, text []byte) error {
+func checkKept(name, kind string, text []byte) error {
+	if how := changes(kind, text); how != "" {
+		return fmt.Errorf("column %q is a %s, which would %s %.40s. %s", name, kind, how, text, roundingAdvice)
+	}
+	return nil
+}
+
+func (types exactTypes) checkValue(line int, name string, text []byte) error {
 	if kind := types[name]; kind != "" {
-		if how := changes(kind, text); how != "" {
-			return inexact{fmt.Errorf("line %d: column %q is a %s, which would %s %.40s", line, name, kind, how, text)}
+		if err := checkKept(name, kind, text); err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}
 	return nil
 }
 
-// check passes over what it cannot read, which is for a node to refuse or divert.
-func (types inferredTypes) check(format client.Format, b batch) error {
-	switch {
-	case len(types) == 0:
-	case format == client.CSV:
-		return types.checkCSV(b.body)
-	case format == client.NDJSON:
-		return types.checkNDJSON(b.body)
-	}
-	return b.inexact
-}
-
-func (types inferredTypes) checkCSV(body []byte) error {
-	reader := interchange.NewCSVReader(body)
-	record, unreadable := reader.Next()
-	var names []string
-	for _, field := range record {
-		names = append(names, string(field.Value))
-	}
-	for unreadable == nil || interchange.IsTooWide(unreadable) {
-		if record, unreadable = reader.Next(); len(record) != len(names) {
-			continue
-		}
-		for i, field := range record {
-			if err := types.checkValue(reader.Line, names[i], field.Value); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (types inferredTypes) checkNDJSON(body []byte) error {
+// checkNDJSON passes over what it cannot read, which is for a node to refuse or divert.
+func (types exactTypes) checkNDJSON(body []byte) error {
 	number, names, row := 0, slices.Sorted(maps.Keys(types)), map[string]json.RawMessage{}
 	for line := range bytes.Lines(body) {
 		number++
@@ -145,15 +123,14 @@ func unquoted(value []byte) []byte {
 }
 
 // checkPartitions looks at the directories' own text, which no batch shows. Two digits are a month, a day or an hour, and no code.
-func (types inferredTypes) checkPartitions(in *input) error {
+func (types exactTypes) checkPartitions(in *input) error {
 	for _, p := range in.partitions {
 		kind := types[p.column]
 		if kind == "" || len(p.value) == len("01") && p.value[0] == '0' {
 			continue
 		}
 		if how := changes(kind, []byte(p.value)); how != "" {
-			return fmt.Errorf("column %q is a %s, which would %s its directory's %.40s. That type was inferred: create a table first "+
-				"to choose the types, or give --allow-rounding to store such values as this one can", p.column, kind, how, p.value)
+			return fmt.Errorf("column %q is a %s, which would %s its directory's %.40s. %s", p.column, kind, how, p.value, roundingAdvice)
 		}
 	}
 	return nil

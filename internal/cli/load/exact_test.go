@@ -159,6 +159,8 @@ func TestALongFileDoesNotTakeOverALoadWhoseNoteIsDamaged(t *testing.T) {
 		case r.Method == http.MethodPut:
 			notes.Store(r.URL.Path, string(body))
 			_, _ = io.WriteString(w, `{}`)
+		case strings.HasSuffix(r.URL.Path, "/versions"):
+			w.Header().Set("Turntable-Version", "7")
 		case found:
 			_, _ = fmt.Fprint(w, note)
 		case writes.Load() > 0: // Only the owner's note is read after the first write.

@@ -55,10 +55,12 @@ type guess struct {
 	candidates []candidate
 	// whole and scale are the most digits that a number has before its point, and after it.
 	whole, scale int
+	others       otherReadings
 }
 
 type candidate struct {
 	kind    table.Primitive
+	name    string        // of that type
 	builder *rows.Builder // made afresh for each batch, so that it stays small
 }
 
@@ -69,7 +71,7 @@ func (g *inference) column(name string) *guess {
 	if g.byName[name] == nil {
 		c := &guess{name: name}
 		for _, kind := range anyText {
-			c.candidates = append(c.candidates, candidate{kind: kind})
+			c.candidates = append(c.candidates, candidate{kind: kind, name: table.Type{Primitive: kind}.String()})
 		}
 		c.candidates = append(c.candidates, candidate{kind: table.JSON})
 		g.byName[name], g.folded[strings.ToLower(name)], g.columns = c, true, append(g.columns, c)
@@ -116,13 +118,17 @@ func (g *inference) settle() error {
 	return nil
 }
 
-// usualMarkers are how R, pandas, Postgres and others spell null.
-var usualMarkers = []string{"NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null", "None", `\N`}
+// usualMarkers are how R, pandas, Postgres and spreadsheets spell null.
+var usualMarkers = []string{"NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null", "None", `\N`, "#DIV/0!", "#VALUE!", "#REF!", "#NAME?", "#NUM!", "#NULL!"}
 
-// checkMarkers refuses to guess about a column that is a string only because of such a marker.
+// checkMarkers refuses to guess about a column that is a string only because of such a marker, or for want of a flag.
 // As strings its numbers would compare wrongly, and nothing would show it.
 func (g *inference) checkMarkers() error {
 	for _, c := range g.columns {
+		if flags := c.others.left(); flags != 0 && c.others.example != "" {
+			return fmt.Errorf("column %q would be a string, because of values such as %.40q. %s. If they are text, create the table first",
+				c.name, c.others.example, flags.advice())
+		}
 		if c.marker != "" && c.seen && c.declared == "" && c.candidates[0].kind != table.String {
 			return fmt.Errorf("column %q would be a %s, but for the value %s. If that stands for null, give --null '%[3]s', "+
 				"which applies where it is not in quotes. If not, create the table first, with a string column", c.name, c.best(), c.marker)
@@ -155,9 +161,6 @@ func (g *inference) addFirst(in *input) error {
 		}
 		return nil
 	}
-	if err := in.checkDelimiter(); err != nil {
-		return err
-	}
 	b, err := in.next()
 	if err == nil {
 		in.peeked = &b
@@ -175,7 +178,7 @@ func (g *inference) add(in *input, b batch) error {
 	}
 	add := g.addNDJSON
 	if in.format == client.CSV {
-		add = g.addCSV
+		add = func(body []byte) error { return g.addCSV(body, &in.csv.Dialect) }
 	}
 	if err := add(b.body); err != nil {
 		return in.locate(err, b)
@@ -206,7 +209,7 @@ func wider(a, b string) (_ string, ok bool) {
 	return fmt.Sprintf(decimal, whole+scale, scale), true
 }
 
-func (g *inference) addCSV(body []byte) error {
+func (g *inference) addCSV(body []byte, d *Dialect) error {
 	var columns []*guess
 	for reader := interchange.NewCSVReader(body); ; {
 		record, err := reader.Next()
@@ -221,12 +224,17 @@ func (g *inference) addCSV(body []byte) error {
 		if g.diverts && reader.Line > 1 && (len(record) != len(columns) || slices.ContainsFunc(record, notText)) {
 			continue
 		}
+		if isBlank := len(record) == 1 && record[0].Null; reader.Line > 1 && len(record) != len(columns) && !isBlank {
+			return fmt.Errorf("line %d: it has %d fields, but the header has %d", reader.Line, len(record), len(columns))
+		}
 		for i, field := range record {
 			if reader.Line == 1 {
-				columns = append(columns, g.column(string(field.Value)))
+				if columns = append(columns, g.column(string(field.Value))); !field.Null && slices.Contains(columns[:i], columns[i]) {
+					return fmt.Errorf("line 1: column %q is given twice", field.Value)
+				}
 			} else if i < len(columns) && slices.Contains(usualMarkers, string(field.Value)) {
 				columns[i].marker = string(field.Value)
-			} else if i < len(columns) && len(field.Value) > 0 && !columns[i].narrow(field.Value, anyText) {
+			} else if i < len(columns) && len(field.Value) > 0 && !columns[i].narrowCSV(field.Value, d) {
 				return columns[i].misfit(reader.Line, field.Value)
 			}
 		}
@@ -291,17 +299,31 @@ func (c *guess) narrowJSON(value json.RawMessage) bool {
 // misfit is the error for a value that has left the column no type.
 func (c *guess) misfit(line int, text []byte) error {
 	if !utf8.Valid(text) {
-		return fmt.Errorf("line %d: column %q is not valid UTF-8", line, c.name)
+		return fmt.Errorf("line %d: column %q is not valid UTF-8. %s", line, c.name, encodingAdvice)
 	}
 	return fmt.Errorf("line %d: no one type holds both %.40s and the earlier values of column %q", line, text, c.name)
 }
 
 // narrow drops the types that are not allowed or can't hold text, and reports whether any is left.
 func (c *guess) narrow(text []byte, allowed []table.Primitive) bool {
+	return c.narrowAs(text, allowed, func(_ string, text []byte) []byte { return text })
+}
+
+func (c *guess) narrowCSV(text []byte, d *Dialect) bool {
+	bare := bytes.TrimSpace(text)
+	if len(bare) == 0 {
+		return true // It is null in any column but a string.
+	}
+	c.others.add(d, bare)
+	return c.narrowAs(text, anyText, d.plain)
+}
+
+// narrowAs is narrow for text that is respelt for its column's type.
+func (c *guess) narrowAs(text []byte, allowed []table.Primitive, plain func(kind string, text []byte) []byte) bool {
 	c.hasCode, c.hasNanos = c.hasCode || isCode(text) && changes("long", text) != "", c.hasNanos || finerThanMicros(text)
 	kept := c.candidates[:0]
 	for i := range c.candidates {
-		if t := &c.candidates[i]; slices.Contains(allowed, t.kind) && c.holds(t, text) {
+		if t := &c.candidates[i]; slices.Contains(allowed, t.kind) && c.holds(t, plain(t.name, text)) {
 			kept = append(kept, *t)
 		}
 	}

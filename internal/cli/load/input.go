@@ -13,6 +13,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/format/interchange"
 )
@@ -40,19 +44,20 @@ type input struct {
 	declared   []client.Column // if the input names its own types
 	zoned      []string        // the declared columns whose times have another zone than UTC
 	parquet    *parquetFile    // nil for text
-	pipe       *pipe           // nil unless its last line may have been cut off
+	text       *pipe           // nil for Parquet
+	csv        *csvFile        // nil for all else
 	geoJSON    *documents      // nil for all else
 	// appendRecord appends one text record with its line end, or returns io.EOF.
 	appendRecord func(dst []byte) ([]byte, error)
 	fraction     func() float64
 	close        func() error
 
-	header       []byte // of CSV; it leads every batch
-	headerLines  int
-	assumedComma bool   // neither a flag nor the file's name gave a delimiter
-	firstRow     []byte // as the input has it, whatever the flags
-	lines        int    // read so far, but for the header's
-	peeked       *batch // to be returned again
+	header      []byte // of CSV; it leads every batch
+	headerLines int
+	firstRow    []byte // as the input has it, whatever the flags
+	lines       int    // read so far, but for the header's
+	landed      bool   // some of its rows have
+	peeked      *batch // to be returned again
 }
 
 // batch is the body of one write.
@@ -77,9 +82,7 @@ func (in *input) next() (b batch, err error) {
 		return made.batch, made.err
 	}
 	b = batch{body: slices.Clone(in.header), linesBefore: in.lines}
-	// Under a header of one column, a blank line is a null.
-	names, _ := interchange.NewCSVReader(in.header).Next() // the node, or checkHeader, reports a bad one
-	blankIsRow := len(names) == 1
+	blankIsRow := in.blankIsRow()
 	for hasRow := false; !hasRow || len(b.body) < batchSize; {
 		start := len(b.body)
 		if b.body, err = in.appendRecord(b.body); errors.Is(err, io.EOF) && hasRow {
@@ -91,10 +94,40 @@ func (in *input) next() (b batch, err error) {
 		}
 		in.lines += bytes.Count(b.body[start:], []byte("\n"))
 		row := bytes.TrimSpace(b.body[start:])
-		hasRow = hasRow || len(row) > 0 || blankIsRow
+		hasRow = hasRow || len(row) > 0 || blankIsRow && len(b.body) > start
 		if !hasRow {
 			b.body, b.linesBefore = b.body[:start], in.lines
 		}
+	}
+	if in.csv != nil {
+		if b.body, err = in.csv.review(b.body); err != nil {
+			return b, in.stopAt(err, b)
+		}
+		if !blankIsRow && len(bytes.TrimSpace(b.body[len(in.header):])) == 0 {
+			return in.next() // It had only a total.
+		}
+	}
+	return b, nil
+}
+
+// blankIsRow is true under a header of one column, where a blank line is a null.
+func (in *input) blankIsRow() bool {
+	names, _ := interchange.NewCSVReader(in.header).Next() // the node, or checkHeader, reports a bad one
+	return len(names) == 1
+}
+
+// prepare returns a batch as it is sent, or stops at a value that would not be stored as it is meant.
+func (in *input) prepare(b batch, exact exactTypes) (_ batch, err error) {
+	switch {
+	case in.csv != nil:
+		b.body, err = in.csv.respell(b.body, exact)
+	case in.parquet != nil:
+		err = b.inexact
+	case len(exact) > 0:
+		err = exact.checkNDJSON(b.body)
+	}
+	if err != nil {
+		return b, in.stopAt(err, b)
 	}
 	return b, nil
 }
@@ -105,7 +138,7 @@ func (in *input) readRecords(read func([]byte) ([]byte, error)) {
 	in.appendRecord = func(dst []byte) ([]byte, error) {
 		start := len(dst)
 		dst, err := read(dst)
-		if err == nil && in.pipe.endsIn(in, dst[start:]) {
+		if err == nil && in.text.endsIn(in, dst[start:]) {
 			return dst, errCutOff
 		}
 		if len(in.firstRow) == 0 {
@@ -116,7 +149,7 @@ func (in *input) readRecords(read func([]byte) ([]byte, error)) {
 }
 
 // checkHeader is for an input without rows, whose header no node will see. Whatever is neither
-// NDJSON nor Parquet counts as CSV, so rows that end in a bare \r, say, would pass for an empty file.
+// NDJSON nor Parquet counts as CSV, so one line of anything would pass for an empty file.
 func (in *input) checkHeader(t client.Table) error {
 	if len(in.header) == 0 {
 		return nil
@@ -203,7 +236,7 @@ func startsWith(r *bufio.Reader, prefix string) bool {
 	return string(start) == prefix
 }
 
-// openText takes JSON, which starts with a brace, or else CSV. Either may be gzipped.
+// openText takes JSON, which starts with a brace or a bracket, or else CSV. Either may be gzipped.
 func openText(r *bufio.Reader, d Dialect) (*input, error) {
 	if startsWith(r, gzipMagic) {
 		unzipped, err := gzip.NewReader(r)
@@ -212,37 +245,46 @@ func openText(r *bufio.Reader, d Dialect) (*input, error) {
 		}
 		r = bufio.NewReader(unzipped)
 	}
-	if byteOrderMark := "\ufeff"; startsWith(r, byteOrderMark) {
-		_, _ = r.Discard(len(byteOrderMark)) // it is in the buffer
-	}
+	decoder := cmp.Or(d.Encoding, encoding.Nop).NewDecoder()
+	text := &pipe{source: transform.NewReader(r, unicode.BOMOverride(decoder))}
+	r = bufio.NewReaderSize(text, headSize)
+	text.buffered = r
 	in := &input{
-		format: client.NDJSON, unit: "line",
+		format: client.NDJSON, unit: "line", text: text,
 		fraction: func() float64 { return -1 }, close: func() error { return nil },
 	}
-	switch start, _ := r.Peek(64); {
-	case featureCollection.Match(start):
+	head, err := r.Peek(headSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	isJSON := bytes.HasPrefix(bytes.TrimSpace(head), []byte("{"))
+	switch {
+	case featureCollection.Match(head):
 		in.unit, in.geoJSON = "feature", newDocuments(r)
 		in.readRecords(in.geoJSON.appendFeature)
-	case indentedObject.Match(start):
+	case arrayStart.Match(head):
+		in.unit = "object"
+		in.readRecords(newDocuments(r).appendElement)
+	case isJSON && (indentedObject.Match(head) || lineEndOf(head) == '\r'):
 		in.unit = "object"
 		in.readRecords(newDocuments(r).appendValue)
-	case bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")):
-		in.readRecords(func(dst []byte) ([]byte, error) { return appendLines(dst, r, false) })
+	case isJSON:
+		in.readRecords(func(dst []byte) ([]byte, error) { return appendLines(dst, r, '\n', false) })
 	default:
-		if err := checkNotForeign(start); err != nil {
+		if err := checkNotForeign(head); err != nil {
 			return nil, err
 		}
 		in.format = client.CSV
-		return in, in.readCSV(r, d)
+		return in, in.readCSV(r, head, d)
 	}
 	return in, nil
 }
 
 // appendLines appends one line, or if quoted is set as many as it takes to close all quotes.
-func appendLines(dst []byte, r *bufio.Reader, quoted bool) ([]byte, error) {
+func appendLines(dst []byte, r *bufio.Reader, end byte, quoted bool) ([]byte, error) {
 	start, quotes := len(dst), 0
 	for len(dst)-start < maxRecord {
-		part, err := r.ReadSlice('\n')
+		part, err := r.ReadSlice(end)
 		dst = append(dst, part...)
 		if quoted {
 			quotes += bytes.Count(part, []byte(`"`))
@@ -251,7 +293,7 @@ func appendLines(dst []byte, r *bufio.Reader, quoted bool) ([]byte, error) {
 		case err == nil && quotes%2 == 0:
 			return dst, nil
 		case errors.Is(err, io.EOF) && len(dst) > start:
-			return append(dst, '\n'), nil
+			return append(dst, end), nil
 		case err != nil && !errors.Is(err, bufio.ErrBufferFull):
 			return dst, err
 		}

@@ -81,9 +81,9 @@ func TestInference(t *testing.T) {
 		"n,_Pos\n1,2\n":           `"_Pos" is reserved`,
 		"n\n1\nNA\n":              `column "n" would be a long, but for the value NA`,
 		"land,none\nNA,NA\nDE,\n": "land:string none:string",
-		"a\tb\n1\t2\n":            "--delimiter tab",
+		"a\tb\n1\t2\n":            "a:long b:long",
 		"[id],[name]\n1,x\n":      "[id]:long",
-		" [\n {\"a\":1}]":         "it is a JSON array",
+		" [\n {\"a\":1}]":         "a:long",
 		gzipped("PK\x03\x04abc"):  "it is a zip archive",
 		gzipped(padding)[:1000]:   "unexpected EOF",
 	} {
@@ -299,13 +299,15 @@ func FuzzDialect(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		d, r := Dialect{Delimiter: ';'}, bufio.NewReader(strings.NewReader(strings.ReplaceAll(text, ",", ";")))
+		d, r := syntax{delimiter: ';', lineEnd: '\n'}, bufio.NewReader(strings.NewReader(strings.ReplaceAll(text, ",", ";")))
 		var out []byte
 		record, err := d.appendRecord(nil, r)
 		for ; err == nil; record, err = d.appendRecord(nil, r) {
-			if out, err = d.appendStandard(out, record); err != nil {
+			var split [][]byte
+			if split, err = d.split(nil, record); err != nil {
 				break
 			}
+			out = append(d.appendStandard(out, split, nil), record[len(trimLineEnd(record)):]...)
 		}
 		if want, refusal := fields([]byte(text)); refusal == nil && !strings.ContainsAny(text, ";\ufeff") {
 			if got, _ := fields(out); !errors.Is(err, io.EOF) || !slices.Equal(got, want) {

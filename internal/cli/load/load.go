@@ -4,7 +4,7 @@
 // An input is cut into batches at places that depend only on its
 // contents, and batch N goes out as sequence N of a series named after the input. A second
 // run sends the same writes under the same names, and the cluster knows which it has.
-// That needs no state on this machine. The notes that the cluster keeps for it only stop a load that would go wrong.
+// That needs no state on this machine. The cluster also keeps notes for it, which show when a path has other contents than before.
 package load
 
 import (
@@ -34,51 +34,46 @@ type Loader struct {
 	Dialect          Dialect
 	// Divert keeps the bad rows of CSV and NDJSON as rejects, and goes on.
 	Divert bool
-	// AllowRounding treats the types that were inferred as if the user had chosen them.
+	// AllowRounding lets a column's type change a value, as a write over HTTP does.
 	AllowRounding bool
 	// LastLineIsWhole takes a pipe's last line even if it has no line end.
 	LastLineIsWhole bool
-	// SameFile takes a file for the one with its name and first row that was loaded from another place.
-	SameFile bool
+	// New and SameFile answer whether an input that resembles an earlier one has new rows, or is that one again.
+	New, SameFile bool
 
 	Inferring func(file string)  // called before an input is read for a new table's columns
 	Created   func(client.Table) // called if the table had to be created
-	NoNotes   func()             // called if a node is too old to keep notes
 	Progress  func(Progress)     // called after each batch
 }
 
 // Progress is how far one input has got.
 type Progress struct {
-	File     string   `json:"file"`
-	Rows     int64    `json:"rows"`               // that this run added
-	Repeated int64    `json:"repeated"`           // that an earlier run had added, and may have been deleted since
-	Rejected int64    `json:"rejected,omitempty"` // bad rows that this run or an earlier one has diverted
-	Resent   bool     `json:"-"`                  // part of it had landed before, even if its version has expired and so counts no rows
-	Version  uint64   `json:"version"`            // in which the last of them landed
-	NaNs     int64    `json:"nans,omitempty"`     // among the values that this run added, which became nulls
-	LeftOut  []string `json:"left_out,omitempty"` // the members of a GeoJSON collection that are in no feature
-	Fraction float64  `json:"-"`                  // of the input; negative if its size is unknown
-	Done     bool     `json:"-"`
+	File       string   `json:"file"`
+	Rows       int64    `json:"rows"`                  // that this run added
+	Repeated   int64    `json:"repeated"`              // that an earlier run had added, and may have been deleted since
+	Rejected   int64    `json:"rejected,omitempty"`    // bad rows that this run or an earlier one has diverted
+	Resent     bool     `json:"-"`                     // part of it had landed before, even if its version has expired and so counts no rows
+	Version    uint64   `json:"version"`               // in which the last of them landed
+	NaNs       int64    `json:"nans,omitempty"`        // among the values that this run added, which became nulls
+	LeftOut    []string `json:"left_out,omitempty"`    // the members of a GeoJSON collection that are in no feature
+	Skipped    int64    `json:"skipped,omitempty"`     // first rows, which SameFile took for those of an earlier load
+	PassedOver string   `json:"passed_over,omitempty"` // the lines of CSV that are no rows, in words
+	Fraction   float64  `json:"-"`                     // of the input; negative if its size is unknown
+	Done       bool     `json:"-"`
 }
 
 // Load sends the inputs one after another. If there is no such table, it is created with
 // the columns that they suggest.
 func (l *Loader) Load(ctx context.Context, paths []string) error {
 	open := l.opener(ctx)
-	var created client.Table
 	t, err := l.Client.Columns(ctx, l.Table)
 	if client.Code(err) == "table_not_found" {
-		if created, err = l.create(ctx, paths, open); err == nil {
+		if err = l.create(ctx, paths, open); err == nil {
 			t, err = l.Client.Columns(ctx, l.Table)
 		}
 	}
-	r := run{Loader: l, open: open, table: t, notes: &notes{client: l.Client, table: l.Table, unkept: l.NoNotes}, newest: t.Version}
-	for _, c := range created.Columns { // A node of an earlier release has not marked them.
-		t.Inferred = append(t.Inferred, c.Name)
-	}
-	if !l.AllowRounding {
-		r.inferred = inferredIn(t)
-	}
+	l.Dialect.table = t
+	r := run{Loader: l, table: t, notes: &notes{client: l.Client, table: l.Table}, exact: l.exactIn(t), newest: t.Version}
 	if err == nil && t.Rescue == "" && slices.Contains(t.Columns, rescueColumn) {
 		err = l.startRescuing(ctx)
 	}
@@ -91,7 +86,7 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 		if err != nil {
 			return err
 		}
-		if err = cmp.Or(in.checkTypes(t), r.inferred.checkPartitions(in), in.fillPartitions(t)); err == nil {
+		if err = cmp.Or(in.checkTypes(t), r.exact.checkPartitions(in), in.fillPartitions(t)); err == nil {
 			err = r.send(ctx, in)
 		}
 		if err := errors.Join(err, in.close()); err != nil {
@@ -105,6 +100,7 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 // for both inferring and sending.
 func (l *Loader) opener(ctx context.Context) func(path string) (*input, error) {
 	var stdin *input
+	l.Dialect.table, l.Dialect.diverts = client.Table{}, l.Divert
 	return func(path string) (in *input, err error) {
 		if path != Stdin {
 			if in, err = openFile(path, l.Dialect); err == nil && l.PartitionColumns {
@@ -149,10 +145,10 @@ func (l *Loader) infer(ctx context.Context, paths []string, open func(string) (*
 	return guess.result(), cmp.Or(guess.checkMarkers(), guess.settle())
 }
 
-func (l *Loader) create(ctx context.Context, paths []string, open func(string) (*input, error)) (none client.Table, _ error) {
+func (l *Loader) create(ctx context.Context, paths []string, open func(string) (*input, error)) error {
 	columns, err := l.infer(ctx, paths, open)
 	if err != nil {
-		return none, err
+		return err
 	}
 	created, err := l.Client.CreateInferred(ctx, l.Table, columns)
 	if err == nil {
@@ -160,7 +156,7 @@ func (l *Loader) create(ctx context.Context, paths []string, open func(string) (
 	} else if client.Code(err) == "forbidden" {
 		err = fmt.Errorf("there is no table %s, and this token cannot create it: %w", l.Table, err)
 	}
-	return created, err
+	return err
 }
 
 // startRescuing finishes a new table. It is apart from create, since a load may be killed between the two.

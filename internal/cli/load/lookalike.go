@@ -2,11 +2,11 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,16 +24,25 @@ type visit struct {
 	Host     string `json:"host"`
 	Location string `json:"location,omitempty"`
 	Modified int64  `json:"modified,omitempty"`
-	// First and Last are of the first batch, and of the last once the load has finished.
-	First    sample `json:"first,omitempty"`
-	Last     sample `json:"last,omitempty"`
-	Finished bool   `json:"finished,omitempty"`
-	// Columns is how many the table had. Those that were added since are not in the samples.
-	Columns int `json:"columns,omitempty"`
-	// Has is the columns that the input itself had.
-	Has columnSet `json:"has,omitempty"`
+	// Look is what Producer would be without --new and --same-file. Notes of 52f489f5 lack it, and Digest and End too.
+	Look string `json:"look,omitempty"`
+	// Digest is a hash of the file's bytes.
+	Digest string `json:"digest,omitempty"`
+	// Skipped is how many of the file's rows come before those of Producer.
+	Skipped int64 `json:"skipped,omitempty"`
+	// First is of the first batch.
+	First    sample  `json:"first,omitempty"`
+	Finished bool    `json:"finished,omitempty"`
+	End      *ending `json:"end,omitempty"`
 	// Damaged is all that a node gives of a note that it cannot read.
 	Damaged bool `json:"damaged,omitempty"`
+}
+
+// ending is how many rows a file had, bad ones too, and the write that had the last of them.
+type ending struct {
+	Rows     int64  `json:"rows"`
+	Series   string `json:"series"`
+	Sequence uint64 `json:"sequence"`
 }
 
 // watch follows one input's load in the notes. It files its visit under five keys, by which later loads find it.
@@ -41,8 +50,8 @@ type watch struct {
 	*run
 	in  *input
 	now visit
-	// fields is the names in its first batch.
-	fields []string
+	// uncounted says that the receipts do not add up to the input's rows.
+	uncounted bool
 
 	// These have the last load from this path on any host, and on this one; the last unfinished one of this name; the one
 	// whose first row had the same values; and the one that owns the producer. A pipe has only name and start.
@@ -57,110 +66,74 @@ type filed struct {
 }
 
 const asAdvice = "Nothing was loaded now, since rows could land twice. To carry on with an earlier load, leave the part that " +
-	"has landed exactly as it was, and give the same files and flags. If this is new data, load all of it with --as NAME"
+	"has landed exactly as it was, and give the same files and flags. If this is new data, load all of it with --new or --as NAME"
 
 // startWatch comes before an input's first write, which b is.
 func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error) {
-	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: in.location, Columns: len(r.table.Columns)}}
+	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: in.location}}
 	w.now.Host, _ = os.Hostname() // Machines without one pass for the same.
-	w.now.Has, w.fields = in.columnsOf(b)
+	w.now.Look = w.now.Producer
 	w.name.key = fmt.Sprintf("name %q %q", filepath.Base(in.name), partitionsOf(in.location))
 	for hash := range in.rowHashes(b, r.table) {
 		if w.now.First.add(hash); w.start.key == "" {
 			w.start.key = fmt.Sprintf("start %q %x %s", r.As, hash, w.name.key)
 		}
 	}
+	var taken bool
+	var err error
 	if in.location != "" {
-		w.path.key, w.origin.key, w.now.Modified = "path "+in.location, "origin "+w.now.Producer, in.info.ModTime().UnixNano()
-		w.here.key = fmt.Sprintf("here %q %s", w.now.Host, in.location)
+		w.path.key, w.now.Modified = "path "+in.location, in.info.ModTime().UnixNano()
+		w.here.key, w.origin.key = fmt.Sprintf("here %q %s", w.now.Host, in.location), originKey(w.now.Look)
+		// This comes before the notes, so that they show the load that took the name, even if it runs beside this one.
+		if w.now.Digest, err = digestOf(in.location); err == nil && (r.New || r.SameFile) {
+			taken, err = r.Client.SeriesHasBegun(ctx, r.Table, w.now.Look)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	atOnce([]*filed{&w.path, &w.here, &w.name, &w.start, &w.origin}, func(f *filed) { f.stored = r.notes.get(ctx, f.key, &f.visit) })
-	if err := w.checkNotChanged(ctx); err != nil {
-		return nil, err
+	read := func(f *filed) { f.stored = r.notes.get(ctx, f.key, &f.visit) }
+	atOnce([]*filed{&w.path, &w.here, &w.name, &w.start, &w.origin}, read)
+	if err := w.identify(ctx, taken); err != nil {
+		return nil, cmp.Or(r.notes.err, err)
+	}
+	if in.location == "" {
+		r.notes.put(ctx, originKey(w.now.Producer), visit{Producer: w.now.Producer}) // see hasUnnotedLoads
+	} else if w.now.Producer != w.now.Look {
+		w.origin = filed{key: originKey(w.now.Producer)}
+		read(&w.origin)
 	}
 	atOnce(w.replaced(), func(f *filed) { r.notes.put(ctx, f.key, w.now) })
 	return w, r.notes.err
 }
+
+func originKey(producer string) string { return "origin " + producer }
 
 // replaced returns the notes that are written before the first write. The producer's owner is known only after it.
 func (w *watch) replaced() []*filed {
 	return slices.DeleteFunc([]*filed{&w.path, &w.here, &w.name, &w.start}, func(f *filed) bool { return f.Producer == w.now.Producer })
 }
 
-// checkNotChanged refuses an input that the cluster would take for a new one, if it may be a changed form of one that has landed wholly or partly.
-func (w *watch) checkNotChanged(ctx context.Context) error {
-	// An input is new if the user says so with --as, or if the earlier one was only finished under another --as.
-	mayRepeat := func(f filed) bool {
-		return f.Producer != "" && f.Producer != w.now.Producer && (f.As == w.As || w.As == "" && !f.Finished)
-	}
-	here := w.here
-	if here.Producer == w.path.Producer {
-		here = w.path // Another host may have finished that load.
-	}
-	switch {
-	case (w.path.Damaged || w.here.Damaged || w.name.Damaged || w.start.Damaged) && w.As == "" && !w.SameFile:
+// identify names the input's writes, or refuses it if it may be a changed form of one that has landed wholly or partly.
+func (w *watch) identify(ctx context.Context, taken bool) error {
+	damaged := w.path.Damaged || w.here.Damaged || w.name.Damaged || w.start.Damaged
+	if damaged && w.As == "" && !w.SameFile && !w.New {
 		return errors.New("a note of an earlier load like it is damaged, so it is not known whether its rows have landed. Nothing was loaded now. " +
-			"If it is new data, load it with --as NAME. If it is the same file, with the same first row, say so with --same-file")
-	case w.path.Producer == w.now.Producer || here.Producer == w.now.Producer:
-		return nil
-	case mayRepeat(here) && !here.Finished && here.Host == w.now.Host:
-		return errors.New("an earlier load of this file stopped part-way, and it started differently then. " + asAdvice)
-	case mayRepeat(w.name) && 2*w.now.First.shared(w.name.First) > len(w.name.First):
+			"If it is new data, load it with --new or --as NAME. If it is the same file, with the same first row, say so with --same-file")
+	}
+	if known, err := w.chooseSeries(ctx, taken); known || err != nil {
+		return err
+	}
+	// A pipe, or a file in another place, has no path to go by.
+	mayRepeat := func(f filed) bool { return !w.New && w.concerns(f.visit) && f.look() != w.now.Look }
+	if mayRepeat(w.name) && 2*w.now.First.shared(w.name.First) > len(w.name.First) {
 		return errors.New("an earlier load stopped part-way in an input of this name, which started differently but had mostly the same rows. " + asAdvice)
 	}
-	for _, f := range slices.CompactFunc([]filed{w.path, here}, func(a, b filed) bool { return a.key == b.key }) {
-		if !mayRepeat(f) {
-			continue
-		}
-		if shares, err := w.hasAny(ctx, f.visit); err != nil {
-			return err
-		} else if shares {
-			return errors.New("it was loaded before, when it started differently but had some of the same rows. " + asAdvice)
-		}
-		if !f.Has.within(w.fields, w.table) {
-			return errors.New("it was loaded before, when it had a column that it now lacks, so its rows can't be compared. " + asAdvice)
-		}
-	}
 	// Whoever names two files in one command means both.
-	if mayRepeat(w.start) && withoutPlace(w.start.Producer) != withoutPlace(w.now.Producer) && !w.names.has(w.start.Location, w.in) {
+	if mayRepeat(w.start) && withoutPlace(w.start.look()) != withoutPlace(w.now.Look) && !w.names.has(w.start.Location, w.in) {
 		return errors.New("an input of this name was loaded before, whose first row had the same values in another spelling. " + asAdvice)
 	}
-	return w.checkNotRequoted(ctx)
-}
-
-// hasAny looks for the sampled rows of an earlier visit. It reads the whole file, since its rows may have been sorted anew.
-func (w *watch) hasAny(ctx context.Context, v visit) (_ bool, err error) {
-	hashes, then := slices.Concat(v.First, v.Last), w.table
-	if v.Columns > 0 && v.Columns < len(then.Columns) {
-		then.Columns = then.Columns[:v.Columns]
-	}
-	in, err := w.open(w.in.name)
-	if err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, in.close()) }()
-	if err := in.fillPartitions(w.table); err != nil {
-		return false, err
-	}
-	if in.parquet != nil {
-		in.parquet.spellsAll = true
-		in.parquet.start(w.table, in.partitions)
-		defer in.parquet.stop()
-	}
-	for ctx.Err() == nil {
-		b, err := in.next()
-		if errors.Is(err, io.EOF) {
-			return false, nil
-		} else if err != nil {
-			return false, err
-		}
-		for hash := range in.rowHashes(b, then) {
-			if slices.Contains(hashes, hash) {
-				return true, nil
-			}
-		}
-	}
-	return false, ctx.Err()
+	return w.checkUnnoted(ctx)
 }
 
 // undo is for a load whose first write is sure to have added nothing.
@@ -232,19 +205,22 @@ func (in *input) isAll(first batch) bool {
 	return len(first.body) < batchSize
 }
 
-// finish comes after the input's last write, which is that of last.
-func (w *watch) finish(ctx context.Context, last batch, batches uint64) error {
+// finish comes after the input's last write.
+func (w *watch) finish(ctx context.Context, p Progress, writes uint64) error {
+	end := ending{Rows: p.Skipped + p.Repeated + p.Rows + p.Rejected, Series: w.now.Producer, Sequence: writes}
+	if writes > 0 && !w.uncounted {
+		w.now.End = &end
+	} else if writes > 0 && w.now.End != nil && w.now.End.Series != end.Series {
+		w.now.End = nil
+	}
 	changed := []*filed{&w.path, &w.here, &w.name}
 	if !w.now.Finished {
 		w.now.Finished, changed = true, append(changed, &w.origin)
 	}
-	if w.in.location != "" && batches > 1 {
+	if w.in.location != "" && writes > 1 {
 		var owner visit
 		if w.notes.get(ctx, w.origin.key, &owner) != nil && !w.SameFile && !w.isFrom(owner) {
 			return w.mistakenFor(owner) // It has taken over.
-		}
-		for hash := range w.in.rowHashes(last, w.table) {
-			w.now.Last.add(hash)
 		}
 	}
 	atOnce(changed, func(f *filed) {

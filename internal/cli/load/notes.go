@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -12,15 +11,12 @@ import (
 )
 
 // notes is what the cluster keeps of the loads into one table, beside the names of their writes: where the files
-// were, how far they got, and hashes of some rows. A note can only stop a load. It never names a write or passes one over.
+// were, how far they got, and hashes of some rows. A note names a write, or passes rows over, only after --new or --same-file.
 type notes struct {
 	client *client.Client
 	table  string
-	// unkept is called if a node is of a release that keeps none. The load then goes on as that release's would.
-	unkept func()
 
 	mu  sync.Mutex
-	off bool
 	err error // the first failure, after which nothing more is tried
 }
 
@@ -43,7 +39,7 @@ func atOnce(all []*filed, do func(*filed)) {
 func (n *notes) usable() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return !n.off && n.err == nil
+	return n.err == nil
 }
 
 // get returns the note as it is stored, or nil.
@@ -68,12 +64,7 @@ func (n *notes) put(ctx context.Context, key string, value any) {
 func (n *notes) note(err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	switch {
-	case err == nil || n.off:
-	case errors.Is(err, errors.ErrUnsupported):
-		n.off = true
-		n.unkept()
-	default:
+	if err != nil {
 		n.err = fmt.Errorf("%w\n%s", err, carryOn)
 	}
 }

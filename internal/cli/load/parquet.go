@@ -72,8 +72,7 @@ type parquetFile struct {
 	buffer, unsent []parquet.Row
 	rows           int   // in the batches made so far
 	total          int64 // as the footer says
-	inferred       inferredTypes
-	spellsAll      bool // and not only the sampledRows
+	exact          exactTypes
 	firstRow       []byte
 	// ahead brings the next batch, which is made while the one before it is being written.
 	ahead chan madeBatch
@@ -110,7 +109,7 @@ func openParquet(r io.ReaderAt, size int64) (*input, error) {
 		if field.Leaf() && !field.Repeated() {
 			c.parquetType = typeFor(field.Type())
 		}
-		if c.text == nil || c.kind == binaryType.kind && isAnnotatedFixed(file, c.name) {
+		if c.text == nil || (c.kind == binaryType.kind || isTemporal(c.kind)) && isAnnotatedFixed(file, c.name) {
 			return nil, fmt.Errorf("column %q has a type that no table column can have", field.Name())
 		}
 		c.hasNanos, c.isJulian = nanosTest(field.Type()), julianTest(file, field.Type())
@@ -211,7 +210,7 @@ func (f *parquetFile) start(t client.Table, partitions []partition) {
 	f.builder = array.NewRecordBuilder(memory.DefaultAllocator, arrow.NewSchema(fields, nil))
 	for i := range f.columns {
 		c, to := &f.columns[i], f.builder.Field(i)
-		kind := f.inferred[c.name]
+		kind := f.exact[c.name]
 		c.mayChange = kind != "" && (c.kind != kind || c.hasNanos != nil)
 		spell := c.sentText
 		if c.hasNanos != nil && typeIn(t, c.name) == "string" {
@@ -266,7 +265,7 @@ func (f *parquetFile) makeBatch() (b madeBatch) {
 		if f.rows == 0 {
 			f.firstRow = f.spell(row)
 		}
-		if b.rows < sampledRows || f.spellsAll {
+		if b.rows < sampledRows {
 			b.spelt = append(b.spelt, f.fieldsOf(row))
 		}
 		if b.inexact == nil {
@@ -286,6 +285,26 @@ func (f *parquetFile) makeBatch() (b madeBatch) {
 	b.body = body.Bytes()
 	f.reserveLike(record)
 	return b
+}
+
+// dropArrowRows is dropRows for Parquet.
+func dropArrowRows(b batch, n int64) (_ batch, dropped int64, _ error) {
+	r, err := ipc.NewReader(bytes.NewReader(b.body))
+	if err != nil {
+		return b, 0, err
+	}
+	defer r.Release()
+	record, err := r.Read()
+	if err != nil {
+		return b, 0, err
+	} else if record.NumRows() <= n {
+		return batch{}, record.NumRows(), nil
+	}
+	var body bytes.Buffer
+	w := ipc.NewWriter(&body, ipc.WithSchema(record.Schema()))
+	err = errors.Join(w.Write(record.NewSlice(n, record.NumRows())), w.Close())
+	b.body, b.linesBefore = body.Bytes(), b.linesBefore+int(n)
+	return b, n, err
 }
 
 // reserveLike spares the next batch from growing its buffers step by step.
@@ -333,7 +352,7 @@ func (f *parquetFile) checkExact(line int, row parquet.Row) error {
 		if !c.mayChange || v.IsNull() || c.hasNanos != nil && !c.hasNanos(v) {
 			continue
 		}
-		if err := f.inferred.checkValue(line, c.name, []byte(c.exactText(v))); err != nil {
+		if err := f.exact.checkValue(line, c.name, []byte(c.exactText(v))); err != nil {
 			return err
 		}
 	}

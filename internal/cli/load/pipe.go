@@ -3,15 +3,11 @@ package load
 import (
 	"bufio"
 	"bytes"
-	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"os"
-
-	"github.com/turntable-db/turntable/client"
 )
 
 // The rows before it in its batch are held back too. The batch would otherwise be
@@ -26,6 +22,7 @@ type pipe struct {
 	buffered *bufio.Reader // reads from this pipe
 	last     byte
 	ended    bool
+	mayBeCut bool // false for a file
 }
 
 func (l *Loader) openStdin(ctx context.Context) (*input, error) {
@@ -36,20 +33,9 @@ func (l *Loader) openStdin(ctx context.Context) (*input, error) {
 		_, err := io.Copy(sink, l.Stdin)
 		sink.CloseWithError(err)
 	}()
-	p := &pipe{source: source}
-	p.buffered = bufio.NewReader(p)
-	// gzip's checksum shows only that gzip has finished, as it does when the program before it dies.
-	if startsWith(p.buffered, gzipMagic) {
-		unzipped, err := gzip.NewReader(p.buffered)
-		if err != nil {
-			return nil, fmt.Errorf("standard input: %w", err)
-		}
-		p = &pipe{source: unzipped}
-		p.buffered = bufio.NewReader(p)
-	}
-	in, err := openStream("standard input", p.buffered, l.Dialect) // It adds no second buffer.
+	in, err := openStream("standard input", source, l.Dialect)
 	if err == nil && in.unit == "line" && !isFile(l.Stdin) && !l.LastLineIsWhole {
-		in.pipe = p
+		in.text.mayBeCut = true
 	}
 	return in, err
 }
@@ -63,12 +49,15 @@ func (p *pipe) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// endsIn reports whether the record that has just been read may be only a part of one. p may be nil.
+// endsIn reports whether the record that has just been read may be only a part of one.
 func (p *pipe) endsIn(in *input, record []byte) bool {
-	if p == nil || !p.ended || p.last == '\n' || p.buffered.Buffered() > 0 {
+	if !p.mayBeCut || !p.ended || p.last == '\n' || p.buffered.Buffered() > 0 {
 		return false
 	}
-	return in.format == client.CSV || len(bytes.TrimSpace(record)) > 0 && !json.Valid(record)
+	if in.csv != nil {
+		return p.last != in.csv.lineEnd
+	}
+	return len(bytes.TrimSpace(record)) > 0 && !json.Valid(record)
 }
 
 func isFile(r io.Reader) bool {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/turntable-db/turntable/client"
 )
@@ -14,12 +15,11 @@ import (
 // run is what the inputs of one command share.
 type run struct {
 	*Loader
-	open     func(path string) (*input, error)
-	table    client.Table
-	names    producers
-	notes    *notes
-	inferred inferredTypes
-	newest   uint64 // the newest version that is known to have come before the next write
+	table  client.Table
+	names  producers
+	notes  *notes
+	exact  exactTypes
+	newest uint64 // the newest version that is known to have come before the next write
 }
 
 // send writes one batch at a time, so the rows land in the input's order, and all that
@@ -29,43 +29,47 @@ func (r *run) send(ctx context.Context, in *input) error {
 		if r.Divert {
 			return errors.New("--bad-rows divert is for CSV and NDJSON: a row of Parquet has no bytes of its own to keep")
 		}
-		in.parquet.inferred = r.inferred
+		in.parquet.exact = r.exact
 		in.parquet.start(r.table, in.partitions)
 		defer in.parquet.stop()
 	}
+	if in.csv != nil {
+		in.csv.table = r.table // Standard input was opened before a new table was there.
+	}
 	progress := Progress{File: in.name}
 	var w *watch
-	var last batch
-	for sequence := uint64(1); ; sequence++ {
+	for sequence := uint64(0); ; {
 		b, err := in.next()
-		if errors.Is(err, io.EOF) && sequence == 1 {
-			if err := in.checkHeader(r.table); err != nil {
-				return err
-			}
-			return r.finish(in, progress)
-		}
 		if errors.Is(err, io.EOF) {
-			if err := w.finish(ctx, last, sequence-1); err != nil {
-				return err
-			}
-			return r.finish(in, progress)
-		}
-		if err != nil {
+			return r.finish(ctx, in, w, progress, sequence)
+		} else if err != nil {
 			return err
 		}
-		if err := r.inferred.check(in.format, b); err != nil {
-			return explain(err, in, b)
+		if b, err = in.prepare(b, r.exact); err != nil {
+			return err
 		}
-		if sequence == 1 {
+		if w == nil {
 			if w, err = r.startWatch(ctx, in, b); err != nil {
 				return err
 			}
 		}
+		if left := w.now.Skipped - progress.Skipped; left > 0 {
+			var dropped int64
+			if b, dropped, err = in.dropRows(b, left); err != nil {
+				return err
+			}
+			if progress.Skipped += dropped; b.body == nil {
+				continue
+			}
+		}
+		sequence++
 		receipt, landedBefore, err := r.write(ctx, in, b, w, sequence)
 		if err != nil {
 			return err
 		}
-		if last = b; landedBefore {
+		// The receipt of a write whose version has expired counts no rows.
+		in.landed, w.uncounted = true, w.uncounted || receipt.Rows+receipt.Rejected == 0
+		if landedBefore {
 			progress.Repeated += receipt.Rows
 			progress.Resent = true
 		} else {
@@ -98,7 +102,19 @@ func (r *run) write(ctx context.Context, in *input, b batch, w *watch, sequence 
 	return receipt, landedBefore, err
 }
 
-func (r *run) finish(in *input, p Progress) error {
+// finish comes after an input's last write. w is nil if it has no rows.
+func (r *run) finish(ctx context.Context, in *input, w *watch, p Progress, writes uint64) (err error) {
+	if w == nil {
+		err = in.checkHeader(r.table)
+	} else {
+		err = w.finish(ctx, p, writes)
+	}
+	if err != nil {
+		return err
+	}
+	if in.csv != nil {
+		p.PassedOver = in.csv.passedOver()
+	}
 	if p.Resent && p.Rows+p.Repeated == 0 && p.Rejected > 0 {
 		// This is what rejects look like that were saved and loaded in vain, and have been saved again.
 		return fmt.Errorf("an input like it was loaded before, and all its rows became rejects. They were not tried again now. "+
@@ -113,10 +129,6 @@ func (r *run) finish(in *input, p Progress) error {
 }
 
 func explain(err error, in *input, b batch) error {
-	if errors.As(err, new(inexact)) {
-		return fmt.Errorf("%w\nNothing from %s %d on was loaded now. That type was inferred: create a table first to choose the types, "+
-			"or give --allow-rounding to store such values as this one can", in.locate(err, b), in.unit, b.linesBefore+in.headerLines+1)
-	}
 	switch client.Code(err) {
 	case "key_reused":
 		var orTable string
@@ -129,13 +141,21 @@ func explain(err error, in *input, b batch) error {
 		return fmt.Errorf("%w\nWhat was loaded before %s %d is in the table that had the name until now. "+
 			"The same command again loads everything into the present one", err, in.unit, b.linesBefore+in.headerLines+1)
 	case "invalid_request":
-		if b.linesBefore > 0 {
-			return fmt.Errorf("%w\nRows before %s %d are loaded. Correct this one and run the same command again",
-				in.locate(err, b), in.unit, b.linesBefore+in.headerLines+1)
+		if in.text != nil && strings.Contains(err.Error(), "UTF-8") {
+			err = fmt.Errorf("%w. %s", err, encodingAdvice)
 		}
-		return in.locate(err, b)
+		return in.stopAt(err, b)
 	}
 	return fmt.Errorf("%w\n%s", err, carryOn)
+}
+
+// stopAt explains an error about a line of a batch.
+func (in *input) stopAt(err error, b batch) error {
+	if in.landed {
+		return fmt.Errorf("%w\nRows before %s %d are loaded. Correct this one and run the same command again",
+			in.locate(err, b), in.unit, b.linesBefore+in.headerLines+1)
+	}
+	return in.locate(err, b)
 }
 
 const carryOn = "Run the same command again to carry on: no row will land twice"

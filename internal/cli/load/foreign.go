@@ -1,0 +1,28 @@
+package load
+
+import (
+	"bytes"
+	"errors"
+)
+
+// foreignStarts are the first bytes of what people try to load, and what to do about each.
+var foreignStarts = []struct{ start, advice string }{
+	{"PK\x03\x04", "a zip archive, or a spreadsheet: unpack it, as with `unzip -p FILE | turntable load --table NAME`, or save it as CSV"},
+	{"\x28\xb5\x2f\xfd", "compressed with zstd: use `zstdcat FILE | turntable load --table NAME`"},
+	{"\xfd7zXZ\x00", "compressed with xz: use `xzcat FILE | turntable load --table NAME`"},
+	{"BZh91AY", "compressed with bzip2: use `bzcat FILE | turntable load --table NAME`"},
+	{parquetMagic, "gzipped Parquet: use `zcat FILE | turntable load --table NAME`"},
+	{"```", "in a Markdown code fence: remove its first and last lines"},
+	{"\xd0\xcf\x11\xe0", "a spreadsheet: save it as CSV"},
+	{"ARROW1\x00", "an Arrow file: save it as Parquet"},
+}
+
+// checkNotForeign names what an input is, where reading it as CSV would give a baffling error.
+func checkNotForeign(start []byte) error {
+	for _, f := range foreignStarts {
+		if bytes.HasPrefix(start, []byte(f.start)) {
+			return errors.New("it is " + f.advice)
+		}
+	}
+	return nil
+}
