@@ -65,6 +65,8 @@ type history struct {
 	head     table.Head
 	root     table.Root
 	records  []table.Record
+	roots    []table.Root   // after each of those
+	convoys  []table.Convoy // in all packs that were ever sent
 	landings map[table.Name]table.Landing
 	ends     map[table.Name][]table.Landing // every one that each stream has had
 	ordered  *write                         // its ordered producer's newest
@@ -361,6 +363,7 @@ func (c *catalog) land(by *incarnation, s *table.Swap) {
 			t.root = *v.Root
 			c.onAltered(t, &r.Change)
 		}
+		t.roots = append(t.roots, t.root)
 		for i := range r.Writes {
 			w := &r.Writes[i]
 			t.landings[w.Name] = table.Landing{Version: r.Version, Digest: w.Digest, Attempt: w.Attempt}

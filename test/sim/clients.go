@@ -68,6 +68,9 @@ type attempt struct {
 	epoch      table.Epoch // that its node knew when it arrived
 	outcome    commit.Outcome
 	landedIn   uint64
+	named      *object
+	committed  bool
+	inLane     bool           // an uploader was sent its description
 	removal    *table.Removal // of a delete or an update
 	parts      []table.Write
 
@@ -163,6 +166,8 @@ func (c *clients) newOrdered(t *history) *write {
 	t.ordered = w
 	return w
 }
+
+func (w *write) landedIn(version uint64) bool { return w.landed != nil && w.landed.landedIn == version }
 
 // follow puts a write into another's stream, right behind it.
 func (w *write) follow(before *write) {
@@ -347,7 +352,6 @@ func (c *clients) onNumbered(a *machine.Attempt) {
 	}
 	if c.attempts[t.id] == t { // It has been uploaded again, so its earlier entry must never land.
 		c.watch.onAnswer(t, commit.Result{Outcome: commit.NotWritten})
-		c.counts[UploadedAgain]++
 		earlier := *t
 		earlier.outcome, c.attempts[t.id] = commit.NotWritten, &earlier
 	}
@@ -359,8 +363,11 @@ func (c *clients) onCommitting(a *machine.Attempt) {
 	if c.onNumbered(a); t.rows != nil && t.landedIn == 0 {
 		t.object = c.store.objects[a.Write.File.Object]
 	}
-	if !t.inquiry {
-		t.object.named++
+	if t.committed {
+		c.counts[UploadedAgain]++
+	}
+	if t.committed = true; !t.inquiry {
+		t.name(t.object)
 	}
 }
 
@@ -409,7 +416,7 @@ func (c *clients) answer(t *attempt, r commit.Result) {
 		}
 		c.watch.onConflict(w)
 	case commit.Unknown:
-		if c.counts[Unknown]++; w.landed == nil || r.Version != w.landed.landedIn {
+		if c.counts[Unknown]++; !t.inLane && !w.landedIn(r.Version) {
 			c.counts[InDoubt]++
 		}
 		return

@@ -51,7 +51,7 @@ const (
 	TrialSwaps
 	SlowWrites    // acknowledged after more than 250 ms
 	UploadedAgain // writes that outlasted their packs
-	InDoubt       // unknown outcomes, but for those of writes that have landed and lack only their stamps
+	InDoubt       // unknown outcomes, but for those of writes that have reached a lane, or have landed and lack only their stamps
 	// Only a load with alterations has these.
 	Alterations
 	Erasures
@@ -74,6 +74,7 @@ const (
 	Foreseen   // versions
 	Lanes      // times that some were opened
 	LanesMoved // swaps that were refused for that
+	Replayed   // versions, by the check of each answer
 	counters
 )
 
@@ -87,7 +88,7 @@ var counterNames = [counters]string{
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
-	"foreseen", "lanes", "lanes-moved",
+	"foreseen", "lanes", "lanes-moved", "replayed",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -23,7 +23,9 @@ func (a *words) expect() {
 		compare := a.comparison()
 		n := a.number()
 		holds = func() bool { got = a.counts[counter]; return compare(cmp.Compare(a.counts[counter], n)) }
-	} else if t := a.stage.attempts[subject]; t != nil {
+	} else if t := a.stage.attempts[subject]; t != nil && a.accept("given-up") {
+		holds = func() bool { got = t.outcome; return t.givenUp() }
+	} else if t != nil {
 		want, known := outcomes[a.word()]
 		if !known {
 			a.reject("no such outcome")

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 )
 
@@ -43,4 +44,20 @@ func (w *world) anchorOf(t *history, version uint64) int64 {
 func (o *object) describes(w *table.Write) bool {
 	convoys, _ := table.ParseIndex(o.key, o.bytes)
 	return slices.ContainsFunc(convoys, func(c table.Convoy) bool { return slices.Contains(c.Offsets, w.File.Offset-c.Start) })
+}
+
+// name notes that an attempt is to land from an object. Its holder may hear of that before its origin does.
+func (t *attempt) name(o *object) {
+	if t.named != o {
+		t.named, o.named = o, o.named+1
+	}
+}
+
+// givenUp reports whether an attempt was called not written, or else unknown because it had reached a lane.
+// Only a replay could land that one, so the checks then hold it to not written too.
+func (t *attempt) givenUp() bool {
+	if t.inLane && t.outcome == commit.Unknown && t.landedIn == 0 {
+		t.outcome = commit.NotWritten
+	}
+	return t.outcome == commit.NotWritten
 }

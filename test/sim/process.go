@@ -282,8 +282,10 @@ func (p *process) carryOut(effect machine.Effect) {
 		if e.Err != nil {
 			e.Result.Outcome = cmp.Or(e.Result.Outcome, commit.NotWritten)
 		}
+		e.Caller.(*attempt).inLane = e.InLane
 		p.clients.answer(e.Caller.(*attempt), e.Result)
 		p.checkStamp(e)
+		p.checkAnswerOutlives(e.Caller.(*attempt), e.Result)
 	case machine.Described:
 		p.clients.onNumbered(e.Attempt)
 	case machine.OpenLanes:

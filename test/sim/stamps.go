@@ -27,10 +27,12 @@ func (p *process) putPack(e upload.Put, body []byte) *object {
 	if e.Stamp > p.stamps.revision {
 		p.violate(Stamped, "%s stamps a pack with %d, and the catalog is at %d", p.host.name, e.Stamp, p.stamps.revision)
 	}
-	return p.store.putStamped(p, e.Epoch, e.Stamp, body, func(key string) {
+	o := p.store.putStamped(p, e.Epoch, e.Stamp, body, func(key string) {
 		p.stamps.durable = max(p.stamps.durable, table.StampOf(key))
 		p.step(upload.Stored{Pack: e.Pack, Object: key})
 	})
+	p.noteConvoys(o)
+	return o
 }
 
 func (p *process) checkStamp(a *machine.Attempt) {

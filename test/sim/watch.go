@@ -45,6 +45,7 @@ const (
 	WithinBudget    Rule = "in any minute the cluster keeps to its budget of PUTs, or reports by how much it has not"
 	Admits          Rule = "a node refuses writes as overloaded only under load, and its account forgets those that have ended"
 	Stamped         Rule = "the store has a stamp of each swap that was acknowledged, and of none that has not landed"
+	Outlives        Rule = "every answer stays true if the catalog goes back, all nodes crash, and the packs are replayed"
 	Protocol        Rule = "the machines keep to their interfaces"
 	Expected        Rule = "the script's expectation"
 	Enough          Rule = "a run does enough to prove something"
@@ -137,6 +138,7 @@ func (w *watch) checkRows(write *table.Write) {
 		f.Checksum != table.Checksum(attempt.rows):
 		w.violate(Readable, "%+v does not hold the rows of attempt %v", f, attempt.id)
 	}
+	attempt.name(o)
 }
 
 // reaches reports whether a tail is at least so many quarters of a bound.

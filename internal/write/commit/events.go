@@ -21,7 +21,7 @@ type (
 	// Wake comes at the time that Machine.Next returned.
 	Wake struct{}
 	// Submit asks for durable writes, or changes, to be committed. Each gets one Result.
-	// No serial number may be used twice.
+	// A serial number may be used again only for the same write, after its Result.
 	Submit struct{ Entries []Entry }
 	// Relay hands on some convoys that have become durable in one pack. They get no Result here.
 	Relay struct {

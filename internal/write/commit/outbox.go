@@ -63,7 +63,10 @@ func (e *Entry) HasTimeLeft() bool { return e.Waited < writeDeadline-resendAfter
 
 func (o *outbox) add(e *Entry) *attempt {
 	at, found := o.search(e.Write.Attempt.Serial)
-	assert(!found, "a serial number is used once")
+	if found {
+		assert(o.attempts[at].state == answered, "an attempt is submitted again only after its result")
+		o.attempts = slices.Delete(o.attempts, at, at+1)
+	}
 	a := &attempt{Entry: *e, began: o.now}
 	if e.InLane {
 		a.state = exposed

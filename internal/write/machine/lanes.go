@@ -49,7 +49,10 @@ func (m *Machine) describe(a *Attempt) []byte {
 	if !allowed || a.Change.Kind != table.Append || len(a.Parts) > 0 || a.Inquiry || len(a.Rows) == 0 {
 		return nil
 	}
-	m.current.number(a)
+	// One that is uploaded again keeps its number, since a later copy of its first convoy may still land.
+	if a.numbered = a.InLane && a.Write.Attempt.Origin == m.current.Self; !a.numbered {
+		m.current.number(a)
+	}
 	m.emit(Described{a})
 	return a.Describe(min(a.lastEpoch(), a.sent+table.OpenEpochs))
 }

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+// After each answer, this file works out what would be left if every node crashed and the catalog went back.
+// The catalog may go back to any revision from the last stamp on: before that, the guard refuses it and the version log brings it there.
+
+// noteConvoys takes a pack that is on its way to the store.
+func (w *world) noteConvoys(o *object) {
+	convoys, err := table.ParseIndex(o.key, o.bytes)
+	if err != nil {
+		w.violate(Protocol, "%v", err)
+	}
+	for _, c := range convoys {
+		t := w.catalog.table(c.Table)
+		t.convoys = append(t.convoys, c)
+	}
+}
+
+// asOf returns a table as a catalog at a revision has it.
+func (w *world) asOf(t *history, revision int64) table.Snapshot {
+	landed := w.stamps.ofTable[t.id]
+	n := sort.Search(len(landed), func(i int) bool { return landed[i] > revision })
+	if n == 0 {
+		return table.Snapshot{ID: t.id}
+	}
+	root := t.roots[n-1]
+	return table.Snapshot{ID: t.id, Head: t.records[n-1].Head(), Root: root, Tail: t.records[root.Through:n:n]}
+}
+
+// replay returns the records that the shipped replay adds to a table, from the packs that a node would read in a catalog at a revision.
+func (w *world) replay(t *history, s *table.Snapshot, revision int64) []table.Record {
+	if len(s.Tail) == 0 {
+		return nil
+	}
+	head := &s.Tail[len(s.Tail)-1]
+	var found []table.Convoy
+	for i := range t.convoys {
+		if c := &t.convoys[i]; c.Cursor.Compare(head.Cursor) > 0 {
+			at, _ := table.ParsePosition(strings.TrimPrefix(c.Object, table.PackPrefix))
+			if o := w.store.objects[c.Object]; o.durable && at.Revision >= revision-table.ReplayReach(w.groupCount) {
+				found = append(found, *c)
+			}
+		}
+	}
+	names := w.store.manifests[s.Root.Manifest]
+	r := commit.Replay{Table: s, Convoys: commit.NextConvoys(head, s.Epoch, found), Ticket: head.Ticket, Older: names}
+	r.Lookup = func(name table.Name) (table.Landing, error) {
+		landing, _ := names.find(name)
+		return landing, nil
+	}
+	if len(r.Convoys) == 0 {
+		return nil
+	}
+	records, _ := r.Records()
+	return records
+}
+
+// checkOutlives demands that a replay gives a table's versions up to told again, and does not land an attempt that was refused.
+func (w *world) checkOutlives(t *history, told uint64, refused table.Attempt) {
+	if w.stamps.of(t.id, told) <= w.stamps.durable && refused == (table.Attempt{}) {
+		return
+	}
+	// It draws by itself, so that a seed's run does not depend on this check. Long tails are costly, and checked less often.
+	dice := rand.New(rand.NewPCG(w.Seed, w.fingerprint))
+	if dice.Uint64N(t.head.Version-t.root.Through+1) > 32 {
+		return
+	}
+	revision := w.stamps.durable + dice.Int64N(2)*dice.Int64N(w.stamps.revision-w.stamps.durable+1)
+	s := w.asOf(t, revision)
+	again := w.replay(t, &s, revision)
+	w.counts[Replayed] += len(again)
+	if reached := s.Head.Version + uint64(len(again)); reached < told {
+		w.violate(Outlives, "version %d of %s was told, and a replay from revision %d ends at version %d", told, t.name, revision, reached)
+	}
+	for i := range again {
+		r := &again[i]
+		if r.Version <= told && !sameVersion(r, &t.records[r.Version-1]) {
+			w.violate(Outlives, "a replay from revision %d makes %+v in place of %+v", revision, r, t.records[r.Version-1])
+		}
+		if slices.ContainsFunc(r.Writes, func(landed table.Write) bool { return landed.Attempt == refused }) {
+			w.violate(Outlives, "attempt %v was refused, and a replay from revision %d lands it", refused, revision)
+		}
+	}
+}
+
+// sameVersion allows for other tickets, nodes and copies of the rows.
+func sameVersion(a, b *table.Record) bool {
+	first, second := a.Head(), b.Head()
+	first.Ticket = second.Ticket
+	return first == second && a.FirstRow == b.FirstRow && a.Change == b.Change && slices.EqualFunc(a.Writes, b.Writes, func(v, w table.Write) bool {
+		v.File.Object, v.File.Offset = w.File.Object, w.File.Offset
+		return v == w
+	})
+}
+
+// checkAnswerOutlives follows the checks that an answer is true.
+func (w *world) checkAnswerOutlives(t *attempt, r commit.Result) {
+	switch {
+	case w.TrustCatalog || t.write.change.Kind != 0 || t.mayLandDespite(r.Outcome):
+	case r.Outcome == commit.Landed:
+		w.checkOutlives(t.write.table, r.Version, table.Attempt{})
+	case r.Outcome == commit.Duplicate:
+		w.checkOutlives(t.write.table, r.Version, t.id)
+	default:
+		w.checkOutlives(t.write.table, 0, t.id)
+	}
+}
