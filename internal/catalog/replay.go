@@ -83,12 +83,19 @@ func (c *Client) Recovery(ctx context.Context, since Standing) (r Recovery, _ er
 	return r, nil
 }
 
-// ClaimReplay is BeginHistory for a node that has something to replay. next is the view that gives out the claim's incarnation.
+// ClaimReplay is BeginHistory for a node that has something to replay. The claim's incarnation is the next that the view gives out.
 // It takes the place of any earlier claim, and reports whether the catalog still stood where it had.
-func (c *Client) ClaimReplay(ctx context.Context, s Standing, next member.View, from int64) (bool, error) {
-	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Compare: s.still, Success: append(s.begin(),
-		put(replayKey, ReplayClaim{next.Issued, from}.encode()), put(viewKey, table.Marshal(next.Proto())), put(viewIDKey, number(next.ID)),
-	)})
+func (c *Client) ClaimReplay(ctx context.Context, s Standing, claim ReplayClaim) (bool, error) {
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Compare: s.still, Success: append(s.begin(), put(replayKey, claim.encode()))})
+	return err == nil && resp.Succeeded, err
+}
+
+// ProposeForReplay is Propose for the node that has a claim, which may not yet have the cluster's settings. It reports whether next is the view.
+func (c *Client) ProposeForReplay(ctx context.Context, claim ReplayClaim, next member.View) (bool, error) {
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{
+		Compare: append(viewIs(next.ID-1), is(replayKey, claim.encode())),
+		Success: []*pb.RequestOp{put(viewKey, table.Marshal(next.Proto())), put(viewIDKey, number(next.ID)), remove(heartbeatPrefix, endOf(heartbeatPrefix))},
+	})
 	return err == nil && resp.Succeeded, err
 }
 

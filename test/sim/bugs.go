@@ -52,6 +52,16 @@ const (
 	OneTableFailsAll    Bug = "a load fails as a whole if one of its tables is unreadable"
 	FailuresStayCharged Bug = "a write that fails stays in the account"
 	NoWaitForStamp      Bug = "a write is acknowledged before the store has its stamp"
+
+	NoLaneCompare   Bug = "the catalog doesn't compare the lane"
+	NoReachCompare  Bug = "the catalog doesn't compare the age of a foreseen version's pack"
+	UnstampedLane   Bug = "a lane is used before its stamp is stored"
+	ForgottenAnchor Bug = "a new holder takes a table's anchor to be stamped"
+	NoIndex         Bug = "a pack's index is left out"
+	ReorderedConvoy Bug = "a holder lands a convoy's writes in another order"
+	HoldersTime     Bug = "a foreseen version has its holder's time"
+	GloomyLane      Bug = "a write that has reached a lane is called not written"
+	HastyRefusal    Bug = "a write that has reached a lane is refused before the store shows why"
 )
 
 func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swap {
@@ -61,6 +71,10 @@ func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swa
 		seen.View = view
 	case NoHeadCompare:
 		seen.Parent = head
+	case NoLaneCompare:
+		seen.Lane = 1 << 62
+	case NoReachCompare:
+		seen.Reach = 0
 	case NoEpochCompare:
 		seen.Oldest = 1 << 32
 	default:
@@ -111,6 +125,21 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 		m.From = to.Self
 	case b == PartialSwap && m.Swap != nil:
 		m.Swap.Versions = m.Swap.Versions[1:]
+	case b == ReorderedConvoy:
+		for _, c := range m.Relay.Convoys {
+			slices.Reverse(c.Entries)
+			slices.Reverse(c.Offsets)
+		}
+	case b == HoldersTime:
+		for i := range m.Relay.Convoys {
+			m.Relay.Convoys[i].Time += 1000
+		}
+	case b == HastyRefusal:
+		for i, r := range m.Results {
+			if r.Outcome == commit.Stale || r.Outcome == commit.NameReused {
+				m.Results[i].Anchor = 1
+			}
+		}
 	case b == LateSearch:
 		for i := range m.Entries {
 			if d := m.Entries[i].Change.Removal; d != nil {
@@ -143,6 +172,9 @@ func (b Bug) onLoaded(e commit.Loaded, by *incarnation, c *catalog) commit.Loade
 		e.Head = c.groups[e.Load.Group].head
 	}
 	for i := range e.Tables {
+		if s := &e.Tables[i]; b == ForgottenAnchor {
+			s.Changed = min(s.Changed, 1)
+		}
 		if s := &e.Tables[i]; b == LaggingLoad && !c.alive(by.Self) && len(s.Tail) > 0 {
 			s.Head.Version, s.Tail = s.Head.Version-uint64(len(s.Tail)), nil
 		}

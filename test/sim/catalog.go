@@ -318,7 +318,7 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.counts[LateSwaps]++
 		}
 		refusal := c.Bug.onSwap(s, c.view.ID, g.head).Check(c.view.ID, g.head, c.epoch)
-		refusal = cmp.Or(refusal, s.CheckLane(g.lane, c.stamps.lastSwap()))
+		refusal = cmp.Or(refusal, c.Bug.onSwap(s, c.view.ID, g.head).CheckLane(g.lane, c.stamps.lastSwap()))
 		noted := c.restarts.noted
 		if refusal == table.NotRefused && noted > look.survived {
 			refusal = table.StoreRestarted

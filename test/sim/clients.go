@@ -68,7 +68,7 @@ type attempt struct {
 	epoch      table.Epoch // that its node knew when it arrived
 	outcome    commit.Outcome
 	landedIn   uint64
-	named      *object
+	named      []*object
 	committed  bool
 	inLane     bool           // an uploader was sent its description
 	removal    *table.Removal // of a delete or an update

@@ -6,6 +6,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
+	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
 func (c *catalog) openLanes(p *process, e machine.OpenLanes) {
@@ -18,7 +19,11 @@ func (c *catalog) openLanes(p *process, e machine.OpenLanes) {
 		for _, g := range e.Groups {
 			c.groups[g].lane = reply.Revision
 		}
-		return func() { p.step(reply) }
+		return func() {
+			if p.step(reply); c.Bug == UnstampedLane {
+				p.step(upload.Received{Message: &upload.Message{Ids: []uint64{0}, Refused: true, Confirmed: reply.Revision}})
+			}
+		}
 	})
 }
 
@@ -48,8 +53,8 @@ func (o *object) describes(w *table.Write) bool {
 
 // name notes that an attempt is to land from an object. Its holder may hear of that before its origin does.
 func (t *attempt) name(o *object) {
-	if t.named != o {
-		t.named, o.named = o, o.named+1
+	if !slices.Contains(t.named, o) {
+		t.named, o.named = append(t.named, o), o.named+1
 	}
 }
 

@@ -76,6 +76,15 @@ var plants = []plant{
 
 	// What was acknowledged outlives the catalog.
 	{NoWaitForStamp, Stamped, Draw},
+	{UnstampedLane, Stamped, Draw},
+	{ForgottenAnchor, Stamped, Draw},
+	{NoIndex, Outlives, Draw},
+	{ReorderedConvoy, Outlives, Draw},
+	{HoldersTime, Outlives, Draw},
+	{GloomyLane, Outlives, Draw},
+	{HastyRefusal, Outlives, drawAltered},
+	{NoLaneCompare, Outlives, written("25-a-swap-is-overtaken-by-a-new-lane")},
+	{NoReachCompare, Outlives, written("25-a-swap-outlasts-the-reach-of-a-replay")},
 }
 
 // rare is for a bug that Draw finds once in a thousand seeds. A short sweep gets a script that is aimed at it.

@@ -279,7 +279,9 @@ func (p *process) step(event machine.Event) {
 func (p *process) carryOut(effect machine.Effect) {
 	switch e := effect.(type) {
 	case *machine.Attempt:
-		if e.Err != nil {
+		if e.Err != nil && p.Bug == GloomyLane {
+			e.Result.Outcome = commit.NotWritten
+		} else if e.Err != nil {
 			e.Result.Outcome = cmp.Or(e.Result.Outcome, commit.NotWritten)
 		}
 		e.Caller.(*attempt).inLane = e.InLane

@@ -19,6 +19,9 @@ func (w *world) noteConvoys(o *object) {
 	if err != nil {
 		w.violate(Protocol, "%v", err)
 	}
+	if w.Bug == NoIndex {
+		return
+	}
 	for _, c := range convoys {
 		t := w.catalog.table(c.Table)
 		t.convoys = append(t.convoys, c)

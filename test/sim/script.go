@@ -87,6 +87,9 @@ func (a *words) direct(verb string) bool {
 		a.catalog.addTable(0)
 	case "tables":
 		a.addTables()
+	case "busy":
+		a.stamps.revision += int64(a.number())
+		a.stamps.ofGroup[table.MaxGroups-1] = a.stamps.revision
 	case "pack-stores":
 		a.usePackStores()
 	case "budget":

@@ -132,7 +132,7 @@ func (w *watch) checkRows(write *table.Write) {
 	switch {
 	case attempt == nil:
 		w.violate(ExactlyOnce, "a swap has %+v, which no one sent", write)
-	case o == nil || !o.durable || o != attempt.object && !o.describes(write):
+	case o == nil || !o.durable || !slices.Contains(attempt.named, o) && !o.describes(write):
 		w.violate(Readable, "attempt %v is in a swap, and its pack %q is not durable", attempt.id, f.Object)
 	case f.Offset+f.Length > int64(len(o.bytes)) || !bytes.Equal(o.bytes[f.Offset:][:f.Length], attempt.rows) ||
 		f.Checksum != table.Checksum(attempt.rows):

@@ -66,6 +66,8 @@ type Guard struct {
 	Address string
 	// Self, if set, returns the node's incarnation, or 0 while it is no member.
 	Self func() table.Incarnation
+	// MakeRoom, if set, is called when the catalog is too full for a replay.
+	MakeRoom func()
 	// Archive, if set, is the node's own, which a replay then warms.
 	Archive *archive.Archive
 	// Stamps says that acknowledgments wait for stamps, without which CheckLastObjects would take a lost pack for an old store.

@@ -21,8 +21,11 @@ func (g *Guard) beginHistory(ctx context.Context, before catalog.Standing) error
 		return nil
 	}
 	// A full catalog takes no history, and needs nodes to free it.
-	if err := g.recover(ctx, before); !catalog.IsFull(err) || before.Claim.By != 0 {
+	switch err := g.recover(ctx, before); {
+	case !catalog.IsFull(err):
 		return err
+	case before.Claim.By != 0:
+		return g.unfinished(err)
 	}
 	return nil
 }

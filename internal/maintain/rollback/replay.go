@@ -46,6 +46,7 @@ type plan struct {
 	from     int64 // as in catalog.ReplayClaim
 	restarts int64 // of the store, before it was read
 	records  map[table.ID][]table.Record
+	heads    [table.MaxGroups]table.GroupHead // that those follow
 	err      error
 }
 
@@ -125,6 +126,13 @@ func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
 	if err == nil {
 		err = g.planTables(ctx, convoys, last.Epoch, p.records)
 	}
+	for group := range table.Group(p.groups) {
+		if err == nil && len(p.records) > 0 {
+			var loaded table.GroupSnapshot
+			loaded, err = g.Catalog.Load(ctx, group, nil, false)
+			p.heads[group] = loaded.Head
+		}
+	}
 	if err == nil && last.PackStores {
 		err = replay.Secure(ctx, g.Store, slices.Concat(slices.Collect(maps.Values(p.records))...))
 	}
@@ -175,13 +183,15 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 	if err != nil {
 		return err
 	}
-	view = view.Issuing()
-	if claimed, err := g.Catalog.ClaimReplay(ctx, before, view, p.from); !claimed {
-		return err
+	claim := catalog.ReplayClaim{By: view.Issued + 1, From: p.from}
+	switch claimed, err := g.Catalog.ClaimReplay(ctx, before, claim); {
+	case err != nil:
+		return g.unfinished(err)
+	case !claimed:
+		return nil
 	}
-	claim := catalog.ReplayClaim{By: view.Issued, From: p.from}
 	if view, err = g.awaitTurns(ctx, before, claim, view); err != nil {
-		return unfinished(err)
+		return g.unfinished(err)
 	}
 	var groups errgroup.Group
 	for group := range table.Group(p.groups) {
@@ -190,20 +200,29 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 		})
 	}
 	if err := groups.Wait(); err != nil {
-		return unfinished(err)
+		return g.unfinished(err)
 	}
 	if ended, err := g.Catalog.EndReplay(ctx, claim); !ended {
-		return unfinished(cmp.Or(err, errOvertaken))
+		return g.unfinished(cmp.Or(err, errOvertaken))
 	}
 	g.Log.Info("replayed the writes that the last packs had and the catalog did not", "tables", len(p.records))
 	return nil
 }
 
 // unfinished hides what kind of error has ended a replay, since none of them lets a node go on.
-func unfinished(err error) error { return fmt.Errorf("replaying the last packs: %s", err.Error()) }
+func (g *Guard) unfinished(err error) error {
+	if catalog.IsFull(err) && g.MakeRoom != nil {
+		g.MakeRoom()
+	}
+	return fmt.Errorf("replaying the last packs: %s", err.Error())
+}
 
-// awaitTurns returns a view in which every member has acknowledged the claim.
+// awaitTurns takes the claim's incarnation, and returns a view in which every member has acknowledged it.
 func (g *Guard) awaitTurns(ctx context.Context, before catalog.Standing, claim catalog.ReplayClaim, view member.View) (member.View, error) {
+	view = view.Issuing()
+	if issued, err := g.Catalog.ProposeForReplay(ctx, claim, view); !issued {
+		return view, cmp.Or(err, errOvertaken)
+	}
 	for began := time.Now(); ; time.Sleep(replayPoll) {
 		now, err := g.Catalog.Recovery(ctx, before)
 		if err != nil || now.Claim != claim {
@@ -217,8 +236,8 @@ func (g *Guard) awaitTurns(ctx context.Context, before catalog.Standing, claim c
 		if time.Since(began) < ackPatience && (g.self() != 0 || time.Since(began) < ackPatience/4) {
 			continue
 		}
-		next, fenced, err := g.Catalog.Propose(ctx, member.Propose{Next: view.WithoutSilent(silent, g.Address), Removed: silent})
-		if !fenced {
+		next := view.WithoutSilent(silent, g.Address)
+		if fenced, err := g.Catalog.ProposeForReplay(ctx, claim, next); !fenced {
 			return view, cmp.Or(err, errOvertaken)
 		}
 		return next, nil
@@ -231,7 +250,7 @@ func (g *Guard) swapAll(ctx context.Context, p plan, s table.Swap) error {
 	if err != nil {
 		return err
 	}
-	s.Parent, s.Ticket.Counter, s.Lane, s.StoreRestarts = loaded.Head, loaded.Head.Ticket.Counter+1, loaded.Lane, p.restarts
+	s.Parent, s.Ticket.Counter, s.Lane, s.StoreRestarts = p.heads[s.Group], loaded.Head.Ticket.Counter+1, loaded.Lane, p.restarts
 	var versions []table.Version
 	for id, records := range p.records {
 		for i := 0; i < len(records) && id.Group(p.groups) == s.Group; i++ {

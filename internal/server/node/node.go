@@ -217,7 +217,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
 	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
-	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
+	n.guard.MakeRoom()
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
 	n.background.Go(func() { n.vendor.Run(n.ctx) })
 	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
@@ -292,6 +292,7 @@ func (n *Node) connect() (err error) {
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 		Migrate:  n.migrate, Archive: n.archive, Self: func() table.Incarnation { return n.writes.Status().Self },
+		MakeRoom: sync.OnceFunc(func() { n.background.Go(func() { n.catalog.WatchRoom(catalog.EvenIfHeld(n.ctx), c.CompactCatalog, n.log) }) }),
 	}
 	if n.guard.Stamps {
 		rollback.GuardRestarts(n.catalog, n.bucket)

@@ -5,7 +5,7 @@ from harness import expect, main
 
 
 def case() -> None:
-    writes = Unstamped()
+    writes = Unstamped(stock=False)
     c = writes.cluster
     c.kill(*c.nodes)
     lose_catalog(c)

@@ -3,7 +3,8 @@ import concurrent.futures
 import time
 from typing import Any
 
-from _durability_parts import Proxy, copy_disk, start, stop, swap_disk
+from _durability_parts import Proxy, copy_disk, start, stop
+from _stock_etcd import Etcd
 from harness import Cluster, expect, wait_until
 
 TABLES = ["a", "b", "c"]
@@ -12,9 +13,10 @@ TABLES = ["a", "b", "c"]
 class Unstamped:
     """The catalog's disk is copied as `snapshot`. Then six writes to each table are acknowledged, while the store gets no stamp and no marker."""
 
-    def __init__(self, asleep: str | None = None) -> None:
+    def __init__(self, asleep: str | None = None, stock: bool = True) -> None:
         """The node `asleep` is frozen and evicted before the snapshot, so it sees none of that."""
         c = self.cluster = Cluster("--nodes 3")
+        self.etcd = Etcd(c) if stock else None
         for table in TABLES:
             c.create(table)
         stop(c)
@@ -33,7 +35,8 @@ class Unstamped:
                 raise ConnectionError
         self.proxy.before = refuse
         time.sleep(0.2)
-        copy_disk(c, "catalog-1", "snapshot")
+        if stock:
+            copy_disk(c, "etcd", "snapshot")
         self.write(10, 11, 12)
         self.write(13, 14, 15)
 
@@ -52,10 +55,9 @@ class Unstamped:
                 sent.result()
 
     def go_back(self) -> None:
-        c = self.cluster
-        starts = c.log("catalog-1").count("is serving")
-        swap_disk(c, "catalog-1", "forgotten", "snapshot")
-        assert wait_until(lambda: c.log("catalog-1").count("is serving") > starts, 30)
+        """The revision is raised, as etcd advises. Otherwise the packs' names would show the snapshot to be old."""
+        assert self.etcd
+        self.etcd.restore("snapshot")
         self.mend_store()
 
     def mend_store(self) -> None:
