@@ -13,7 +13,8 @@ test-kafka: build $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/rsyslog ##
 bench-kafka: build $(KAFKA)/Client.class ## Measure one Java producer with default settings, at cloud latency
 	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/python test/kafka/measure.py
 
-compare-kafka: build $(KAFKA)/broker ## Count what librdkafka doubles under pauses, here and with Kafka itself
+compare-kafka: build $(KAFKA)/broker ## Count what clients double and lose, here and with Kafka itself
+	KAFKA_BROKER_CLASSPATH='$(KAFKA)/broker/*' PYTHONPATH=test/cases:test/cases/parts TEST_TURNTABLE_BINARY=bin/turntable $(KAFKA)/bin/python -B test/kafka/own_faults.py
 	KAFKA_BROKER_CLASSPATH='$(KAFKA)/broker/*' $(KAFKA)/bin/python test/kafka/compare.py $(KAFKA_FLAGS)
 
 $(KAFKA)/broker: test/kafka/broker.xml $(KAFKA)/installed

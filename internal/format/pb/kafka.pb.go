@@ -30,7 +30,11 @@ type KeptMessage struct {
 	Client uint64                 `protobuf:"fixed64,2,opt,name=client,proto3" json:"client,omitempty"`
 	Answer bool                   `protobuf:"varint,3,opt,name=answer,proto3" json:"answer,omitempty"`
 	// For the checksum of each topic, one bit for each partition.
-	Partitions    map[uint32]uint32 `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Partitions map[uint32]uint32 `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The newest incarnation among the brokers when the client's oldest connection here signed in, or 0 if it has none.
+	Horizon uint64 `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The client may go to newer brokers: it has sent a batch with a producer id, or was refused for overload.
+	Moves         bool `protobuf:"varint,6,opt,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,18 +97,34 @@ func (x *KeptMessage) GetPartitions() map[uint32]uint32 {
 	return nil
 }
 
+func (x *KeptMessage) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *KeptMessage) GetMoves() bool {
+	if x != nil {
+		return x.Moves
+	}
+	return false
+}
+
 var File_kafka_proto protoreflect.FileDescriptor
 
 const file_kafka_proto_rawDesc = "" +
 	"\n" +
-	"\vkafka.proto\x12\tturntable\"\xdc\x01\n" +
+	"\vkafka.proto\x12\tturntable\"\x8c\x02\n" +
 	"\vKeptMessage\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x06R\x06client\x12\x16\n" +
 	"\x06answer\x18\x03 \x01(\bR\x06answer\x12F\n" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2&.turntable.KeptMessage.PartitionsEntryR\n" +
-	"partitions\x1a=\n" +
+	"partitions\x12\x18\n" +
+	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12\x14\n" +
+	"\x05moves\x18\x06 \x01(\bR\x05moves\x1a=\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"

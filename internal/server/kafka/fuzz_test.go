@@ -73,6 +73,7 @@ func newServer(f *fake) *Server {
 	return New(Config{
 		Writes: f, Account: admission.New(0, 0), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
 		Door: door.New(door.Config{}), Watchlist: &door.Watchlist{Auth: auth.AdminToken("token")},
+		Members: func() []member.Member { return nil },
 		Brokers: func() []member.Member { return []member.Member{{Incarnation: 1, Kafka: "host:1"}} },
 	})
 }

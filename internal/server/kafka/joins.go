@@ -83,6 +83,8 @@ type joins struct {
 type habits struct {
 	// plain: it has no id. unanswered: it uses acks=0, and would lose records unseen with its connection.
 	plain, unanswered atomic.Bool
+	// idempotent: it has an id, and is not kafkajs.
+	idempotent atomic.Bool
 	// dated: it may be kafkajs, which goes back to its first addresses by itself, and whose retries do harm.
 	dated atomic.Bool
 	// librdkafka: it has said so, in its ApiVersions request.

@@ -62,6 +62,8 @@ type Config struct {
 	Watchlist *door.Watchlist
 	// Brokers returns the members that take produce requests now.
 	Brokers func() []member.Member
+	// Members returns all that are alive, whether they take any or not.
+	Members func() []member.Member
 	Stopped *Stopped // optional
 	// Address is where peers dial this node. Send takes a message to another's Receive, or loses it.
 	Address string
@@ -116,6 +118,7 @@ func New(c Config) *Server {
 	s.joins.conns = map[*conn]*roster{}
 	s.keeping.asking.Gap, s.keeping.mute = keptGap, map[string]bool{}
 	s.keeping.clients, s.keeping.questions = map[clientKey]map[uint32]*[Partitions]keptPartition{}, map[uint64]*question{}
+	s.keeping.conns, s.keeping.landing = map[clientKey]map[*conn]table.Incarnation{}, map[clientKey]int{}
 	s.reservations.all = map[numbers]chan struct{}{}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	metric.Gauge(c.Registerer, "turntable_kafka_connections", "Open connections of Kafka clients.", s.connections.Load)

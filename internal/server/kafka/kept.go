@@ -1,9 +1,11 @@
 package kafka
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -20,7 +22,8 @@ import (
 // So a node keeps a partition for such a client from its first batch until that connection has closed, and a join does not
 // move it. A client may ask any node for the leaders, so that node first asks all the others what they keep for it.
 //
-// Nothing is stored, and any node still takes any batch. So a wrong or missing answer can cost order, but no record.
+// A first batch may still be on its way. So the client's other partitions stay too, with the brokers that there were when it
+// connected, unless it is seen to have an id. Nothing is stored. claim.go guards the order where a partition moves all the same.
 
 const (
 	// keptWait is how long a peer's answer is waited for. One that is paused is usually evicted sooner.
@@ -61,6 +64,8 @@ type keeping struct {
 
 	mu        sync.Mutex
 	clients   map[clientKey]map[uint32]*[Partitions]keptPartition
+	conns     map[clientKey]map[*conn]table.Incarnation // each with its horizon: the newest broker when it signed in
+	landing   map[clientKey]int                         // see claim.go
 	questions map[uint64]*question
 	mute      map[string]bool // the brokers that have let a round run out, and have not answered since
 }
@@ -72,19 +77,37 @@ type question struct {
 }
 
 // keepers has what each node keeps for one client, by its peer address.
-type keepers map[string]partitionSet
+type keepers map[string]*pb.KeptMessage
 
-// among returns the members that keep a partition, or all of them if none does. With anyPartition, each counts that keeps one.
-func (k keepers) among(all *member.View, topic string, partition int32, anyPartition bool) *member.View {
+// known returns the brokers that there were when the client connected. It returns all if none of those is left, or if the client has an id.
+func (k keepers) known(all *member.View) *member.View {
+	horizon := uint64(math.MaxUint64)
+	for _, answer := range k {
+		if answer.Moves {
+			return all
+		}
+		if answer.Horizon != 0 {
+			horizon = min(horizon, answer.Horizon)
+		}
+	}
+	old := slices.DeleteFunc(slices.Clone(all.Members), func(m member.Member) bool { return uint64(m.Incarnation) > horizon })
+	if len(old) == 0 {
+		return all
+	}
+	return &member.View{Members: old}
+}
+
+// among returns the members that keep a partition, or else those in known. With anyPartition, each counts that keeps one.
+func (k keepers) among(all, known *member.View, topic string, partition int32, anyPartition bool) *member.View {
 	var some []member.Member
 	sum := table.Checksum([]byte(topic))
 	for _, m := range all.Members {
-		if kept := k[m.Address]; kept[sum]>>partition&1 != 0 || anyPartition && len(kept) > 0 {
+		if kept := k[m.Address].GetPartitions(); kept[sum]>>partition&1 != 0 || anyPartition && len(kept) > 0 {
 			some = append(some, m)
 		}
 	}
 	if len(some) == 0 {
-		return all
+		return known
 	}
 	return &member.View{Members: some}
 }
@@ -99,13 +122,32 @@ func (c *conn) identify(id *string) {
 	}
 	host, _, _ := net.SplitHostPort(fmt.Sprint(c.wire.RemoteAddr()))
 	c.client = clientKey(binary.BigEndian.Uint32(c.owner[:]))<<32 | clientKey(table.Digest(fmt.Appendf(nil, "%x %s %s", c.owner, host, *id))>>32)
+	if c.follows {
+		c.noteHorizon()
+	}
 }
 
-// keep is for each batch of a stream whose partition should not move.
-func (c *conn) keep(key streamKey, s *stream) {
-	if s.keptSince.After(c.keepsFrom(c.client)) {
-		return
+func (c *conn) noteHorizon() {
+	var horizon table.Incarnation
+	for _, m := range c.brokers().Members {
+		horizon = max(horizon, m.Incarnation)
 	}
+	k := &c.keeping
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.conns[c.client] == nil {
+		k.conns[c.client] = map[*conn]table.Incarnation{}
+	}
+	k.conns[c.client][c] = horizon
+}
+
+// keep is for each batch of a stream whose partition should not move. It reports whether a Metadata answer could have named another leader until now.
+func (c *conn) keep(key streamKey, s *stream) (begins bool) {
+	from := c.keepsFrom(c.client)
+	if s.keptSince.After(from) {
+		return false
+	}
+	leadsAll := c.mayBeKafkajs() && len(c.keptFor(c.client)) > 0 // see dealtBy
 	k, sum := &c.keeping, table.Checksum([]byte(key.topic))
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -116,16 +158,25 @@ func (c *conn) keep(key streamKey, s *stream) {
 	}
 	if topics[sum] == nil {
 		if len(topics) >= maxKeptTopics {
-			return
+			return false
 		}
 		topics[sum] = new([Partitions]keptPartition)
 	}
 	p := &topics[sum][key.partition]
+	leads := leadsAll || p.conns > 0 && p.since.After(from)
 	if s.keptSince.IsZero() {
 		p.conns++
 	}
 	p.since = time.Now()
 	s.keptSince = p.since
+	return !leads && p.since.After(from)
+}
+
+func (c *conn) stopKeeping(key streamKey, s *stream) {
+	if !s.keptSince.IsZero() {
+		s.keptSince = time.Time{}
+		c.keeping.letGo(c.client, key)
+	}
 }
 
 // letGo is for a kept stream that its connection forgets.
@@ -153,6 +204,11 @@ func (c *conn) letAllGo() {
 		}
 	}
 	k, client := &c.keeping, c.client // so that the connection can be freed
+	k.mu.Lock()
+	if delete(k.conns[client], c); len(k.conns[client]) == 0 {
+		delete(k.conns, client)
+	}
+	k.mu.Unlock()
 	letGo := func() {
 		for _, key := range kept {
 			k.letGo(client, key)
@@ -193,17 +249,35 @@ func (s *Server) keptFor(client clientKey) partitionSet {
 	return kept
 }
 
+func (s *Server) answerAbout(client clientKey, serial uint64) *pb.KeptMessage {
+	answer := &pb.KeptMessage{Serial: serial, Answer: true, Partitions: s.keptFor(client)}
+	// A client that was refused for overload must be as free to spread out as one with an id.
+	shed, _ := s.keeping.shedUntil.Load(client.group())
+	answer.Moves = shed != nil && time.Now().Before(shed.(time.Time))
+	s.keeping.mu.Lock()
+	defer s.keeping.mu.Unlock()
+	for c, horizon := range s.keeping.conns[client] {
+		answer.Moves = answer.Moves || c.idempotent.Load()
+		if !c.dismissed.Load() {
+			answer.Horizon = min(cmp.Or(answer.Horizon, math.MaxUint64), uint64(horizon))
+		}
+	}
+	return answer
+}
+
 // Receive takes a message that a peer's door has sent through Config.Send.
 func (s *Server) Receive(from string, m *pb.KeptMessage) error {
 	if !m.Answer {
-		s.Send(from, &pb.KeptMessage{Serial: m.Serial, Answer: true, Partitions: s.keptFor(clientKey(m.Client))})
+		if client := clientKey(m.Client); !s.handsOver(client) {
+			s.Send(from, s.answerAbout(client, m.Serial))
+		}
 		return nil
 	}
 	s.keeping.mu.Lock()
 	defer s.keeping.mu.Unlock()
 	delete(s.keeping.mute, from)
 	if q := s.keeping.questions[m.Serial]; q != nil {
-		q.answers[from] = m.Partitions
+		q.answers[from] = m
 		select {
 		case q.answered <- struct{}{}:
 		default:
@@ -225,17 +299,21 @@ func (c *conn) keepers() keepers {
 	return found
 }
 
-// askPeers repeats its question until each broker has answered or is no longer one. A mute one is asked only once.
-// Otherwise a producer's batches would queue behind one whole wait after another.
 func (s *Server) askPeers(client clientKey, wait time.Duration) keepers {
+	return s.ask(func() []member.Member { return s.joins.roster.Load().Members }, client, wait)
+}
+
+// ask repeats its question until each of the peers has answered or is no longer one. A mute one is asked only once.
+// Otherwise a producer's batches would queue behind one whole wait after another.
+func (s *Server) ask(peers func() []member.Member, client clientKey, wait time.Duration) keepers {
 	k, ask := &s.keeping, &pb.KeptMessage{Serial: rand.Uint64(), Client: uint64(client)}
-	q := &question{answers: keepers{s.Address: s.keptFor(client)}, answered: make(chan struct{}, 1)}
+	q := &question{answers: keepers{s.Address: s.answerAbout(client, 0)}, answered: make(chan struct{}, 1)}
 	k.mu.Lock()
 	k.questions[ask.Serial] = q
 	k.mu.Unlock()
 	again, end := time.Tick(brokersPoll), time.After(wait)
 	for send, repeats, ended := true, false, false; ; {
-		silent := k.silent(q, s.joins.roster.Load().Members, repeats, ended)
+		silent := k.silent(q, peers(), repeats, ended)
 		if len(silent) == 0 || ended {
 			break
 		}

@@ -47,6 +47,7 @@ func newDoors(t *testing.T, members int32) *doors {
 		s.Writes, s.Address = d.writes, fmt.Sprint(i)
 		s.joins.absentAt.Store(new(time.Now().Add(-time.Hour)))
 		s.Brokers = func() []member.Member { return all[:d.members.Load()] }
+		s.Members = s.Brokers
 		s.Send = func(address string, m *pb.KeptMessage) {
 			if d.lose.Add(-1) < 0 {
 				_ = d.servers[address].Receive(s.Address, m)

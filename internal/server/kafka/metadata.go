@@ -66,12 +66,13 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	}
 	response.ClusterID, response.ControllerID = new("turntable"), response.Brokers[0].NodeID
 
+	known := kept.known(&view)
 	for _, name := range names {
 		topic := kmsg.NewMetadataResponseTopic()
 		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, q.Version, table.CanonicalName(name))
 		for i := int32(0); i < Partitions && topic.ErrorCode == 0; i++ {
 			partition := kmsg.NewMetadataResponseTopicPartition()
-			picked := placement.Pick(kept.among(&view, name, i, q.Version <= kafkajsMetadata), c.dealtBy(q.Version, name, i))
+			picked := placement.Pick(kept.among(&view, known, name, i, q.Version <= kafkajsMetadata), c.dealtBy(q.Version, name, i))
 			leader := []int32{brokerID(picked)}
 			partition.Partition, partition.Leader, partition.LeaderEpoch = i, leader[0], -1
 			partition.Replicas, partition.ISR = leader, leader

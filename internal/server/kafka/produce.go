@@ -112,6 +112,9 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		c.awaitHandover()
 	}
 	writeName, err := c.join(b, topic, partition, &records)
+	if b.claims && err == nil {
+		err = c.claim(streamKey{topic, partition, -1})
+	}
 	if err = cmp.Or(refusal, err); err != nil {
 		return cmp.Or(c.Writes.Ready(), err) // If this node takes no writes, that matters more.
 	}
@@ -125,7 +128,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	appending := false
 	defer func() {
 		if !appending {
-			c.Account.Release(charge, false)
+			c.Account.Abandon(charge)
 		}
 	}()
 	w, err := c.prepare(name, &records, charge)
@@ -154,6 +157,10 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	appending = true
 	own := b.write
 	release := c.passOn(streamKey{topic, partition, records.ProducerID}, &records)
+	if records.ProducerID < 0 {
+		c.keeping.lands(c.client, 1)
+		release = func() { c.keeping.lands(c.client, -1) }
+	}
 	go func() {
 		receipt, err := c.Writes.Append(w)
 		release()

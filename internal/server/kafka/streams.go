@@ -40,6 +40,7 @@ type batch struct {
 	done    chan struct{} // closed once it has ended
 	gap     string        // the place from which earlier batches are missing, if it resumes its stream past them
 	contest *contest      // its stream's
+	claims  bool          // see claim.go
 
 	// See untold.go. If it has rejoined, write is an earlier try's.
 	write    *begun
@@ -57,7 +58,9 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 	s := c.streamOf(key)
 	b.contest = &s.contest
 	if key.producer < 0 || c.mayBeKafkajs() {
-		c.keep(key, s)
+		b.claims = c.keep(key, s) && key.producer < 0
+	} else {
+		c.idempotent.Store(true)
 	}
 	if key.producer >= 0 {
 		err = s.Join(&b.Batch, placeOf(records), int64(records.NumRecords))
@@ -88,8 +91,8 @@ func (c *conn) forgetIdleStreams() {
 	for key, s := range c.streams {
 		if !s.Idle() {
 			kept[key] = s
-		} else if !s.keptSince.IsZero() {
-			c.keeping.letGo(c.client, key)
+		} else {
+			c.stopKeeping(key, s)
 		}
 	}
 	c.remembered.Add(int64(len(kept) - len(c.streams)))

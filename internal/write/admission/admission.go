@@ -34,7 +34,7 @@ type Account struct {
 	arriving  *limit.Limit
 	expanding *limit.Limit // places for decoders, whose memory cannot be told from a body's size
 	cores     *limit.Limit // for parsing
-	paced     *limit.Limit // the bytes that dominant clients have under way
+	paced     *lanes       // the bytes that dominant clients have under way
 
 	mu   sync.Mutex
 	gate Gate
@@ -46,7 +46,7 @@ func New(maxBody int64, slack time.Duration) *Account {
 		arriving:  limit.New(2*max(maxBytes, 2*maxBody), 0, busy("its room for unfinished requests is full, and this token has the largest share")),
 		expanding: Places("compressed, Arrow or mostly null bodies", 2),
 		cores:     Places("large bodies", int64(max(tuning.Cores-1, 1))), // One core is left for small writes.
-		paced:     limit.New(leastAllowance, 0, busy("this client's writes are slowing those of others")),
+		paced:     newLanes(),
 		Listener:  NewListener(), gate: NewGate(slack),
 	}
 }
@@ -71,7 +71,7 @@ func (a *Account) Screen(c limit.Client) error {
 	before := a.gate.pace.allowed()
 	err := a.gate.Screen(now, unread, c)
 	if after := a.gate.pace.allowed(); after != before {
-		a.paced.SetSize(after, 0)
+		a.paced.allow(after)
 	}
 	a.mu.Unlock()
 	if err != nil {
@@ -100,7 +100,7 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 	defer a.mu.Unlock()
 	if patience := a.gate.Patience(now, w); patience > 0 {
 		a.mu.Unlock()
-		w.endTurn, err = a.paced.TakeWithin(ctx, &limit.Hold{Client: w.Client}, w.bytes, patience)
+		w.endTurn, err = a.paced.of(w.bytes).TakeWithin(ctx, &limit.Hold{Client: w.Client}, w.bytes, patience)
 		now = time.Now()
 		a.mu.Lock()
 	}
@@ -115,6 +115,16 @@ func (a *Account) Release(w *Write, landed bool) {
 		time.Sleep(queueTime - time.Since(w.began))
 	}
 	a.release(w, landed)
+}
+
+// Abandon is Release of a failed write for a caller that must not wait, since other writes are queued behind it.
+// A paced write keeps its share of the allowance just as long. The caller must not use w again.
+func (a *Account) Abandon(w *Write) {
+	if w.endTurn == nil {
+		a.release(w, false)
+	} else {
+		go a.Release(w, false)
+	}
 }
 
 // Withdraw ends a write that has turned out to be needless. It has not failed, so it does not wait.

@@ -162,3 +162,30 @@ func TestAFloodThatFailsIsAnsweredSlowly(t *testing.T) {
 		}
 	})
 }
+
+// A Kafka connection begins its batches one after another, and some of them fail.
+func TestAPacedClientsSmallWritesDoNotWaitBehindItsLargeOnes(t *testing.T) {
+	for _, bytes := range []int64{100, 50 << 10, 200 << 10} {
+		inTown(t, func(ctx context.Context, w *town) {
+			w.depots(3 * sec)
+			w.crowd(ctx, 8, func(int) string { return "bulk/bulk" }, 4<<20, func() { w.send(4 << 20) })
+			w.Go(func() { w.depots(20 * sec) })
+			time.Sleep(5 * sec)
+			began := time.Now()
+			for i := range 80 {
+				write := writeOf("bulk/bulk")
+				if w.Screen(write.Client) != nil || w.Admit(write, bytes) != nil || w.Begin(ctx, write) != nil {
+					w.t.Errorf("write %d of %d bytes was refused", i, bytes)
+				}
+				if i%4 == 0 {
+					w.Abandon(write)
+				} else {
+					w.Go(func() { w.send(bytes); w.Release(write, true) })
+				}
+			}
+			if took := time.Since(began); took > 6*sec {
+				w.t.Errorf("80 writes of %d bytes took %v to begin", bytes, took)
+			}
+		})
+	}
+}

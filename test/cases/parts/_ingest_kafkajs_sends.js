@@ -3,7 +3,8 @@
 const { Kafka, logLevel } = require("kafkajs");
 
 async function main([brokers, password, topic]) {
-  const kafka = new Kafka({ brokers: brokers.split(","), sasl: { mechanism: "plain", username: "any", password }, logLevel: logLevel.NOTHING });
+  const sasl = password ? { mechanism: "plain", username: "any", password } : undefined;
+  const kafka = new Kafka({ brokers: brokers.split(","), sasl, logLevel: logLevel.NOTHING });
   const producer = kafka.producer({ idempotent: true });
   await producer.connect();
   let sends = 0;

@@ -1,4 +1,3 @@
-# fails: nothing was retried, and the partition has
 """docs/kafka.md: without idempotence, "a partition's order holds as long as nothing is retried". A producer sends one batch to the
 partition's former leader, and the next to the new one without waiting. The first is held up for longer than a new leader waits."""
 import threading, time

@@ -1,4 +1,3 @@
-# fails: the five rounds of retries were acknowledged
 """Promise 4. A retry that is found in the table's predecessor is released as a failed write. If its client is paced, that sleeps 400 ms in the connection's reader.
 
 80 batches have landed through a node that is paused before it answers. The table is rotated, and they are retried at a healthy node, beside a loader."""
