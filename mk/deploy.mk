@@ -11,3 +11,12 @@ bin/promtool:
 		cd bin/prometheus && (apt-get download -qq prometheus || (flock $(CURDIR)/Makefile apt-get update -qq && apt-get download -qq prometheus)) && \
 		dpkg -x prometheus_*.deb . && mv usr/bin/promtool ..; fi
 	rm -r bin/prometheus
+
+# Likewise. Only the libraries that it needs are installed.
+bin/haproxy:
+	mkdir -p bin/haproxy.d
+	if command -v haproxy >/dev/null; then ln -s "$$(command -v haproxy)" $@; else \
+		flock Makefile apt-get update -qq && \
+		$(APT_INSTALL) $$(apt-cache depends haproxy | awk '$$1 == "Depends:" && $$2 ~ /^lib/ {print $$2}') && \
+		cd bin/haproxy.d && apt-get download -qq haproxy && dpkg -x haproxy_*.deb . && mv usr/sbin/haproxy ..; fi
+	rm -r bin/haproxy.d
