@@ -80,7 +80,7 @@ func (r *run) open(q request) (*http.Response, error) {
 		}
 		problem, _ := io.ReadAll(resp.Body)
 		resp.Body.Close()
-		if r.hasNamesake && resp.StatusCode == 409 && req.URL.Query().Has("after") && q.header["Turntable-Generation"] == "" {
+		if r.hasNamesake && resp.StatusCode == http.StatusConflict && req.URL.Query().Has("after") && q.header["Turntable-Generation"] == "" {
 			return r.open(r.forThisTable(q))
 		}
 		if s := resp.StatusCode; s != 429 && s != 503 && s != 504 || time.Now().After(deadline) {
