@@ -79,3 +79,6 @@ func (m *Memory) Delete(_ context.Context, keys []string) error {
 	}
 	return nil
 }
+
+// Slowness implements Store.
+func (*Memory) Slowness() float64 { return 1 }

@@ -19,8 +19,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/turntable-db/turntable/internal/sys/socket"
 )
 
 // The bucket and region of a store whose configuration names none.
@@ -49,6 +47,9 @@ type Config struct {
 	// FallbackAccessKey and FallbackSecretKey are used with an http[s] URL if the chain has no
 	// keys short of asking EC2's metadata service, or if the store says that it doesn't know them.
 	FallbackAccessKey, FallbackSecretKey string
+	// LastWait is the least time that a request waits after it has timed out and been sent again. It is for a
+	// command, which ends at its first error, and so cannot learn from one that the store is slow.
+	LastWait time.Duration
 	// OnRequest, if set, is called for each request sent, retries included, with one of Methods.
 	OnRequest func(method string, bodyBytes int)
 	// OnThrottled, if set, is called whenever the store tells a PUT to slow down, even if a retry succeeds.
@@ -78,6 +79,10 @@ type S3 struct {
 	onThrottled    func()
 	waitingOut     chan struct{}       // held by the patient request that is being repeated
 	reads          *semaphore.Weighted // of maxReads
+
+	readPace, changePace pace
+	lingering            [len(lingerTiers)]atomic.Int64 // the places that are taken
+	lastWait             time.Duration
 }
 
 var _ Store = (*S3)(nil)
@@ -99,6 +104,7 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		keys:        chain.Credentials,
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		transport:   newTransport(c.LocalIP),
+		lastWait:    c.LastWait,
 		onRequest:   c.OnRequest,
 		onThrottled: c.OnThrottled,
 		waitingOut:  make(chan struct{}, 1),
@@ -149,19 +155,6 @@ func (s *S3) locate(u *url.URL, customEndpoint string) error {
 		s.host, s.root = s.bucket+"."+u.Host, ""
 	}
 	return nil
-}
-
-func newTransport(localIP net.IP) *http.Transport {
-	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         socket.NewDialer(localIP, attemptTimeout).DialContext,
-		TLSHandshakeTimeout: attemptTimeout,
-		MaxIdleConnsPerHost: 1024,
-		IdleConnTimeout:     15 * time.Second, // Amazon hangs up after about 20.
-		DisableCompression:  true,
-		WriteBufferSize:     16 << 10, // A small PUT leaves in one system call.
-		ReadBufferSize:      8 << 10,
-	}
 }
 
 // Location returns s3://bucket or s3://bucket/prefix: an object's URI is that, a slash and its key.

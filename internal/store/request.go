@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -13,7 +12,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -21,9 +19,6 @@ import (
 )
 
 const (
-	// An attempt gets attemptTimeout, and more time for its bytes at slowestRate a second.
-	attemptTimeout = 2 * time.Second
-	slowestRate    = 4 << 20
 	// A request gets maxAttempts, but only one more after an attempt that timed out: a hung store
 	// gives an error after two timeouts, and a failing one in under a second.
 	maxAttempts  = 5
@@ -44,8 +39,6 @@ const DamagedCode = "ObjectDamaged"
 
 const invalidRange = "InvalidRange"
 
-var errTimeout = errors.New("the store did not answer in time")
-
 type request struct {
 	method, key, query string // without a key, it is about the bucket
 	header             http.Header
@@ -60,6 +53,8 @@ type request struct {
 
 // A sender is do, or something built on it.
 type sender func(context.Context, request) ([]byte, error)
+
+func (r request) changes() bool { return r.method != http.MethodGet && r.method != http.MethodHead }
 
 func (r request) countedAs() string {
 	if r.method == http.MethodGet && r.key == "" {
@@ -111,16 +106,16 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 		defer s.reads.Release(1)
 	}
 	sum := sha256.Sum256(r.body)
-	payloadHash := hex.EncodeToString(sum[:])
-	timedOut, changes := false, r.method != http.MethodGet && r.method != http.MethodHead
+	timedOut, changes := false, r.changes()
 	if changes {
 		r.checked = new(string)
 	}
+	tries := &attempts{S3: s, request: r, payloadHash: hex.EncodeToString(sum[:])}
 	for attempt := 1; ; attempt++ {
 		fallenBack := s.fallenBack.Load()
-		body, err := s.attempt(ctx, r, payloadHash, fallenBack)
+		body, err := tries.next(ctx, fallenBack)
 		if isThrottled(err) && ctx.Value(patientKey{}) != nil {
-			body, err = s.waitOutThrottle(ctx, func() ([]byte, error) { return s.attempt(ctx, r, payloadHash, fallenBack) })
+			body, err = s.waitOutThrottle(ctx, func() ([]byte, error) { return tries.next(ctx, fallenBack) })
 			if isThrottled(err) {
 				attempt = maxAttempts
 			}
@@ -156,58 +151,6 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 		}
 		return nil, fmt.Errorf("%s %s/%s: %w", r.method, s.bucket, r.key, err)
 	}
-}
-
-func allowance(size int64) time.Duration { return attemptTimeout + timeToMove(size) }
-
-func timeToMove(size int64) time.Duration { return time.Duration(size) * (time.Second / slowestRate) }
-
-func (s *S3) attempt(ctx context.Context, r request, payloadHash string, fallenBack bool) (_ []byte, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(allowance(int64(len(r.body)))+r.patience, func() { cancel(errTimeout) })
-	defer func() {
-		if !timer.Stop() && err != nil {
-			err = errTimeout
-		}
-		cancel(nil)
-	}()
-
-	req, err := s.sign(ctx, r, payloadHash, fallenBack)
-	if err != nil {
-		return nil, err
-	}
-	defer lend(req, r.body)()
-	if s.onRequest != nil {
-		s.onRequest(r.countedAs(), len(r.body))
-	}
-	resp, err := s.transport.RoundTrip(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	s.noteClock(resp)
-	if r.checked != nil {
-		*r.checked = resp.Header.Get(CheckedHeader)
-	}
-
-	if resp.StatusCode/100 != 2 {
-		err := readRefusal(resp)
-		if isThrottled(err) && r.method == http.MethodPut && s.onThrottled != nil {
-			s.onThrottled()
-		}
-		return nil, err
-	}
-	if r.method == http.MethodHead {
-		return []byte{}, nil
-	}
-	if resp.ContentLength > copyLimit {
-		timer.Reset(allowance(resp.ContentLength))
-	}
-	body, err := readAnswer(resp)
-	if err == nil && r.check != nil {
-		err = r.check(resp.Header, body)
-	}
-	return body, err
 }
 
 func (s *S3) credentials(ctx context.Context, fallenBack bool) (aws.Credentials, error) {
@@ -272,39 +215,4 @@ func readAnswer(resp *http.Response) ([]byte, error) {
 	body := make([]byte, resp.ContentLength)
 	_, err := io.ReadFull(resp.Body, body)
 	return body, err
-}
-
-// lend makes body the request's until takeBack is called. net/http may go on reading a body
-// after it has returned, and Put promises not to. A small body is copied, since net/http
-// sends it with the headers only if it is a bytes.Reader; a large one goes behind a lock.
-func lend(req *http.Request, body []byte) (takeBack func()) {
-	if len(body) <= copyLimit {
-		if len(body) > 0 {
-			req.Body = io.NopCloser(bytes.NewReader(bytes.Clone(body)))
-		}
-		return func() {}
-	}
-	l := &loan{rest: body}
-	req.Body = io.NopCloser(l)
-	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.rest = nil
-	}
-}
-
-type loan struct {
-	mu   sync.Mutex
-	rest []byte
-}
-
-func (l *loan) Read(p []byte) (int, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.rest) == 0 {
-		return 0, io.EOF
-	}
-	n := copy(p, l.rest)
-	l.rest = l.rest[n:]
-	return n, nil
 }

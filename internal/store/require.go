@@ -43,8 +43,7 @@ func (s *S3) Require(key string) {
 // requirementOf returns what a request depends on, or nil.
 func (s *S3) requirementOf(r request) *requirement {
 	required := s.required.Load()
-	reads := r.method == http.MethodGet || r.method == http.MethodHead
-	if required == nil || reads && r.checked == nil || r.key == required.key {
+	if required == nil || !r.changes() && r.checked == nil || r.key == required.key {
 		return nil
 	}
 	return required

@@ -39,4 +39,6 @@ type Store interface {
 	List(ctx context.Context, prefix, after string) iter.Seq2[Object, error]
 	// Delete removes objects. Those already gone are no error.
 	Delete(ctx context.Context, keys []string) error
+	// Slowness is how many seconds a small request has lately taken, but at least 1. See WithTimeout.
+	Slowness() float64
 }

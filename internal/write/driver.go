@@ -229,7 +229,7 @@ func (s *Service) call(request commit.Effect) commit.Event {
 		return commit.NamesLoaded{Table: e.Table, Root: e.Root, Names: names, Undelivered: undelivered(err)}
 	default:
 		lookup := e.(commit.Lookup)
-		ctx, cancel := context.WithTimeout(s.ctx, storeWait)
+		ctx, cancel := store.WithTimeout(s.ctx, s.config.Store, storeWait)
 		defer cancel()
 		landing, _, err := lookup.In.(*archive.Names).Lookup(ctx, lookup.Name)
 		return commit.LookedUp{Lookup: lookup, Landing: landing, Failed: err != nil, Undelivered: undelivered(err)}
@@ -240,7 +240,7 @@ func (s *Service) call(request commit.Effect) commit.Event {
 func undelivered(err error) bool { return err != nil && !archive.IsDamage(err) }
 
 func (s *Service) loadNames(l commit.LoadNames) (table.OlderNames, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, storeWait)
+	ctx, cancel := store.WithTimeout(s.ctx, s.config.Store, storeWait)
 	defer cancel()
 	names, err := s.config.Archive.Names(ctx, l.Root)
 	if err != nil {
@@ -250,7 +250,7 @@ func (s *Service) loadNames(l commit.LoadNames) (table.OlderNames, error) {
 		return nil, err
 	}
 	fetchSummaries := func(limit time.Duration) {
-		ctx, cancel := context.WithTimeout(s.ctx, limit)
+		ctx, cancel := store.WithTimeout(s.ctx, s.config.Store, limit)
 		defer cancel()
 		names.Prefetch(ctx)
 	}

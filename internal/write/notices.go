@@ -8,6 +8,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -21,7 +22,7 @@ const noticeWait = 2 * time.Second
 
 // announce follows an alteration that has landed. Nothing goes wrong if it fails.
 func (s *Service) announce(id table.ID, c *table.Change, version uint64) {
-	ctx, cancel := context.WithTimeout(s.ctx, noticeWait)
+	ctx, cancel := store.WithTimeout(s.ctx, s.config.Store, noticeWait)
 	defer cancel()
 	var all sync.WaitGroup
 	if c.Kind == table.DropTable {

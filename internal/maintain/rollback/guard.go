@@ -190,7 +190,7 @@ func (g *Guard) clusterID() Marker { return Marker{Cluster: g.cluster} }
 // Look reads the recorded marker, and holds the catalog's client while the store says that it has none.
 // A node must call it every second or so, once Admit has succeeded.
 func (g *Guard) Look(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := store.WithTimeout(ctx, g.Store, timeout)
 	defer cancel()
 	required, _ := g.requirement()
 	_, err := g.Store.Get(ctx, required.Key(), 0, -1)
@@ -350,7 +350,7 @@ func (g *Guard) settleDoubts(ctx context.Context, doubts <-chan struct{}) {
 // Tend compares again, and leaves and records a marker. A node that
 // stops calls it after its last write. It ignores failures: writes fail for the same reasons, and are louder.
 func (g *Guard) Tend(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := store.WithTimeout(ctx, g.Store, timeout)
 	defer cancel()
 	if g.Look(ctx) != nil {
 		return

@@ -39,7 +39,7 @@ func (s *Stores) NoteMain(ctx context.Context, main *store.S3) {
 }
 
 func (z *zone) noteMain(ctx context.Context, main *store.S3) error {
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	ctx, cancel := store.WithTimeout(ctx, z, lookTimeout)
 	defer cancel()
 	return z.Put(ctx, z.mainKey(), []byte(addressOf(main)))
 }
@@ -90,7 +90,7 @@ func (s *Stores) checkNoneIsTaken(ctx context.Context) error {
 		if !hasAddress || z.url == v.list[i].URL || z.away.Load() {
 			continue
 		}
-		limited, cancel := context.WithTimeout(ctx, lookTimeout)
+		limited, cancel := store.WithTimeout(ctx, z, lookTimeout)
 		noted, err := z.Get(limited, z.mainKey(), 0, -1)
 		cancel()
 		// One that does not answer is no reason to wait: a node starts with two, and either of those shows the mistake.

@@ -113,7 +113,7 @@ func (r *routed) Get(ctx context.Context, key string, offset, length int64) ([]b
 	case errors.Is(err, store.ErrNotFound):
 		return r.getSalvaged(ctx, key, offset, length, err)
 	case r.mayBeSalvaged(key):
-		ctx, cancel := context.WithTimeout(ctx, salvageWait)
+		ctx, cancel := store.WithTimeout(ctx, r.Store, salvageWait)
 		defer cancel()
 		if body, failed := r.getSalvaged(ctx, key, offset, length, err); failed == nil {
 			return body, nil

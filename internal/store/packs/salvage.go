@@ -62,7 +62,7 @@ func (s *Stores) salvaged(ctx context.Context) (map[string]bool, error) {
 // It lists the copies when it is first asked. If that fails, no file counts as salvaged.
 func (s *Stores) isSalvaged(ctx context.Context) func(...table.File) bool {
 	copies := sync.OnceValues(func() (map[string]bool, error) {
-		ctx, cancel := context.WithTimeout(ctx, salvageWait)
+		ctx, cancel := store.WithTimeout(ctx, s.config.Main, salvageWait)
 		defer cancel()
 		return s.salvaged(ctx)
 	})

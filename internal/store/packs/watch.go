@@ -359,7 +359,7 @@ func (s *Stores) lookAtAll(ctx context.Context, c check) {
 }
 
 func (s *Stores) look(ctx context.Context, v *view, i int, c check) error {
-	limited, cancel := context.WithTimeout(ctx, lookTimeout)
+	limited, cancel := store.WithTimeout(ctx, v.zones[i], lookTimeout)
 	defer cancel()
 	z, err := v.zones[i], c(limited, v, i)
 	if was := z.away.Swap(err != nil); !was && err != nil && ctx.Err() == nil {

@@ -162,7 +162,7 @@ func (m *Machine) chaseStamps() {
 	e.waiting = slices.DeleteFunc(e.waiting, func(u unstamped) bool {
 		// These were not turned away at the door, as a write is, if the store had been lost already.
 		hopeless := (u.Stamp != 0 || u.Change.Kind == table.DropTable) && m.store.state(m.now.Monotonic) == lost
-		if u.waited < shortStampWait || u.waited < stampWait && !hopeless && m.noQuorum() == nil {
+		if u.waited < shortStampWait || u.waited < m.store.stretch(stampWait, m.now.Monotonic) && !hopeless && m.noQuorum() == nil {
 			return false
 		}
 		u.Result.Outcome = commit.Unknown // The version stays, since it has landed.

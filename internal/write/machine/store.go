@@ -11,6 +11,9 @@ import (
 // the same way. A request that is late or fails proves nothing, since it may be large or its object
 // damaged. It only has that direction probed, until the store has answered. Most nodes never upload
 // and seldom read, so reads are also probed at rest.
+//
+// Probes overlap, so even a very slow store answers one every probeEvery, and only a store that has stopped is
+// silent for lostAfter. To keep it so, writes are probed at rest too while they are slow.
 
 const (
 	probeEvery = time.Second
@@ -18,6 +21,8 @@ const (
 	lateAfter = 300 * time.Millisecond
 	// lostAfter, with probeEvery before it, leaves slack within the 5 s in which a node must refuse writes.
 	lostAfter = 2500 * time.Millisecond
+	// A probe that takes slowAfter is slow. Its direction is then probed at rest for slowFor, and is late after slowStreak in a row.
+	slowAfter, slowFor, slowStreak = lostAfter / 2, 10 * time.Second, 3
 	// throttledFor is how long after the store last asked for it a node goes on holding back.
 	throttledFor = 3 * time.Second
 )
@@ -29,7 +34,7 @@ const (
 	well storeState = iota
 	// throttled: it is alive, and asks every node to slow down. No other node would do better.
 	throttled
-	// late: neither a request nor the probe after it has been answered in time. The node is unfit for any role.
+	// late: neither a request nor the probe after it has been answered in time, or all probes are slow. The node is unfit for any role.
 	late
 	// lost: two probes in a row have failed, or nothing has succeeded for lostAfter. The node refuses writes.
 	lost
@@ -38,10 +43,11 @@ const (
 var errUnanswered = errors.New("it did not answer in time")
 
 type storeHealth struct {
-	reads, writes  direction
-	usual          time.Duration // that a probe of reads takes
-	throttledUntil time.Duration
-	cause          error // of being lost
+	reads, writes        direction
+	usual                time.Duration // that a probe of reads takes
+	throttledUntil       time.Duration
+	slowWrite, slowUntil time.Duration // what the last slow probe of writes took, and until when that counts
+	cause                error         // of being lost
 }
 
 // direction is the reads or the writes. It counts time in ticks, so that a pause of this process is not held against the store.
@@ -51,6 +57,7 @@ type direction struct {
 	probing  bool          // one of those was a probe
 	failures int           // of probes, since then
 	probed   time.Duration // how long ago
+	slow     int           // how many of the last successful probes in a row were slow
 }
 
 func newStoreHealth() storeHealth {
@@ -62,7 +69,7 @@ func (d *direction) began() { d.open = true }
 
 func (d *direction) ended(succeeded bool) {
 	if succeeded {
-		*d = direction{probed: d.probed}
+		*d = direction{probed: d.probed, slow: d.slow}
 	} else {
 		d.open = true
 	}
@@ -72,7 +79,7 @@ func (d *direction) state(patience time.Duration) storeState {
 	switch {
 	case d.failures > 1 || d.waited >= lostAfter:
 		return lost
-	case d.waited >= 2*patience:
+	case d.waited >= 2*patience || d.slow >= slowStreak:
 		return late
 	}
 	return well
@@ -94,7 +101,15 @@ func (d *direction) tick(patience time.Duration, atRest bool) bool {
 func (s *storeHealth) patience() time.Duration { return min(max(lateAfter, 3*s.usual), lostAfter/2) }
 
 func (s *storeHealth) tick(now time.Duration) (probeReads, probeWrites bool) {
-	return s.reads.tick(s.patience(), true), now >= s.throttledUntil && s.writes.tick(s.patience(), false)
+	return s.reads.tick(s.patience(), true), now >= s.throttledUntil && s.writes.tick(s.patience(), now < s.slowUntil || s.writes.slow > 0)
+}
+
+// stretch lengthens a wait for an upload while the store is slow. An upload may wait for room, and be sent twice.
+func (s *storeHealth) stretch(wait, now time.Duration) time.Duration {
+	if now < s.slowUntil && s.state(now) != lost {
+		return max(wait, 3*s.slowWrite)
+	}
+	return wait
 }
 
 // probeSoon has the next tick probe the reads.
@@ -109,6 +124,13 @@ func (s *storeHealth) onProbed(e Probed, now time.Duration) {
 		d = &s.writes
 	}
 	d.ended(e.Err == nil)
+	if took := now - e.Sent; e.Err == nil && took < slowAfter {
+		d.slow = 0
+	} else if e.Err == nil {
+		if d.slow++; e.Write {
+			s.slowWrite, s.slowUntil = took, now+slowFor
+		}
+	}
 	switch {
 	case e.Err != nil:
 		d.failures, s.cause = d.failures+1, e.Err

@@ -129,3 +129,31 @@ func TestSlowReadsAloneMoveNoTurnAndRefuseNoWrite(t *testing.T) {
 		t.Error("a holder whose read and probe both hang keeps its turns")
 	}
 }
+
+func TestASlowStoreIsWaitedForAndItsLossIsStillNoticedInTime(t *testing.T) {
+	for _, delay := range []time.Duration{2500 * time.Millisecond, 5 * time.Second, 20 * time.Second} {
+		l, slow := newLone(), answer{after: delay}
+		l.reads, l.writes = slow, slow
+		l.step(&Attempt{Rows: []byte("rows")})
+		l.wait(3*delay + time.Minute) // A rest must not make the node forget.
+		write := &Attempt{Rows: []byte("rows")}
+		l.step(write)
+		for end := l.clock + 2*delay; l.clock < end; l.wait(member.TickInterval) {
+			if l.Ready() != nil || write.Err != nil || l.fitness.own != Unfit {
+				t.Fatalf("%v slow: the node is %d, %v, and the write has %v", delay, l.fitness.own, l.Ready(), write.Err)
+			}
+		}
+		if write.Write.File.Object == "" {
+			t.Errorf("%v slow: the write was not uploaded", delay)
+		}
+		l.reads, l.writes = answer{after: time.Hour}, answer{after: time.Hour}
+		clear(l.replies)
+		if l.wait(4 * time.Second); l.Ready() == nil {
+			t.Errorf("%v slow: 4 s after the store stopped, the node still takes writes", delay)
+		}
+		l.reads, l.writes = prompt, prompt
+		if l.wait(time.Second); l.fitness.own != Fit {
+			t.Errorf("%v slow: the node is not fit a second after the store became quick", delay)
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Hanging up on a late request would lose three things: its answer, which may still come before the retry's;
+// its connection, which may be slow only to set up; and the knowledge of how slow the store is.
+// So a bounded number of late requests linger, even after their callers have gone.
+
+// A late request lingers in the first of these tiers that has room. The few long places find a very
+// slow store. The short ones are soon free again after an outage has filled them all.
+var lingerTiers = [...]struct {
+	places int64
+	lasts  time.Duration
+}{{4, longestWait}, {8, 20 * time.Second}, {32, 6 * time.Second}}
+
+const (
+	// A request takes one more place for each placeWork, which stands for 4 MiB, and at most a whole tier.
+	placeWork = time.Second
+	// recheckEvery is how often a request that waits for a slow store sees whether that has become quick.
+	recheckEvery = 500 * time.Millisecond
+)
+
+var errTimeout = errors.New("the store did not answer in time")
+
+// exchange is one HTTP request, which runs in a goroutine of its own.
+type exchange struct {
+	began   time.Time
+	work    atomic.Int64 // the time.Duration that its patience and its bytes, both ways, earn it
+	pace    *pace
+	loan    *loan // nil if the body was copied
+	hangUp  context.CancelFunc
+	lingers bool
+
+	done   chan struct{} // is closed once the fields below are set
+	header http.Header   // nil if the store did not answer
+	body   []byte
+	err    error
+}
+
+// attempts is the tries of one request.
+type attempts struct {
+	*S3
+	request
+	payloadHash string
+	late        *exchange // an earlier one that lingers, or nil
+}
+
+// next sends the request once more. It returns the first answer, to this attempt or to the late one.
+func (a *attempts) next(ctx context.Context, fallenBack bool) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	sent := a.send(ctx, fallenBack)
+	answered, err := a.await(ctx, sent)
+	if answered != sent && !errors.Is(err, context.Canceled) {
+		a.linger(sent)
+	}
+	if sent.loan != nil {
+		sent.loan.takeBack(sent.lingers)
+	}
+	if !sent.lingers {
+		sent.hangUp()
+	} else if a.late == nil {
+		a.late = sent
+	}
+	if err != nil {
+		return nil, err
+	}
+	if a.checked != nil && answered.header != nil {
+		*a.checked = answered.header.Get(CheckedHeader)
+	}
+	if answered.err == nil && a.check != nil {
+		return answered.body, a.check(answered.header, answered.body)
+	}
+	return answered.body, answered.err
+}
+
+func (a *attempts) await(ctx context.Context, sent *exchange) (*exchange, error) {
+	timer := time.NewTimer(attemptTimeout)
+	defer timer.Stop()
+	for {
+		var lateDone chan struct{}
+		if a.late != nil {
+			lateDone = a.late.done
+		}
+		select {
+		case <-sent.done:
+			return sent, nil
+		case <-lateDone:
+			late := a.late
+			if a.late = nil; late.isConclusive() {
+				return late, nil
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-timer.C:
+			allowed := sent.pace.allowance(time.Duration(sent.work.Load()))
+			if a.late != nil {
+				allowed = max(allowed, a.lastWait)
+			}
+			left := allowed - time.Since(sent.began)
+			if left <= 0 {
+				return nil, errTimeout
+			}
+			timer.Reset(min(left, recheckEvery))
+		}
+	}
+}
+
+// isConclusive reports whether the store has given an answer that another attempt would not change.
+func (e *exchange) isConclusive() bool {
+	refused, ok := errors.AsType[*refusal](e.err)
+	return e.err == nil || ok && !refused.passing()
+}
+
+func (a *attempts) send(ctx context.Context, fallenBack bool) *exchange {
+	e := &exchange{began: time.Now(), pace: &a.readPace, done: make(chan struct{})}
+	if a.changes() {
+		e.pace = &a.changePace
+	}
+	e.work.Store(int64(a.patience + timeToMove(int64(len(a.body)))))
+	ctx, e.hangUp = context.WithCancel(context.WithoutCancel(ctx))
+	var body io.ReadCloser
+	body, e.loan = lend(a.body)
+	go func() {
+		defer close(e.done)
+		if e.body, e.err = a.roundTrip(ctx, e, body, fallenBack); e.isConclusive() {
+			e.pace.learn(time.Duration(e.work.Load()), time.Since(e.began))
+		}
+	}()
+	return e
+}
+
+func (a *attempts) roundTrip(ctx context.Context, e *exchange, body io.ReadCloser, fallenBack bool) ([]byte, error) {
+	req, err := a.sign(ctx, a.request, a.payloadHash, fallenBack)
+	if err != nil {
+		return nil, err
+	}
+	if req.Body = body; a.onRequest != nil {
+		a.onRequest(a.countedAs(), len(a.body))
+	}
+	resp, err := a.transport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	a.noteClock(resp)
+	e.header = resp.Header
+	if resp.StatusCode/100 != 2 {
+		err := readRefusal(resp)
+		if isThrottled(err) && a.method == http.MethodPut && a.onThrottled != nil {
+			a.onThrottled()
+		}
+		return nil, err
+	}
+	if a.method == http.MethodHead {
+		return []byte{}, nil
+	}
+	e.work.Add(int64(timeToMove(min(max(resp.ContentLength, 0), maxAnswer))))
+	return readAnswer(resp)
+}
+
+// linger lets an exchange go on by itself, if there is room.
+func (s *S3) linger(e *exchange) {
+	for i, tier := range lingerTiers {
+		places := min(1+e.work.Load()/int64(placeWork), tier.places)
+		if s.lingering[i].Add(places) > tier.places {
+			s.lingering[i].Add(-places)
+			continue
+		}
+		e.lingers = true
+		go func() {
+			select {
+			case <-e.done:
+			case <-time.After(tier.lasts):
+			}
+			e.hangUp()
+			s.lingering[i].Add(-places)
+		}()
+		return
+	}
+}
+
+// lend returns a reader of body. net/http may go on reading a body after it has returned, and Put
+// promises not to. A small body is copied, since net/http sends it with the headers only if it is
+// a bytes.Reader. A large one goes behind a lock, as a loan that must be taken back.
+func lend(body []byte) (io.ReadCloser, *loan) {
+	switch {
+	case len(body) == 0:
+		return nil, nil
+	case len(body) <= copyLimit:
+		return io.NopCloser(bytes.NewReader(bytes.Clone(body))), nil
+	}
+	l := &loan{rest: body}
+	return io.NopCloser(l), l
+}
+
+type loan struct {
+	mu   sync.Mutex
+	rest []byte
+}
+
+func (l *loan) Read(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.rest) == 0 {
+		return 0, io.EOF
+	}
+	n := copy(p, l.rest)
+	l.rest = l.rest[n:]
+	return n, nil
+}
+
+func (l *loan) takeBack(leaveCopy bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if leaveCopy {
+		l.rest = bytes.Clone(l.rest)
+	} else {
+		l.rest = nil
+	}
+}

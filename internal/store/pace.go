@@ -1,0 +1,77 @@
+package store
+
+import (
+	"context"
+	"math/bits"
+	"sync"
+	"time"
+)
+
+// A fixed timeout would make a slow store look like one that is down. So the client learns how long
+// the store's answers take, even those that come after it has given up (see exchange.go), and allows twice that.
+
+const (
+	// An attempt gets at least attemptTimeout, and more time for its bytes at slowestRate a second.
+	attemptTimeout = 2 * time.Second
+	slowestRate    = 4 << 20
+	// A store that needs longestWait more than that counts as down.
+	longestWait = time.Minute
+
+	// A request is light if its bytes and its patience earn it less than lightWork. Heavier
+	// ones are sorted into classes, each with up to twice the work of the one before.
+	lightWork   = 100 * time.Millisecond
+	workClasses = 10
+	// What has been learned of a class is forgotten if it has had no answer for paceLasts.
+	paceLasts = 5 * time.Minute
+)
+
+func timeToMove(size int64) time.Duration { return time.Duration(size) * (time.Second / slowestRate) }
+
+// pace is how slow the store's reads are, or its changes. It keeps the classes apart
+// because on a narrow link the light requests are quick, and say nothing about the heavy ones.
+type pace struct {
+	mu      sync.Mutex
+	classes [workClasses]delay
+}
+
+// delay is a moving average of how much longer than their work the answers took.
+type delay struct {
+	average time.Duration
+	learned time.Time
+}
+
+func (d delay) current() time.Duration {
+	if time.Since(d.learned) > paceLasts {
+		return 0
+	}
+	return d.average
+}
+
+func classOf(work time.Duration) int { return min(bits.Len64(uint64(work/lightWork)), workClasses-1) }
+
+// learn gives the newest answer half the weight, so that the long waits of an outage are forgotten within a few requests.
+func (p *pace) learn(work, took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	d := &p.classes[classOf(work)]
+	*d = delay{(d.current() + max(took-work, 0)) / 2, time.Now()}
+}
+
+// allowance returns how long an attempt may take before it is late.
+func (p *pace) allowance(work time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	usual := max(p.classes[0].current(), p.classes[classOf(work)].current())
+	return work + min(max(attemptTimeout, 2*usual), longestWait)
+}
+
+// Slowness implements Store.
+func (s *S3) Slowness() float64 {
+	return float64(max(s.readPace.allowance(0), s.changePace.allowance(0))) / float64(attemptTimeout)
+}
+
+// WithTimeout is context.WithTimeout for work that waits for a store. The limit
+// should suit a store that answers within a second, and grows in proportion for a slower one.
+func WithTimeout(ctx context.Context, s Store, limit time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, time.Duration(float64(limit)*s.Slowness()))
+}
