@@ -2,15 +2,11 @@ package archive
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/turntable-db/turntable/internal/sys/lru"
 )
-
-// loadTimeout bounds a load, which outlives the caller that began it: others may be waiting.
-const loadTimeout = 30 * time.Second
 
 type weighed interface{ weight() int }
 
@@ -42,9 +38,7 @@ func (c *cache[V]) load(ctx context.Context, key string, fetch func(context.Cont
 
 func shareLoad[V any](ctx context.Context, loads *singleflight.Group, key string, fetch func(context.Context) (V, error)) (v V, err error) {
 	done := loads.DoChan(key, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
-		defer cancel()
-		return fetch(ctx)
+		return fetch(context.WithoutCancel(ctx)) // Others may be waiting for it. The store's client bounds its time.
 	})
 	select {
 	case r := <-done:

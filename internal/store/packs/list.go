@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -36,6 +34,8 @@ type Member struct {
 	// Suspect is set on all the stores while none of them has some pack that is needed. Any two may then be on old
 	// disks that an operator is about to take out again. An earlier release ignores this too.
 	Suspect bool `json:"suspect,omitempty"`
+	// Missing is the newest such pack, by which a restore tells whether the right disks are back.
+	Missing string `json:"missing,omitempty"`
 
 	silent bool // it did not answer identify
 	blank  bool // it did, and has no id object
@@ -81,6 +81,11 @@ func (l List) emptied() bool { return slices.ContainsFunc(l, func(m Member) bool
 
 func (l List) suspect() bool { return slices.ContainsFunc(l, func(m Member) bool { return m.Suspect }) }
 
+// sameForRestore compares what a restore needs to know: where the stores are, and whether they have lost a pack.
+func (l List) sameForRestore(other List) bool {
+	return slices.EqualFunc(l, other, func(a, b Member) bool { return a.URL == b.URL && a.Missing == b.Missing })
+}
+
 func idOf(cluster, name string) rollback.Marker {
 	return rollback.Marker{Cluster: cluster + "." + name}
 }
@@ -108,29 +113,23 @@ func (s *Stores) identify(ctx context.Context, cluster string, urls []string) (L
 	if len(urls) != 0 && len(urls) != Zones {
 		return nil, mismatch("there must be %d pack stores, not %d", Zones, len(urls))
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-	defer cancel()
 	l := make(List, len(urls))
-	var group errgroup.Group
-	for i, url := range urls {
-		l[i] = Member{Name: nameFrom(url), URL: url}
-		group.Go(func() error {
-			bucket, err := s.config.Open(url)
-			if err != nil {
-				return mismatch("a pack store: %v", err)
-			}
-			defer bucket.Close()
-			name, err := nameIn(ctx, bucket, url, cluster)
-			if l[i].silent, l[i].blank = err != nil, err == nil && name == ""; name != "" {
-				l[i].Name = name
-			}
-			if errors.Is(err, rollback.ErrMismatch) {
-				return err
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	if err := survey(ctx, len(urls), func(ctx context.Context, i int) (bool, error) {
+		l[i] = Member{Name: nameFrom(urls[i]), URL: urls[i]}
+		bucket, err := s.config.Open(urls[i])
+		if err != nil {
+			return false, mismatch("a pack store: %v", err)
+		}
+		defer bucket.Close()
+		name, err := nameIn(ctx, bucket, urls[i], cluster)
+		if l[i].silent, l[i].blank = err != nil, err == nil && name == ""; name != "" {
+			l[i].Name = name
+		}
+		if errors.Is(err, rollback.ErrMismatch) {
+			return true, err
+		}
+		return err == nil, nil
+	}); err != nil {
 		return nil, err
 	}
 	for i := range l { // An empty store may have the address that another first had.
