@@ -195,7 +195,7 @@ func (refusingPuts) Put(context.Context, string, []byte) error {
 }
 
 func TestAChangeThatCannotBeNotedIsRefused(t *testing.T) {
-	_, err := Notes{Store: refusingPuts{}}.Changing(t.Context(), &table.Snapshot{}, table.Change{Kind: table.DropColumn})
+	_, err := Notes{Store: refusingPuts{new(store.Memory)}}.Changing(t.Context(), &table.Snapshot{}, table.Change{Kind: table.DropColumn})
 	if !errors.Is(err, table.ErrUnavailable) {
 		t.Error(err)
 	}

@@ -79,7 +79,7 @@ func (h *handler) withNote(r *http.Request, use func(ctx context.Context, key st
 		if err != nil {
 			return err
 		}
-		ctx, cancel := store.WithTimeout(r.Context(), h.Store, noteWait)
+		ctx, cancel := store.WithTimeout(r.Context(), h.LoadNotes, noteWait)
 		defer cancel()
 		key := table.LoadNoteKey(snap.ID, holder.Series(r.PathValue("name")))
 		if err := use(ctx, key); err != nil {

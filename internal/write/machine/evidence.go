@@ -153,7 +153,7 @@ func (m *Machine) onDurable(object string) {
 // chaseStamps gives up on the attempts that have waited too long. If the others' requests have all failed,
 // or were not believed, this node makes the next one itself. Without the store, it can only ask its peers again.
 func (m *Machine) chaseStamps() {
-	e, storeLost, limit := &m.evidence, m.store.state(m.now.Monotonic) == lost, stampWait
+	e, storeLost, limit := &m.evidence, m.store.state(m.now.Monotonic) == lost, m.store.stretch(stampWait, m.now.Monotonic)
 	if storeLost || m.noQuorum() != nil {
 		limit = shortStampWait
 	}

@@ -106,7 +106,7 @@ func (s *storeHealth) tick(now time.Duration) (probeReads, probeWrites bool) {
 
 // stretch lengthens a wait for an upload while the store is slow. An upload may wait for room, and be sent twice.
 func (s *storeHealth) stretch(wait, now time.Duration) time.Duration {
-	if now < s.slowUntil && s.state(now) != lost {
+	if now < s.slowUntil {
 		return max(wait, 3*s.slowWrite)
 	}
 	return wait
