@@ -34,9 +34,9 @@ type pace struct {
 	classes [workClasses]delay
 }
 
-// delay is a moving average of how much longer than their work the answers took.
+// delay is how much longer than their work the last answers took.
 type delay struct {
-	average time.Duration
+	recent  time.Duration
 	learned time.Time
 }
 
@@ -44,17 +44,17 @@ func (d delay) current() time.Duration {
 	if time.Since(d.learned) > paceLasts {
 		return 0
 	}
-	return d.average
+	return d.recent
 }
 
 func classOf(work time.Duration) int { return min(bits.Len64(uint64(work/lightWork)), workClasses-1) }
 
-// learn gives the newest answer half the weight, so that the long waits of an outage are forgotten within a few requests.
+// learn follows a slower answer at once, and a quicker one half way, so the long waits of an outage are forgotten within a few requests.
 func (p *pace) learn(work, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	d := &p.classes[classOf(work)]
-	*d = delay{(d.current() + max(took-work, 0)) / 2, time.Now()}
+	d, extra := &p.classes[classOf(work)], max(took-work, 0)
+	*d = delay{max(extra, (d.current()+extra)/2), time.Now()}
 }
 
 // allowance returns how long an attempt may take before it is late.

@@ -41,7 +41,7 @@ func (l *liveness) run() {
 	tickWithoutWaiting(l.ctx, l.writes.Tick, l.writes.Ticked, func(t member.Tick) {
 		l.step(t)
 		r := l.writes.Report()
-		go l.account.Observe(r.Early, r.Throttled) // Clients contend for its lock.
+		go l.account.Observe(r.Early, r.Throttled, r.StoreWait) // Clients contend for its lock.
 	})
 }
 

@@ -78,6 +78,16 @@ type routed struct {
 	packs *Stores
 }
 
+// Slowness leaves out the slowest pack store, which nothing waits for.
+func (r *routed) Slowness() float64 {
+	var zones [Zones]float64
+	for i, z := range r.packs.view.Load().zones {
+		zones[i] = z.Slowness()
+	}
+	slices.Sort(zones[:])
+	return max(r.Store.Slowness(), zones[Copies-1])
+}
+
 // viewFor returns nil if the key belongs in the main store.
 func (r *routed) viewFor(key string) *view {
 	if v := r.packs.view.Load(); len(v.zones) > 0 && table.IsPack(key) {

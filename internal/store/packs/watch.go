@@ -365,10 +365,20 @@ func (s *Stores) lookAtAll(ctx context.Context, c check) {
 	})
 }
 
+// look fails if the store has been away at any time during a check. It counts as away once the check is late.
+// But the check goes on, so that a store which has only become slow is back with its answer.
 func (s *Stores) look(ctx context.Context, v *view, i int, c check) error {
-	limited, cancel := store.WithTimeout(ctx, v.zones[i], lookTimeout)
+	z, done := v.zones[i], make(chan error, 1)
+	limited, cancel := store.WithTimeout(ctx, z, lookTimeout)
 	defer cancel()
-	return s.noteLook(ctx, v.zones[i], c(limited, v, i))
+	go func() { done <- c(ctx, v, i) }()
+	select {
+	case err := <-done:
+		return s.noteLook(ctx, z, err)
+	case <-limited.Done():
+		late := s.noteLook(ctx, z, limited.Err())
+		return cmp.Or(s.noteLook(ctx, z, <-done), late)
+	}
 }
 
 // noteLook takes the outcome of a check, and returns it.

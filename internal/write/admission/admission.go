@@ -131,9 +131,12 @@ func (a *Account) release(w *Write, landed bool) {
 	a.locked(func() { a.gate.Release(now, w, landed) })
 }
 
-// Observe is that of Gate.
-func (a *Account) Observe(early int, throttled bool) {
-	a.locked(func() { a.gate.Observe(early, throttled) })
+// Observe is that of Gate. storeWait is how long a slow store makes each write wait, which is no overload.
+func (a *Account) Observe(early int, throttled bool, storeWait time.Duration) {
+	a.locked(func() {
+		a.gate.Observe(early, throttled)
+		a.gate.queue.storeWait = storeWait
+	})
 }
 
 // InProgress returns how many writes have been admitted and not yet released.

@@ -28,6 +28,7 @@ type queue struct {
 	usual        time.Duration // which means nothing until it is known
 	known        bool
 	throttled    bool
+	storeWait    time.Duration // what a write spends in a store that is slow even for an empty object, or 0
 	excess       standing
 }
 
@@ -63,7 +64,8 @@ func (q *queue) advance(now time.Time, writes int) (ended bool) {
 // offer counts a write, and reports whether an excess stands.
 func (q *queue) offer(now time.Time, writes int) bool {
 	q.current.offered++
-	lasted := q.excess.lasted(now, writes >= max(minQueue, int(q.rate*(queueTime+q.usual+q.slack).Seconds())))
+	inTheStore := int(q.coming * q.storeWait.Seconds()) // Refusing others would not hurry these.
+	lasted := q.excess.lasted(now, writes-inTheStore >= max(minQueue, int(q.rate*(queueTime+q.usual+q.slack).Seconds())))
 	if lasted < burstTime+q.grace() {
 		return false
 	}
@@ -81,7 +83,7 @@ func (q *queue) grace() time.Duration {
 	if q.known {
 		grace = min(grace, 3*q.usual)
 	}
-	return grace + q.slack
+	return grace + q.slack + q.storeWait
 }
 
 // standing tells how long a queue has been too long. A break that ends before until does not count.

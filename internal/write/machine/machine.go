@@ -346,6 +346,8 @@ type Report struct {
 	Drained bool
 	// Throttled says that the store has lately asked for fewer requests.
 	Throttled bool
+	// StoreWait is how long a write may spend in the store while even probes are slow there, and otherwise 0.
+	StoreWait time.Duration
 }
 
 // Report reports as of the last Step.
@@ -358,6 +360,9 @@ func (m *Machine) Report() Report {
 		}
 	}
 	r.Unanswered += len(m.evidence.waiting)
+	if m.store.writes.slow >= slowStreak && !r.Throttled {
+		r.StoreWait = m.store.stretch(0, m.now.Monotonic)
+	}
 	r.NoStore = m.store.state(m.now.Monotonic) == lost
 	r.Drained = m.draining && !m.uploads.Busy() && r.Unanswered == 0 && len(m.fenced) == 0 && (r.Keeping == 0 || !m.status.HasQuorum())
 	return r

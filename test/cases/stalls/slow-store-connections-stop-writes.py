@@ -1,3 +1,4 @@
+# takes: 40
 """The store is behind a proxy that restarts, and from then on needs 5 s to take up each new connection. After that a connection is as fast as ever.
 Each write must still be acknowledged within 15 s, retries included. None is, for as long as the proxy stays so."""
 import time

@@ -1,3 +1,4 @@
+# takes: 40
 """Every request to the store takes 2.5 s longer, and all succeed. Each write must still be acknowledged within 15 s, retries included.
 None is, although a store that is 1.5 s slower only makes writes slow."""
 import time

@@ -1,10 +1,11 @@
 # takes: 110
 """Every request to the store takes 6 s longer. Writes, reads of what no node has cached, checkpoints, markers, alterations and commands
-must all go on, as slowly as the store. Once the nodes have had 15 s to find that out, no write may be refused, or take longer than five requests."""
+must all go on, as slowly as the store. Once the nodes have had 15 s to find that out,
+no write may be refused, or take longer than five requests."""
 import concurrent.futures
 import time
 
-from _durability_parts import await_checkpoint, ids, tool, write
+from _durability_parts import ids, tool, write
 from _steady_load import PATIENCE, Load, evictions, metric, percentile
 from _store_proxy import Proxy
 from harness import Cluster, expect, main, wait_until
@@ -17,7 +18,7 @@ def case():
     c.create("cold")
     c.create("altered")
     write(c, "cold", 1)
-    await_checkpoint(c, "cold", 90)
+    c.call("GET", "/iceberg/v1/namespaces/default/tables/cold").ok()  # which makes a checkpoint
     proxy, markers = Proxy(c), set()
     load = Load(c, rate=20, tables=3, try_timeout=60)
     time.sleep(3)
