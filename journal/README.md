@@ -412,6 +412,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 <!-- go generate ./test/docs writes the rest. -->
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
+- [An engine's statement is right or refused](r5-engines-right-or-refused.md)
 - [Leaving format 3](r5-leaving-format-3.md)
 - [One wrong clock destroys no row](r5-one-clock.md)
 - [The peak day as a load](r5-peak-day-load.md)
@@ -423,20 +424,6 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
 - [Simulating what ships](r5-simulator-defaults.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
-- [Each token lists all its makers](r5-who-made-a-token.md)
-- [An earlier version is whole or refused](r5-whole-versions.md)
-- [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
-- [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
-- [An engine's statement is right or refused](r5-engines-right-or-refused.md)
-- [Leaving format 3](r5-leaving-format-3.md)
-- [One wrong clock destroys no row](r5-one-clock.md)
-- [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
-- [Planted bugs without patches](r5-planted-bugs.md)
-- [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)
-- [A restore records from which version each table went on](r5-restore-ancestry.md)
-- [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)
-- [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
-- [Simulating what ships](r5-simulator-defaults.md)
-- [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
+- [A slow store is waited for](r5-slow-store.md)
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)
