@@ -429,5 +429,6 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
 - [Simulating what ships](r5-simulator-defaults.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
+- [A slow store is waited for](r5-slow-store.md)
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)

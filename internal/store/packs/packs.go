@@ -78,6 +78,16 @@ type routed struct {
 	packs *Stores
 }
 
+// Slowness leaves out the slowest pack store, which nothing waits for.
+func (r *routed) Slowness() float64 {
+	var zones [Zones]float64
+	for i, z := range r.packs.view.Load().zones {
+		zones[i] = z.Slowness()
+	}
+	slices.Sort(zones[:])
+	return max(r.Store.Slowness(), zones[Copies-1])
+}
+
 // viewFor returns nil if the key belongs in the main store.
 func (r *routed) viewFor(key string) *view {
 	if v := r.packs.view.Load(); len(v.zones) > 0 && table.IsPack(key) {
@@ -113,7 +123,7 @@ func (r *routed) Get(ctx context.Context, key string, offset, length int64) ([]b
 	case errors.Is(err, store.ErrNotFound):
 		return r.getSalvaged(ctx, key, offset, length, err)
 	case r.mayBeSalvaged(key):
-		ctx, cancel := context.WithTimeout(ctx, salvageWait)
+		ctx, cancel := store.WithTimeout(ctx, r.Store, salvageWait)
 		defer cancel()
 		if body, failed := r.getSalvaged(ctx, key, offset, length, err); failed == nil {
 			return body, nil
