@@ -8,6 +8,6 @@ CASES_AT_ONCE ?= $(shell echo $$(( $(CORES) / 2 + 1 )))
 
 .PHONY: test-cases
 test-cases: ## Play the cases, and fail for a bug that a case's header does not expect
-	command -v nft >/dev/null && command -v ip >/dev/null && command -v ss >/dev/null && command -v python3 >/dev/null || \
-		$(APT_INSTALL) nftables iproute2 python3
+	command -v nft >/dev/null && command -v ip >/dev/null && command -v ss >/dev/null && command -v strace >/dev/null && command -v python3 >/dev/null || \
+		$(APT_INSTALL) nftables iproute2 strace python3
 	test/cases/run --jobs $(CASES_AT_ONCE) $(CASES_FLAGS) $(CASES)

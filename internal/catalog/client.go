@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// callTimeout bounds one request. A swap that runs into it has an unknown outcome.
+	// callTimeout bounds one request, unless the catalog is slow (see pace). A swap that runs into it has an unknown outcome.
 	callTimeout = 2 * time.Second
 	// readPatience is how long a read is retried, which covers the election of a leader.
 	readPatience = 4 * time.Second
@@ -117,6 +117,9 @@ func (c *Client) Close() { c.router.close() }
 // Revision returns the highest revision that the catalog has shown.
 func (c *Client) Revision() int64 { return c.revision.Load() }
 
+// Member returns the URL of the member that calls go to, which is the leader if that is known.
+func (c *Client) Member() string { return c.router.current().url }
+
 // txn sends one transaction once. After an error it may still be applied, at any time.
 func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if err := c.barredFor(ctx); err != nil {
@@ -144,11 +147,12 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 		c.config.OnCall()
 	}
 	c.travel()
-	call, cancel := context.WithTimeout(ctx, timeout)
+	call, cancel := context.WithTimeout(ctx, max(timeout, c.router.pace.patience()))
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	lastRestore := c.lastRestore.Load()
-	resp, err := c.router.current().kv.Txn(call, ifFormatKnown(ifNotRestored(req, lastRestore)))
+	to := c.router.current()
+	resp, err := to.kv.Txn(call, ifFormatKnown(ifNotRestored(req, lastRestore)))
 	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 		c.room.full.Store(true)
 		return nil, errFull // etcd may have applied the transaction all the same
@@ -159,6 +163,7 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 		}
 		return nil, fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
 	}
+	to.answered.Store(new(time.Now()))
 	// This comes first, since a restored catalog's revisions may start anew.
 	if err := c.sawRestore(resp, len(req.Failure), lastRestore); err != nil {
 		return nil, err

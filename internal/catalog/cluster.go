@@ -51,10 +51,13 @@ func (c *Client) Heartbeat(ctx context.Context, h member.Heartbeat) (member.Hear
 	if h.Record != nil {
 		req.Success = append(req.Success, put(heartbeatKey(h.Self), table.Marshal(h.Record.Proto())))
 	}
+	sent := time.Now()
+	defer time.AfterFunc(c.router.lateAfter()+c.config.Latency, c.router.reconsider).Stop()
 	resp, err := c.txn(ctx, h.Timeout, req)
 	if err != nil {
 		return member.HeartbeatDone{Failed: true}, 0, err
 	}
+	c.router.pace.note(min(time.Since(sent), max(h.Timeout, c.router.pace.patience()))) // Any longer, and this process was paused.
 	epoch := table.Epoch(numberAtEnd(valueOf(resp, 0)))
 	if !resp.Succeeded {
 		view, err := decodeView(valueOf(resp, 1))
@@ -137,6 +140,8 @@ func (c *Client) watch(ctx context.Context, key string, seen func(value []byte))
 func (c *Client) watchOnce(ctx context.Context, key string, seen func(value []byte)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// A leader that has handed over because it is slow would bring the news late.
+	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	stream, err := pb.NewWatchClient(c.router.current().conn).Watch(ctx)
 	if err != nil {
 		return

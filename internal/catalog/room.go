@@ -67,6 +67,7 @@ type room struct {
 	last     atomic.Pointer[pb.StatusResponse]
 	full     atomic.Bool
 	creating chan struct{}
+	scraper  scraper
 	// busySince has the members, by URL, that take connections and have not answered since. Only WatchRoom touches it.
 	busySince map[string]time.Time
 }
@@ -86,15 +87,39 @@ func (c *Client) Size(ctx context.Context) (int64, error) {
 }
 
 func (c *Client) measure(ctx context.Context) (*pb.StatusResponse, error) {
-	return c.measureWithin(ctx, surveyTimeout)
+	status, _, err := c.measureWithin(ctx, surveyTimeout)
+	return status, err
 }
 
-func (c *Client) measureWithin(ctx context.Context, timeout time.Duration) (*pb.StatusResponse, error) {
-	status, err := c.router.current().status(ctx, timeout)
+// measureWithin also reports whether etcd has refused the status, which then has no alarms.
+func (c *Client) measureWithin(ctx context.Context, timeout time.Duration) (status *pb.StatusResponse, refused bool, err error) {
+	status, err = c.router.current().status(ctx, timeout)
+	if refused = onlyForRoot(err); refused {
+		status, err = c.scrapedSizes(ctx)
+	}
 	if err == nil {
 		c.room.last.Store(status)
 	}
-	return status, err
+	return status, refused, err
+}
+
+// isFull measures the catalog, and reports whether etcd's alarm is raised. It calls blind if the size cannot be had.
+func (c *Client) isFull(ctx context.Context, blind func(error)) (bool, error) {
+	status, refused, err := c.measureWithin(ctx, callTimeout)
+	if !refused {
+		return slices.ContainsFunc(status.GetErrors(), func(e string) bool { return strings.Contains(e, pb.AlarmType_NOSPACE.String()) }), err
+	}
+	if err != nil && ctx.Err() == nil {
+		blind(err)
+	}
+	if c.Full() == nil {
+		return false, nil
+	}
+	// A refused put has told of the alarm, and only another can tell of its end.
+	if _, err = c.do(ctx, put(requestKey, nil)); errors.Is(err, errFull) {
+		return true, nil
+	}
+	return false, err
 }
 
 // growthLimit is how many bytes may be in use before tables, columns and tokens are refused. A compaction
@@ -130,21 +155,20 @@ func (c *Client) Full() error {
 
 // Crowded returns an error while the catalog should take nothing that lengthens a tail. It needs WatchRoom to be running.
 func (c *Client) Crowded() error {
-	if c.roomForWrites() < 0 {
+	if roomForWrites(c.room.last.Load()) < 0 {
 		return errCrowded
 	}
 	return nil
 }
 
-func (c *Client) roomForWrites() int64 {
-	last := c.room.last.Load()
+func roomForWrites(last *pb.StatusResponse) int64 {
 	return int64(writeShare*float64(quotaOf(last))) - last.GetDbSizeInUse()
 }
 
 // nextLook is soon enough that writes cannot get far beyond their share meanwhile.
 func (c *Client) nextLook() time.Duration {
 	interval := roomInterval
-	if left := c.roomForWrites(); left >= 0 && left < fastestGrowth {
+	if left := roomForWrites(c.room.last.Load()); left >= 0 && left < fastestGrowth {
 		interval = max(shortestInterval, roomInterval*time.Duration(left)/fastestGrowth)
 	}
 	return interval/2 + rand.N(interval) // so that nodes seldom reclaim at once
@@ -155,9 +179,14 @@ func (c *Client) nextLook() time.Duration {
 // Unless compact is set, etcd's history is left alone.
 func (c *Client) WatchRoom(ctx context.Context, compact bool, log *slog.Logger) {
 	var logged string
+	var warned sync.Once
+	blind := func(err error) {
+		warned.Do(func() {
+			log.Warn("the catalog's size is unknown, so nothing is refused before it is full", "error", err)
+		})
+	}
 	for ctx.Err() == nil {
-		if status, err := c.measureWithin(ctx, callTimeout); err == nil {
-			full := slices.ContainsFunc(status.Errors, func(e string) bool { return strings.Contains(e, pb.AlarmType_NOSPACE.String()) })
+		if full, err := c.isFull(ctx, blind); err == nil {
 			c.room.full.Store(full)
 			if !full {
 				clear(c.room.busySince)
@@ -205,7 +234,7 @@ func (c *Client) reclaim(ctx context.Context, compact bool) error {
 		}
 	}
 	// Every member may have seemed to be away. Or another node has been quicker, and the catalog has filled again.
-	if status, err := c.measureWithin(ctx, callTimeout); err != nil {
+	if status, _, err := c.measureWithin(ctx, callTimeout); err != nil {
 		return err
 	} else if float64(status.DbSize) > refilledShare*float64(quotaOf(status)) {
 		return errors.New("its file still takes nearly all of its quota")

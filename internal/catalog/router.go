@@ -35,7 +35,9 @@ type endpoint struct {
 	url    string
 	conn   *grpc.ClientConn
 	kv     pb.KVClient
-	silent time.Time // since when, or zero
+	silent time.Time // since when it has missed the surveys, or zero
+	// answered is when it last answered a call, or nil.
+	answered atomic.Pointer[time.Time]
 }
 
 // reign is the time of one leader, as far as surveys have seen.
@@ -64,6 +66,9 @@ type router struct {
 	stop   context.CancelFunc
 	done   sync.WaitGroup
 	open   socket.Open
+	pace   pace
+	// guessing is set once etcd has refused to say who leads.
+	guessing atomic.Bool
 }
 
 func newRouter(c Config, parted func()) (*router, error) {
@@ -167,47 +172,80 @@ func (r *router) run(ctx context.Context) {
 	}
 }
 
+// sighting is what a survey learns of one member.
+type sighting struct {
+	term uint64 // 0 if it has no leader, or no vote
+	best bool   // it leads, or is as good as the leader for all that we can tell
+}
+
+// rank orders members. A deposed leader may not know it yet, so a later term outranks being the leader.
+func (s sighting) rank() uint64 {
+	if s.best {
+		return 2*s.term + 1
+	}
+	return 2 * s.term
+}
+
+func (r *router) sight(ctx context.Context, e *endpoint) (sighting, error) {
+	status, err := e.status(ctx, surveyTimeout)
+	if onlyForRoot(err) {
+		r.guessing.Store(true)
+		return e.sightByReading(ctx)
+	}
+	if err != nil || status.Leader == 0 || status.IsLearner {
+		return sighting{}, err
+	}
+	return sighting{term: status.RaftTerm, best: status.Leader == status.Header.MemberId}, nil
+}
+
+// lateAfter is how long a heartbeat may take before a survey looks for a better member. A router that
+// can't tell who leads looks sooner, since it may be talking to a slow follower.
+func (r *router) lateAfter() time.Duration {
+	if r.guessing.Load() {
+		return surveyTimeout / 2
+	}
+	return time.Second
+}
+
 // survey asks every member who leads, moves to the best, and reports whether that is the leader.
 func (r *router) survey(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	type report struct {
-		at     int
-		status *pb.StatusResponse
+		at   int
+		seen sighting
+		err  error
 	}
 	reports := make(chan report, len(r.all))
 	for i, e := range r.all {
 		go func() {
-			status, _ := pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{})
-			reports <- report{i, status}
+			seen, err := r.sight(ctx, e)
+			reports <- report{i, seen, err}
 		}()
 	}
 	was := r.current()
-	var bestRank uint64
+	var chosen sighting
 	for range r.all {
 		got := <-reports
-		e, status := r.all[got.at], got.status
-		if status == nil {
+		e := r.all[got.at]
+		if got.err != nil {
 			if e.silent.IsZero() {
 				e.silent = time.Now()
 			}
 			continue
 		}
 		e.silent = time.Time{}
-		// A deposed leader may not know it yet, so a later term outranks being the leader.
-		rank := 2 * status.RaftTerm
-		if status.Leader == status.Header.MemberId {
-			rank++
-		}
-		if status.Leader != 0 && !status.IsLearner && rank > bestRank {
-			bestRank = rank
+		if got.seen.rank() > chosen.rank() {
+			chosen = got.seen
 			r.chosen.Store(e)
 		}
 	}
 	for i, e := range r.all {
 		// Closing the connection that we have left also ends the calls that hang on it.
 		left := e == was && e != r.current()
-		if !e.silent.IsZero() && (left || time.Since(e.silent) >= redialAfter) {
+		answered := e.answered.Load()
+		onlySlow := answered != nil && time.Since(*answered) < r.pace.patience()
+		if due := left || time.Since(e.silent) >= redialAfter; due && !e.silent.IsZero() && !onlySlow {
 			if fresh, err := r.dial(e.url); err == nil {
 				r.all[i] = fresh
 				r.chosen.CompareAndSwap(e, fresh)
@@ -215,11 +253,10 @@ func (r *router) survey(ctx context.Context) bool {
 			}
 		}
 	}
-	found := bestRank%2 == 1
-	if old := r.reign.Load(); found && bestRank/2 != old.term {
-		if r.reign.Store(newReign(bestRank / 2)); old.term != 0 {
+	if old := r.reign.Load(); chosen.best && chosen.term != old.term {
+		if r.reign.Store(newReign(chosen.term)); old.term != 0 {
 			old.end()
 		}
 	}
-	return found
+	return chosen.best
 }

@@ -96,6 +96,8 @@ type Status struct {
 	Isolated, NoCatalog bool
 	// Slow means that it is clearly slower than its peers, and should leave every role to them.
 	Slow bool
+	// SlowCatalog means that the catalog answers it, but slowly. It is only for operators.
+	SlowCatalog bool
 	// MayHang means that it was lately evicted because its commits hung, and should have no role either.
 	// Only a real swap would show that it is cured, and a few such nodes could pass a turn round for ever.
 	MayHang bool

@@ -17,8 +17,14 @@ import (
 const (
 	heartbeatEvery = 500 * time.Millisecond
 	keepWritingFor = 2 * time.Second
-	// heartbeatTimeout is short because a failed heartbeat is also what finds a silent member of the catalog.
+	// heartbeatTimeout is short, so that a lost heartbeat is soon sent again. But once one has taken that long, the catalog
+	// may only be slow. Then for slowestKept each gets noCatalogAfter. The catalog's client adds to that if answers are slower still.
 	heartbeatTimeout = time.Second
+	// A catalog is called slow once so many answers in a row have each taken so long, and for slowCatalogFor after that.
+	slowCatalogBeats, slowCatalogTakes, slowCatalogFor = 3, 100 * time.Millisecond, 30 * time.Second
+	// It crawls if two in a row have taken heartbeatTimeout. Healthy peers then say for several round trips on end that they are
+	// stuck. So each of our round trips counts against them for only this long, and a verdict takes a dozen or more.
+	crawlingRoundTrip = 200 * time.Millisecond
 
 	slowHeartbeat  = 400 * time.Millisecond
 	stuckAfter     = 1200 * time.Millisecond // without an answer: we tell peers
@@ -39,6 +45,10 @@ type heartbeats struct {
 	unanswered time.Duration // when the first one after that was sent, or never
 	flowing    time.Duration // since when none has failed
 	prompt     time.Duration // since when each has also taken at most slowHeartbeat
+	overran    time.Duration // when one last took heartbeatTimeout or more, or never
+	slowBeats  int           // how many answers in a row have taken slowCatalogTakes
+	slowUntil  time.Duration // the catalog is called slow until then
+	crawlUntil time.Duration // and it crawls until then
 	count      uint64
 	view       uint64 // that the last one named
 	writes     bool   // the last one does
@@ -81,6 +91,32 @@ func (m *Machine) heartbeatIfDue() {
 	}
 }
 
+func (m *Machine) heartbeatPatience() time.Duration {
+	if m.now-m.catalog.overran < slowestKept {
+		return noCatalogAfter + m.ownStarvation()
+	}
+	return heartbeatTimeout + m.ownStarvation()
+}
+
+// noteCatalogPace takes the round trip of a heartbeat, less what the node's own lack of CPU explains.
+func (m *Machine) noteCatalogPace(took time.Duration, answered bool) {
+	c := &m.catalog
+	if took >= heartbeatTimeout {
+		c.overran = m.now
+	}
+	if !answered {
+		return
+	}
+	if min(took, c.took) >= heartbeatTimeout {
+		c.crawlUntil = m.now + slowCatalogFor
+	}
+	if took < slowCatalogTakes {
+		c.slowBeats = 0
+	} else if c.slowBeats++; c.slowBeats >= slowCatalogBeats {
+		c.slowUntil = m.now + slowCatalogFor
+	}
+}
+
 func (m *Machine) heartbeat() {
 	c := &m.catalog
 	if c.state == inFlight {
@@ -89,7 +125,7 @@ func (m *Machine) heartbeat() {
 	c.state, c.sent, c.count = inFlight, m.now, c.count+1
 	c.view = m.view.ID
 	m.mark(&c.unanswered, true)
-	h := Heartbeat{Self: m.me.Incarnation, View: m.view.ID, ReadRecords: m.anyPeer(m.cannotHear), Timeout: heartbeatTimeout + m.ownStarvation()}
+	h := Heartbeat{Self: m.me.Incarnation, View: m.view.ID, ReadRecords: m.anyPeer(m.cannotHear), Timeout: m.heartbeatPatience()}
 	// A node that joins at once has nothing to tell.
 	outside := m.role == joining && m.view.ID != 0 && m.age(m.census.began) >= unheardAfter
 	if outside {
@@ -106,6 +142,7 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	c := &m.catalog
 	assert(c.state == inFlight, "a heartbeat is answered once")
 	c.state = idle
+	m.noteCatalogPace(m.now-c.sent-m.ownStarvation(), !e.Failed)
 	if e.Failed || m.now-c.sent > slowHeartbeat {
 		c.prompt = m.now
 	}
@@ -126,11 +163,15 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 		c.sent, c.flowing, c.writeUntil = never, m.now, m.now+keepWritingFor
 		return
 	}
+	// The cap keeps an outage of the catalog from counting against a peer.
+	counts := 2 * heartbeatEvery
+	if m.now < c.crawlUntil {
+		counts = crawlingRoundTrip
+	}
 	for _, p := range m.peers {
 		t := &p.trouble
 		if t.stuck != never {
-			// The cap keeps an outage of the catalog from counting against the peer.
-			t.stuckAlone += min(m.now-max(c.answered, t.stuck), 2*heartbeatEvery)
+			t.stuckAlone += min(m.now-max(c.answered, t.stuck), counts)
 		}
 		m.mark(&t.overtaken, t.reported != never && c.sent >= t.reported)
 	}

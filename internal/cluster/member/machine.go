@@ -103,7 +103,7 @@ type Machine struct {
 func New(me Member, now time.Duration) *Machine {
 	return &Machine{
 		me: me, now: now, woke: never, paused: never, isolated: never, hasStore: never, census: newCensus(),
-		catalog:   heartbeats{sent: never, answered: never, unanswered: never, flowing: now, prompt: now},
+		catalog:   heartbeats{sent: never, answered: never, unanswered: never, overran: never, slowUntil: never, crawlUntil: never, flowing: now, prompt: now},
 		join:      admission{reachable: never, mostly: never, lapsed: never, fenced: never},
 		slowUntil: never,
 	}
@@ -286,11 +286,12 @@ func (m *Machine) report() {
 	s := Status{
 		Self: m.me.Incarnation, View: m.view,
 		Isolated: m.isolated != never, NoCatalog: m.now-m.catalog.answered > noCatalogAfter+m.ownStarvation(),
-		Slow: m.isSlow(),
+		Slow: m.isSlow(), SlowCatalog: m.now < m.catalog.slowUntil,
 	}
 	s.MayHang = m.join.mayHang && m.now-m.join.fenced < forgiveAfter
 	old := m.status
-	if s.View.ID != old.View.ID || s.Isolated != old.Isolated || s.NoCatalog != old.NoCatalog || s.Slow != old.Slow || s.MayHang != old.MayHang {
+	if s.View.ID != old.View.ID || s.Isolated != old.Isolated || s.NoCatalog != old.NoCatalog || s.Slow != old.Slow || s.MayHang != old.MayHang ||
+		s.SlowCatalog != old.SlowCatalog {
 		m.status = s
 		m.effects = append(m.effects, Changed{Status: s})
 	}

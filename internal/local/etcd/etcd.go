@@ -3,8 +3,8 @@
 //
 // Read rejoin.go and return.go for how a member decides to start; disk.go, inspect.go and witness.go
 // for what it knows about its disk; sums.go, audit.go and compare.go for how it finds damage to its
-// database; door.go and peers.go for its two ports; padding.go for what bounds its memory; and nudge.go
-// for what follows a copy from the leader.
+// database; door.go and peers.go for its two ports; padding.go for what bounds its memory; nudge.go
+// for what follows a copy from the leader; and handover.go for what a leader does about a slow disk.
 package etcd
 
 import (
@@ -77,6 +77,7 @@ type Member struct {
 	firstTerm uint64 // the first in which it saw the others work without it
 	auditor   *auditor
 	witness   *witness
+	syncs     diskTimer
 	damage    chan error // what the auditor found
 	closing   chan struct{}
 	closeOnce sync.Once
@@ -140,6 +141,7 @@ func start(ctx context.Context, cfg Config, damage error) (_ *Member, err error)
 	if len(m.cfg.Members) > 1 {
 		m.keepWitness()
 		m.keepNudging()
+		m.keepQuickLeader()
 	}
 	if err := m.catchUp(ctx); err != nil {
 		return nil, err

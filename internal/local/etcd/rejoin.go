@@ -43,6 +43,9 @@ type standing struct {
 	ID     uint64   // etcd's id of it, if it knows
 	Voters []uint64 // the ids of those who vote, as far as it knows, if it runs and is not copying
 
+	Applied uint64        // the last entry that it has applied, if it runs
+	Sync    time.Duration // what a sync of its disk takes at most, or 0 if it does not know
+
 	// What its own database said at the start. The others are not told.
 	applied    uint64
 	heldVoters []uint64
@@ -215,6 +218,7 @@ func (m *Member) currentStanding() (s standing, err error) {
 			}
 		}
 		s.Asked = m.disk.seal() == filled
+		s.Applied, s.Sync = m.etcd.Server.AppliedIndex(), m.syncs.times().atMost()
 		// A learner never calls an election, and so never finds that its leader has gone.
 		if s.Led = !s.Copying && m.etcd.Server.Lead() != 0; !s.Led {
 			var l raftLog
@@ -265,6 +269,13 @@ func (m *Member) join(ctx context.Context) error {
 }
 
 func (m *Member) askAll(ctx context.Context) []*standing {
+	all := m.askEach(ctx)
+	all[m.self] = &m.standing
+	return withoutStrangers(m.self, all)
+}
+
+// askEach returns the other members' standings by their places, with nil for those that give none.
+func (m *Member) askEach(ctx context.Context) []*standing {
 	all := make([]*standing, len(m.cfg.Members))
 	var wg sync.WaitGroup
 	for i, address := range m.cfg.Members {
@@ -273,8 +284,7 @@ func (m *Member) askAll(ctx context.Context) []*standing {
 		}
 	}
 	wg.Wait()
-	all[m.self] = &m.standing
-	return withoutStrangers(m.self, all)
+	return all
 }
 
 func (m *Member) silent(all []*standing) (addresses []string) {

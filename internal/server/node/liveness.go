@@ -127,6 +127,12 @@ func (l *liveness) onChanged(status member.Status) {
 	if status.Slow != l.writes.Status().Slow {
 		l.log.Warn("compared its round trips with its peers'; a slow node leaves its turns and uploads to them", "slow", status.Slow)
 	}
+	switch was := l.writes.Status().SlowCatalog; {
+	case status.SlowCatalog && !was:
+		l.log.Warn("the catalog is slow, and writes wait for it; look at its leader's disk, and at the network to it", "member", l.catalog.Member())
+	case was && !status.SlowCatalog && !status.NoCatalog:
+		l.log.Info("the catalog is no longer slow")
+	}
 	l.stopped.See(status.View)
 	l.writes.SetStatus(status)
 }

@@ -46,6 +46,8 @@ func newMetrics(n *Node) *metrics {
 	metric.Gauge(r, "turntable_members", "Members in this node's view.", func() int { return len(n.writes.Status().View.Members) })
 	metric.Flag(r, "turntable_slow", "1 while this node's round trips are clearly slower than its peers', so that it leaves its roles to them.",
 		func() bool { return n.writes.Status().Slow })
+	metric.Flag(r, "turntable_catalog_slow", "1 while the catalog takes 100 ms or more to answer this node's heartbeats.",
+		func() bool { return n.writes.Status().SlowCatalog })
 	metric.Gauge(r, "turntable_cluster_format", "The cluster's format version, in this node's view.",
 		func() float64 { return float64(n.writes.Status().View.Format) })
 	metric.Gauge(r, "turntable_newest_format", "The highest format version that this node's release has.",

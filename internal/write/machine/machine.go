@@ -23,13 +23,14 @@ import (
 const DrainWait = 6 * time.Second
 
 var (
-	errDraining  = fmt.Errorf("%w: it is shutting down", table.ErrUnavailable)
-	errNoMember  = fmt.Errorf("%w: it is not a member of the cluster, and joins once it reaches the catalog and every member", table.ErrUnavailable)
-	errIsolated  = fmt.Errorf("%w: it cannot reach most of its peers", table.ErrUnavailable)
-	errNoCatalog = fmt.Errorf("%w: it cannot reach the catalog", table.ErrUnavailable)
-	errNotStored = fmt.Errorf("%w: neither it nor its peers could upload the rows to the store", table.ErrUnavailable)
-	errNoNames   = fmt.Errorf("%w: the store does not deliver to it the dedup indexes that writes need", table.ErrUnavailable)
-	errThrottled = fmt.Errorf("%w: the store is telling it to slow down", table.ErrBusy)
+	errDraining    = fmt.Errorf("%w: it is shutting down", table.ErrUnavailable)
+	errNoMember    = fmt.Errorf("%w: it is not a member of the cluster, and joins once it reaches the catalog and every member", table.ErrUnavailable)
+	errIsolated    = fmt.Errorf("%w: it cannot reach most of its peers", table.ErrUnavailable)
+	errSlowCatalog = fmt.Errorf("%w in time: the catalog has been slow, so look at its leader's disk", errNoCatalog)
+	errNoCatalog   = fmt.Errorf("%w: it cannot reach the catalog", table.ErrUnavailable)
+	errNotStored   = fmt.Errorf("%w: neither it nor its peers could upload the rows to the store", table.ErrUnavailable)
+	errNoNames     = fmt.Errorf("%w: the store does not deliver to it the dedup indexes that writes need", table.ErrUnavailable)
+	errThrottled   = fmt.Errorf("%w: the store is telling it to slow down", table.ErrBusy)
 )
 
 // Config is what a Machine starts from.
@@ -215,6 +216,8 @@ func (m *Machine) giveOutRoles(s *Session, own Fitness) {
 // noQuorum says why the node can commit nothing, or is nil.
 func (m *Machine) noQuorum() error {
 	switch {
+	case m.status.NoCatalog && m.status.SlowCatalog:
+		return errSlowCatalog
 	case m.status.NoCatalog:
 		return errNoCatalog
 	case m.status.Self == 0:

@@ -1,0 +1,58 @@
+package etcd
+
+import (
+	"io"
+	"testing"
+	"time"
+)
+
+// after returns the times of a quick disk whose latest syncs then took so many milliseconds.
+func after(latest ...time.Duration) (times syncTimes) {
+	for range times {
+		times = times.with(time.Millisecond)
+	}
+	for _, took := range latest {
+		times = times.with(took * time.Millisecond)
+	}
+	return times
+}
+
+func TestALeaderHandsOverOnlyToAClearlyQuickerDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		leader, other syncTimes
+		moves         bool
+	}{
+		"slow":                     {after(100, 100, 100), after(), true},
+		"slow every other time":    {after(500, 1, 500, 1, 500, 1), after(), true},
+		"slower than a slow one":   {after(500, 500, 500), after(100, 100, 100), true},
+		"beside one with a hiccup": {after(100, 100, 100), after(900), true},
+		"a hiccup":                 {after(900, 300), after(), false},
+		"a little slower":          {after(20, 20, 20, 20), after(), false},
+		"all slow, the leader 1st": {after(500, 500, 500), after(500, 300), false},
+		"beside a new one":         {after(500, 500, 500), syncTimes{}.with(1).with(1), false},
+	} {
+		other := &standing{Serving: true, Led: true, Sync: c.other.atMost()}
+		if moves := chooseHeir(c.leader.atLeast(), 0, []*standing{other}) != nil; moves != c.moves {
+			t.Errorf("%s: it hands over: %v", name, moves)
+		}
+	}
+}
+
+func TestTheHeirIsTheQuickestMemberThatCanLead(t *testing.T) {
+	failing := diskTimer{done: after()}
+	failing.measure(func() error { return io.ErrShortWrite })
+	others := []*standing{
+		{ID: 1, Serving: true, Led: true, Applied: 9, Sync: 5},
+		{ID: 2, Serving: true, Led: true, Applied: 9, Sync: 4},
+		{ID: 3, Serving: true, Led: true, Applied: 8, Sync: 1},
+		{ID: 4, Serving: true, Applied: 9, Sync: 1},
+		{ID: 5, Led: true, Applied: 9, Sync: 1},
+		{ID: 6, Serving: true, Led: true, Applied: 9, Sync: failing.times().atMost()},
+	}
+	if heir := chooseHeir(time.Second, 9, others); heir.ID != 2 {
+		t.Errorf("the heir is %d", heir.ID)
+	}
+	if heir := chooseHeir(time.Second, 9, others[2:]); heir != nil {
+		t.Errorf("the heir is %d", heir.ID)
+	}
+}
