@@ -93,6 +93,36 @@ func TestStuckPeers(t *testing.T) {
 	}.run(t, 3)
 }
 
+func TestASlowCatalog(t *testing.T) {
+	rules{
+		"is-waited-for": func(r *rig) {
+			r.catalog = 1800 * ms
+			r.run(5 * sec)
+			for range 100 {
+				r.run(TickInterval)
+				r.expect(!r.status.NoCatalog, "it takes writes")
+			}
+		},
+		"is-named": func(r *rig) {
+			r.expect(!r.status.SlowCatalog, "a quick catalog is not called slow")
+			r.catalog = 150 * ms
+			r.run(3 * sec)
+			r.expect(r.status.SlowCatalog, "the catalog is called slow")
+			r.catalog = 5 * ms
+			r.run(time.Minute)
+			r.expect(!r.status.SlowCatalog, "that ends")
+		},
+		"excuses-a-stuck-peer-but-not-for-ever": func(r *rig) {
+			r.catalog = 1100 * ms
+			r.run(6 * sec)
+			r.await(2)
+			r.nodes[2].pong.Stuck = true
+			r.proposesNothing(12 * sec)
+			r.evicts(2, CannotCommit, 5*sec)
+		},
+	}.run(t, 3)
+}
+
 func TestOwnTrouble(t *testing.T) {
 	rules{
 		"commits-hang": func(r *rig) {
