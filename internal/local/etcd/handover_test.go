@@ -7,12 +7,12 @@ import (
 )
 
 // after returns the times of a quick disk whose latest syncs then took so many milliseconds.
-func after(latest ...time.Duration) (times syncTimes) {
+func after(latest ...int) (times syncTimes) {
 	for range times {
 		times = times.with(time.Millisecond)
 	}
 	for _, took := range latest {
-		times = times.with(took * time.Millisecond)
+		times = times.with(time.Duration(took) * time.Millisecond)
 	}
 	return times
 }

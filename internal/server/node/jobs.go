@@ -13,6 +13,14 @@ const compactEvery = 5 * time.Second
 // ownsClusterJobs only spreads the work: nothing breaks if two nodes think so, or for a while none.
 func (n *Node) ownsClusterJobs() bool { return maintain.OwnsClusterJobs(n.writes) }
 
+// compactionPause is longer while the catalog is slow and has room, since a compaction holds every call up for a dozen syncs of its disk.
+func (n *Node) compactionPause() time.Duration {
+	if n.writes.Status().SlowCatalog && n.catalog.RoomUsed() < 0.5 {
+		return 2 * time.Minute
+	}
+	return compactEvery
+}
+
 // tendCatalog advances the epoch and compacts etcd's history, when those are this node's jobs.
 func (n *Node) tendCatalog() {
 	var (
@@ -40,7 +48,7 @@ func (n *Node) tendCatalog() {
 			_ = n.catalog.AdvanceEpoch(n.ctx, epoch)
 			look()
 		}
-		if owns && n.config.CompactCatalog && time.Since(compacted) >= compactEvery {
+		if owns && n.config.CompactCatalog && time.Since(compacted) >= n.compactionPause() {
 			if revision != 0 {
 				_ = n.catalog.Compact(n.ctx, revision)
 			}
