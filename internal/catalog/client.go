@@ -28,6 +28,8 @@ import (
 const (
 	// callTimeout bounds one request, unless the catalog is slow (see pace). A swap that runs into it has an unknown outcome.
 	callTimeout = 2 * time.Second
+	// doubtfulTimeout ends before the surveys do, which close the connection if it is dead.
+	doubtfulTimeout = 8 * time.Second
 	// readPatience is how long a read is retried, which covers the election of a leader.
 	readPatience = 4 * time.Second
 	retryPause   = 50 * time.Millisecond
@@ -147,6 +149,11 @@ func (c *Client) send(ctx context.Context, timeout time.Duration, req *pb.TxnReq
 		c.config.OnCall()
 	}
 	c.travel()
+	// A client in doubt refuses its users anyway, and gets out of that only by several answers in a row. So it waits longer for each.
+	if c.contact.doubting() {
+		defer time.AfterFunc(c.router.lateAfter(), c.router.reconsider).Stop()
+		timeout = doubtfulTimeout
+	}
 	call, cancel := context.WithTimeout(ctx, max(timeout, c.router.pace.patience()))
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()

@@ -70,6 +70,12 @@ func (c *Client) Reassure() {
 	c.contact.inDoubt, c.contact.last = false, time.Now()
 }
 
+func (k *contact) doubting() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.inDoubt
+}
+
 // part notes that the last connection has ended.
 func (k *contact) part() {
 	k.mu.Lock()

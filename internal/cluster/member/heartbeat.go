@@ -22,9 +22,9 @@ const (
 	heartbeatTimeout = time.Second
 	// A catalog is called slow once so many answers in a row have each taken so long, and for slowCatalogFor after that.
 	slowCatalogBeats, slowCatalogTakes, slowCatalogFor = 3, 100 * time.Millisecond, 30 * time.Second
-	// It crawls if two in a row have taken heartbeatTimeout. Healthy peers then say for several round trips on end that they are
-	// stuck. So each of our round trips counts against them for only this long, and a verdict takes a dozen or more.
-	crawlingRoundTrip = 200 * time.Millisecond
+	// It crawls once two in a row have taken heartbeatTimeout, until none has for slowestKept. Healthy peers then say for several
+	// round trips on end that they are stuck. So each of ours counts against them for only this long.
+	crawlingRoundTrip = 100 * time.Millisecond
 
 	slowHeartbeat  = 400 * time.Millisecond
 	stuckAfter     = 1200 * time.Millisecond // without an answer: we tell peers
@@ -107,8 +107,8 @@ func (m *Machine) noteCatalogPace(took time.Duration, answered bool) {
 	if !answered {
 		return
 	}
-	if min(took, c.took) >= heartbeatTimeout {
-		c.crawlUntil = m.now + slowCatalogFor
+	if again := c.took >= heartbeatTimeout || m.now < c.crawlUntil; again && took >= heartbeatTimeout {
+		c.crawlUntil = m.now + slowestKept
 	}
 	if took < slowCatalogTakes {
 		c.slowBeats = 0

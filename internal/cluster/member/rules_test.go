@@ -117,7 +117,7 @@ func TestASlowCatalog(t *testing.T) {
 			r.run(6 * sec)
 			r.await(2)
 			r.nodes[2].pong.Stuck = true
-			r.proposesNothing(12 * sec)
+			r.proposesNothing(25 * sec)
 			r.evicts(2, CannotCommit, 5*sec)
 		},
 	}.run(t, 3)

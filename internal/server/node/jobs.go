@@ -15,7 +15,8 @@ func (n *Node) ownsClusterJobs() bool { return maintain.OwnsClusterJobs(n.writes
 
 // compactionPause is longer while the catalog is slow and has room, since a compaction holds every call up for a dozen syncs of its disk.
 func (n *Node) compactionPause() time.Duration {
-	if n.writes.Status().SlowCatalog && n.catalog.RoomUsed() < 0.5 {
+	status := n.writes.Status()
+	if slow := status.SlowCatalog || status.NoCatalog; slow && n.catalog.RoomUsed() < 0.5 {
 		return 2 * time.Minute
 	}
 	return compactEvery
