@@ -20,7 +20,7 @@ const (
 	// heartbeatTimeout is short, so that a lost heartbeat is soon sent again. But once one has taken that long, the catalog
 	// may only be slow. Then for slowestKept each gets noCatalogAfter. The catalog's client adds to that if answers are slower still.
 	heartbeatTimeout = time.Second
-	// A catalog is called slow once so many answers in a row have each taken so long, and for slowCatalogFor after that.
+	// A catalog is called slow once so many answers in a row have each taken so long, or one heartbeatTimeout, and for slowCatalogFor after that.
 	slowCatalogBeats, slowCatalogTakes, slowCatalogFor = 3, 100 * time.Millisecond, 30 * time.Second
 	// It crawls once two in a row have taken heartbeatTimeout, until none has for slowestKept. Healthy peers then say for several
 	// round trips on end that they are stuck. So each of ours counts against them for only this long.
@@ -104,7 +104,7 @@ func (m *Machine) noteCatalogPace(took time.Duration, answered bool) {
 	if took >= heartbeatTimeout {
 		c.overran = m.now
 	}
-	if !answered {
+	if paused := c.sent < m.paused; paused || !answered {
 		return
 	}
 	if again := c.took >= heartbeatTimeout || m.now < c.crawlUntil; again && took >= heartbeatTimeout {
@@ -112,7 +112,7 @@ func (m *Machine) noteCatalogPace(took time.Duration, answered bool) {
 	}
 	if took < slowCatalogTakes {
 		c.slowBeats = 0
-	} else if c.slowBeats++; c.slowBeats >= slowCatalogBeats {
+	} else if c.slowBeats++; c.slowBeats >= slowCatalogBeats || took >= heartbeatTimeout {
 		c.slowUntil = m.now + slowCatalogFor
 	}
 }

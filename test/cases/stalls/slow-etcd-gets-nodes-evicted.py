@@ -1,5 +1,6 @@
 # seconds: 600
 # takes: 70
+# fails: writes waited over 15 s, and 0 were never acknowledged; 0 evictions; 6 nodes name the cause
 """The disk of a stock etcd, which hands over to no one, takes 600 ms for each sync, under 100 writes a second. The nodes must
 wait for it: none may be evicted, every write must land, and each node must name the cause."""
 import time

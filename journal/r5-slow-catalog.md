@@ -1,0 +1,49 @@
+# A slow disk under the catalog
+
+A leader whose disk is clearly slower than a follower's hands over, and where none can, the nodes' timeouts follow the catalog's pace.
+
+## The problem
+
+With 500 ms added to each sync of the leader's disk, 35 of 500 writes a second landed, waits reached 48 s, and 7 healthy nodes were evicted. The same disk under a follower cost nothing.
+etcd's leader syncs in the loop that also sends commits and answers reads, and its heartbeats still beat the election timeout.
+
+## Handing over
+
+| option | verdict |
+| --- | --- |
+| a shorter election timeout | It would have to be under 100 ms, which any busy machine misses. Not built. |
+| etcd's histogram of its syncs | It is empty while idle, and counts a sync only once that has ended. Not built. |
+| each member times a sync of one byte, ten times a second | Chosen. The work is the same on all, so the times can be compared. |
+
+The leader goes by the third slowest of its last eight syncs, and an heir by the second slowest, 300 ms later. So a hiccup moves no leader, and nor does a disk that all members share.
+The time travels in the standing that members already ask each other for. A member of an earlier release leaves it out, and is no heir.
+
+Six nodes, 300 writes a second, one run each, on 32 cores with a load average above 100:
+
+| sync | longest wait | p50 and p99 from 5 s on | before the fault | evictions |
+| --- | --- | --- | --- | --- |
+| 500 ms | 2.5 s | 0.15 and 0.30 s | 0.13 and 0.17 s | 0 |
+| 100 ms | 1.7 s | 0.14 and 0.22 s | 0.15 and 0.20 s | 0 |
+
+## Waiting
+
+Nodes do not move the leader of a user's own etcd, which may serve others. One stock member with syncs of 600 ms, 100 writes a second, 3,500 in all.
+Each row adds to the one above, and is one run unless it has two figures.
+
+| change | never acknowledged | over 15 s | evictions |
+| --- | --- | --- | --- |
+| none | 2,859 | 2,864 | 0, since no heartbeat got through |
+| a heartbeat gets 2.5 s after one has overrun, and a swap four times the last heartbeat | 94 | 1,403 | 1 |
+| every call gets six average heartbeats, a connection that answers is not closed, and a crawling round trip counts little against a peer | 1,103 | 1,308 | 0 |
+| no compaction while the catalog is slow | 24 | 1,098 | 3 |
+| a node in doubt of the catalog waits 8 s for each call | 0; 0 | 2; 387 | 0; 0 |
+
+The wrong guess was that a call takes about one sync. It takes from one to six, since etcd's database syncs twice for each commit and holds a lock meanwhile.
+A compaction forces several such commits, and took up to 6 s. The nodes asked for one every 5 s.
+
+A stall of 3 s puts a node in doubt, and it then needs several answers in a row. Its heartbeats are not sent meanwhile, so it never learned the pace.
+Those nodes stayed stuck while luckier ones recovered and evicted them.
+
+## Still open
+
+A compaction that begins just as the disk turns slow still puts nodes in doubt, and some writes then wait over 15 s. The case keeps that limit, and only that failure of it is excused.
