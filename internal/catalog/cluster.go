@@ -37,6 +37,15 @@ func viewIs(id uint64) []*pb.Compare {
 	return []*pb.Compare{is(viewIDKey, number(id))}
 }
 
+// sameSettings is the condition on which a node may change the view, or ask another to admit it.
+func (c *Client) sameSettings() []*pb.Compare {
+	if c.config.Groups == 0 {
+		return c.sameTiming()
+	}
+	// A restore may have changed the groups while this node was frozen or cut off.
+	return append(c.sameTiming(), is(groupsKey, number(uint64(c.config.Groups))))
+}
+
 // Heartbeat carries out a member.Heartbeat, and reads the epoch on the way. A transaction
 // without a put is a read to etcd, and does not go through its log.
 func (c *Client) Heartbeat(ctx context.Context, h member.Heartbeat) (member.HeartbeatDone, table.Epoch, error) {
@@ -44,6 +53,9 @@ func (c *Client) Heartbeat(ctx context.Context, h member.Heartbeat) (member.Hear
 		Compare: viewIs(h.View),
 		Success: []*pb.RequestOp{get(epochKey), get(requestKey)},
 		Failure: []*pb.RequestOp{get(epochKey), get(viewKey)},
+	}
+	if h.Vet {
+		req.Compare = append(req.Compare, c.sameSettings()...)
 	}
 	if h.ReadRecords {
 		req.Success = append(req.Success, getAll(heartbeatPrefix), put(requestKey, nil))
@@ -89,10 +101,7 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 		},
 		Failure: []*pb.RequestOp{get(viewKey), get(groupsKey), get(epochKey)},
 	}
-	if c.config.Groups != 0 { // A restore may have changed them while this node was frozen or cut off.
-		req.Compare = append(req.Compare, is(groupsKey, number(uint64(c.config.Groups))))
-	}
-	req.Compare = append(req.Compare, c.sameTiming()...)
+	req.Compare = append(req.Compare, c.sameSettings()...)
 	if len(p.Removed) > 0 {
 		// One operation however many leave. Those who stay write theirs again when asked.
 		req.Success = append(req.Success, remove(heartbeatPrefix, endOf(heartbeatPrefix)))

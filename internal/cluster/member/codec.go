@@ -12,12 +12,7 @@ func (v *View) Proto() *pb.View {
 	p := &pb.View{Id: v.ID, Issued: uint64(v.Issued), Format: uint32(v.Format)}
 	p.ProtoReflect().SetUnknown([]byte(v.unknown))
 	for _, m := range v.Members {
-		member := &pb.View_Member{
-			Incarnation: uint64(m.Incarnation), Process: m.Process, Name: m.Name, Url: m.URL, Address: m.Address, Kafka: m.Kafka,
-			NewestFormat: uint32(m.NewestFormat),
-		}
-		member.ProtoReflect().SetUnknown([]byte(m.unknown))
-		p.Members = append(p.Members, member)
+		p.Members = append(p.Members, m.proto())
 	}
 	for _, d := range v.Departures {
 		p.Departures = append(p.Departures, &pb.View_Departure{
@@ -25,6 +20,22 @@ func (v *View) Proto() *pb.View {
 		})
 	}
 	return p
+}
+
+func (m Member) proto() *pb.View_Member {
+	p := &pb.View_Member{
+		Incarnation: uint64(m.Incarnation), Process: m.Process, Name: m.Name, Url: m.URL, Address: m.Address, Kafka: m.Kafka,
+		NewestFormat: uint32(m.NewestFormat),
+	}
+	p.ProtoReflect().SetUnknown([]byte(m.unknown))
+	return p
+}
+
+func memberFromProto(p *pb.View_Member) Member {
+	return Member{
+		Incarnation: table.Incarnation(p.Incarnation), Process: p.Process, Name: p.Name, URL: p.Url, Address: p.Address, Kafka: p.Kafka,
+		NewestFormat: table.Format(p.NewestFormat), unknown: string(p.ProtoReflect().GetUnknown()),
+	}
 }
 
 // ViewFromProto is the inverse of View.Proto.
@@ -37,10 +48,7 @@ func ViewFromProto(p *pb.View) (View, error) {
 		if i > 0 && m.Incarnation <= p.Members[i-1].Incarnation {
 			return View{}, table.ErrMalformed
 		}
-		v.Members = append(v.Members, Member{
-			Incarnation: table.Incarnation(m.Incarnation), Process: m.Process, Name: m.Name, URL: m.Url, Address: m.Address, Kafka: m.Kafka,
-			NewestFormat: table.Format(m.NewestFormat), unknown: string(m.ProtoReflect().GetUnknown()),
-		})
+		v.Members = append(v.Members, memberFromProto(m))
 	}
 	for _, d := range p.GetDepartures() {
 		v.Departures = append(v.Departures, Departure{
@@ -80,6 +88,9 @@ func (probe *Probe) Proto() *pb.Probe {
 		Stuck: probe.Stuck, CatalogSilence: int64(probe.CatalogSilence),
 		PeerRoundTrip: int64(probe.Pace.Peer), CatalogRoundTrip: int64(probe.Pace.Catalog), Wrote: probe.Pace.Wrote, Lag: int64(probe.Pace.Lag),
 	}
+	if a := probe.Application; a != nil {
+		p.Applicant, p.Sponsor = a.Applicant.proto(), a.Sponsor
+	}
 	for _, inc := range probe.Unheard {
 		p.Unheard = append(p.Unheard, uint64(inc))
 	}
@@ -92,6 +103,9 @@ func ProbeFromProto(p *pb.Probe) (Probe, error) {
 		Pong: p.Pong, Process: p.Process, View: p.View, Sent: time.Duration(p.Sent),
 		Stuck: p.Stuck, CatalogSilence: time.Duration(p.CatalogSilence),
 		Pace: Pace{time.Duration(p.PeerRoundTrip), time.Duration(p.CatalogRoundTrip), p.Wrote, time.Duration(p.Lag)},
+	}
+	if p.Applicant != nil {
+		probe.Application = &Application{Applicant: memberFromProto(p.Applicant), Sponsor: p.Sponsor}
 	}
 	for _, inc := range p.Unheard {
 		probe.Unheard = append(probe.Unheard, table.Incarnation(inc))

@@ -72,7 +72,9 @@ type (
 		Record *HeartbeatRecord // to store as Self's, or nil
 		// ReadRecords reads every member's record, and leaves a request for new ones.
 		ReadRecords bool
-		Timeout     time.Duration
+		// Vet fails like an old View unless the catalog would take a proposal from this node.
+		Vet     bool
+		Timeout time.Duration
 	}
 	// Propose replaces view Next.ID-1 with Next, if that is still current.
 	Propose struct {
@@ -136,4 +138,6 @@ type Probe struct {
 	// CatalogSilence is for how long the sender's heartbeats, or swaps that seem hung, have gone unanswered.
 	CatalogSilence time.Duration
 	Pace           Pace // the sender's
+	// Application makes the probe neither a ping nor a pong. Earlier releases answer it with a pong that counts for nothing.
+	Application *Application
 }

@@ -51,6 +51,7 @@ type heartbeats struct {
 	crawlUntil time.Duration // and it crawls until then
 	count      uint64
 	view       uint64 // that the last one named
+	vets       bool   // the last one does
 	writes     bool   // the last one does
 
 	request    int64 // the last request for records that it saw
@@ -84,7 +85,7 @@ func (m *Machine) heartbeatIfDue() {
 		c.writeUntil = m.now + keepWritingFor
 	}
 	if m.tick.CatalogWait >= TickInterval || m.anyPeer(func(p *peer) bool { return m.mayHaveLostCatalog(p) && p.trouble.overtaken == never }) {
-		period = TickInterval
+		period = min(m.spaced(TickInterval), period)
 	}
 	if m.due(c.sent, period) {
 		m.heartbeat()
@@ -134,6 +135,8 @@ func (m *Machine) heartbeat() {
 	if h.Self != 0 && (h.ReadRecords || m.now < c.writeUntil) {
 		h.Record = m.record()
 	}
+	h.Vet = m.needsVetting() && !h.ReadRecords // which it must get even if it fails, to propose by itself and be told why
+	c.vets = h.Vet
 	c.writes = h.Record != nil || h.ReadRecords
 	m.effects = append(m.effects, h)
 }
@@ -180,6 +183,9 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	m.pace.Catalog, m.pace.Wrote, c.took = min(m.now-c.sent, c.took), c.writes, m.now-c.sent
 	if e.Records != nil && m.role == joining && c.view == m.view.ID {
 		m.onRecords(e.Records)
+	}
+	if c.vets && e.View == nil {
+		m.candidacy.vetted = c.view
 	}
 	if e.View != nil {
 		m.adopt(*e.View)

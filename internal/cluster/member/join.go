@@ -71,7 +71,7 @@ func (m *Machine) tryJoin() {
 	dead := verdicts{}
 	// A stutter of the catalog puts a join off, but restarts no probation: that may be longer than the time to the next.
 	reachable, allHeard := m.now-m.catalog.answered <= noCatalogAfter, true
-	prompt := m.now-m.catalog.answered <= stuckAfter
+	prompt := m.now-m.catalog.answered <= m.eased(stuckAfter)
 	takeOver := prompt && m.mayTakeOver()
 	for _, p := range m.peers {
 		if reason, ok := m.provenDead(p); ok {
@@ -108,7 +108,9 @@ func (m *Machine) tryJoin() {
 	if suspect && m.now-m.join.viewSeen < slowestFactor*m.catalog.usual {
 		return
 	}
-	m.proposeToJoin(dead)
+	if len(dead) > 0 || !m.apply() {
+		m.proposeToJoin(dead)
+	}
 }
 
 func (m *Machine) proposeToJoin(dead verdicts) {
@@ -124,7 +126,7 @@ func (m *Machine) waitedOutUnsteadyMembers() bool {
 	heard, allAnswer := 0, true
 	for _, p := range m.peers {
 		// A silence that a lack of CPU explains says nothing of the link, and must not start the count again.
-		starved := m.starvation(p)
+		starved := m.eased(m.starvation(p))
 		if p.refused == never && m.now-p.heard <= freshFor+starved && m.age(p.unanswered) < unheardAfter+starved {
 			heard++
 		}

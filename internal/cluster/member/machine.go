@@ -8,6 +8,7 @@
 // A node learns about its peers from pings (peer.go and probe.go) and from the catalog
 // (heartbeat.go). verdict.go draws the conclusions, and join.go gets a node in.
 // outside.go and sides.go give the view to a larger side that is locked out of it.
+// crowding.go and sponsor.go keep a large cluster from being swamped by its own probes and joins.
 // slow.go tells a node that it is alive, but should leave the work to others.
 package member
 
@@ -89,14 +90,17 @@ type Machine struct {
 	isolated time.Duration // since when it has had no quorum of its peers, or never
 	shrunk   time.Duration // when the view last lost a member
 
-	tick      Tick          // the last one
-	hasStore  time.Duration // since when, or never
-	catalog   heartbeats
-	proposal  request
-	join      admission
-	pace      Pace
-	behindFor time.Duration // rises at each tick at which it is slower than its peers, and falls at every other
-	slowUntil time.Duration
+	tick       Tick          // the last one
+	hasStore   time.Duration // since when, or never
+	catalog    heartbeats
+	proposal   request
+	join       admission
+	candidacy  candidacy
+	applicants applicants
+	crowding   crowding
+	pace       Pace
+	behindFor  time.Duration // rises at each tick at which it is slower than its peers, and falls at every other
+	slowUntil  time.Duration
 }
 
 // New returns a machine that will join as me, which has no incarnation yet.
@@ -105,6 +109,7 @@ func New(me Member, now time.Duration) *Machine {
 		me: me, now: now, woke: never, paused: never, isolated: never, hasStore: never, census: newCensus(),
 		catalog:   heartbeats{sent: never, answered: never, unanswered: never, overran: never, slowUntil: never, crawlUntil: never, flowing: now, prompt: now},
 		join:      admission{reachable: never, mostly: never, lapsed: never, fenced: never},
+		candidacy: candidacy{applied: never},
 		slowUntil: never,
 	}
 }
@@ -116,7 +121,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	if m.now = now; gap > shortGap {
 		m.woke = now
 	}
-	if gap > longGap {
+	if gap > m.eased(longGap) {
 		m.forgetSilence()
 	}
 	switch e := event.(type) {
@@ -138,6 +143,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 		assert(m.proposal == inFlight, "a proposal is answered once")
 		m.proposal = idle
 		if e.View != nil {
+			m.candidacy.raced = m.role == joining
 			m.adopt(*e.View)
 		}
 	case Leave:
@@ -155,6 +161,7 @@ func (m *Machine) onTick(t Tick) {
 	m.noteHanging()
 	m.lookAround()
 	m.measure(t.Late)
+	m.judgeCrowding()
 	m.judgePace()
 	for _, p := range m.peers {
 		_, p.awaited = slices.BinarySearch(t.Awaited, p.Incarnation)
@@ -228,7 +235,7 @@ func (m *Machine) adopt(v View) {
 	if len(v.Members) < len(m.view.Members)+int(v.Issued-m.view.Issued) {
 		m.shrunk = m.now
 	}
-	m.join.viewSeen = m.now
+	m.join.viewSeen, m.candidacy.applied, m.applicants = m.now, never, applicants{}
 	m.view, m.peers, m.byAddr, m.role = v, peers, byAddr, roleOf(m.me.Incarnation != 0, m.role >= leaving)
 	if n := len(peers); at >= 0 && n > 0 {
 		for _, step := range []int{-1, 0, 1} { // the one before us in the ring, and the two after
@@ -246,7 +253,7 @@ func (m *Machine) adopt(v View) {
 		}
 		m.pingDue()
 	case was == 0:
-		m.census, m.join.joined = newCensus(), m.now
+		m.census, m.join.joined, m.candidacy = newCensus(), m.now, candidacy{applied: never}
 		// Our proposal may have landed late, long after a cut that we have been watching.
 		m.considerIndirectProbe()
 		if tookOver { // We were cut off until now, and still are unless our side answers afresh.

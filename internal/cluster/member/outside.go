@@ -84,7 +84,7 @@ func (m *Machine) contact(address string) *contact {
 }
 
 func (m *Machine) inTime(c *contact) bool {
-	return c != nil && m.now-c.heard <= freshFor && c.steady != never
+	return c != nil && m.now-c.heard <= m.eased(freshFor) && c.steady != never
 }
 
 func (m *Machine) linked(c *contact) bool { return m.inTime(c) && m.age(c.steady) >= steadyAfter }
@@ -104,12 +104,12 @@ func (m *Machine) runsOutside(c *contact) bool {
 	return !m.isMember(c.address) && c.record.Address != "" && m.now-c.changed <= recordLasts
 }
 
-func (m *Machine) isLockedOut() bool { return m.age(m.census.lockedOut) >= unheardAfter }
+func (m *Machine) isLockedOut() bool { return m.age(m.census.lockedOut) >= m.eased(unheardAfter) }
 
 // lockedOutBy returns the members that keep this node out, if they are few. Its pings ask about them, so that the others
 // try their own links to them. A broken link that nothing uses would otherwise count for the view for ever.
 func (m *Machine) lockedOutBy() (list []table.Incarnation) {
-	if m.age(m.census.lockedOut) < probeAfter {
+	if m.age(m.census.lockedOut) < m.eased(probeAfter) {
 		return nil
 	}
 	for _, p := range m.peers {
@@ -136,7 +136,7 @@ func (m *Machine) onContactsPong(address string, pong Probe) {
 		c.steady = never
 	}
 	c.heard = pong.Sent
-	m.mark(&c.steady, m.now-pong.Sent < unheardAfter && (member || !pong.Stuck))
+	m.mark(&c.steady, m.now-pong.Sent < m.eased(unheardAfter) && (member || !pong.Stuck))
 }
 
 // lookAround notes whether this node is locked out, and if so pings the others outside. pingDue pings the members.
@@ -151,7 +151,7 @@ func (m *Machine) lookAround() {
 		return
 	}
 	for _, c := range m.census.contacts {
-		if m.runsOutside(c) && m.due(c.pinged, pingEvery) {
+		if m.runsOutside(c) && m.due(c.pinged, m.spaced(pingEvery)) {
 			c.pinged = m.now
 			m.send(c.address, Probe{Sent: m.now})
 		}
@@ -174,7 +174,7 @@ func (m *Machine) record() *HeartbeatRecord {
 	// A member that keeps pausing would count for the view by this record, and for another side only while it answers.
 	r.Reach, r.NoStore = uint64(m.reach()), m.tick.NoStore || m.now-m.paused < storeProvenAfter
 	for _, p := range m.peers {
-		late := min(p.took, p.tookBefore) >= unheardAfter && m.answeredWithin(p, freshFor)
+		late := min(p.took, p.tookBefore) >= m.eased(unheardAfter) && m.answeredWithin(p, freshFor)
 		if late || m.probing() && m.cannotHear(p) {
 			r.Misses = append(r.Misses, idOf(p.Address))
 		}
@@ -221,6 +221,6 @@ func (m *Machine) onRecords(records map[table.Incarnation]HeartbeatRecord) {
 // commits may still hang leaves that to the others of its side, until its probation would be over.
 func (m *Machine) mayTakeOver() bool {
 	c, j := &m.census, &m.join
-	return c.view == m.view.ID && m.age(c.lockedOut) >= linkAfter && m.age(c.larger) >= largerFor+2*m.catalog.usual &&
+	return c.view == m.view.ID && m.age(c.lockedOut) >= max(linkAfter, m.reprieve()) && m.age(c.larger) >= largerFor+2*m.catalog.usual &&
 		(!j.mayHang || m.now-j.fenced >= j.probation)
 }

@@ -82,18 +82,20 @@ func (m *Machine) newPeer(member Member) *peer {
 }
 
 func (m *Machine) doubts(p *peer) bool {
-	return p.refused != never || m.age(p.unanswered) >= doubtAfter
+	return p.refused != never || m.age(p.unanswered) >= m.eased(doubtAfter)
 }
 
 func (m *Machine) cannotHear(p *peer) bool {
-	return p.refused != never || m.age(p.unanswered) >= unheardAfter
+	return p.refused != never || m.age(p.unanswered) >= m.eased(unheardAfter)
 }
 
-func (m *Machine) hears(p *peer) bool { return m.now-p.heard <= freshFor && p.refused == never }
+func (m *Machine) hears(p *peer) bool {
+	return m.now-p.heard <= m.eased(freshFor) && p.refused == never
+}
 
 // answeredWithin goes by when a pong came, however long it took.
 func (m *Machine) answeredWithin(p *peer, d time.Duration) bool {
-	return m.now-(p.heard+p.took) <= d && p.refused == never
+	return m.now-(p.heard+p.took) <= m.eased(d) && p.refused == never
 }
 
 // allowance is how long a peer may take to answer, even while writes wait for it.
@@ -102,7 +104,7 @@ func (m *Machine) allowance(p *peer) time.Duration {
 	if p.heard == never { // It has pinged the members in order to join, and says how far the nearest is.
 		slowest = min(p.pace.Peer, freshFor)
 	}
-	return max(answerWithin, slowestFactor*slowest) + m.starvation(p)
+	return max(m.eased(answerWithin), slowestFactor*slowest) + m.starvation(p)
 }
 
 // catalogAllowance is how long its heartbeats may take. A peer that is short of CPU is slow with
@@ -140,6 +142,7 @@ func (m *Machine) onPong(p *peer, pong Probe) {
 		p.unanswered = p.pinged
 	}
 	p.took, p.tookBefore = m.now-pong.Sent, p.took
+	m.crowding.note(p.took)
 	if pong.Sent >= m.woke && (p.took > p.slowest || m.now-p.slowestAt > slowestKept) {
 		p.slowest, p.slowestAt = p.took, m.now
 	}

@@ -56,12 +56,13 @@ func (m *Machine) considerIndirectProbe() {
 	for _, p := range m.peers {
 		// Every node sees a killed peer's port close. Its neighbours act first, which
 		// nearly always spares the others their probes.
-		closed := p.refused != never && (p.neighbour || m.age(p.refused) >= pingEvery)
+		closed := p.refused != never && (p.neighbour || m.age(p.refused) >= m.eased(pingEvery))
 		// Likewise for a silent holder, which every writer waits on: one probe is enough.
-		inHand, patience := m.now-p.accused < pingEvery, probeAfter
+		inHand, patience := m.now-p.accused < m.eased(pingEvery), probeAfter
 		if inHand && !p.neighbour {
 			patience *= 2
 		}
+		patience = max(patience, m.eased(unheardAfter))
 		needed = needed || closed || m.age(p.unanswered) >= patience || m.probing() && m.cannotHear(p)
 		awaited = awaited || p.awaited && m.overdue(p) >= -urgentLead-TickInterval/2 && (m.probing() || !inHand)
 	}
@@ -70,7 +71,7 @@ func (m *Machine) considerIndirectProbe() {
 		m.probe = indirectProbe{}
 		return
 	case !m.probing():
-		m.probe = indirectProbe{state: routine, began: m.now, counts: m.now + probeTakes}
+		m.probe = indirectProbe{state: routine, began: m.now, counts: m.now + probeTakes + m.crowding.slack/4}
 		if !needed {
 			m.probe.counts += probeAfter - doubtAfter
 		}
@@ -96,7 +97,7 @@ func (m *Machine) pingDue() {
 			period = pingAwaitedEvery
 		}
 		watched := p.neighbour || p.awaited || m.now < p.watchUntil || p.unanswered != never || p.trouble.stuck != never
-		if (everyone || watched) && m.due(p.pinged, period) {
+		if (everyone || watched) && m.due(p.pinged, m.spaced(period)) {
 			m.ping(p, doubted)
 		}
 	}
@@ -124,7 +125,7 @@ func (m *Machine) doubted() (list []table.Incarnation) {
 		return nil
 	}
 	for _, p := range m.peers {
-		if p.refused != never || p.unanswered != never && m.due(p.unanswered, doubtAfter) {
+		if p.refused != never || p.unanswered != never && m.due(p.unanswered, m.eased(doubtAfter)) {
 			list = append(list, p.Incarnation)
 		}
 	}
@@ -138,6 +139,10 @@ func (m *Machine) onProbe(address string, probe Probe) {
 	p := m.byAddr[address]
 	if p != nil {
 		p.pace = probe.Pace.bounded()
+	}
+	if probe.Application != nil {
+		m.onApplication(address, probe)
+		return
 	}
 	if !probe.Pong {
 		m.answer(address, probe)

@@ -42,8 +42,10 @@ func (m *Machine) decide() {
 		if len(gone) == 0 && m.probing() {
 			gone = m.resolveCut()
 		}
-		if len(gone) > 0 {
+		if m.spare(gone); len(gone) > 0 {
 			m.evict(gone)
+		} else {
+			m.admitApplicants()
 		}
 	}
 }

@@ -197,6 +197,8 @@ type Probe struct {
 	CatalogRoundTrip int64                  `protobuf:"varint,9,opt,name=catalog_round_trip,json=catalogRoundTrip,proto3" json:"catalog_round_trip,omitempty"`
 	Wrote            bool                   `protobuf:"varint,10,opt,name=wrote,proto3" json:"wrote,omitempty"`
 	Lag              int64                  `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
+	Applicant        *View_Member           `protobuf:"bytes,12,opt,name=applicant,proto3" json:"applicant,omitempty"`
+	Sponsor          uint64                 `protobuf:"fixed64,13,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -304,6 +306,20 @@ func (x *Probe) GetWrote() bool {
 func (x *Probe) GetLag() int64 {
 	if x != nil {
 		return x.Lag
+	}
+	return 0
+}
+
+func (x *Probe) GetApplicant() *View_Member {
+	if x != nil {
+		return x.Applicant
+	}
+	return nil
+}
+
+func (x *Probe) GetSponsor() uint64 {
+	if x != nil {
+		return x.Sponsor
 	}
 	return 0
 }
@@ -518,7 +534,7 @@ const file_member_proto_rawDesc = "" +
 	"\bno_store\x18\x03 \x01(\bR\anoStore\x12\x16\n" +
 	"\x06misses\x18\x04 \x03(\aR\x06misses\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05hears\x18\x06 \x03(\aR\x05hears\"\xb4\x02\n" +
+	"\x05hears\x18\x06 \x03(\aR\x05hears\"\x84\x03\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04pong\x18\x01 \x01(\bR\x04pong\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x12\n" +
@@ -531,7 +547,9 @@ const file_member_proto_rawDesc = "" +
 	"\x12catalog_round_trip\x18\t \x01(\x03R\x10catalogRoundTrip\x12\x14\n" +
 	"\x05wrote\x18\n" +
 	" \x01(\bR\x05wrote\x12\x10\n" +
-	"\x03lag\x18\v \x01(\x03R\x03lagB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"\x03lag\x18\v \x01(\x03R\x03lag\x124\n" +
+	"\tapplicant\x18\f \x01(\v2\x16.turntable.View.MemberR\tapplicant\x12\x18\n" +
+	"\asponsor\x18\r \x01(\x06R\asponsorB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_member_proto_rawDescOnce sync.Once
@@ -556,11 +574,12 @@ var file_member_proto_goTypes = []any{
 var file_member_proto_depIdxs = []int32{
 	3, // 0: turntable.View.members:type_name -> turntable.View.Member
 	4, // 1: turntable.View.departures:type_name -> turntable.View.Departure
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: turntable.Probe.applicant:type_name -> turntable.View.Member
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_member_proto_init() }
