@@ -23,8 +23,13 @@ var (
 	}
 )
 
-func FuzzView(f *testing.F)  { pbtest.Fuzz(f, (*View).Proto, ViewFromProto, sampleView) }
-func FuzzProbe(f *testing.F) { pbtest.Fuzz(f, (*Probe).Proto, ProbeFromProto, sampleProbe) }
+func FuzzView(f *testing.F) { pbtest.Fuzz(f, (*View).Proto, ViewFromProto, sampleView) }
+
+func FuzzProbe(f *testing.F) {
+	applicant := Member{Name: "node-5", Process: 5, URL: "http://e", Address: "e", Kafka: "e:9092", NewestFormat: 4}
+	pbtest.Fuzz(f, (*Probe).Proto, ProbeFromProto, sampleProbe, Probe{Process: 5, View: 4, Application: &Application{Applicant: applicant, Sponsor: 1}})
+}
+
 func FuzzHeartbeatRecord(f *testing.F) {
 	pbtest.Fuzz(f, (*HeartbeatRecord).Proto, HeartbeatRecordFromProto, HeartbeatRecord{Count: 9, Reach: 3},
 		HeartbeatRecord{Count: 9, Reach: 3, NoStore: true, Misses: []NodeID{idOf("n2:7000")}},

@@ -62,7 +62,8 @@ func (m *Machine) considerIndirectProbe() {
 		if inHand && !p.neighbour {
 			patience *= 2
 		}
-		patience = max(patience, m.eased(unheardAfter))
+		// Half the slack, since a node in a cut-off minority may first have to be asked by another, and must still refuse in time.
+		patience = max(patience, m.spaced(unheardAfter))
 		needed = needed || closed || m.age(p.unanswered) >= patience || m.probing() && m.cannotHear(p)
 		awaited = awaited || p.awaited && m.overdue(p) >= -urgentLead-TickInterval/2 && (m.probing() || !inHand)
 	}
@@ -96,8 +97,11 @@ func (m *Machine) pingDue() {
 		case p.awaited:
 			period = pingAwaitedEvery
 		}
+		if everyone || !p.neighbour {
+			period = m.spaced(period)
+		}
 		watched := p.neighbour || p.awaited || m.now < p.watchUntil || p.unanswered != never || p.trouble.stuck != never
-		if (everyone || watched) && m.due(p.pinged, m.spaced(period)) {
+		if (everyone || watched) && m.due(p.pinged, period) {
 			m.ping(p, doubted)
 		}
 	}

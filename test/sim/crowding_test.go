@@ -1,0 +1,49 @@
+//go:build !race
+
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+// runCrowded plays scripts in a cluster whose nodes all wait up to so long for a CPU.
+func runCrowded(t *testing.T, wait string, scripts map[string]string) {
+	crowded := cloud + "nodes 36; load 50; wait 3s; starve all " + wait + "; wait 5s; "
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(10) {
+				if _, err := Run(crowded+script, options(*firstSeed+seed)); err != nil {
+					t.Errorf("seed %d: %v", *firstSeed+seed, err)
+				}
+			}
+		})
+	}
+}
+
+func TestACrowdedClusterEvictsNoHealthyNode(t *testing.T) {
+	runCrowded(t, "700ms", map[string]string{
+		"at rest":          "wait 20s; expect evictions = 0",
+		"while nodes join": strings.Repeat("join; ", 10) + "starve all 700ms; wait 15s; expect all ready within 1s; expect evictions = 0",
+	})
+}
+
+// The bounds are promised for waits of up to half a second. Those give a node all the slack that it can get.
+func TestACrowdedClusterKeepsItsBounds(t *testing.T) {
+	const goesOn = "; expect victims evicted within 12s; write b all,-victims,:1; expect b landed within 15s; expect all,-victims stall <= 15s"
+	runCrowded(t, "500ms", map[string]string{
+		"the holder is killed":  "let victims hot; kill victims" + goesOn,
+		"the holder is silent":  "let victims hot; destroy victims" + goesOn,
+		"a third is silent":     "let victims n1..n12; destroy victims" + goesOn,
+		"two thirds are silent": "let victims n1..n24; destroy victims" + goesOn,
+		"the holder hangs":      "let victims hot; hang victims" + goesOn,
+		"a node is cut off":     "let victims hot; cut victims others; expect victims refusing within 5s; expect victims evicted within 7s; heal; expect all ready within 15s",
+		"a third is cut off":    "let victims n1..n12; cut victims others; expect victims refusing within 5s; expect victims evicted within 7s; heal; expect all ready within 15s",
+		"a link is cut":         "cut hot all,-hot,:1; expect evictions = 1 within 12s",
+	})
+}
+
+func TestNodesThatStartTogetherJoinTogether(t *testing.T) {
+	runSeeds(t, cloud+"nodes 4; load 50; wait 3s; slow catalog 300ms; "+strings.Repeat("join; ", 20)+"expect all ready within 4s; expect evictions = 0")
+}
