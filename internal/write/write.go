@@ -75,6 +75,7 @@ type Service struct {
 	notices atomic.Uint64 // how many have been sent
 	awaited sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
 	formers *lru.Cache[tenure, catalog.Tenures]
+	pasts   *lru.Cache[succession, *pastTable]
 
 	log     *versionlog.Log
 	machine *machine.Machine // only Run touches it
@@ -102,6 +103,7 @@ func New(ctx context.Context, c Config) *Service {
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: formerCacheBytes}),
+		pasts:   lru.New[succession, *pastTable](lru.Config{Bytes: pastCacheBytes}),
 	}
 	s.log = versionlog.New(ctx, c.Catalog, func(part versionlog.Part) error {
 		_, err := s.storePack(s.Epoch(), nil, part)
@@ -276,9 +278,6 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 	if table.StartOf(ctx).TooLongBefore(oldest) {
 		return 0, table.ErrTooLate
 	}
-	if !s.Status().View.Format.Allows(table.FormatGuarded) {
-		c.Rules = 0
-	}
 	if name := c.Releases(); name != "" {
 		if err := s.config.Catalog.NoteFormerTable(ctx, name, id, oldest); err != nil {
 			return 0, err
@@ -299,7 +298,7 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 // LeaveSpare stores the table.SpareKey that an entry needs, if any. It vouches for all of the entry's objects, so those are then looked for.
 func (s *Service) LeaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
 	objects := table.SparedObjects(c, parts)
-	if len(objects) == 0 || !s.config.AwaitStamps || !s.Status().View.Format.Allows(table.FormatGuarded) {
+	if len(objects) == 0 || !s.config.AwaitStamps {
 		return nil
 	}
 	err := s.config.Store.Put(ctx, table.SpareKey(objects[0]), nil) // one entry has one
