@@ -32,11 +32,14 @@ func TestACrowdedClusterEvictsNoHealthyNode(t *testing.T) {
 // The bounds are promised for waits of up to half a second. Those give a node all the slack that it can get.
 func TestACrowdedClusterKeepsItsBounds(t *testing.T) {
 	const goesOn = "; expect victims evicted within 12s; write b all,-victims,:1; expect b landed within 15s; expect all,-victims stall <= 15s"
+	// A minority must refuse writes until it has counted its peers in the new view. That comes out of the write's time.
+	const goesOnAfterRefusing = "; expect victims evicted within 12s; expect all,-victims ready within 4s; write b all,-victims,:1; " +
+		"expect b landed within 11s; expect all,-victims stall <= 15s"
 	runCrowded(t, "500ms", map[string]string{
 		"the holder is killed":  "let victims hot; kill victims" + goesOn,
 		"the holder is silent":  "let victims hot; destroy victims" + goesOn,
 		"a third is silent":     "let victims n1..n12; destroy victims" + goesOn,
-		"two thirds are silent": "let victims n1..n24; destroy victims" + goesOn,
+		"two thirds are silent": "let victims n1..n24; destroy victims" + goesOnAfterRefusing,
 		"the holder hangs":      "let victims hot; hang victims" + goesOn,
 		"a node is cut off":     "let victims hot; cut victims others; expect victims refusing within 5s; expect victims evicted within 7s; heal; expect all ready within 15s",
 		"a third is cut off":    "let victims n1..n12; cut victims others; expect victims refusing within 5s; expect victims evicted within 7s; heal; expect all ready within 15s",

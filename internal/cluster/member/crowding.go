@@ -1,8 +1,11 @@
 package member
 
 import (
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A node that doubts a peer pings every member, and so does one that is joining. In a large cluster that is short
@@ -50,25 +53,47 @@ func (m *Machine) eased(limit time.Duration) time.Duration { return limit + m.cr
 // spaced is a period of pings. It gets half the slack, and leaves the rest for the pong.
 func (m *Machine) spaced(period time.Duration) time.Duration { return period + m.crowding.slack/2 }
 
+// mayBeCutOff reports whether half of the peers that a crowded node samples are silent. Its probe then gets no slack,
+// since a node that is cut off must answer its writes within 5 s. That probe evicts no one sooner.
+func (m *Machine) mayBeCutOff() bool {
+	silent := 0
+	for p := range m.sample {
+		if m.age(p.unanswered) >= probeAfter {
+			silent++
+		}
+	}
+	return m.crowding.slack > 0 && 2*silent >= sampledPeers
+}
+
 // reprieve is how long a peer's trouble must have lasted, if crowding may be its cause.
 func (m *Machine) reprieve() time.Duration { return 4 * m.crowding.slack }
 
-// spare takes back the verdicts that crowding may explain. Those that stay true are given again, and then all go in one view.
+// spare takes back the verdicts that crowding may explain. Those that stay true are given again. Once one stands, others need
+// only half the reprieve: peers that fail together are not all missed at once, and should go in one view.
 func (m *Machine) spare(gone verdicts) {
 	if m.crowding.slack == 0 {
 		return
 	}
-	tooSoon := m.now-m.shrunk < m.crowding.slack
+	tooSoon, reprieve := m.now-m.shrunk < m.crowding.slack, m.reprieve()
 	for inc, reason := range gone {
-		lasted := m.probeAge() + m.crowding.slack // for this node's own resignation
-		if p := m.peer(inc); p != nil {
-			if p.refused != never || reason == Replaced {
-				continue
-			}
-			lasted = max(m.age(p.unanswered), m.age(p.trouble.stuck))
-		}
-		if tooSoon || lasted < m.reprieve() {
-			delete(gone, inc)
+		if m.troubledFor(m.peer(inc), reason) >= m.reprieve() {
+			reprieve = m.reprieve() / 2
 		}
 	}
+	maps.DeleteFunc(gone, func(inc table.Incarnation, reason Reason) bool {
+		p := m.peer(inc)
+		hasEnded := p != nil && (p.refused != never || p.replaced)
+		return !hasEnded && (tooSoon || m.troubledFor(p, reason) < reprieve)
+	})
+}
+
+// troubledFor is how much of its reprieve a peer has used. p is nil for this node's own resignation.
+func (m *Machine) troubledFor(p *peer, reason Reason) time.Duration {
+	switch {
+	case p == nil:
+		return m.eased(m.probeAge())
+	case reason == NoHeartbeat: // The catalog is a second witness.
+		return 2 * m.age(p.unanswered)
+	}
+	return max(m.age(p.unanswered), m.age(p.trouble.stuck))
 }

@@ -52,7 +52,8 @@ func (m *Machine) probeAge() time.Duration {
 }
 
 func (m *Machine) considerIndirectProbe() {
-	var needed, awaited bool
+	cutOff := m.mayBeCutOff()
+	needed, awaited := cutOff, false
 	for _, p := range m.peers {
 		// Every node sees a killed peer's port close. Its neighbours act first, which
 		// nearly always spares the others their probes.
@@ -62,7 +63,6 @@ func (m *Machine) considerIndirectProbe() {
 		if inHand && !p.neighbour {
 			patience *= 2
 		}
-		// Half the slack, since a node in a cut-off minority may first have to be asked by another, and must still refuse in time.
 		patience = max(patience, m.spaced(unheardAfter))
 		needed = needed || closed || m.age(p.unanswered) >= patience || m.probing() && m.cannotHear(p)
 		awaited = awaited || p.awaited && m.overdue(p) >= -urgentLead-TickInterval/2 && (m.probing() || !inHand)
@@ -81,6 +81,9 @@ func (m *Machine) considerIndirectProbe() {
 			m.ping(p, doubted)
 		}
 	}
+	if cutOff {
+		m.probe.counts = min(m.probe.counts, m.probe.began+probeTakes)
+	}
 	if awaited {
 		m.probe.state = urgent
 	}
@@ -97,7 +100,7 @@ func (m *Machine) pingDue() {
 		case p.awaited:
 			period = pingAwaitedEvery
 		}
-		if everyone || !p.neighbour {
+		if everyone || p.awaited && !p.neighbour {
 			period = m.spaced(period)
 		}
 		watched := p.neighbour || p.awaited || m.now < p.watchUntil || p.unanswered != never || p.trouble.stuck != never
