@@ -147,6 +147,7 @@ type Node struct {
 	Name         string `json:"name"`
 	Incarnation  uint64 `json:"incarnation"`
 	URL          string `json:"url"`
+	Zone         string `json:"zone,omitempty"`
 	NewestFormat uint32 `json:"newest_format"` // the highest that its release has
 }
 

@@ -147,6 +147,7 @@ func (f *benchFlags) registerCluster(flags *pflag.FlagSet) {
 	flags.IntVar(&f.up.CatalogMembers, "catalog-members", 1, "1, 3 or 5")
 	flags.DurationVar(&f.up.StoreLatency, "store-latency", 0, "as for up")
 	flags.StringVar(&f.up.StoreProfile, "store-profile", "", "as for up; with --cloud, in place of its store latency")
+	flags.IntVar(&f.up.Zones, "zones", 0, "as for up")
 	flags.IntVar(&f.up.PackStores, "pack-stores", 0, "as for up")
 	// For this and --store-max-mib, see the store's --max-puts, in store.go.
 	flags.Float64Var(&f.up.StoreThrottle.PutsPerSecond, "store-max-puts", 0, "the store answers 503 SlowDown beyond this many PUTs a second")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -20,6 +21,8 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
+
+var zoneName = regexp.MustCompile(`^[\w.-]{0,63}$`)
 
 func nodeCommand() *cobra.Command {
 	var (
@@ -50,6 +53,9 @@ func nodeCommand() *cobra.Command {
 			}
 			if !utf8.ValidString(config.Name + config.Advertise + config.KafkaAdvertise) {
 				return errors.New("--name, --advertise and --kafka-advertise must be UTF-8")
+			}
+			if !zoneName.MatchString(config.Zone) {
+				return errors.New("--zone must be up to 63 letters, digits, dots, hyphens and underscores")
 			}
 			if err := checkKafkaAdvertise(&config); err != nil {
 				return err
@@ -103,6 +109,9 @@ func nodeCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Name, "name", "", "the name that the API shows (default: its peer address)")
+	// Keeps a lost zone from taking most turns, their successors and the uploaders with it. Off because only the operator knows
+	// the zone. Set it on every node of a cluster that spans several (journal/r5-zones.md).
+	flags.StringVar(&config.Zone, "zone", "", "the node's availability zone; once all nodes have one, turns and uploads are spread over the zones")
 	flags.StringVar(&config.Listen, "listen", "", "the address to serve clients on (default: 127.0.0.1:7400, or the next port that is free)")
 	// Lets Kafka producers write with no broker. One Java producer made 142,000 to 155,000 rows/s, before stamps made writes wait longer
 	// (journal/r2-5-kafka.md). Off because it opens another port. Turn it on if you have such producers, as `up` always does.

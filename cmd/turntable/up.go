@@ -62,6 +62,8 @@ func upCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&cfg.Nodes, "nodes", 3, "database nodes")
 	flags.IntVar(&cfg.CatalogMembers, "catalog-members", 1, "1, 3 or 5; fixed on a directory's first run")
+	// See the node's --zone, in node.go. Here all zones share one machine, so set it only to try the loss of one.
+	flags.IntVar(&cfg.Zones, "zones", 0, "deal the nodes, catalog members and pack stores out among this many zones")
 	flags.Int64Var(&cfg.CatalogQuota, "catalog-quota", etcd.DefaultQuota, "the most bytes that the catalog's database may take")
 	flags.StringVar(&cfg.Dir, "dir", up.DefaultDir, "where all data goes, and one log file for each process")
 	flags.IntVar(&cfg.BasePort, "base-port", up.DefaultBasePort, "the first node's HTTP port, and the first of the 1000 that may be used; 0 picks a free one")

@@ -13,6 +13,13 @@ spec:
     metadata:
       labels: {app: turntable-catalog}
     spec:
+      # Two members in one zone would stop the catalog with that zone, and a member stays where its disk is.
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway # DoNotSchedule is safer, but needs machines that have this label
+          labelSelector:
+            matchLabels: {app: turntable-catalog}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

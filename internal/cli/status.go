@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -42,9 +43,16 @@ func (s *Session) Status(ctx context.Context) error {
 	}
 	return s.show(map[string]any{"view": cluster.View, "format": cluster.Format, "nodes": nodes}, func() error {
 		fmt.Fprintf(s.Out, "%s in view %d, at format %d%s\n\n", count(int64(len(nodes)), "node"), cluster.View, cluster.Format, upgradeNote(cluster))
+		zoned := slices.ContainsFunc(cluster.Nodes, func(n client.Node) bool { return n.Zone != "" })
+		line := func(name, zone string, rest ...string) []string {
+			if zoned {
+				return append([]string{name, zone}, rest...)
+			}
+			return append([]string{name}, rest...)
+		}
 		return printGrid(s.Out, nodes, func(n nodeStatus) []string {
-			return []string{n.Name, strconv.FormatUint(n.Incarnation, 10), fmt.Sprint(n.NewestFormat), n.URL, cmp.Or(n.Reason, "ready")}
-		}, "NODE", "INCARNATION", "NEWEST FORMAT", "URL", "STATE")
+			return line(n.Name, cmp.Or(n.Zone, "-"), strconv.FormatUint(n.Incarnation, 10), fmt.Sprint(n.NewestFormat), n.URL, cmp.Or(n.Reason, "ready"))
+		}, line("NODE", "ZONE", "INCARNATION", "NEWEST FORMAT", "URL", "STATE")...)
 	})
 }
 

@@ -371,6 +371,10 @@ class Client:
         token = {"name": name, "right": right, "tables": tables, "producer": producer, "expires_at": expires_at}
         return self._on_name("POST", "/v1/tokens", {k: v for k, v in token.items() if v is not None})["token"]
 
+    def nodes(self) -> list[dict[str, object]]:
+        """Returns a dict for each live node, with its name, its url and, if it has one, its zone."""
+        return self._json("GET", "/v1/cluster")["nodes"]
+
     def tokens(self):
         """Returns a dict for each token, oldest first, without its secret."""
         return self._json("GET", "/v1/tokens")["tokens"]

@@ -93,10 +93,13 @@ func (a *words) hostTest() func(*host) bool {
 		return func(h *host) bool { return h.process != nil && !h.process.status.Slow }
 	case "relieved":
 		return func(h *host) bool {
-			holds := func(g group) bool {
-				return slices.ContainsFunc(g.holders, func(c *incarnation) bool { return c.process.host == h })
-			}
-			return a.now-h.asked > time.Second/2 && !slices.ContainsFunc(a.catalog.groups[:], holds)
+			return a.now-h.asked > time.Second/2 && a.turnsOf(func(holder *host) bool { return holder == h }) == 0
+		}
+	case "zone-turns":
+		compare := a.comparison()
+		n := a.number()
+		return func(h *host) bool {
+			return compare(cmp.Compare(a.turnsOf(func(holder *host) bool { return holder.zone == h.zone }), n))
 		}
 	case "gone":
 		return func(h *host) bool { return h.process == nil }
@@ -110,4 +113,14 @@ func (a *words) hostTest() func(*host) bool {
 	}
 	a.reject("no such expectation")
 	return nil
+}
+
+// turnsOf counts the groups whose turn some hosts hold.
+func (w *world) turnsOf(chosen func(*host) bool) (n int) {
+	for _, g := range w.catalog.groups[:] {
+		if slices.ContainsFunc(g.holders, func(c *incarnation) bool { return chosen(c.process.host) }) {
+			n++
+		}
+	}
+	return n
 }

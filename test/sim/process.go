@@ -29,8 +29,9 @@ type faults struct {
 	destroyed bool // nothing answers, not even to refuse a connection
 	noCatalog bool
 	noStore   bool
-	noReads   bool          // of the store, whose PUTs work
-	noLarge   bool          // likewise, but its probes, which are tiny, pass too
+	noReads   bool // of the store, whose PUTs work
+	noLarge   bool // likewise, but its probes, which are tiny, pass too
+	zone      string
 	slowStore time.Duration // added to each request to the store
 	lag       time.Duration // how long whatever arrives waits for a CPU
 	starved   time.Duration // likewise, at most: each wait is drawn anew, and ticks wait too
@@ -110,6 +111,9 @@ func (c *incarnation) turn(g table.Group) (t commit.Turn) {
 
 func (w *world) addHost() *host {
 	h := &host{name: "n" + strconv.Itoa(len(w.hosts)+1)}
+	if w.zones > 0 {
+		h.zone = "z" + strconv.Itoa(len(w.hosts)/w.zoneRun%w.zones+1)
+	}
 	w.hosts = append(w.hosts, h)
 	return h
 }
@@ -135,7 +139,7 @@ func (w *world) start(h *host, name string) {
 		Upload: uploads,
 		Random: w.rand.Uint64(), AwaitStamps: !w.TrustCatalog && w.Bug != NoWaitForStamp,
 	})
-	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name, NewestFormat: table.NewestFormat()}, w.now)
+	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name, Zone: h.zone, NewestFormat: table.NewestFormat()}, w.now)
 	h.process, h.destroyed = p, false
 	var tick func()
 	tick = func() {

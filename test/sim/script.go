@@ -85,6 +85,11 @@ func (a *words) direct(verb string) bool {
 	case "groups":
 		a.groupCount, a.catalog.tables = a.number(), nil
 		a.catalog.addTable(0)
+	case "zones":
+		a.zones, a.zoneRun = a.number(), 1
+		if a.accept("of") {
+			a.zoneRun = a.number()
+		}
 	case "tables":
 		a.addTables()
 	case "pack-stores":
@@ -160,7 +165,7 @@ func (a *words) found(n int, cold bool) {
 		h := a.addHost()
 		a.start(h, h.name)
 		view.Members = append(view.Members, member.Member{
-			Incarnation: table.Incarnation(i + 1), Process: h.process.id, Name: h.name, Address: h.name, NewestFormat: view.Format,
+			Incarnation: table.Incarnation(i + 1), Process: h.process.id, Name: h.name, Address: h.name, Zone: h.zone, NewestFormat: view.Format,
 		})
 	}
 	if !cold {

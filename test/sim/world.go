@@ -83,9 +83,11 @@ type world struct {
 	counts      Counts
 
 	groupCount int
-	turnLength time.Duration
-	maxTail    commit.TailSize
-	budget     float64
+	// New hosts go to so many zones in turn, zoneRun of them to each.
+	zones, zoneRun int
+	turnLength     time.Duration
+	maxTail        commit.TailSize
+	budget         float64
 
 	hosts   []*host
 	network network

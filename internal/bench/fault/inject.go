@@ -29,6 +29,7 @@ const (
 type Spec struct {
 	kind      *kind
 	name, aim string
+	node      string // to strike, whatever the aim
 }
 
 // Parse reads faults such as "kill", which is aimed at the hottest table's holder, and
@@ -54,7 +55,7 @@ func NeedFirewall(specs []Spec) bool {
 func Help() string {
 	var lines []string
 	for _, k := range kinds {
-		lines = append(lines, fmt.Sprintf("  %-17s %s", k.name, k.help))
+		lines = append(lines, fmt.Sprintf("  %-19s %s", k.name, k.help))
 	}
 	return strings.Join(lines, "\n")
 }
@@ -71,13 +72,25 @@ type Injector struct {
 
 // New returns an injector whose faults each last for length.
 func New(cluster *up.Cluster, specs []Spec, length time.Duration, seed uint64) (*Injector, error) {
-	in := &Injector{cluster: cluster, specs: specs, length: length, random: rand.New(rand.NewPCG(seed, 0))}
+	in := &Injector{cluster: cluster, length: length, random: rand.New(rand.NewPCG(seed, 0))}
 	for _, p := range cluster.Info().Role(up.RoleNode) {
 		in.nodes = append(in.nodes, p.Name)
 	}
 	for _, s := range specs {
 		if least := max(s.kind.leastNodes, 3); len(in.nodes) < least {
 			return nil, fmt.Errorf("the fault %s needs at least %d nodes", s.name, least)
+		}
+		if s.kind.needs != nil {
+			if err := s.kind.needs(cluster.Config()); err != nil {
+				return nil, fmt.Errorf("the fault %s %w", s.name, err)
+			}
+		}
+		if !s.kind.everyNode {
+			in.specs = append(in.specs, s)
+			continue
+		}
+		for _, s.node = range in.nodes {
+			in.specs = append(in.specs, s)
 		}
 	}
 	if !NeedFirewall(specs) {
@@ -144,6 +157,9 @@ func (s *strike) run(ctx context.Context) error {
 
 // aim returns the next node to strike.
 func (s *strike) aim(ctx context.Context) (string, error) {
+	if s.spec.node != "" {
+		return s.spec.node, nil
+	}
 	switch s.spec.aim {
 	case "uploader":
 		return s.target.Uploader(ctx, s.Victims)

@@ -20,7 +20,9 @@ type kind struct {
 	// is held for its length; if not, it is over when do returns.
 	do         action
 	leastNodes int
+	needs      func(up.Config) error // may be nil
 	firewall   bool
+	everyNode  bool          // it strikes each node in turn, as a fault of its own
 	length     time.Duration // in place of the run's, if set
 }
 
@@ -30,8 +32,9 @@ type action func(ctx context.Context, s *strike, nodes []string) error
 
 var kinds = []kind{
 	{name: "kill", help: "kill -9 a node, and start it again afterwards", do: some(one, (*strike).kill)},
-	{name: "restart", help: "kill -9 a node, and start it again at once", do: restart},
+	{name: "restart", help: "kill -9 a node, and start it again at once", do: restart((*up.Cluster).Kill)},
 	{name: "drain", help: "stop a node with SIGTERM, and start it again afterwards", do: some(one, (*strike).drain)},
+	{name: "rolling-restart", help: "stop each node in turn with SIGTERM, and start it again at once", do: restart((*up.Cluster).Terminate), everyNode: true},
 	{name: "pause", help: "freeze a node with SIGSTOP", do: some(one, (*strike).pause)},
 	{name: "flap", help: "freeze and wake a node again and again, for about as long as it takes to notice", do: flap},
 	{name: "kill-three", help: "kill three successive holders", do: successive((*strike).kill), leastNodes: 4},
@@ -39,16 +42,20 @@ var kinds = []kind{
 	{name: "kill-third", help: "kill a third of the nodes at once", do: some(third, (*strike).kill)},
 	{name: "kill-two-thirds", help: "kill two thirds of the nodes at once", do: some(twoThirds, (*strike).kill)},
 	{name: "pause-two-thirds", help: "freeze two thirds of the nodes at once", do: some(twoThirds, (*strike).pause)},
-	{name: "pause-catalog", help: "freeze the whole catalog; stalls count from when it wakes", do: outage(up.RoleCatalog, (*strike).pause)},
-	{name: "pause-store", help: "freeze the store; likewise", do: outage(up.RoleStore, (*strike).pause)},
-	{name: "kill-store", help: "kill -9 the store, and start it again afterwards; likewise", do: outage(up.RoleStore, (*strike).kill)},
+	{name: "kill-zone", help: "kill a node's whole zone, with its catalog members and pack store", do: onZone((*strike).kill), needs: needZones},
+	{name: "pause-zone", help: "freeze that zone, so that it is silent", do: onZone((*strike).pause), needs: needZones},
+	{name: "kill-all", help: "kill -9 every part, and start all again after 1.5 s; stalls count from then", do: outage((*strike).kill, allRoles...), length: blip},
+	{name: "slow-catalog-leader", help: "add 500 ms to each sync of the catalog leader's disk, with strace", do: slowCatalogLeader, needs: needStrace},
+	{name: "pause-catalog", help: "freeze the whole catalog; stalls count from when it wakes", do: outage((*strike).pause, up.RoleCatalog)},
+	{name: "pause-store", help: "freeze the store; likewise", do: outage((*strike).pause, up.RoleStore)},
+	{name: "kill-store", help: "kill -9 the store, and start it again afterwards; likewise", do: outage((*strike).kill, up.RoleStore)},
 	{name: "kill-pack-store", help: "kill -9 a pack store, and start it again afterwards", do: onPackStores(1, (*strike).kill)},
 	{name: "pause-pack-store", help: "freeze a pack store", do: onPackStores(1, (*strike).pause)},
 	{name: "slow-pack-store", help: "start a pack store again with a latency of 300 ms, and afterwards without", do: onPackStores(1, (*strike).slow)},
 	{name: "empty-pack-store", help: "kill -9 a pack store, and start it again afterwards with no data", do: onPackStores(1, (*strike).empty)},
 	{name: "kill-pack-stores", help: "kill -9 two pack stores; stalls count from their return", do: onPackStores(2, (*strike).kill)},
 	{name: "pause-pack-stores", help: "freeze two pack stores; likewise", do: onPackStores(2, (*strike).pause)},
-	{name: "blip-catalog", help: "freeze the whole catalog for 1.5 s; likewise", do: outage(up.RoleCatalog, (*strike).pause), length: blip},
+	{name: "blip-catalog", help: "freeze the whole catalog for 1.5 s; likewise", do: outage((*strike).pause, up.RoleCatalog), length: blip},
 
 	{name: "cut-node", help: "cut a node off from its peers", do: cutOff(one), firewall: true},
 	{name: "cut-sending", help: "drop what a node sends to its peers", do: cutSending, firewall: true},
@@ -89,10 +96,33 @@ func some(count func(int) int, how func(*strike, []string) error) action {
 	return func(_ context.Context, s *strike, nodes []string) error { return how(s, nodes[:count(len(nodes))]) }
 }
 
-func outage(role string, how func(*strike, []string) error) action {
+var allRoles = []string{up.RoleCatalog, up.RoleStore, up.RolePackStore, up.RoleNode}
+
+func outage(how func(*strike, []string) error, roles ...string) action {
 	return func(_ context.Context, s *strike, _ []string) error {
-		err := how(s, s.parts(role))
+		err := how(s, s.parts(roles...))
 		s.Victims, s.Outage = nil, true
+		return err
+	}
+}
+
+func needZones(c up.Config) error {
+	if c.Zones < 3 || c.CatalogMembers < 3 {
+		return errors.New("needs --zones and --catalog-members of 3 or more")
+	}
+	return nil
+}
+
+// onZone strikes every part in the zone of the node that is aimed at.
+func onZone(how func(*strike, []string) error) action {
+	return func(_ context.Context, s *strike, nodes []string) error {
+		zoneOf := map[string]string{}
+		for _, p := range s.cluster.Info().Processes {
+			zoneOf[p.Name] = p.Zone
+		}
+		elsewhere := func(part string) bool { return zoneOf[part] != zoneOf[nodes[0]] }
+		err := how(s, slices.DeleteFunc(s.parts(allRoles...), elsewhere))
+		s.Victims = slices.DeleteFunc(s.parts(up.RoleNode), elsewhere)
 		return err
 	}
 }
@@ -136,9 +166,11 @@ func successive(how func(*strike, []string) error) action {
 	}
 }
 
-func restart(_ context.Context, s *strike, nodes []string) error {
-	s.Victims = nodes[:1]
-	return errors.Join(s.cluster.Kill(nodes[0]), s.start(nodes[0]))
+func restart(end func(*up.Cluster, string) error) action {
+	return func(_ context.Context, s *strike, nodes []string) error {
+		s.Victims = nodes[:1]
+		return errors.Join(end(s.cluster, nodes[0]), s.start(nodes[0]))
+	}
 }
 
 func flap(ctx context.Context, s *strike, nodes []string) (err error) {

@@ -26,7 +26,7 @@ var (
 func FuzzView(f *testing.F) { pbtest.Fuzz(f, (*View).Proto, ViewFromProto, sampleView) }
 
 func FuzzProbe(f *testing.F) {
-	applicant := Member{Name: "node-5", Process: 5, URL: "http://e", Address: "e", Kafka: "e:9092", NewestFormat: 4}
+	applicant := Member{Name: "node-5", Process: 5, URL: "http://e", Address: "e", Kafka: "e:9092", Zone: "north", NewestFormat: 4}
 	pbtest.Fuzz(f, (*Probe).Proto, ProbeFromProto, sampleProbe, Probe{Process: 5, View: 4, Application: &Application{Applicant: applicant, Sponsor: 1}})
 }
 

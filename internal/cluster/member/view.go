@@ -19,6 +19,7 @@ type Member struct {
 	URL     string `json:"url"`             // of its HTTP API
 	Address string `json:"-"`               // where peers dial it
 	Kafka   string `json:"kafka,omitempty"` // where Kafka producers do, if anywhere
+	Zone    string `json:"zone,omitempty"`  // shared by the nodes that may fail together
 	// NewestFormat is the highest that its build can run at.
 	NewestFormat table.Format `json:"newest_format"`
 

@@ -136,3 +136,9 @@ func Serving(ctx context.Context, address string, tr *trust.Trust) bool {
 	s := ask(ctx, address, tr)
 	return s != nil && s.Serving
 }
+
+// Leading reports whether the member at address says that it is the catalog's leader.
+func Leading(ctx context.Context, address string, tr *trust.Trust) bool {
+	s := ask(ctx, address, tr)
+	return s != nil && s.Leads
+}

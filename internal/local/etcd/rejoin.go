@@ -43,6 +43,7 @@ type standing struct {
 	ID     uint64   // etcd's id of it, if it knows
 	Voters []uint64 // the ids of those who vote, as far as it knows, if it runs and is not copying
 
+	Leads   bool          // it takes itself for the leader
 	Applied uint64        // the last entry that it has applied, if it runs
 	Sync    time.Duration // what a sync of its disk takes at most, or 0 if it does not know
 
@@ -218,6 +219,7 @@ func (m *Member) currentStanding() (s standing, err error) {
 			}
 		}
 		s.Asked = m.disk.seal() == filled
+		s.Leads = m.etcd.Server.Leader() == m.etcd.Server.MemberID()
 		s.Applied, s.Sync = m.etcd.Server.AppliedIndex(), m.syncs.times().atMost()
 		// A learner never calls an election, and so never finds that its leader has gone.
 		if s.Led = !s.Copying && m.etcd.Server.Lead() != 0; !s.Led {

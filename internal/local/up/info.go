@@ -63,6 +63,7 @@ type CatalogInfo struct {
 type Process struct {
 	Role  string   `json:"role"`
 	Name  string   `json:"name"`
+	Zone  string   `json:"zone,omitempty"`
 	PID   int      `json:"pid"`
 	Host  string   `json:"host"`
 	URL   string   `json:"url"`

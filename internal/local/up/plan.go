@@ -29,6 +29,7 @@ type Config struct {
 	Dir            string
 	Nodes          int   // by default 3
 	CatalogMembers int   // by default as many as Dir has, or 1
+	Zones          int   // by default no part has one
 	CatalogQuota   int64 // in bytes; by default the bundled catalog's
 	BasePort       int   // by default any that is free
 	Turns          string
@@ -131,6 +132,8 @@ func (c *Config) setDefaults() (err error) {
 		return errors.New("--pack-stores must be 3")
 	case c.Nodes < 1 || c.Nodes > MaxNodes:
 		return fmt.Errorf("--nodes must be 1 to %d", MaxNodes)
+	case c.Zones < 0 || c.Zones > c.Nodes:
+		return errors.New("--zones must be from 0 to the number of nodes")
 	case !slices.Contains([]int{1, 3, 5}, c.CatalogMembers):
 		return errors.New("--catalog-members must be 1, 3 or 5")
 	case existing != 0 && existing != c.CatalogMembers:
@@ -316,7 +319,23 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 	for i := range c.PackStores {
 		add(RolePackStore, partName(RolePackStore, i), "http", storeOffset+1+i, forStore, packArgs...)
 	}
+	c.dealZones(info.Processes)
 	return info
+}
+
+// dealZones gives the parts of each role to the zones in turn. The main store stands for a regional one, and is in none.
+func (c *Config) dealZones(parts []Process) {
+	dealt := map[string]int{}
+	for i := range parts {
+		p := &parts[i]
+		if c.Zones == 0 || p.Role == RoleStore {
+			continue
+		}
+		p.Zone = partName("zone", dealt[p.Role]%c.Zones)
+		if dealt[p.Role]++; p.Role == RoleNode { // By the environment, like the Kafka door.
+			p.Env = environment(append(p.Env, "TURNTABLE_ZONE="+p.Zone))
+		}
+	}
 }
 
 // environment sorts entries, and keeps the last of each name.

@@ -75,6 +75,7 @@ type Member struct {
 	Name        string            `json:"name"`
 	Incarnation table.Incarnation `json:"incarnation"`
 	URL         string            `json:"url"`
+	Zone        string            `json:"zone,omitempty"`
 	Answered    bool              `json:"answered"`
 	Problem     string            `json:"problem,omitempty"`
 	Turns       int               `json:"turns"` // that it holds
@@ -210,7 +211,7 @@ func (m *Monitor) addMembers(s *Status, view member.View, reports map[string]*Re
 	var all tally
 	latest := map[uint64]*Report{}
 	for _, v := range view.Members {
-		shown, before := Member{Name: v.Name, Incarnation: v.Incarnation, URL: v.URL}, m.before[v.Process]
+		shown, before := Member{Name: v.Name, Incarnation: v.Incarnation, URL: v.URL, Zone: v.Zone}, m.before[v.Process]
 		now := reports[v.Address]
 		if now != nil {
 			shown.Answered, shown.Problem = true, now.Problem

@@ -851,6 +851,7 @@ components:
               incarnation: *count
               url: {type: string}
               kafka: {type: string, description: "HOST:PORT for Kafka producers, if the node has that door"}
+              zone: {type: string, description: "Its --zone, if it has one"}
               newest_format: *count
     Token:
       type: object

@@ -53,6 +53,7 @@ import (
 // The switches that are off by default are explained at their flags, in cmd/turntable/node.go.
 type Config struct {
 	Name           string // defaults to its peer address
+	Zone           string
 	Listen         string
 	PeerListen     string
 	KafkaListen    string // empty for no Kafka door
@@ -155,7 +156,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 		scheme = "https://"
 	}
 	me := member.Member{Process: rand.Uint64(), URL: scheme + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
-	me.Name, me.NewestFormat = cmp.Or(c.Name, me.Address), table.NewestFormat()
+	me.Name, me.Zone, me.NewestFormat = cmp.Or(c.Name, me.Address), c.Zone, table.NewestFormat()
 	if producers != nil {
 		me.Kafka = cmp.Or(c.KafkaAdvertise, advertised(c.Advertise, producers))
 	}

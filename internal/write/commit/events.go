@@ -3,6 +3,7 @@ package commit
 import (
 	"time"
 
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -27,6 +28,7 @@ type (
 	ViewChanged struct {
 		ID      uint64
 		Members []table.Incarnation // in order
+		Zones   placement.Zones
 		Format  table.Format
 	}
 	// QuorumChanged says whether the node reaches most of its peers, and the catalog.

@@ -231,6 +231,7 @@ func (m *Machine) adopt(v ViewChanged) {
 		m.briefing.joined = m.now
 	}
 	old := m.peers
+	m.roles.rememberZones()
 	m.view, m.peers = v, difference(v.Members, []table.Incarnation{m.Self})
 	if !m.alive(m.Self) {
 		m.membership, m.changed = fenced, m.now

@@ -3,6 +3,7 @@ package commit
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -18,6 +19,8 @@ type roles struct {
 	unfit []table.Incarnation
 	// balanced is when this node last took a turn only because its holder had too many.
 	balanced time.Duration
+	// formerZones is where each group's latest holder was before this view.
+	formerZones [table.MaxGroups]string
 }
 
 // holders has a node for each group, or 0.
@@ -65,10 +68,10 @@ func (r *roles) rank(h *holders, p table.Incarnation) int {
 // candidate returns who should take one more turn. Among equals it is the oldest, because an old
 // member has shown that it works, while one that keeps being evicted is always young. The very
 // oldest comes last, because it is the first choice of uploader.
-func (r *roles) candidate(h *holders) table.Incarnation {
+func (r *roles) candidate(h *holders, shunnedZone string) table.Incarnation {
 	members := r.view.Members
 	return slices.MinFunc(slices.Concat(members[1:], members[:1]), func(a, b table.Incarnation) int {
-		return cmp.Compare(r.rank(h, a), r.rank(h, b))
+		return cmp.Or(cmp.Compare(r.rank(h, a), r.rank(h, b)), cmp.Compare(r.zoneRank(h, a, shunnedZone), r.zoneRank(h, b, shunnedZone)))
 	})
 }
 
@@ -78,7 +81,7 @@ func (r *roles) successor(g table.Group) table.Incarnation {
 	h := r.staying()
 	for i := range h[:g+1] {
 		if h[i] == 0 {
-			h[i] = r.candidate(&h)
+			h[i] = r.candidate(&h, r.lastZone(table.Group(i)))
 		}
 	}
 	return h[g]
@@ -86,7 +89,8 @@ func (r *roles) successor(g table.Group) table.Incarnation {
 
 // succeeds reports whether this node would be a group's successor if another failed.
 func (r *roles) succeeds(g table.Group, failed table.Incarnation) bool {
-	then := roles{env: r.env, lines: r.lines, unfit: append(slices.Clip(r.unfit), failed)}
+	then := *r
+	then.unfit = append(slices.Clip(r.unfit), failed)
 	return then.successor(g) == r.Self
 }
 
@@ -99,7 +103,8 @@ func (r *roles) relieves(g table.Group) bool {
 // one at a time, since the count changes only once its claim has gone out.
 func (r *roles) balances(holder table.Incarnation) bool {
 	h := r.staying()
-	if h.count(holder) < r.rank(&h, r.Self)+2 || r.candidate(&h) != r.Self || r.since(r.balanced) < r.TurnLength/2 {
+	uneven := h.count(holder) >= r.rank(&h, r.Self)+2 || r.evensZones(&h, holder)
+	if !uneven || r.candidate(&h, "") != r.Self || r.since(r.balanced) < r.TurnLength/2 {
 		return false
 	}
 	r.balanced = r.now
@@ -110,5 +115,6 @@ func (r *roles) balances(holder table.Incarnation) bool {
 func (m *Machine) ByRank() []table.Incarnation {
 	h, members := m.roles.staying(), slices.Clone(m.view.Members)
 	slices.SortStableFunc(members, func(a, b table.Incarnation) int { return cmp.Compare(m.roles.rank(&h, a), m.roles.rank(&h, b)) })
+	m.view.Zones.Alternate(members[:sort.Search(len(members), func(i int) bool { return !m.roles.fit(members[i]) })])
 	return members
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
@@ -37,7 +38,7 @@ func (m *Machine) Session(self table.Incarnation) *Session {
 
 func (m *Machine) onStatus(status member.Status) {
 	m.status = status
-	view := commit.ViewChanged{ID: status.View.ID, Members: status.View.Incarnations(), Format: status.View.Format}
+	view := commit.ViewChanged{ID: status.View.ID, Members: status.View.Incarnations(), Zones: placement.ZonesOf(&status.View), Format: status.View.Format}
 	if old := m.current; old != nil && old.Self != status.Self {
 		m.current, m.fenced = nil, append(m.fenced, old)
 		m.stepSession(old, view)

@@ -7,18 +7,18 @@ from _steady_load import PATIENCE, Load, evictions, percentile
 from harness import Cluster, expect, wait_until
 
 
-def confine(pid, cores):
+def confine(pid: int, cores: list[int]) -> None:
     for thread in os.listdir(f"/proc/{pid}/task"):
         with contextlib.suppress(ProcessLookupError):
             os.sched_setaffinity(int(thread), cores)
 
 
-def crowd_joins(members, joiners, cores, rate):
+def crowd_joins(members: int, joiners: int, cores: int, rate: int) -> str:
     c = Cluster(f"--nodes {members + joiners}")
     everyone, shared = c.nodes, sorted(os.sched_getaffinity(0))[-cores:]
     c.nodes, late = everyone[:members], everyone[members:]
 
-    def size():
+    def size() -> int:
         reply = c.call("GET", "/v1/cluster")
         return reply.status == 200 and len(reply.json()["nodes"])
 

@@ -70,7 +70,7 @@ function memberTile(m) {
   const [tone, text] = !m.answered ? ["bad", "not answering"] : m.problem ? ["warn", m.problem] : ["good", work];
   const incarnation = quiet(`#${m.incarnation}`);
   incarnation.title = "Its incarnation, which is new each time that it joins";
-  return element("li", tone, link(m), incarnation, element("div", "quiet", text));
+  return element("li", tone, link(m), incarnation, element("div", "quiet", [m.zone, text].filter(Boolean).join(" · ")));
 }
 
 const missingTile = (name) => element("li", "bad missing", element("b", "", name), element("div", "quiet", "evicted, and not back"));
