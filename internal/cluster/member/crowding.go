@@ -65,6 +65,18 @@ func (m *Machine) mayBeCutOff() bool {
 	return m.crowding.slack > 0 && 2*silent >= sampledPeers
 }
 
+// keptOutByCrowding reports whether half the members answer this node, however late. Their records may then be
+// too late to count, but to take the view from them would only make them all join again.
+func (m *Machine) keptOutByCrowding() bool {
+	answering := 0
+	for _, p := range m.peers {
+		if m.answeredWithin(p, m.reprieve()) {
+			answering++
+		}
+	}
+	return m.crowding.slack > 0 && 2*answering >= len(m.peers) && len(m.census.contacts) < 2*len(m.peers)
+}
+
 // reprieve is how long a peer's trouble must have lasted, if crowding may be its cause.
 func (m *Machine) reprieve() time.Duration { return 4 * m.crowding.slack }
 
@@ -93,7 +105,11 @@ func (m *Machine) troubledFor(p *peer, reason Reason) time.Duration {
 	case p == nil:
 		return m.eased(m.probeAge())
 	case reason == NoHeartbeat: // The catalog is a second witness.
-		return 2 * m.age(p.unanswered)
+		return max(m.age(p.unanswered), 2*p.record.stillFor)
+	case reason == CannotCommit && !p.awaited: // It holds no one up, and its return would cost everyone.
+		return 0
+	case reason == CannotCommit: // It has waited before it said so.
+		return m.age(p.trouble.stuck) + StuckAfter
 	}
 	return max(m.age(p.unanswered), m.age(p.trouble.stuck))
 }

@@ -222,5 +222,5 @@ func (m *Machine) onRecords(records map[table.Incarnation]HeartbeatRecord) {
 func (m *Machine) mayTakeOver() bool {
 	c, j := &m.census, &m.join
 	return c.view == m.view.ID && m.age(c.lockedOut) >= max(linkAfter, m.reprieve()) && m.age(c.larger) >= largerFor+2*m.catalog.usual &&
-		(!j.mayHang || m.now-j.fenced >= j.probation)
+		(!j.mayHang || m.now-j.fenced >= j.probation) && !m.keptOutByCrowding()
 }
