@@ -26,8 +26,10 @@ import (
 )
 
 const (
-	// callTimeout bounds one request. A swap that runs into it has an unknown outcome.
+	// callTimeout bounds one request, unless the catalog is slow (see pace). A swap that runs into it has an unknown outcome.
 	callTimeout = 2 * time.Second
+	// doubtfulTimeout ends before the surveys do, which close the connection if it is dead.
+	doubtfulTimeout = 8 * time.Second
 	// readPatience is how long a read is retried, which covers the election of a leader.
 	readPatience = 4 * time.Second
 	retryPause   = 50 * time.Millisecond
@@ -121,6 +123,9 @@ func (c *Client) Close() { c.router.close() }
 // Revision returns the highest revision that the catalog has shown.
 func (c *Client) Revision() int64 { return c.revision.Load() }
 
+// Member returns the URL of the member that calls go to, which is the leader if that is known.
+func (c *Client) Member() string { return c.router.current().url }
+
 // txn sends one transaction once. After an error it may still be applied, at any time.
 func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if err := c.barredFor(ctx); err != nil {
@@ -167,11 +172,17 @@ func (c *Client) sendOnce(ctx context.Context, timeout time.Duration, req *pb.Tx
 		c.config.OnCall()
 	}
 	c.travel()
-	call, cancel := context.WithTimeout(ctx, timeout)
+	// A client in doubt refuses its users anyway, and gets out of that only by several answers in a row. So it waits longer for each.
+	if c.contact.doubting() {
+		defer time.AfterFunc(c.router.lateAfter(), c.router.reconsider).Stop()
+		timeout = doubtfulTimeout
+	}
+	call, cancel := context.WithTimeout(ctx, max(timeout, c.router.pace.patience()))
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	lastRestore := c.lastRestore.Load()
-	resp, err := c.router.current().kv.Txn(call, ifFormatKnown(ifNotRestored(req, lastRestore)), lifeOptions(ctx)...)
+	to := c.router.current()
+	resp, err := to.kv.Txn(call, ifFormatKnown(ifNotRestored(req, lastRestore)), lifeOptions(ctx)...)
 	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 		c.room.full.Store(true)
 		return nil, errFull // etcd may have applied the transaction all the same
@@ -182,6 +193,7 @@ func (c *Client) sendOnce(ctx context.Context, timeout time.Duration, req *pb.Tx
 		}
 		return nil, fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
 	}
+	to.answered.Store(new(time.Now()))
 	// This comes first, since a restored catalog's revisions may start anew.
 	if err := c.sawRestore(resp, len(req.Failure), lastRestore); err != nil {
 		return nil, err
