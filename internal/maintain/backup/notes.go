@@ -57,11 +57,11 @@ func (n Notes) Changing(ctx context.Context, t *table.Snapshot, c table.Change) 
 	}
 	key := table.NewChangeKey(t.ID, t.Epoch, t.Head.Version+1)
 	withdraw = func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteWait)
+		ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), n.Store, noteWait)
 		defer cancel()
 		_ = n.Store.Delete(ctx, []string{key}) // If it stays, a restore may ask for --accept-loss without cause.
 	}
-	put, cancel := context.WithTimeout(ctx, noteWait)
+	put, cancel := store.WithTimeout(ctx, n.Store, noteWait)
 	defer cancel()
 	if err := n.Store.Put(put, key, table.Marshal(c.Proto())); err != nil {
 		return nil, fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
@@ -74,7 +74,7 @@ func (n Notes) Changing(ctx context.Context, t *table.Snapshot, c table.Change) 
 // The error is that of the first try, after which the revocation must not be acknowledged.
 func (n Notes) Revoked(ctx context.Context, hash, name string) error {
 	put := func() error {
-		ctx, cancel := context.WithTimeout(ctx, noteWait)
+		ctx, cancel := store.WithTimeout(ctx, n.Store, noteWait)
 		defer cancel()
 		err := n.Store.Put(ctx, table.RevokedPrefix+hash, nil)
 		if err == nil { // Otherwise a restore would ask for the token to be made again.
@@ -134,7 +134,7 @@ func listRevoked(ctx context.Context, s store.Store) (map[string]bool, error) {
 // whoever can write to the store gains nothing by them, and no request fails for their sake.
 func (n Notes) Named(prefix string) func(ctx context.Context, exist bool, names ...string) {
 	return func(ctx context.Context, exist bool, names ...string) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteWait)
+		ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), n.Store, noteWait)
 		defer cancel()
 		var gone []string
 		var err error
@@ -168,7 +168,7 @@ func lostNames(ctx context.Context, s store.Store, prefix string, has func(name 
 }
 
 func (n Notes) leave(ctx context.Context, name string, put func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteWait)
+	ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), n.Store, noteWait)
 	defer cancel()
 	if err := put(ctx); err != nil {
 		n.Log.Warn("a restore will know of this change only after the table's next checkpoint", "table", name, "error", err)
