@@ -150,12 +150,6 @@ func nodeCommand() *cobra.Command {
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
 	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
-	// Saves each write a second wait for the store. With imitated S3 the median wait was 73 ms before stamps and 132-145 with them, which
-	// compares two builds, and not this flag (journal/r4-35-costs.md). Off because a catalog that is rolled back or lost can then cost
-	// acknowledged writes. Turn it on, on all nodes, only for a replicated catalog that will never be put back from a snapshot
-	// (journal/r4-30-catalog-rolled-back-by-a-moment.md, journal/r4-30-lost-catalog-costs-the-last-writes.md).
-	flags.BoolVar(&config.TrustCatalog, "trust-catalog", false,
-		"acknowledge without waiting for evidence in the store; quicker, but a catalog that is rolled back by a moment can then lose writes unnoticed, and a lost one costs the last writes")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,
 		"the unit of time in which garbage collection waits, the same on all nodes; below the default, keys are remembered for less than the promised 15 minutes")

@@ -31,6 +31,9 @@ func (c *Client) LaneSeen(g table.Group) int64 { return c.lanesSeen[g].Load() }
 
 // inLane is table.Swap.CheckLane.
 func inLane(s *table.Swap) []*pb.Compare {
+	if !s.HasCursors() {
+		return nil
+	}
 	conditions := []*pb.Compare{unchangedSince(s.Lane, laneKey(s.Group), ""), unchangedSince(s.Lane, historyKey, "")}
 	if s.Reach != 0 {
 		conditions = append(conditions, unchangedSince(s.Reach-1, groupPrefix, endOf(groupPrefix)))

@@ -78,7 +78,7 @@ func (c *Client) finishRead(ctx context.Context, resp *pb.TxnResponse, id table.
 			return s, err
 		}
 	}
-	if err := c.show(ctx, resp, 1, 2); err != nil {
+	if err := c.showTable(ctx, resp, 1); err != nil {
 		return s, err
 	}
 	return decodeSnapshot(id, valueOf(resp, 0), found(resp, 1), records, after)
@@ -282,7 +282,7 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns func(*ta
 				if !withColumns(&s.Root) {
 					s.Root.Schema, s.Root.Annotations = nil, table.Annotations{}
 				}
-				s.Changed = max(lastChange(resp, 1+2*i), lastChange(resp, 2+2*i))
+				s.Changed = anchorOf(resp, 1+2*i)
 				all = append(all, s)
 			case !errors.Is(err, table.ErrNotFound):
 				unreadable.IDs, unreadable.first = append(unreadable.IDs, id), cmp.Or(unreadable.first, err)

@@ -1,15 +1,25 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 type showingKey struct{}
 
 // Showing says that what Read, ReadID and the lists of tables and namespaces find with ctx goes to a reader. They then return only after Config.BeforeShowing.
 func Showing(ctx context.Context) context.Context { return context.WithValue(ctx, showingKey{}, true) }
+
+// Archiving is Showing for one who copies records into the store. A replay would give a foreseen version another record, so that waits for its own stamp.
+func Archiving(ctx context.Context) context.Context {
+	return context.WithValue(ctx, showingKey{}, archiving{})
+}
+
+type archiving struct{}
 
 // NotShowing undoes Showing, for a caller that holds back by itself what has no evidence yet.
 func NotShowing(ctx context.Context) context.Context {
@@ -23,6 +33,20 @@ func (c *Client) show(ctx context.Context, resp *pb.TxnResponse, operations ...i
 		revision = max(revision, lastChange(resp, i))
 	}
 	return c.showChange(ctx, revision)
+}
+
+// anchorOf returns table.Snapshot.Changed for a table whose root and newest records were read by the i-th operation and the next.
+func anchorOf(resp *pb.TxnResponse, i int) int64 {
+	head := lastChange(resp, i+1)
+	return max(lastChange(resp, i), min(cmp.Or(table.StoredAnchor(valueOf(resp, i+1)), head), head))
+}
+
+// showTable is show for such a table.
+func (c *Client) showTable(ctx context.Context, resp *pb.TxnResponse, i int) error {
+	if ctx.Value(showingKey{}) == (archiving{}) {
+		return c.show(ctx, resp, i, i+1)
+	}
+	return c.showChange(ctx, anchorOf(resp, i))
 }
 
 func (c *Client) showChange(ctx context.Context, revision int64) error {

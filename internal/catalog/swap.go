@@ -196,7 +196,7 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 			slog.Warn("could not load a table", "id", t.Table, "error", err)
 			continue
 		}
-		s.Changed = max(lastChange(resp, 2+2*i), lastChange(resp, 3+2*i))
+		s.Changed = anchorOf(resp, 2+2*i)
 		loaded.Tables = append(loaded.Tables, s)
 	}
 	return loaded, nil

@@ -39,7 +39,7 @@ func (m *Maintainer) forRestore(ctx context.Context) context.Context {
 	if m.Crowded != nil && m.Crowded() {
 		return ctx
 	}
-	return catalog.Showing(ctx)
+	return catalog.Archiving(ctx)
 }
 
 // saveTail logs a tail again, under its table's prefix, before a mark in epoch e gives up the packs in which it was logged.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/turntable-db/turntable/internal/format/pb"
 )
 
@@ -64,6 +66,23 @@ func (c Cursor) Proto() *pb.Cursor {
 // CursorFromProto is the inverse of Cursor.Proto.
 func CursorFromProto(p *pb.Cursor) Cursor {
 	return Cursor{Lane{Epoch(p.GetRestoredIn()), p.GetLane()}, p.GetConvoy()}
+}
+
+// StoredAnchor returns the Anchor of a record in its stored form, without decoding its writes. It is 0 if that is damaged.
+func StoredAnchor(record []byte) int64 {
+	const anchorField = 13
+	for len(record) > 0 {
+		field, kind, n := protowire.ConsumeField(record)
+		if n < 0 {
+			break
+		}
+		if field == anchorField && kind == protowire.VarintType {
+			anchor, _ := protowire.ConsumeVarint(record[protowire.SizeTag(anchorField):])
+			return max(int64(anchor), 0)
+		}
+		record = record[n:]
+	}
+	return 0
 }
 
 // MaxConvoyWrites bounds a convoy, so that it fits into any swap.

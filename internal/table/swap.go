@@ -82,11 +82,15 @@ func (s *Swap) Check(view uint64, head GroupHead, now Epoch) Refusal {
 
 // CheckLane is the rest of the swap's condition, given the revisions of its group's lane and of the last swap of any group.
 func (s *Swap) CheckLane(lane, lastSwap int64) Refusal {
-	if lane > s.Lane || s.Reach != 0 && lastSwap >= s.Reach {
+	switch {
+	case s.HasCursors() && lane > s.Lane, s.Reach != 0 && lastSwap >= s.Reach:
 		return LaneMoved
 	}
 	return NotRefused
 }
+
+// HasCursors reports whether its records are of FormatLanes, and so depend on Lane.
+func (s *Swap) HasCursors() bool { return len(s.Versions) > 0 && s.Versions[0].Record.MadeIn != 0 }
 
 // TailAfter asks for a table with its records above a version.
 type TailAfter struct {

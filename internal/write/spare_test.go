@@ -22,7 +22,7 @@ func TestAnEntryIsNotSentIfTheStoreNoLongerHasOneOfItsObjects(t *testing.T) {
 				t.Fatal(key)
 			}
 		}
-		s := Service{config: Config{Store: bucket, AwaitStamps: true}}
+		s := Service{config: Config{Store: bucket}}
 		s.status.Store(&member.Status{View: member.View{Format: table.FormatGuarded}})
 		err := s.LeaveSpare(t.Context(), &table.Change{Kind: table.Update, Removal: &table.Removal{Marker: objects[2]}}, []table.Write{part(0), part(1)})
 		if missing < len(objects) && !errors.Is(err, table.ErrUnavailable) || missing == len(objects) && err != nil {

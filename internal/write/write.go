@@ -41,8 +41,6 @@ import (
 type Config struct {
 	Commit commit.Config // without Self
 	Upload upload.Config
-	// AwaitStamps is machine.Config's.
-	AwaitStamps bool
 
 	Catalog *catalog.Client
 	Store   store.Store
@@ -99,7 +97,7 @@ type Service struct {
 func New(ctx context.Context, c Config) *Service {
 	s := &Service{
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
-		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64(), AwaitStamps: c.AwaitStamps}),
+		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: formerCacheBytes}),
@@ -299,7 +297,7 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 // LeaveSpare stores the table.SpareKey that an entry needs, if any. It vouches for all of the entry's objects, so those are then looked for.
 func (s *Service) LeaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
 	objects := table.SparedObjects(c, parts)
-	if len(objects) == 0 || !s.config.AwaitStamps {
+	if len(objects) == 0 {
 		return nil
 	}
 	err := s.config.Store.Put(ctx, table.SpareKey(objects[0]), nil) // one entry has one
@@ -320,9 +318,6 @@ func (s *Service) LeaveSpare(ctx context.Context, c *table.Change, parts []table
 // AwaitStamp returns once the store has a stamp of all that the catalog has done so far. It comes before the acknowledgment
 // of a change that is no swap, and of one that is found to be made already, perhaps by an attempt that got no stamp.
 func (s *Service) AwaitStamp(ctx context.Context) error {
-	if !s.config.AwaitStamps {
-		return nil
-	}
 	// The request has had its turn at the catalog. Behind its client's other calls, a change that is made would be left unacknowledged.
 	ctx, cancel := context.WithTimeout(limit.WithRequest(ctx, limit.Client{}, nil), catalogWait)
 	defer cancel()
@@ -338,9 +333,6 @@ func (s *Service) AwaitStamp(ctx context.Context) error {
 
 // AwaitLog follows AwaitStamp if the change is a table's version, and returns once the version log has that table's versions up to the stamp.
 func (s *Service) AwaitLog(id table.ID) error {
-	if !s.config.AwaitStamps {
-		return nil
-	}
 	if _, err := s.await(&machine.Attempt{NeedsLog: true}); err != nil || s.awaitLog(id, catalogWait) != nil {
 		return errUnstamped
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
@@ -26,7 +27,7 @@ func TestAChangeEndsWhenTheServiceDoes(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	s := New(ctx, Config{
-		Commit: commit.Config{Mode: commit.Shared}, Catalog: unreachable, Mesh: mesh.New(mesh.Config{}),
+		Commit: commit.Config{Mode: commit.Shared}, Catalog: unreachable, Store: &store.Memory{}, Mesh: mesh.New(mesh.Config{}),
 		Look: func(context.Context) error { return nil }, Requests: func() uint64 { return 0 }, Share: func([]table.Copy) {},
 		Registerer: prometheus.NewRegistry(), Log: slog.Default(),
 	})

@@ -125,6 +125,8 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 		m.From = to.Self
 	case b == PartialSwap && m.Swap != nil:
 		m.Swap.Versions = m.Swap.Versions[1:]
+	case b == NoWaitForStamp:
+		m.LastSwap = 0
 	case b == ReorderedConvoy:
 		for _, c := range m.Relay.Convoys {
 			slices.Reverse(c.Entries)

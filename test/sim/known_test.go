@@ -51,10 +51,3 @@ func TestVeryStarvedNodesAreExpectedToEvictEachOther(t *testing.T) {
 		skipIfBroken(t, Expected, seed+1, cloud+"nodes 3; load 200; wait 3s; starve all 1s; wait 10s; expect evictions = 0")
 	}
 }
-
-// An acknowledgment waits for two PUTs in a row: the hedge of the pack, and then the stamp.
-func TestAHedgedWriteIsExpectedToTakeOver100ms(t *testing.T) {
-	for seed := range uint64(50) {
-		skipIfBroken(t, Expected, seed+1, written("trust-catalog/17-a-pack-hangs-and-is-hedged")(seed))
-	}
-}

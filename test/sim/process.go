@@ -130,15 +130,11 @@ func (w *world) host(name string) *host {
 func (w *world) start(h *host, name string) {
 	p := &process{world: w, host: h, id: w.rand.Uint64(), timerAt: upload.Never}
 	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)}
-	slack := uploads.SlowestGap()
-	if !w.TrustCatalog {
-		slack *= 2
-	}
-	p.account.gate = admission.NewGate(slack)
+	p.account.gate = admission.NewGate(2 * uploads.SlowestGap())
 	p.writes = machine.New(machine.Config{
 		Commit: commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
 		Upload: uploads,
-		Random: w.rand.Uint64(), AwaitStamps: !w.TrustCatalog && w.Bug != NoWaitForStamp,
+		Random: w.rand.Uint64(),
 	})
 	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name, Zone: h.zone, NewestFormat: table.NewestFormat()}, w.now)
 	h.process, h.destroyed = p, false

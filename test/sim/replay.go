@@ -108,7 +108,7 @@ func sameVersion(a, b *table.Record) bool {
 // checkAnswerOutlives follows the checks that an answer is true.
 func (w *world) checkAnswerOutlives(t *attempt, r commit.Result) {
 	switch {
-	case w.TrustCatalog || t.write.change.Kind != 0 || t.mayLandDespite(r.Outcome):
+	case t.write.change.Kind != 0 || t.mayLandDespite(r.Outcome):
 	case r.Outcome == commit.Landed:
 		w.checkOutlives(t.write.table, r.Version, table.Attempt{})
 	case r.Outcome == commit.Duplicate:

@@ -126,14 +126,9 @@ func TestRecoveryWithSlackCheckpoints(t *testing.T) {
 	}
 }
 
-func TestScripts(t *testing.T) { playScripts(t, "testdata", false) }
-
-// These demand what only a write that waits for one PUT can give.
-func TestScriptsWithATrustedCatalog(t *testing.T) { playScripts(t, "testdata/trust-catalog", true) }
-
-func playScripts(t *testing.T, folder string, trustCatalog bool) {
+func TestScripts(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob(folder + "/*.script")
+	paths, err := filepath.Glob("testdata/*.script")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no scripts: %v", err)
 	}
@@ -146,7 +141,6 @@ func playScripts(t *testing.T, folder string, trustCatalog bool) {
 			}
 			onEveryCore(max(*seeds/200, uint64(len(modes))), func(n uint64) {
 				o := options(*firstSeed + n)
-				o.TrustCatalog = trustCatalog
 				if _, err := Run(string(script), o); err != nil {
 					t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
 				}

@@ -37,7 +37,7 @@ func (p *process) putPack(e upload.Put, body []byte) *object {
 
 func (p *process) checkStamp(a *machine.Attempt) {
 	landed, kind := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate, a.Change.Kind
-	if p.TrustCatalog || !landed || kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable {
+	if !landed || kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable {
 		return
 	}
 	if swap := p.anchorOf(p.catalog.table(a.Table), a.Result.Version); swap > p.stamps.durable {

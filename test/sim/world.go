@@ -28,8 +28,6 @@ type Options struct {
 	// Slack keeps the model's checkpoints and its clients' retries as slow after the script as
 	// during it. The time for which they then hold up a write is not held against the cluster.
 	Slack bool
-	// TrustCatalog runs the nodes as --trust-catalog does: an acknowledgment waits for no stamp.
-	TrustCatalog bool
 	// Restarts has the store restart on a snapshot about once a second, until the script is over.
 	Restarts bool
 }

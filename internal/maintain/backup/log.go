@@ -129,7 +129,7 @@ func (l *logReader) add(log table.Log) {
 		case err != nil:
 		case !again:
 			l.records[at] = e.Record
-		case !bytes.Equal(other, e.Record): // The history has forked, as it can with --trust-catalog.
+		case !bytes.Equal(other, e.Record): // The history has forked, as it could with an earlier release's --trust-catalog.
 			l.records[at] = nil
 		}
 		l.mu.Unlock()

@@ -44,6 +44,7 @@ func (r *running) start() {
 	r.view, err = r.catalog.View(ctx)
 	must(r.t, err)
 	r.head, r.snap, r.origin, r.stop = loaded.Head, loaded.Tables[0], r.view.Issued+1, stop
+	r.snap.Changed = 0 // A restore starts the revisions anew.
 	for i := range r.nodes {
 		r.nodes[i] = versionlog.New(ctx, r.catalog, func(gap versionlog.Part) error {
 			name := fmt.Sprint(table.StampPrefix, table.Position{Epoch: gap.Epoch}, "-", rand.Uint64())

@@ -187,16 +187,27 @@ func unmarked(last catalog.LastSwap) []catalog.Landed {
 func AwaitDeletable(ctx context.Context, c SwapReader, keys []string) error {
 	for began := time.Now(); ; time.Sleep(retryPause) {
 		last, err := c.LastSwap(ctx)
-		if err != nil || !slices.ContainsFunc(unmarked(last), func(object catalog.Landed) bool {
+		needed := slices.ContainsFunc(unmarked(last), func(object catalog.Landed) bool {
 			epoch, _ := table.EpochOf(object.Key)
 			return epoch.ClosedAt(last.Epoch) || slices.Contains(keys, object.Key)
-		}) {
+		})
+		switch late := time.Since(began) > standIn; {
+		case err != nil, !needed && (late || !mayReopen(last, keys)):
 			return err
-		}
-		if time.Since(began) > standIn {
+		case late:
 			return errUnmarked
 		}
 	}
+}
+
+// mayReopen reports whether a catalog could go back to an epoch in which one of some packs was open, since no marker shows a later one.
+// A replay might then land that pack while it is being deleted.
+func mayReopen(last catalog.LastSwap, keys []string) bool {
+	marker, recorded := parseMarker(last.Marker)
+	return recorded && slices.ContainsFunc(keys, func(key string) bool {
+		epoch, _ := table.EpochOf(key)
+		return strings.HasPrefix(key, table.PackPrefix) && !epoch.ClosedAt(marker.Epoch)
+	})
 }
 
 var errUnmarked = errors.New("no rollback marker has followed the last swap")

@@ -63,6 +63,8 @@ type Config struct {
 	Scanner Scanner
 	// AwaitStamp, if set, must succeed between learning of versions and sending their rows. It is write.Service's.
 	AwaitStamp func(context.Context) error
+	// Stamped, if set, is write.Service's too. Foreseen versions whose anchor it covers need no other stamp.
+	Stamped func() int64
 	// Reads is the node's places for reads. A follower has one only while it reads by itself.
 	Reads      *limit.Limit
 	Registerer prometheus.Registerer // optional

@@ -89,6 +89,12 @@ func (h *Hub) awaitStamp() error {
 	return fmt.Errorf("%w: the table's last change cannot be noted in the store", table.ErrUnavailable)
 }
 
+// anchored reports whether the last of some versions, and so all of them, would outlive the catalog already.
+func (h *Hub) anchored(records []table.Record) bool {
+	anchor := records[len(records)-1].Anchor
+	return anchor != 0 && h.config.Stamped != nil && anchor <= h.config.Stamped()
+}
+
 func (h *Hub) listJobs() (jobs []*job, more bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -123,7 +129,7 @@ func (h *Hub) advanceTable(j *job) {
 	ctx := context.Background()
 	var in scan.Location
 	var err error
-	if !j.news.Incomplete {
+	if !j.news.Incomplete && !h.anchored(j.news.Records) {
 		err = j.stamped()
 	}
 	_ = h.advancing.Acquire(ctx, 1) // fails only if ctx ends

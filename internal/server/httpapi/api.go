@@ -97,6 +97,9 @@ type Cluster struct {
 
 // Config is what the handler stands on.
 type Config struct {
+	// Stamped, if set, is write.Service's.
+	Stamped func() int64
+
 	Writes  Writes
 	Account Account
 	Catalog Catalog
@@ -177,7 +180,7 @@ func newHandler(c Config) *handler {
 	}
 	h.followers = follow.New(follow.Config{
 		Catalog: c.Catalog, Scanner: c.Scanner, Reads: h.reads, Registerer: c.Registerer,
-		AwaitStamp: func(ctx context.Context) error { return c.Writes.AwaitStamp(ctx) },
+		AwaitStamp: func(ctx context.Context) error { return c.Writes.AwaitStamp(ctx) }, Stamped: c.Stamped,
 	})
 	h.gaveWay = metric.Counter(c.Registerer, "turntable_stalled_reads_total", "Reads that were broken off because their client had stopped reading while others waited.")
 	metric.Gauge(c.Registerer, "turntable_reads", "Places for reads that are taken.", h.reads.Held)

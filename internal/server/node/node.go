@@ -73,7 +73,6 @@ type Config struct {
 	TurnLength     time.Duration
 	Groups         int
 	PutBudget      float64
-	TrustCatalog   bool // never to be rolled back, so that acknowledgments need not wait for a stamp
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
 	ChangeSettings bool // make those two the cluster's, if it has others
@@ -242,10 +241,7 @@ func (n *Node) connect() (err error) {
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
 	}
-	slack := uploads.SlowestGap()
-	if !c.TrustCatalog { // a write waits for a second pack, which has its stamp
-		slack *= 2
-	}
+	slack := 2 * uploads.SlowestGap() // A write may wait for a second pack, which has its stamp.
 	n.account = admission.New(c.MaxBody, slack)
 	n.door = door.New(door.Config{TLS: c.TLS, Listener: n.account.Listener})
 	n.metrics = newMetrics(n)
@@ -289,18 +285,20 @@ func (n *Node) connect() (err error) {
 	objects, reader := n.packs.Over(bucket), n.packs.Over(store.Hedge(bucket))
 	n.archive = archive.New(reader)
 	n.guard = &rollback.Guard{
-		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Stamps: !c.TrustCatalog, Log: n.log,
+		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Stamps: true, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 		Migrate:  n.migrate, Archive: n.archive, Self: func() table.Incarnation { return n.writes.Status().Self },
-		MakeRoom: sync.OnceFunc(func() { n.background.Go(func() { n.catalog.WatchRoom(catalog.EvenIfHeld(n.ctx), c.CompactCatalog, n.log) }) }),
+		MakeRoom: sync.OnceFunc(func() {
+			n.background.Go(func() { n.catalog.WatchRoom(catalog.EvenIfHeld(n.ctx), c.CompactCatalog, n.log) })
+		}),
 	}
 	if n.guard.Stamps {
 		rollback.GuardRestarts(n.catalog, n.bucket)
 	}
 	n.writes = write.New(n.ctx, write.Config{
-		Commit: commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},
-		Upload: uploads, AwaitStamps: !c.TrustCatalog,
+		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},
+		Upload:  uploads,
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
@@ -321,11 +319,11 @@ func (n *Node) connect() (err error) {
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Marks: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
-		Narrower: scanner.Narrower, LookAgain: !c.TrustCatalog,
+		Narrower: scanner.Narrower, LookAgain: true,
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
-		SaveTails: !c.TrustCatalog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
+		SaveTails: true, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLostIndex = n.maintainer.LostIndex
@@ -353,14 +351,14 @@ func (n *Node) connect() (err error) {
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
-		Process: n.me.Process, Standing: n.writes.Status,
+		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped,
 	})
 	return nil
 }
 
 // beforeShowing keeps from readers what a rollback of the catalog could undo unnoticed.
 func (n *Node) beforeShowing(ctx context.Context, revision int64) error {
-	if n.config.TrustCatalog || revision <= n.writes.Stamped() {
+	if revision <= n.writes.Stamped() {
 		return nil
 	}
 	return n.guard.AwaitEvidence(ctx, revision, n.writes.AwaitStamp)

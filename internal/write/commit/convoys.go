@@ -187,13 +187,13 @@ func (d *draft) mayForesee(j *judge, c *convoy, cursor table.Cursor) bool {
 	// A quarter of the reach is left for the swaps that this node has yet to hear of.
 	recent := c.revision+table.ReplayReach(j.Groups)*3/4 > d.copies.revision
 	return c.cursor.Lane == d.copies.lane() && c.cursor.Follows(cursor) && c.count(riding) == c.size && recent &&
-		(cursor != j.cursor || j.headIsKept(c.entries[0].Epoch)) && !j.tailIsFull(j.MaxTail, j.foreseen+c.size)
+		(cursor != j.cursor || j.headIsKept()) && !j.tailIsFull(j.MaxTail, j.foreseen+c.size)
 }
 
-// headIsKept reports whether the store keeps a table's head, once that is logged, for as long as an epoch is open.
-// A table's first root, and a checkpoint's record that has outlived its epoch, are logged again only with the next version.
-func (t *tableCopy) headIsKept(e table.Epoch) bool {
-	return t.anchor != 0 && (t.kind != table.Checkpoint || t.madeIn >= e)
+// headIsKept reports whether the store keeps a table's head, once that is logged. A table's first root is logged only with its
+// first version. A checkpoint's record is kept while its epoch is open, which the swap then checks. See draft.swap.
+func (j *judge) headIsKept() bool {
+	return j.anchor != 0 && (j.kind != table.Checkpoint || !j.madeIn.ClosedAt(j.epoch+1))
 }
 
 // takeWhole puts a convoy's entries into the swap. If the judge admits them all, they get a version of their own.

@@ -106,7 +106,7 @@ func (m *Machine) answer(a *Attempt) {
 	refusedInLane := a.InLane && a.Result.Outcome != commit.Unknown && a.Result.Outcome != commit.Forgotten
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
 	switch anchor := min(cmp.Or(a.Result.Anchor, e.swap), e.swap); {
-	case !m.config.AwaitStamps || maintenance, !landed && !refusedInLane:
+	case maintenance, !landed && !refusedInLane:
 		m.emit(a)
 	case anchor <= e.confirmed.logged:
 		m.release(unstamped{Attempt: a, swap: anchor})

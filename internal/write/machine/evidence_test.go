@@ -13,7 +13,6 @@ import (
 // forwarded is incarnation 1, which has forwarded a change to its peer, the holder.
 func forwarded(kind table.Kind) *lone {
 	l := newLone()
-	l.config.AwaitStamps = true
 	l.step(statusOf(1, 1, 2))
 	l.step(claim(2, 1))
 	a := change()
@@ -93,9 +92,7 @@ func TestAnEarlierStampDoesNotCountAndTheNodeThenStoresItsOwn(t *testing.T) {
 
 func TestOnlyWhatAClientTakesForSavedWaitsForAStamp(t *testing.T) {
 	refused, maintenance := forwarded(table.Append), forwarded(table.Checkpoint)
-	trusting := forwarded(table.Append)
-	trusting.config.AwaitStamps = false
-	for l, outcome := range map[*lone]commit.Outcome{refused: commit.Stale, maintenance: commit.Landed, trusting: commit.Landed} {
+	for l, outcome := range map[*lone]commit.Outcome{refused: commit.Stale, maintenance: commit.Landed} {
 		l.hear(outcome)
 		check(t, len(l.answered) == 1 && l.lastRequest() == nil && len(logged[upload.Put](l)) == 0, "it waits, or costs a request")
 	}

@@ -45,7 +45,7 @@ type unawaited struct{}
 
 // describe numbers an attempt that may ride in a lane, and returns its description. For any other it returns nil.
 func (m *Machine) describe(a *Attempt) []byte {
-	allowed := m.config.AwaitStamps && m.config.Commit.Mode == commit.Shared && m.status.View.Format.Allows(table.FormatLanes)
+	allowed := m.config.Commit.Mode == commit.Shared && m.status.View.Format.Allows(table.FormatLanes)
 	if !allowed || a.Change.Kind != table.Append || len(a.Parts) > 0 || a.Inquiry || len(a.Rows) == 0 {
 		return nil
 	}

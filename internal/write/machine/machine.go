@@ -39,9 +39,6 @@ type Config struct {
 	Upload upload.Config
 	// Random starts the ids of its uploads, so that no answer to an earlier process is taken for its own.
 	Random uint64
-	// AwaitStamps makes acknowledgments wait for evidence in the store. See evidence.go.
-	// A node sets it unless it has --trust-catalog, which is explained in cmd/turntable/node.go.
-	AwaitStamps bool
 }
 
 // Machine is one process's writes.

@@ -1,0 +1,17 @@
+# Lanes: `unknown` after an uploader, and no `--trust-catalog`
+
+A replay may land any write that an uploader was told of ([r5-lanes](../r5-lanes.md)), so such a write is never `not_written`. Seeds, loads and deadlines are unchanged throughout.
+
+| test | it demanded | it demands now | why |
+| --- | --- | --- | --- |
+| test/sim: `bug-a-slow-upload-outlives-its-name`, `21-a-pack-has-its-uploaders-epoch`, `21-a-closed-epoch-stalls-no-other-table`, `14-gc-races-a-paused-uploader`, `14-gc-races-a-forwarded-write` | `not-written` in time, and so that the attempt never lands. | `given-up` in the same time. That is `not-written`, or `unknown` if the write had reached a lane. Either way the run fails if the attempt lands. | As above. |
+| test/sim: `24-a-write-is-refused-in-time-when-all-lose-the-store` | The only `unknown` answers are of writes that have landed. | Or of writes that have reached a lane. As before, each is then repeated and must land once. Each `not_written` is now checked against a replay too. | As above. |
+| test/sim: `08-forward-lost` | With the origin cut from the holder, the write waits, and lands within 1 s of the heal. | The same, with the uploader cut off too. `08-forward-lost-beside-a-relay` plays the old cut, and demands that the write lands at once. | The uploader's relay now lands it. |
+| test/sim: the rule `Stamped` | An acknowledged version's swap is stamped. | Its anchor's is, and the new rule `Outlives` demands that a replay gives the version again. | That is the change. |
+| test/sim: `17-a-pack-hangs-and-is-hedged` | The acknowledgment within 160 ms. | Within 100 ms, as it did before stamps. `TestAHedgedWriteIsExpectedToTakeOver100ms` is gone. | It holds in 200 of 200 seeds. |
+| test/sim: the bug `NoWaitForStamp` | It was planted by `--trust-catalog`. | Peers' messages lose the revision of their swap. | The flag is gone. |
+| test/sim: the counters `deleted` and `uploaded-again`, and the check of a swap's packs | They went by the pack that the origin heard of. | Also by any durable pack whose index has the write. | A holder may hear of a pack first. |
+
+These went with `--trust-catalog`: `TestSeedsWithATrustedCatalog`, `TestScriptsWithATrustedCatalog`, and one case of `TestOnlyWhatAClientTakesForSavedWaitsForAStamp`.
+
+Checked: not yet
