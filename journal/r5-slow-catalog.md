@@ -18,6 +18,9 @@ etcd's leader syncs in the loop that also sends commits and answers reads, and i
 The leader goes by the third slowest of its last eight syncs, and an heir by the second slowest, 300 ms later. So a hiccup moves no leader, and nor does a disk that all members share.
 The time travels in the standing that members already ask each other for. A member of an earlier release leaves it out, and is no heir.
 
+The first form handed over 18 times in four minutes, among three members on one disk that were short of CPU. The leader's busy scheduler made its syncs seem
+30 to 390 ms long, and that followed the role. Now the wait for the scheduler is taken off, the margin is 50 ms and not 25, and for a minute a former leader counts as no quicker than it was.
+
 Six nodes, 300 writes a second, one run each, on 32 cores with a load average above 100:
 
 | sync | longest wait | p50 and p99 from 5 s on | before the fault | evictions |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +19,9 @@ import (
 const (
 	syncEvery = 100 * time.Millisecond
 	// A disk is clearly slower than another if a sync takes twice as long and syncMargin more.
-	syncMargin = 25 * time.Millisecond
+	syncMargin = 50 * time.Millisecond
+	// Slowness may come with the role. So a member that has handed over counts as no quicker than it was, for so long.
+	slownessKept = time.Minute
 	// A leader takes no writes while it hands over, so it rests between attempts. The rest doubles while they fail.
 	handOverRest, longestHandOverRest = 2 * time.Second, time.Minute
 )
@@ -50,6 +53,26 @@ type diskTimer struct {
 	mu    sync.Mutex
 	done  syncTimes
 	began time.Time // the sync under way, or zero
+
+	asLeader   time.Duration // what a sync took when the member last handed over
+	handedOver time.Time
+}
+
+func (d *diskTimer) noteHandOver(took time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.asLeader, d.handedOver = took, time.Now()
+}
+
+// asHeir is what a sync would take at most if this member led, or 0 if that is unknown.
+func (d *diskTimer) asHeir() time.Duration {
+	took := d.times().atMost()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if took > 0 && time.Since(d.handedOver) < slownessKept {
+		return max(took, d.asLeader)
+	}
+	return took
 }
 
 // times counts a sync under way once it is late, since it may never end.
@@ -67,9 +90,13 @@ func (d *diskTimer) measure(sync func() error) {
 	d.began = time.Now()
 	d.mu.Unlock()
 	err := sync()
+	// A goroutine that comes back from the kernel waits for its turn, and a busy leader's waits longest. That is no fault of the disk.
+	ended := time.Now()
+	runtime.Gosched()
+	queued := time.Since(ended)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.done, d.began = d.done.with(time.Since(d.began)), time.Time{}
+	d.done, d.began = d.done.with(max(ended.Sub(d.began)-2*queued, time.Microsecond)), time.Time{}
 	if err != nil {
 		d.done = syncTimes{} // A disk that fails quickly is no heir.
 	}
@@ -136,6 +163,7 @@ func (m *Member) handOver(ctx context.Context, own time.Duration, heir *standing
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	server := m.etcd.Server
+	m.syncs.noteHandOver(own)
 	err := server.MoveLeader(ctx, uint64(server.MemberID()), heir.ID)
 	m.cfg.Log.Warn("this member's disk is slow, so it hands the catalog's leadership over", "sync", own, "heirs_sync", heir.Sync, "error", err)
 }

@@ -3,6 +3,7 @@ package etcd
 import (
 	"io"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -55,4 +56,20 @@ func TestTheHeirIsTheQuickestMemberThatCanLead(t *testing.T) {
 	if heir := chooseHeir(time.Second, 9, others[2:]); heir != nil {
 		t.Errorf("the heir is %d", heir.ID)
 	}
+}
+
+func TestLeadershipDoesNotGoRoundWithItsOwnLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		former := diskTimer{done: after()}
+		former.noteHandOver(100 * time.Millisecond)
+		inherits := func(own time.Duration) bool {
+			return chooseHeir(own, 0, []*standing{{Serving: true, Led: true, Sync: former.asHeir()}}) != nil
+		}
+		if inherits(150*time.Millisecond) || !inherits(500*time.Millisecond) {
+			t.Error("a former leader is not judged by its time as leader")
+		}
+		if time.Sleep(time.Minute); !inherits(150 * time.Millisecond) {
+			t.Error("it is judged so for good")
+		}
+	})
 }

@@ -220,7 +220,7 @@ func (m *Member) currentStanding() (s standing, err error) {
 		}
 		s.Asked = m.disk.seal() == filled
 		s.Leads = m.etcd.Server.Leader() == m.etcd.Server.MemberID()
-		s.Applied, s.Sync = m.etcd.Server.AppliedIndex(), m.syncs.times().atMost()
+		s.Applied, s.Sync = m.etcd.Server.AppliedIndex(), m.syncs.asHeir()
 		// A learner never calls an election, and so never finds that its leader has gone.
 		if s.Led = !s.Copying && m.etcd.Server.Lead() != 0; !s.Led {
 			var l raftLog
