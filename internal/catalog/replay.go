@@ -76,7 +76,7 @@ func (c *Client) Recovery(ctx context.Context, since Standing) (r Recovery, _ er
 	if err != nil {
 		return r, err
 	}
-	r = Recovery{Moved: !resp.Succeeded, Claim: decodeClaim(valueOf(resp, 0)), Progress: max(lastChange(resp, 1), lastChange(resp, 2))}
+	r = Recovery{Moved: !resp.Succeeded, Claim: decodeClaim(valueOf(resp, 0)), Progress: max(lastChange(resp, 0), lastChange(resp, 1), lastChange(resp, 2))}
 	for _, kv := range found(resp, 3) {
 		r.Acknowledged = append(r.Acknowledged, table.Incarnation(numberAtEnd(kv.Key)))
 	}

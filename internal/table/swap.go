@@ -89,6 +89,16 @@ func (s *Swap) CheckLane(lane, lastSwap int64) Refusal {
 	return NotRefused
 }
 
+// Foreseen counts its foreseen versions.
+func (s *Swap) Foreseen() (n int) {
+	for _, v := range s.Versions {
+		if v.Record.Anchor != 0 {
+			n++
+		}
+	}
+	return n
+}
+
 // HasCursors reports whether its records are of FormatLanes, and so depend on Lane.
 func (s *Swap) HasCursors() bool { return len(s.Versions) > 0 && s.Versions[0].Record.MadeIn != 0 }
 

@@ -21,7 +21,7 @@ type metrics struct {
 	log                 *slog.Logger
 	ofBudget, ofRejects rate.Sometimes
 
-	rejects                       prometheus.Counter
+	rejects, foreseen             prometheus.Counter
 	writes, duplicates, rows      prometheus.Counter
 	swaps, versions, unknownSwaps prometheus.Counter
 	packs, delegated, overBudget  prometheus.Counter
@@ -41,6 +41,7 @@ func newMetrics(s *Service) *metrics {
 		rows:         metric.Counter(r, "turntable_rows_total", "Rows in the writes that landed through this node."),
 		swaps:        metric.Counter(r, "turntable_swaps_total", "Swaps that this node landed. One may make a version of many tables."),
 		versions:     metric.Counter(r, "turntable_versions_total", "Versions that this node made."),
+		foreseen:     metric.Counter(r, "turntable_foreseen_versions_total", "Those of this node's versions that needed no stamp. The writes of the others wait for the store twice."),
 		unknownSwaps: metric.Counter(r, "turntable_unanswered_swaps_total", "Swaps that got no answer, and were sent again."),
 		packs:        metric.Counter(r, "turntable_packs_total", "Packs that this node sent to the store."),
 		delegated:    metric.Counter(r, "turntable_delegated_uploads_total", "Writes of this node whose rows another node uploaded."),
@@ -105,6 +106,7 @@ func (m *metrics) swapped(s *table.Swap, refusal table.Refusal, err error, began
 	default:
 		m.swaps.Inc()
 		m.versions.Add(float64(len(s.Versions)))
+		m.foreseen.Add(float64(s.Foreseen()))
 		m.swap.Observe(time.Since(began).Seconds())
 	}
 }

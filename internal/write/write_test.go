@@ -26,8 +26,12 @@ func TestAChangeEndsWhenTheServiceDoes(t *testing.T) {
 	defer unreachable.Close()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
+	bucket := &store.Memory{}
+	if err := bucket.Put(ctx, "m", nil); err != nil {
+		t.Fatal(err)
+	}
 	s := New(ctx, Config{
-		Commit: commit.Config{Mode: commit.Shared}, Catalog: unreachable, Store: &store.Memory{}, Mesh: mesh.New(mesh.Config{}),
+		Commit: commit.Config{Mode: commit.Shared}, Catalog: unreachable, Store: bucket, Mesh: mesh.New(mesh.Config{}),
 		Look: func(context.Context) error { return nil }, Requests: func() uint64 { return 0 }, Share: func([]table.Copy) {},
 		Registerer: prometheus.NewRegistry(), Log: slog.Default(),
 	})

@@ -75,7 +75,10 @@ type Guard struct {
 	Log    *slog.Logger
 
 	cluster string
-	noted   atomic.Pointer[table.History] // see NoteHistory
+	// So many replays in a row have been found to stop, the last at that catalog.Recovery.Progress. Only one comparison runs at a time.
+	stoppedReplays int
+	stoppedAt      int64
+	noted          atomic.Pointer[table.History] // see NoteHistory
 
 	mu       sync.Mutex
 	required Marker    // the last that is known to have been recorded
@@ -366,6 +369,7 @@ func (g *Guard) settleDoubt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.acknowledge(ctx, standing.Claim) // which must not wait for the store
 	_, state, err := g.compare(ctx, table.Position{})
 	if err != nil {
 		return err

@@ -28,9 +28,10 @@ import (
 // which refuses all other work until the replay has ended. Members that do not acknowledge are fenced. Any node takes over a replay that has stopped.
 
 const (
-	// A member meets the claim with its next heartbeat, and has ackPatience to acknowledge it.
-	ackPatience = time.Second
+	// A member meets the claim with its next heartbeat, and has ackPatience to acknowledge it, and the time of ackWrites writes to the catalog.
+	ackPatience, ackWrites = time.Second, 6
 	// replayPatience is how long a replay may make no progress before another node takes it over.
+	// It doubles each time that it runs out, so that on a slow catalog some replay ends.
 	replayPatience = ackPatience + 1500*time.Millisecond
 	replayPoll     = 25 * time.Millisecond
 	tablesAtOnce   = 16
@@ -60,7 +61,7 @@ func (g *Guard) recover(ctx context.Context, before catalog.Standing) error {
 	var planned chan plan
 	for {
 		// On a busy cluster this returns at once, and when all nodes start together it spares all but one the rest of their reads.
-		if done, err := g.awaitOthers(ctx, before, planned != nil); done || err != nil {
+		if done, err := g.awaitOthers(ctx, before); done || err != nil {
 			return err
 		}
 		if planned == nil {
@@ -81,26 +82,39 @@ func (g *Guard) recover(ctx context.Context, before catalog.Standing) error {
 }
 
 // awaitOthers reports whether the catalog has moved and no replay is under way, so that nothing is left to do. It waits for a
-// replay that makes progress. One that has stopped, and is the same as before, it leaves to the caller. stopped says that this is known.
-func (g *Guard) awaitOthers(ctx context.Context, before catalog.Standing, stopped bool) (done bool, _ error) {
+// replay that makes progress. One that has stopped, and is the same as before, it leaves to the caller.
+func (g *Guard) awaitOthers(ctx context.Context, before catalog.Standing) (done bool, _ error) {
 	var progress int64
 	for since := time.Now(); ; time.Sleep(replayPoll) {
 		now, err := g.Catalog.Recovery(ctx, before)
-		if err != nil || now.Claim.By == 0 || stopped && !now.Moved {
-			return now.Moved, err
+		switch {
+		case err != nil:
+			return false, err
+		case now.Claim.By == 0:
+			g.stoppedReplays = 0
+			return now.Moved, nil
+		case now.Progress == g.stoppedAt && !now.Moved:
+			return false, nil
 		}
-		if self := g.self(); self != 0 && !slices.Contains(now.Acknowledged, self) {
-			_ = g.Catalog.AcknowledgeReplay(ctx, now.Claim, self) // The next round makes up for it.
+		if !slices.Contains(now.Acknowledged, g.self()) {
+			g.acknowledge(ctx, now.Claim)
 		}
 		switch {
 		case now.Progress != progress:
 			progress, since = now.Progress, time.Now()
-		case time.Since(since) < replayPatience:
-		case now.Moved:
-			return false, errOvertaken // and has stopped, so the comparison starts again
-		default:
+		case time.Since(since) >= replayPatience<<g.stoppedReplays:
+			if g.stoppedReplays, g.stoppedAt = g.stoppedReplays+1, progress; now.Moved {
+				return false, errOvertaken // and has stopped, so the comparison starts again
+			}
 			return false, nil
 		}
+	}
+}
+
+// acknowledge ignores a failure, which the next round makes up for.
+func (g *Guard) acknowledge(ctx context.Context, claim catalog.ReplayClaim) {
+	if self := g.self(); self != 0 && claim.By != 0 {
+		_ = g.Catalog.AcknowledgeReplay(ctx, claim, self)
 	}
 }
 
@@ -219,11 +233,15 @@ func (g *Guard) unfinished(err error) error {
 
 // awaitTurns takes the claim's incarnation, and returns a view in which every member has acknowledged it.
 func (g *Guard) awaitTurns(ctx context.Context, before catalog.Standing, claim catalog.ReplayClaim, view member.View) (member.View, error) {
-	view = view.Issuing()
+	view, sent := view.Issuing(), time.Now()
 	if issued, err := g.Catalog.ProposeForReplay(ctx, claim, view); !issued {
 		return view, cmp.Or(err, errOvertaken)
 	}
-	for began := time.Now(); ; time.Sleep(replayPoll) {
+	patience := ackPatience
+	if g.self() == 0 { // A starting node has waited for the members' marker already, and they have made none.
+		patience /= 4
+	}
+	for end := time.Now().Add(patience + ackWrites*time.Since(sent)); ; time.Sleep(replayPoll) {
 		now, err := g.Catalog.Recovery(ctx, before)
 		if err != nil || now.Claim != claim {
 			return view, cmp.Or(err, errOvertaken)
@@ -232,8 +250,7 @@ func (g *Guard) awaitTurns(ctx context.Context, before catalog.Standing, claim c
 		if len(silent) == 0 {
 			return view, nil
 		}
-		// A starting node has waited for the members' marker already, and they have not made one.
-		if time.Since(began) < ackPatience && (g.self() != 0 || time.Since(began) < ackPatience/4) {
+		if time.Now().Before(end) {
 			continue
 		}
 		next := view.WithoutSilent(silent, g.Address)

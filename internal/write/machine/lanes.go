@@ -3,7 +3,6 @@ package machine
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -149,7 +148,7 @@ func (m *Machine) usesLanes() bool {
 
 // onOwnSwap counts a swap that has landed, if no answer is going to wait for its stamp.
 func (m *Machine) onOwnSwap(e commit.Swapped) {
-	if !e.Unknown && e.Refusal == table.NotRefused && slices.ContainsFunc(e.Swap.Versions, func(v table.Version) bool { return v.Record.Anchor != 0 }) {
+	if !e.Unknown && e.Refusal == table.NotRefused && e.Swap.Foreseen() > 0 {
 		m.lanes.swaps, m.lanes.since = m.lanes.swaps+1, cmp.Or(m.lanes.since, m.now.Monotonic)
 	}
 }
