@@ -116,6 +116,7 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 	if changes {
 		r.checked = new(string)
 	}
+	turnedDown := r.method == http.MethodPut && ctx.Value(patientKey{}) == nil // by every attempt so far
 	tries := &attempts{S3: s, request: r, payloadHash: hex.EncodeToString(sum[:])}
 	for attempt := 1; ; attempt++ {
 		fallenBack := s.fallenBack.Load()
@@ -130,6 +131,7 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 			return body, nil
 		}
 		again := true
+		turnedDown = turnedDown && isTurnedDown(err)
 		if refused, ok := errors.AsType[*refusal](err); ok && changes && strings.HasPrefix(*r.checked, Restarted) {
 			if old := s.restarts.follow(ctx, *r.checked); old != nil {
 				again, err = false, old
@@ -155,7 +157,10 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 		if ctx.Err() != nil {
 			err = ctx.Err()
 		}
-		return nil, fmt.Errorf("%s %s/%s: %w", r.method, s.bucket, r.key, err)
+		if err = fmt.Errorf("%s %s/%s: %w", r.method, s.bucket, r.key, err); turnedDown {
+			err = notStored{err}
+		}
+		return nil, err
 	}
 }
 

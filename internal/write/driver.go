@@ -175,7 +175,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 	if err != nil {
 		key = ""
 	}
-	s.post(upload.Stored{Pack: p.Pack, Object: key})
+	s.post(upload.Stored{Pack: p.Pack, Object: key, Never: store.IsNotStored(err)})
 }
 
 func (s *Service) storePack(epoch table.Epoch, writes [][]byte, log versionlog.Part) (key string, _ error) {

@@ -61,6 +61,7 @@ const (
 	ReorderedConvoy Bug = "a holder lands a convoy's writes in another order"
 	HoldersTime     Bug = "a foreseen version has its holder's time"
 	GloomyLane      Bug = "a write that has reached a lane is called not written"
+	GloomyPut       Bug = "a PUT that failed is taken to have stored nothing"
 	HastyRefusal    Bug = "a write that has reached a lane is refused before the store shows why"
 )
 

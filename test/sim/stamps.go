@@ -27,9 +27,10 @@ func (p *process) putPack(e upload.Put, body []byte) *object {
 	if e.Stamp > p.stamps.revision {
 		p.violate(Stamped, "%s stamps a pack with %d, and the catalog is at %d", p.host.name, e.Stamp, p.stamps.revision)
 	}
-	o := p.store.putStamped(p, e.Epoch, e.Stamp, body, func(key string) {
+	var o *object
+	o = p.store.putStamped(p, e.Epoch, e.Stamp, body, func(key string) {
 		p.stamps.durable = max(p.stamps.durable, table.StampOf(key))
-		p.step(upload.Stored{Pack: e.Pack, Object: key})
+		p.step(upload.Stored{Pack: e.Pack, Object: key, Never: p.isTurnedDown(o, key)})
 	})
 	p.noteConvoys(o)
 	return o
@@ -43,4 +44,9 @@ func (p *process) checkStamp(a *machine.Attempt) {
 	if swap := p.anchorOf(p.catalog.table(a.Table), a.Result.Version); swap > p.stamps.durable {
 		p.violate(Stamped, "%s acknowledges the swap at %d, and the store knows only of %d", p.host.name, swap, p.stamps.durable)
 	}
+}
+
+// isTurnedDown says of half the PUTs which have failed and stored nothing that their nodes know so.
+func (p *process) isTurnedDown(o *object, key string) bool {
+	return key == "" && p.store.packs == nil && len(o.bytes)%2 == 0 && (!o.durable || p.Bug == GloomyPut)
 }

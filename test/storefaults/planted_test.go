@@ -54,9 +54,9 @@ func (b *backstage) neighbour(of table.ID) string {
 // swap commits versions, while the nodes are stopped.
 func (b *backstage) swap(versions []table.Version) {
 	ctx, group := b.t.Context(), versions[0].Table.Group(table.DefaultGroups)
-	parent := must(b.catalog.Load(ctx, group, nil, false)).Head
+	loaded := must(b.catalog.Load(ctx, group, nil, false))
 	s := &table.Swap{
-		Group: group, View: must(b.catalog.View(ctx)).ID, Parent: parent, Ticket: parent.Ticket,
+		Group: group, View: must(b.catalog.View(ctx)).ID, Parent: loaded.Head, Ticket: loaded.Head.Ticket, Lane: loaded.Lane,
 		Versions: versions, Oldest: b.read("notes", catalog.NoTail).Epoch,
 	}
 	if refusal, _, err := b.catalog.Swap(ctx, s); err != nil || refusal != table.NotRefused {

@@ -52,8 +52,12 @@ type UploadMessage struct {
 	// In an answer: relayed[i] says that ids[i] is in a convoy.
 	Relayed []bool `protobuf:"varint,17,rep,packed,name=relayed,proto3" json:"relayed,omitempty"`
 	// A stamp without gaps that the uploader has confirmed in history, after the restore in the epoch restored_in.
-	Confirmed     int64  `protobuf:"varint,18,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	RestoredIn    uint64 `protobuf:"varint,19,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
+	Confirmed  int64  `protobuf:"varint,18,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	RestoredIn uint64 `protobuf:"varint,19,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
+	// In an answer: left_out[i] says that ids[i] is in no convoy that is, or may become, durable.
+	LeftOut []bool `protobuf:"varint,20,rep,packed,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// In a request: the last incarnation that its origin knew of.
+	Issued        uint64 `protobuf:"varint,21,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +214,20 @@ func (x *UploadMessage) GetConfirmed() int64 {
 func (x *UploadMessage) GetRestoredIn() uint64 {
 	if x != nil {
 		return x.RestoredIn
+	}
+	return 0
+}
+
+func (x *UploadMessage) GetLeftOut() []bool {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+func (x *UploadMessage) GetIssued() uint64 {
+	if x != nil {
+		return x.Issued
 	}
 	return 0
 }
@@ -1001,7 +1019,7 @@ var File_write_proto protoreflect.FileDescriptor
 
 const file_write_proto_rawDesc = "" +
 	"\n" +
-	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\x84\x04\n" +
+	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xb7\x04\n" +
 	"\rUploadMessage\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
@@ -1023,7 +1041,9 @@ const file_write_proto_rawDesc = "" +
 	"\arelayed\x18\x11 \x03(\bR\arelayed\x12\x1c\n" +
 	"\tconfirmed\x18\x12 \x01(\x03R\tconfirmed\x12\x1f\n" +
 	"\vrestored_in\x18\x13 \x01(\x04R\n" +
-	"restoredInJ\x04\b\x04\x10\x05\"\xda\f\n" +
+	"restoredIn\x12\x19\n" +
+	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
+	"\x06issued\x18\x15 \x01(\x04R\x06issuedJ\x04\b\x04\x10\x05\"\xda\f\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +

@@ -113,7 +113,7 @@ func (r *routed) Put(ctx context.Context, key string, body []byte) error {
 			}
 			return nil, err
 		})
-	return err
+	return errors.Join(err) // which is never store.IsNotStored, since another store may have taken it
 }
 
 func (r *routed) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {

@@ -65,6 +65,7 @@ func doubt(reason error) error {
 func (m *Machine) vouch(msg *upload.Message) {
 	if s := m.current; len(msg.Descriptions) > 0 && s != nil {
 		msg.Origin, msg.History, msg.JoinStamped = uint64(s.Self), m.History().Proto(), s.joinStamped(&m.evidence)
+		msg.Issued = uint64(s.view.Issued)
 	} else if len(msg.Relayed) > 0 {
 		msg.Confirmed, msg.History, msg.RestoredIn = m.evidence.confirmed.whole, m.History().Proto(), uint64(m.status.View.Issued.RestoredIn())
 	}
@@ -74,18 +75,19 @@ func (s *Session) joinStamped(e *evidence) bool {
 	return s.firstSwap != 0 && s.firstSwap <= e.confirmed.stored
 }
 
-// believe takes what vouch has added to a member's message, and reports whether its writes may ride in a lane.
-func (m *Machine) believe(e upload.Received) (mayRide bool) {
+// believe takes what vouch has added to a member's message, and returns the flags of upload.Received.
+func (m *Machine) believe(e upload.Received) (forSelf, mayRide bool) {
 	msg := e.Message
 	if table.HistoryFromProto(msg.History) != m.History() {
-		return false
+		return false, false
 	}
 	if n := msg.Confirmed; n > m.evidence.confirmed.whole && table.Epoch(msg.RestoredIn) == m.status.View.Issued.RestoredIn() {
 		m.onEvident(stamps{n, n, n})
 	}
 	origin := table.Incarnation(msg.Origin)
 	_, isMember := m.status.View.Find(origin)
-	return isMember && (msg.JoinStamped || origin <= m.lanes.vouched)
+	forSelf = isMember && m.status.Self != 0 && m.status.Self <= table.Incarnation(msg.Issued)
+	return forSelf, msg.JoinStamped || origin <= m.lanes.vouched
 }
 
 // openLanes asks for the lane of each group that this node leads and has none for.

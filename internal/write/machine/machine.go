@@ -95,7 +95,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.submit(e)
 	case upload.Received:
 		m.takeStamp(e.Message)
-		e.MayRide = m.believe(e)
+		e.ForSelf, e.MayRide = m.believe(e)
 		m.stepUploads(e)
 	case commit.Wake:
 		m.stepUploads(upload.Wake{})

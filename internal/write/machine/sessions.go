@@ -41,6 +41,10 @@ func (m *Machine) Session(self table.Incarnation) *Session {
 
 func (m *Machine) onStatus(status member.Status) {
 	m.status = status
+	m.uploads.Forget(func(origin table.Incarnation) bool {
+		_, isMember := status.View.Find(origin)
+		return !isMember && origin <= status.View.Issued
+	})
 	view := commit.ViewChanged{ID: status.View.ID, Members: status.View.Incarnations(), Zones: placement.ZonesOf(&status.View), Format: status.View.Format}
 	if old := m.current; old != nil && old.Self != status.Self {
 		m.current, m.fenced = nil, append(m.fenced, old)

@@ -286,7 +286,7 @@ func (c *cluster) putPack(n *node, p Put) {
 			n.troubled = true
 			c.probe(n)
 		}
-		c.step(n, Stored{p.Pack, key})
+		c.step(n, Stored{Pack: p.Pack, Object: key})
 	})
 }
 

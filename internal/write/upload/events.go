@@ -28,12 +28,14 @@ type (
 	Received struct {
 		From    string
 		Message *Message
-		MayRide bool // its described writes may go into convoys
+		// ForSelf says that a request was sent to this incarnation, and MayRide that its described writes may go into convoys.
+		ForSelf, MayRide bool
 	}
 	// Stored answers Put. Object is the pack's key, or "" if it could not be stored.
 	Stored struct {
 		Pack   uint64
 		Object string
+		Never  bool // it has failed, and is certain not to appear in the store
 	}
 	// MembersChanged brings the peer addresses of the view's members, the fittest first.
 	MembersChanged struct{ Addresses []string }
@@ -81,7 +83,7 @@ type Result struct {
 	ID     uint64
 	Object string
 	Offset int64
-	// Described says that an uploader was given its description, and Relayed that it is in a convoy in Object.
+	// Described says that an uploader was given its description, and has not said that it left it out. Relayed says that it is in a convoy in Object.
 	Described, Relayed bool
 }
 
@@ -112,7 +114,7 @@ func Receive(from string, m *Message) (Received, error) {
 	request := len(m.Rows) == len(m.Ids)
 	answer := len(m.Rows) == 0 && (m.Refused || m.Object != "" && len(m.Offsets) == len(m.Ids))
 	fits := func(n int) bool { return n == 0 || n == len(m.Ids) }
-	if !request && !answer || !fits(len(m.Relayed)) || !fits(len(m.Tables)) || len(m.Descriptions) != len(m.Tables) {
+	if !request && !answer || !fits(len(m.Relayed)) || !fits(len(m.LeftOut)) || !fits(len(m.Tables)) || len(m.Descriptions) != len(m.Tables) {
 		return Received{}, table.ErrMalformed
 	}
 	return Received{From: from, Message: m}, nil

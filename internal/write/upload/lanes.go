@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -31,8 +33,43 @@ func (m *Machine) SetLane(g table.Group, id table.Lane) {
 	m.lanes[g] = lane{id, map[table.ID]uint64{}}
 }
 
+// Forget lets go of what is known of the origins whose requests are never again ForSelf.
+func (m *Machine) Forget(gone func(table.Incarnation) bool) {
+	maps.DeleteFunc(m.described, func(_ string, d described) bool { return gone(table.Incarnation(d.origin)) })
+}
+
 // SetWall sets the time, in Unix microseconds, that convoys get from now on.
 func (m *Machine) SetWall(wall int64) { m.wall = wall }
+
+// described is the last write that an origin has described to this node.
+type described struct{ origin, id uint64 }
+
+// isFirst reports whether a request is certain to be no copy of an earlier one. Only then may its writes ride, so
+// an origin that is told that a write was left out knows that no other copy has put it into a convoy.
+func (m *Machine) isFirst(from string, msg *Message) bool {
+	first, last := true, m.described[from]
+	for i, description := range msg.Descriptions {
+		if next := (described{msg.Origin, msg.Ids[i]}); len(description) == 0 {
+			continue
+		} else if cmp.Or(cmp.Compare(next.origin, last.origin), cmp.Compare(next.id, last.id)) > 0 {
+			last, m.described[from] = next, next
+		} else {
+			first = false
+		}
+	}
+	return first && len(msg.Descriptions) > 0
+}
+
+// noteFate adds to an answer what has become of its last write's description.
+func noteFate(a *Message, w *request, b *block) {
+	mark := func(list *[]bool, is bool) {
+		if is || len(*list) > 0 {
+			*list = append(padded(*list, len(a.Ids)-1), is)
+		}
+	}
+	mark(&a.Relayed, w.riding)
+	mark(&a.LeftOut, w.first && (!w.riding || b.perhaps == 0))
+}
 
 // formConvoys numbers the described writes of a block that is about to go into its first pack.
 func (m *Machine) formConvoys(b *block) {

@@ -63,6 +63,7 @@ type Machine struct {
 	stored       time.Duration // when either last stored a pack
 	lastPack     uint64
 	budget       budget
+	described    map[string]described // by address
 	lanes        [table.MaxGroups]lane
 
 	now     time.Duration
@@ -76,7 +77,7 @@ func New(c Config) *Machine {
 	c.RequestsPerPack, c.Copies = cmp.Or(c.RequestsPerPack, 1), cmp.Or(c.Copies, defaultCopies)
 	c.Gap, c.MinLate = cmp.Or(c.Gap, defaultGap), cmp.Or(c.MinLate, defaultMinLate)
 	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
-	m := &Machine{Config: c, rank: -1}
+	m := &Machine{Config: c, rank: -1, described: map[string]described{}}
 	m.origin = origin{m: m, byID: map[uint64]*write{}, peers: peers{}, sweepAt: Never}
 	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: copyRate}
 	m.bulk = uploader{m: m, copies: 1, maxFlying: batchBytes, sharers: maxStretch, window: minPacks}
@@ -92,7 +93,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case Submit:
 		m.origin.submit(e)
 	case Received:
-		m.receive(e.From, e.Message, e.MayRide)
+		m.receive(e)
 	case Stored:
 		assert(m.shared.onStored(e) || m.bulk.onStored(e), "only a pack in flight ends")
 	case MembersChanged:
@@ -127,8 +128,8 @@ func (m *Machine) gone(address string) bool {
 	return address != m.Self && !slices.Contains(m.members, address)
 }
 
-func (m *Machine) receive(from string, msg *Message, mayRide bool) {
-	switch {
+func (m *Machine) receive(e Received) {
+	switch from, msg := e.From, e.Message; {
 	case len(msg.Ids) == 0:
 		m.budget.charge(from, msg.Requests)
 	case len(msg.Rows) == 0:
@@ -136,13 +137,14 @@ func (m *Machine) receive(from string, msg *Message, mayRide bool) {
 	default:
 		// A peer with another view may have split further than this one's has room for.
 		m.shared.sharers = 1 << min(int(msg.Splits), m.origin.mostSplits())
-		m.shared.take(from, msg, mayRide)
+		first := m.isFirst(from, msg) && e.ForSelf
+		m.shared.take(from, msg, first, first && e.MayRide)
 	}
 }
 
 func (m *Machine) send(to string, msg *Message) {
 	if to == m.Self {
-		m.receive(to, msg, true)
+		m.receive(Received{to, msg, true, true})
 	} else {
 		m.emit(Send{To: to, Message: msg})
 	}

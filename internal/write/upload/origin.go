@@ -224,7 +224,7 @@ func (o *origin) ask(w *write, requests *outbox) {
 	}
 	o.sweepAt = min(o.sweepAt, w.due)
 	if w.bulk {
-		m.bulk.take(to, &Message{Ids: []uint64{w.id}, Rows: [][]byte{w.rows}}, false)
+		m.bulk.take(to, &Message{Ids: []uint64{w.id}, Rows: [][]byte{w.rows}}, false, false)
 		return
 	}
 	o.peers.asked(to, m.now)
@@ -252,6 +252,9 @@ func (o *origin) onAnswer(from string, msg *Message) {
 	}
 	for i, id := range msg.Ids {
 		w := o.byID[id]
+		if w != nil && len(msg.LeftOut) > 0 && msg.LeftOut[i] && w.find(from) == 0 {
+			w.described = false
+		}
 		switch {
 		case w == nil || w.find(from) < 0:
 		case msg.Refused:

@@ -57,6 +57,7 @@ type block struct {
 	// It has been put in copies packs, of which flying are in flight, and is to go in early
 	// more without waiting to be late.
 	copies, flying, early int
+	perhaps               int           // how many of them the store may have
 	began, sent           time.Duration // when its first write came, and it was last put in a pack
 	settled               bool          // its origins have been told that it is durable, or has failed
 }
@@ -73,6 +74,7 @@ type request struct {
 	table           table.ID
 	description     []byte
 	mayRide, riding bool
+	first           bool // see isFirst
 }
 
 type pack struct {
@@ -85,10 +87,10 @@ type pack struct {
 
 // take accepts or refuses a request. Admission control bounds this node's own rows, so for
 // them there is nearly always room.
-func (u *uploader) take(origin string, msg *Message, mayRide bool) {
+func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 	m := u.m
 	if origin != m.Self && (!m.health.Fit || u.waitingBytes >= maxWaitingBytes) || u.waitingBytes >= 4*maxWaitingBytes {
-		m.send(origin, &Message{Ids: msg.Ids, Refused: true, Load: m.shared.load})
+		m.send(origin, &Message{Ids: msg.Ids, Refused: true, Load: m.shared.load, LeftOut: slices.Repeat([]bool{first}, len(msg.Descriptions))})
 		return
 	}
 	u.taken += msg.Load
@@ -102,7 +104,7 @@ func (u *uploader) take(origin string, msg *Message, mayRide bool) {
 		if len(msg.Tables) > 0 {
 			r.table, r.description = table.ID(msg.Tables[i]), msg.Descriptions[i]
 		}
-		r.mayRide = mayRide
+		r.first, r.mayRide = first, mayRide
 		b.writes, b.bytes = append(b.writes, r), b.bytes+size
 		u.waitingBytes, u.spare = u.waitingBytes+size, u.spare+float64(size)/3
 	}
@@ -186,7 +188,7 @@ func (u *uploader) sendPack() {
 		if b.copies == 0 {
 			u.m.formConvoys(b)
 		}
-		b.copies, b.flying, b.sent = b.copies+1, b.flying+1, now
+		b.copies, b.flying, b.perhaps, b.sent = b.copies+1, b.flying+1, b.perhaps+1, now
 		p.blocks, p.bytes = append(p.blocks, b), p.bytes+b.bytes
 		for i := range b.writes {
 			parts = append(parts, b.writes[i].rows)
@@ -213,7 +215,9 @@ func (u *uploader) onStored(e Stored) bool {
 	p := u.packs[i]
 	u.packs, u.flyingBytes = slices.Delete(u.packs, i, i+1), u.flyingBytes-p.bytes
 	for _, b := range p.blocks {
-		b.flying--
+		if b.flying--; e.Never {
+			b.perhaps--
+		}
 	}
 	// A slow bulk pack has filled the link. More bytes would only hold up the small writes, and time out.
 	if u == &u.m.bulk && u.m.now-p.sent > 2*u.m.origin.patience() {
@@ -260,9 +264,7 @@ func (u *uploader) settle(blocks []*block, object string, start int64) {
 			a := answers.to(w.origin, 0)
 			a.Object, a.Refused, a.Load = object, object == "", u.m.shared.load
 			a.Ids, a.Offsets = append(a.Ids, w.id), append(a.Offsets, offset)
-			if w.riding || len(a.Relayed) > 0 {
-				a.Relayed = append(padded(a.Relayed, len(a.Ids)-1), w.riding)
-			}
+			noteFate(a, &w, b)
 			offset, u.waitingBytes = offset+int64(len(w.rows)), u.waitingBytes-len(w.rows)
 		}
 		b.settled, b.writes, b.convoys, start = true, nil, nil, start+int64(b.bytes)
