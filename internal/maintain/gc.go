@@ -89,7 +89,7 @@ func (c *collector) step(ctx context.Context) (err error) {
 			})
 		}
 	}
-	if packs, ripe := c.packs.takeRipe(now); ripe {
+	if packs, ripe := c.packs.takeRipe(now); ripe && !c.note("delete", 0, c.awaitLog(ctx, now)) {
 		c.note("delete", 0, c.delete(ctx, c.garbagePacks(ctx, packs)))
 		c.note("delete", 0, c.delete(ctx, c.garbageStamps(ctx, packs.epoch)))
 		if now >= c.nextCopies {

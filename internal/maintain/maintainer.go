@@ -94,6 +94,8 @@ type Config struct {
 	EachCopy func(context.Context, table.File) ([][]byte, error)
 	// SaveTails says that packs have the version log, which garbage collection must then keep whole.
 	SaveTails bool
+	// AwaitLog, if set, returns once the version log has every version so far.
+	AwaitLog func(context.Context) error
 	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.
 	LookAgain bool
 	// Narrower, if set, is the method of *scan.Scanner. It finds more files to renew.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -40,6 +41,19 @@ func (m *Maintainer) forRestore(ctx context.Context) context.Context {
 		return ctx
 	}
 	return catalog.Archiving(ctx)
+}
+
+// awaitLog comes before packs are deleted. They may have the only record of a version from which later, foreseen ones would be replayed.
+// A full store may take no log until they are gone, so there it fails nothing.
+func (c *collector) awaitLog(ctx context.Context, now table.Epoch) error {
+	if c.AwaitLog == nil {
+		return nil
+	}
+	err := c.AwaitLog(ctx)
+	if err != nil && errors.Is(c.Store.Put(ctx, table.PackPrefix+table.Position{Epoch: now}.String()+"-room", []byte{0}), store.ErrFull) {
+		return nil
+	}
+	return err
 }
 
 // saveTail logs a tail again, under its table's prefix, before a mark in epoch e gives up the packs in which it was logged.

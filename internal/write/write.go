@@ -339,6 +339,14 @@ func (s *Service) AwaitLog(id table.ID) error {
 	return nil
 }
 
+// AwaitWholeLog returns once the version log has every version so far.
+func (s *Service) AwaitWholeLog(ctx context.Context) error {
+	if err := s.AwaitStamp(ctx); err != nil {
+		return err
+	}
+	return s.AwaitLog(versionlog.AnyTable)
+}
+
 // Stamped returns the highest stamp that this node knows to be in the store.
 func (s *Service) Stamped() int64 { return s.stamped.Load() }
 

@@ -212,7 +212,7 @@ func TestTwoPackStoresThatTakeNoPacks(t *testing.T) {
 			}
 			for len(fault.nodes) == 2 && time.Since(began) < 2*refuseWithin {
 				sent := time.Now()
-				if err := d.attempt(); !strings.Contains(fmt.Sprint(err), " 503 ") || time.Since(sent) > refuseWithin {
+				if err := d.attempt(); !givenUp(err) || time.Since(sent) > refuseWithin {
 					t.Errorf("after %v: %v", time.Since(sent), err)
 				}
 				time.Sleep(100 * time.Millisecond)

@@ -114,6 +114,12 @@ func TestAZoneLosesPowerAndItsStoreComesBackOldOrEmptyOrNever(t *testing.T) {
 	}
 }
 
+// givenUp reports whether a write was refused, or else failed once it had reached a lane. The pack store that is left may have that one.
+func givenUp(err error) bool {
+	text := fmt.Sprint(err)
+	return strings.Contains(text, " 503 ") || strings.Contains(text, "the outcome is unknown: the write had gone to an uploader")
+}
+
 func TestWithTwoPackStoresAwayWritesAreRefusedUntilOneReturns(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, zonal())
@@ -122,7 +128,7 @@ func TestWithTwoPackStoresAwayWritesAreRefusedUntilOneReturns(t *testing.T) {
 	time.Sleep(time.Second)
 	c.Pause("pack-store-1", "pack-store-2")
 	fault := time.Now()
-	if err := d.attempt(); err == nil || !strings.Contains(err.Error(), " 503 ") || time.Since(fault) > refuseWithin {
+	if err := d.attempt(); !givenUp(err) || time.Since(fault) > refuseWithin {
 		t.Errorf("after %v: %v", time.Since(fault), err)
 	}
 	d.refused(fault)

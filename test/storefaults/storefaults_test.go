@@ -57,13 +57,21 @@ func (r *rig) expect(status int, node, method, path, key, body string) (http.Hea
 
 func row(note string) string { return `{"note":"` + note + `"}` + "\n" }
 
-func (r *rig) expectRefusal() {
+// If the store may have taken its pack all the same, the outcome may be unknown instead, which it reports.
+func (r *rig) expectRefusal(mayBeStored bool) (unknown bool) {
 	r.t.Helper()
-	header, body := r.expect(http.StatusServiceUnavailable, "node-1", "POST", rowsPath, "refused", row("refused"))
+	a := must(r.Caller("node-1", history.StallLimit).Open(r.t.Context(), "POST", rowsPath, row("refused"), "Idempotency-Key", "refused"))
+	defer a.Body.Close()
+	header, body, status, outcome := a.Header, must(io.ReadAll(a.Body)), http.StatusServiceUnavailable, "not_written"
+	if unknown = mayBeStored && bytes.Contains(body, []byte("had gone to an uploader")); unknown {
+		status, outcome = http.StatusGatewayTimeout, "unknown"
+	}
+	saysWhen := unknown || header.Get("Retry-After") != ""
 	var problem struct{ Outcome, Detail string }
-	if json.Unmarshal(body, &problem); problem.Outcome != "not_written" || !strings.Contains(problem.Detail, "store") || header.Get("Retry-After") == "" {
+	if json.Unmarshal(body, &problem); a.StatusCode != status || problem.Outcome != outcome || !strings.Contains(problem.Detail, "store") || !saysWhen {
 		r.t.Errorf("the refusal was %s, with Retry-After %q", body, header.Get("Retry-After"))
 	}
+	return unknown
 }
 
 // underLoad runs a light load, with reads, through some faults.
@@ -100,9 +108,11 @@ func (r *rig) emptyCaches() { restartNodes(r.t, r.Cluster, "--store", r.proxy.ad
 type outage struct {
 	*rig
 	// refuses tells that no write can succeed between begin and end.
-	refuses    bool
-	begin, end func()
-	fault      history.Fault
+	refuses bool
+	// certain tells that the store's answers show that it has taken nothing. unknown is what expectRefusal has reported.
+	certain, unknown bool
+	begin, end       func()
+	fault            history.Fault
 }
 
 const outageLength = 4 * time.Second
@@ -115,7 +125,7 @@ func (o *outage) Inject(context.Context, bench.Target) error {
 	o.fault = history.Fault{Name: o.t.Name(), Start: time.Now(), Outage: true}
 	o.begin()
 	if o.refuses {
-		o.expectRefusal()
+		o.unknown = o.expectRefusal(!o.certain)
 	}
 	time.Sleep(outageLength - time.Since(o.fault.Start))
 	o.end()
@@ -148,15 +158,20 @@ func TestPromisesHoldWhileTheStoreFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, "TURNTABLE_EPOCH_LENGTH=2s")
 			o := plan(r)
-			o.rig = r
+			o.rig, o.certain = r, name == "full"
 			before := r.members()
 			report := r.underLoad(&o)
 			t.Logf("writes waited up to %.0f ms after the fault had ended", report.Stalls[0].LongestMS)
 			if after := r.members(); after != before {
 				t.Errorf("the store's fault changed the members from %s to %s", before, after)
 			}
+			want := row("after")
+			if o.unknown { // Its repeat must land once.
+				r.expect(http.StatusOK, "node-1", "POST", rowsPath, "refused", row("refused"))
+				want = row("refused") + want
+			}
 			r.expect(http.StatusOK, "node-1", "POST", rowsPath, "after", row("after"))
-			if _, rows := r.expect(http.StatusOK, "node-2", "GET", rowsPath, "", ""); string(rows) != row("after") {
+			if _, rows := r.expect(http.StatusOK, "node-2", "GET", rowsPath, "", ""); string(rows) != want {
 				t.Errorf("a refused write landed: %s", rows)
 			}
 		})
@@ -206,7 +221,7 @@ func TestDamagedBytesAreNeitherServedNorCached(t *testing.T) {
 	}
 
 	r.proxy.set(damageRequest)
-	r.expectRefusal()
+	r.expectRefusal(false)
 }
 
 func TestRotOnTheStoresDiskFailsTheRead(t *testing.T) {

@@ -52,7 +52,7 @@ func (s *solo) step(event Event) {
 			for s.flying[at].Pack != 0 {
 				at++
 			}
-			s.packs, s.flying[at] = append(s.packs, size), Stored{e.Pack, map[bool]string{false: "pack"}[f.fails]}
+			s.packs, s.flying[at] = append(s.packs, size), Stored{Pack: e.Pack, Object: map[bool]string{false: "pack"}[f.fails]}
 		case Send:
 			s.sends = append(s.sends, e)
 		case Done:
