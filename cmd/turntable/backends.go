@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
@@ -42,6 +43,7 @@ type backends struct {
 	main       *store.S3
 	packs      *packs.Stores
 	packStores []string // as the user or cluster.json gave them
+	trust      *trust.Trust
 	close      func()
 }
 
@@ -104,7 +106,7 @@ func (b *backendFlags) connect(ctx context.Context, config store.Config) (*backe
 			return store.Open(ctx, other)
 		},
 	})
-	opened := &backends{client, stores.Over(bucket), bucket, stores, b.packStores, func() { client.Close(); bucket.Close() }}
+	opened := &backends{client, stores.Over(bucket), bucket, stores, b.packStores, trust, func() { client.Close(); bucket.Close() }}
 	if err := checkFormat(ctx, client, bucket); err != nil {
 		opened.close()
 		return nil, err

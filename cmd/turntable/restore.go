@@ -26,6 +26,7 @@ func restoreCommand() *cobra.Command {
 		asJSON   bool
 		take     bool
 		failedAt string
+		previous secretFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "restore [FILE]",
@@ -33,7 +34,7 @@ func restoreCommand() *cobra.Command {
 		Long: "Bring back a lost catalog, from a backup and the store. Stop every node first, and a local cluster as a whole.\n\n" +
 			"Each table comes back as of the backup, the catalog that is overwritten, or its last checkpoint in the store,\n" +
 			"whichever is latest, and then gets its later versions from the log that the packs have.\n" +
-			"With neither a FILE nor a catalog, the tokens must be made again.\n\n" +
+			"The store also has the tokens, namespaces and settings, so FILE is optional.\n\n" +
 			"If that would lose or undo anything, it names each loss, changes nothing, and fails. With --accept-loss it\n" +
 			"goes on: it keeps every row that still has a copy and a known place, and copies what it leaves out to the\n" +
 			"store's set-aside/ folder. That is also how to give up a lost object, so that its table works again.\n\n" +
@@ -48,6 +49,13 @@ func restoreCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if options.FailedAt, err = parseFailedAt(failedAt, time.Now()); err != nil {
 				return err
+			}
+			if previous.file != "" {
+				keys, err := previous.trust()
+				if err != nil {
+					return fmt.Errorf("--previous-secret-file: %w", err)
+				}
+				options.SettingsKeys = append(options.SettingsKeys, keys.SettingsKey())
 			}
 			var saved *backup.Backup
 			for _, path := range args {
@@ -74,6 +82,7 @@ func restoreCommand() *cobra.Command {
 			}
 			defer at.close()
 			options.PackStores, options.EmptyPackStores = at.enlistPackStores, at.countEmptyPackStores
+			options.SettingsKeys = append(options.SettingsKeys, at.trust.SettingsKey())
 			options.Traces, options.OwnStores = at.lastTraces, isLocal
 			if !isLocal { // A local cluster's stores are all in its directory, and have other ports each time.
 				options.PackStores = func(ctx context.Context, cluster, setting string) ([]byte, error) {
@@ -108,6 +117,7 @@ func restoreCommand() *cobra.Command {
 	// the first one's packs. Give it if the main store has moved or been replaced (journal/r4-30-restore-took-the-wrong-pack-stores.md).
 	cmd.Flags().BoolVar(&take, "take-pack-stores", false, "use the pack stores although nodes have last used them with a --store at another address")
 	cmd.Flags().StringVar(&failedAt, "failed-at", "", "when the cluster failed or was stopped: a `time` such as 2027-01-08T14:05:00Z, or how long ago, such as 25m")
+	cmd.Flags().StringVar(&previous.file, "previous-secret-file", "", "a file that holds the secret with which nodes last ran, if it has been changed since")
 	registerGroups(cmd.Flags(), &options.Groups)
 	options.Groups, cmd.Flag("groups").Usage = 0, "how many turns the tables are divided among, the same as on all nodes (default: as before)"
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
@@ -252,13 +262,10 @@ func printRestored(w io.Writer, report *backup.Report) error {
 			"nodes delete it after about an eighth of --erase-within, which is 21 hours by default.\n", report.SetAside)
 	}
 	for _, name := range report.Revoked {
-		fmt.Fprintf(columns, "\nThe token %s of the backup has since been revoked, and stays so.\n", name)
+		fmt.Fprintf(columns, "\nThe token %s of the backup has since been revoked or has expired, and stays so.\n", name)
 	}
-	for _, name := range report.LostTokens {
-		fmt.Fprintf(columns, "\nThe token %q is not in the backup, and is gone. Make it again.\n", name)
-	}
-	for _, name := range report.LostNamespaces {
-		fmt.Fprintf(columns, "\nThe namespace %q has lost its properties, which are not in the backup. If it has no tables, it is gone.\n", name)
+	if report.NoSettingsLog {
+		fmt.Fprintln(columns, "\nThe store has no copy of the tokens and namespaces, as before format 5. Make again any that are newer than the backup.")
 	}
 	if report.Migrated {
 		fmt.Fprintf(columns, "\nThe cluster has been raised from format 3 to format %d. Releases without that format are refused.\n", report.Format)
@@ -266,6 +273,6 @@ func printRestored(w io.Writer, report *backup.Report) error {
 	if report.FormatRaised {
 		fmt.Fprintf(columns, "\nThe cluster is now at format %d, which only the store knew of. Releases without that format are refused.\n", report.Format)
 	}
-	fmt.Fprintln(columns, "\nStart the nodes, and make again any token that was made after the backup.")
+	fmt.Fprintln(columns, "\nStart the nodes.")
 	return columns.Flush()
 }

@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"io"
 	"slices"
 	"testing"
 	"time"
@@ -43,10 +42,7 @@ func TestAChangeFromNoSettingsLeavesThePastUnknown(t *testing.T) {
 			must(t, c.AdvanceEpoch(ctx, e))
 		}
 		next := catalog.Timing{EpochLength: time.Minute, EraseWithin: 9 * time.Hour}
-		if swapped, err := c.ChangeTiming(ctx, catalog.Timing{}, next, func(table.Epoch) error { return io.EOF }); swapped || err == nil {
-			t.Fatal("the settings were changed unannounced")
-		}
-		_, err = c.ChangeTiming(ctx, catalog.Timing{}, next, nil)
+		_, err = c.ChangeTiming(ctx, catalog.Timing{}, next)
 		must(t, err)
 		if timing, err := c.Timing(ctx); err != nil || timing != next || !slices.Equal(c.Calendar(), want) {
 			t.Errorf("in epoch %d the cluster has %v and the eras %v: %v", now, timing, c.Calendar(), err)

@@ -103,7 +103,7 @@ func (c *Client) ChangeNamespace(ctx context.Context, name string, change func(m
 		if err != nil {
 			return err
 		}
-		req.Success = append(req.Success, putChange())
+		req.Success = andLog(req.Success...)
 		// Sent once: a repeat would be refused because of the first, and the refusal would be a lie.
 		resp, err := c.txn(ctx, callTimeout, req)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -83,6 +84,9 @@ const (
 	maxLoadBytes      = 512 << 10
 )
 
+// settingsInARow are sent in order, beside others. Each token has two.
+const settingsInARow = 10 * maxLoadOperations
+
 // Overwrite replaces everything under Prefix. It takes many transactions, but the cluster's
 // id goes first and comes back last, and no node starts on a catalog without it.
 //
@@ -143,13 +147,23 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 		}
 	}
 	puts = append(puts, put(idBaseKey, number(uint64(all.LastTable))), putFormer(everyName, 0, all.Epoch))
-	for key, value := range all.Settings {
-		puts = append(puts, put(settingPrefix+key, value))
+	var settings []*pb.RequestOp
+	for _, key := range slices.Sorted(maps.Keys(all.Settings)) {
+		settings = append(settings, put(settingPrefix+key, all.Settings[key]))
 	}
-	puts = append(puts, put(viewKey, table.Marshal(all.View.Proto())), put(viewIDKey, number(all.View.ID)),
-		put(epochKey, number(uint64(all.Epoch))))
-	puts = append(puts, putIdentity(all.Cluster, groups)...)
+	last := append([]*pb.RequestOp{
+		put(viewKey, table.Marshal(all.View.Proto())), put(viewIDKey, number(all.View.ID)), put(epochKey, number(uint64(all.Epoch))),
+	}, putIdentity(all.Cluster, groups)...)
 
+	ours := func(some []*pb.RequestOp) error { return send([]*pb.Compare{is(restoreKey, id)}, some...) }
+	if err := inChunks(ctx, settings, settingsInARow, func(_ context.Context, some []*pb.RequestOp) error { return inTransactions(some, nil, ours) }); err != nil {
+		return err
+	}
+	return inTransactions(append(puts, last...), begins, ours)
+}
+
+// inTransactions sends some puts in order, as many at a time as etcd takes.
+func inTransactions(puts []*pb.RequestOp, begins map[*pb.RequestOp]bool, send func([]*pb.RequestOp) error) error {
 	for len(puts) > 0 {
 		n, size := 1, len(puts[0].GetRequestPut().Value)
 		for ; n < min(len(puts), maxLoadOperations); n++ {
@@ -157,7 +171,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 				break
 			}
 		}
-		if err := send([]*pb.Compare{is(restoreKey, id)}, puts[:n]...); err != nil {
+		if err := send(puts[:n]); err != nil {
 			return err
 		}
 		puts = puts[n:]

@@ -21,15 +21,23 @@ const allSettingsTimeout = time.Minute
 
 // Settings reads those whose keys start with prefix, all as of one moment.
 func (c *Client) Settings(ctx context.Context, prefix string) (map[string][]byte, error) {
-	resp, err := c.txn(ctx, allSettingsTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{getAll(settingPrefix + prefix)}})
+	all, _, err := c.SettingsAndRevision(ctx, prefix)
+	return all, err
+}
+
+// SettingsAndRevision also returns the revision of the last change that they have of those for the settings log, or 0.
+func (c *Client) SettingsAndRevision(ctx context.Context, prefix string) (map[string][]byte, int64, error) {
+	unlogged := getAll(unloggedPrefix)
+	unlogged.GetRequestRange().KeysOnly = true
+	resp, err := c.txn(ctx, allSettingsTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{getAll(settingPrefix + prefix), get(settingsLoggedKey), unlogged}})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	all := map[string][]byte{}
 	for _, kv := range found(resp, 0) {
 		all[string(kv.Key[len(settingPrefix):])] = kv.Value
 	}
-	return all, nil
+	return all, max(int64(numberAtEnd(valueOf(resp, 1))), lastChange(resp, 2)), nil
 }
 
 // SwapSetting replaces a setting if it still has the value old. Nil means absent, on

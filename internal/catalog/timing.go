@@ -85,15 +85,16 @@ func (c *Client) Calendar() table.Calendar {
 // SwapTiming replaces the cluster's Timing if it is still old, and ends that one's era. After an error the outcome is unknown.
 func (c *Client) SwapTiming(ctx context.Context, old, next Timing) (bool, error) {
 	if old != (Timing{}) {
-		return c.ChangeTiming(ctx, old, next, nil)
+		return c.ChangeTiming(ctx, old, next)
 	}
-	resp, err := c.txn(ctx, callTimeout, swapOf(settingPrefix+timingSetting, nil, next.encode()))
+	req := swapOf(settingPrefix+timingSetting, nil, next.encode())
+	req.Success = andLog(req.Success...)
+	resp, err := c.txn(ctx, callTimeout, req)
 	return err == nil && resp.Succeeded, err
 }
 
 // ChangeTiming is SwapTiming, but also ends an era if old is zero. The length of its epochs is then unknown.
-// announce, if set, must succeed first. It is given the only epoch in which the change can land.
-func (c *Client) ChangeTiming(ctx context.Context, old, next Timing, announce func(table.Epoch) error) (bool, error) {
+func (c *Client) ChangeTiming(ctx context.Context, old, next Timing) (bool, error) {
 	const calendarKey = settingPrefix + calendarSetting
 	was, err := c.do(ctx, get(epochKey), get(calendarKey))
 	if err != nil {
@@ -104,17 +105,12 @@ func (c *Client) ChangeTiming(ctx context.Context, old, next Timing, announce fu
 		return false, err
 	}
 	now := table.Epoch(numberAtEnd(valueOf(was, 0)))
-	if announce != nil {
-		if err := announce(now); err != nil {
-			return false, err
-		}
-	}
 	if old != (Timing{}) || now > 1 { // A new cluster has no past.
 		calendar = calendar.Then(table.Era{Until: now, Length: old.EpochLength})
 	}
 	req := swapOf(settingPrefix+timingSetting, old.encode(), next.encode())
 	req.Compare = append(req.Compare, is(epochKey, valueOf(was, 0)), is(calendarKey, valueOf(was, 1)))
-	req.Success = append(req.Success, putOrRemove(calendarKey, encodeCalendar(calendar)))
+	req.Success = andLog(append(req.Success, putOrRemove(calendarKey, encodeCalendar(calendar)))...)
 	resp, err := c.txn(ctx, callTimeout, req)
 	return err == nil && resp.Succeeded, err
 }

@@ -204,7 +204,7 @@ func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, en
 		}
 		request := &pb.TxnRequest{
 			Compare: append(notWrittenSinceStart(ctx, watched), is(tokenPageKey, pageValue(page)), is(nameKey, entry)),
-			Success: append(change(next), put(tokenPageKey, pageValue(next)), putChange()),
+			Success: andLog(append(change(next), put(tokenPageKey, pageValue(next)))...),
 			Failure: []*pb.RequestOp{get(tokenPageKey), get(nameKey), get(askerKey), get(watched), get(epochKey)},
 		}
 		request.Compare = append(request.Compare, notTooLate(ctx)...)

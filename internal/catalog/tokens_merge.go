@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"maps"
+	"path"
 	"strings"
 )
 
@@ -57,12 +58,24 @@ func RemoveTokens(settings map[string][]byte, hashes map[string]bool) (names []s
 	return names
 }
 
-// HasToken reports whether settings has a token of this name.
-func HasToken(settings map[string][]byte, name string) bool {
-	return len(settings[asSetting(tokenNamePrefix)+name]) > hashDigits
+// EndedTokens returns the names of the tokens that earlier has and later lacks. A name may since have passed to another token.
+func EndedTokens(earlier, later map[string][]byte) (names []string) {
+	for key, value := range earlier {
+		if name, ok := strings.CutPrefix(key, asSetting(tokenNamePrefix)); ok && string(later[key]) != string(value) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
-// HasNamespace reports whether settings has a namespace that an engine has created or given properties.
-func HasNamespace(settings map[string][]byte, name string) bool {
-	return settings[asSetting(declaredPrefix)+name] != nil
+// mendTokens removes each token that has only one of its two keys. A record whose name has passed on would work, and could not be revoked.
+func mendTokens(settings map[string][]byte) {
+	names, records := asSetting(tokenNamePrefix), asSetting(tokenRecordPrefix)
+	placeOf := func(entry []byte) string { return string(entry[min(len(entry), hashDigits):]) }
+	maps.DeleteFunc(settings, func(key string, value []byte) bool {
+		if place, ok := strings.CutPrefix(key, records); ok {
+			return placeOf(settings[names+path.Base(place)]) != place
+		}
+		return strings.HasPrefix(key, names) && settings[records+placeOf(value)] == nil
+	})
 }

@@ -24,7 +24,7 @@ const (
 	FormatShortRoots
 	// FormatGuarded has the evidence by which late requests, old disks and restores are noticed.
 	FormatGuarded
-	// FormatHistories gives each History an id, which packs, markers, the version log and peers' messages carry.
+	// FormatHistories gives each History an id, which packs, markers, the version log and peers' messages carry. It also has the settings log.
 	FormatHistories
 )
 

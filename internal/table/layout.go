@@ -103,13 +103,9 @@ func DroppedPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", DroppedPrefix, 
 // ErasedKey says that all of a table's objects are garbage. It stays for good, and has its FormerNames, or else is empty.
 func ErasedKey(id ID) string { return fmt.Sprintf("%s%d.erased", DroppedPrefix, id) }
 
-// RevokedPrefix holds an empty object for each token that a user has revoked, named after the token's hash, so
-// that no restore brings the token back.
+// RevokedPrefix holds an empty object for each revocation that the settings log could not take, as on a full store or
+// before FormatHistories. It is named after the token's hash, so that no restore brings the token back.
 const RevokedPrefix = "revoked-tokens/"
-
-// TokenNamesPrefix and NamespacesPrefix hold an empty object for each token, and for each namespace that an engine has created
-// or given properties. They have nothing but the names, by which a restore tells what its backup lacks.
-const TokenNamesPrefix, NamespacesPrefix = "names/tokens/", "names/namespaces/"
 
 // PackMovesPrefix holds the PackStoresSetting that each move or replacement has led to, and the first, named after the
 // catalog's Position. So a restore from an earlier backup, or from none, looks for the packs in the right place.

@@ -203,3 +203,6 @@ func (t *Trust) StoreEngineKeys() (access, secret string) {
 
 // TokenKey returns the key with which nodes mark the tokens that they make.
 func (t *Trust) TokenKey() []byte { return t.derive("token mark", sha256.Size) }
+
+// SettingsKey returns the key that signs the store's copy of the tokens and settings.
+func (t *Trust) SettingsKey() []byte { return t.derive("settings log", sha256.Size) }

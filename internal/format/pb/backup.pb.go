@@ -24,25 +24,26 @@ const (
 )
 
 type Backup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Tables        []*Backup_Table        `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
-	LastTable     uint64                 `protobuf:"varint,4,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
-	Settings      []*Backup_Setting      `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty"`
-	Format        uint32                 `protobuf:"varint,6,opt,name=format,proto3" json:"format,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Revision      int64                  `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
-	Quiet         bool                   `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
-	RestoredIn    uint64                 `protobuf:"varint,10,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
-	Groups        uint32                 `protobuf:"varint,11,opt,name=groups,proto3" json:"groups,omitempty"`
-	Traces        [][]byte               `protobuf:"bytes,12,rep,name=traces,proto3" json:"traces,omitempty"`
-	Unreadable    []uint64               `protobuf:"varint,13,rep,packed,name=unreadable,proto3" json:"unreadable,omitempty"`
-	Packs         *Backup_Packs          `protobuf:"bytes,14,opt,name=packs,proto3" json:"packs,omitempty"`
-	History       *History               `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
-	LastSwap      int64                  `protobuf:"varint,16,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Cluster          string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Time             int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Tables           []*Backup_Table        `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
+	LastTable        uint64                 `protobuf:"varint,4,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
+	Settings         []*Backup_Setting      `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty"`
+	Format           uint32                 `protobuf:"varint,6,opt,name=format,proto3" json:"format,omitempty"`
+	Epoch            uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revision         int64                  `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	Quiet            bool                   `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	RestoredIn       uint64                 `protobuf:"varint,10,opt,name=restored_in,json=restoredIn,proto3" json:"restored_in,omitempty"`
+	Groups           uint32                 `protobuf:"varint,11,opt,name=groups,proto3" json:"groups,omitempty"`
+	Traces           [][]byte               `protobuf:"bytes,12,rep,name=traces,proto3" json:"traces,omitempty"`
+	Unreadable       []uint64               `protobuf:"varint,13,rep,packed,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Packs            *Backup_Packs          `protobuf:"bytes,14,opt,name=packs,proto3" json:"packs,omitempty"`
+	History          *History               `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
+	LastSwap         int64                  `protobuf:"varint,16,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
+	SettingsRevision int64                  `protobuf:"varint,17,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
@@ -187,6 +188,13 @@ func (x *Backup) GetLastSwap() int64 {
 	return 0
 }
 
+func (x *Backup) GetSettingsRevision() int64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
 // A part of the version log, which the store has so that a restore can bring back what came after the backup.
 type VersionLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -256,6 +264,51 @@ func (x *VersionLog) GetThrough() int64 {
 	return 0
 }
 
+// Changes to tokens, namespaces and settings, in order. The keys and values are the catalog's.
+type SettingsLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*SettingsLog_Entry   `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingsLog) Reset() {
+	*x = SettingsLog{}
+	mi := &file_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingsLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingsLog) ProtoMessage() {}
+
+func (x *SettingsLog) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingsLog.ProtoReflect.Descriptor instead.
+func (*SettingsLog) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SettingsLog) GetEntries() []*SettingsLog_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type Backup_Table struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -268,7 +321,7 @@ type Backup_Table struct {
 
 func (x *Backup_Table) Reset() {
 	*x = Backup_Table{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +333,7 @@ func (x *Backup_Table) String() string {
 func (*Backup_Table) ProtoMessage() {}
 
 func (x *Backup_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +386,7 @@ type Backup_Packs struct {
 
 func (x *Backup_Packs) Reset() {
 	*x = Backup_Packs{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +398,7 @@ func (x *Backup_Packs) String() string {
 func (*Backup_Packs) ProtoMessage() {}
 
 func (x *Backup_Packs) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +431,7 @@ type Backup_Setting struct {
 
 func (x *Backup_Setting) Reset() {
 	*x = Backup_Setting{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +443,7 @@ func (x *Backup_Setting) String() string {
 func (*Backup_Setting) ProtoMessage() {}
 
 func (x *Backup_Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +485,7 @@ type VersionLog_Entry struct {
 
 func (x *VersionLog_Entry) Reset() {
 	*x = VersionLog_Entry{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +497,7 @@ func (x *VersionLog_Entry) String() string {
 func (*VersionLog_Entry) ProtoMessage() {}
 
 func (x *VersionLog_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,11 +534,71 @@ func (x *VersionLog_Entry) GetFirstRoot() []byte {
 	return nil
 }
 
+type SettingsLog_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Removed       bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingsLog_Entry) Reset() {
+	*x = SettingsLog_Entry{}
+	mi := &file_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingsLog_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingsLog_Entry) ProtoMessage() {}
+
+func (x *SettingsLog_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingsLog_Entry.ProtoReflect.Descriptor instead.
+func (*SettingsLog_Entry) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *SettingsLog_Entry) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SettingsLog_Entry) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *SettingsLog_Entry) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\tturntable\x1a\vtable.proto\"\xd9\x05\n" +
+	"\fbackup.proto\x12\tturntable\x1a\vtable.proto\"\x86\x06\n" +
 	"\x06Backup\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12/\n" +
@@ -507,7 +620,8 @@ const file_backup_proto_rawDesc = "" +
 	"unreadable\x12-\n" +
 	"\x05packs\x18\x0e \x01(\v2\x17.turntable.Backup.PacksR\x05packs\x12,\n" +
 	"\ahistory\x18\x0f \x01(\v2\x12.turntable.HistoryR\ahistory\x12\x1b\n" +
-	"\tlast_swap\x18\x10 \x01(\x03R\blastSwap\x1ay\n" +
+	"\tlast_swap\x18\x10 \x01(\x03R\blastSwap\x12+\n" +
+	"\x11settings_revision\x18\x11 \x01(\x03R\x10settingsRevision\x1ay\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -529,7 +643,13 @@ const file_backup_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1d\n" +
 	"\n" +
-	"first_root\x18\x03 \x01(\fR\tfirstRootB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"first_root\x18\x03 \x01(\fR\tfirstRoot\"\x90\x01\n" +
+	"\vSettingsLog\x126\n" +
+	"\aentries\x18\x01 \x03(\v2\x1c.turntable.SettingsLog.EntryR\aentries\x1aI\n" +
+	"\x05Entry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremovedB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -543,32 +663,35 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_backup_proto_goTypes = []any{
-	(*Backup)(nil),           // 0: turntable.Backup
-	(*VersionLog)(nil),       // 1: turntable.VersionLog
-	(*Backup_Table)(nil),     // 2: turntable.Backup.Table
-	(*Backup_Packs)(nil),     // 3: turntable.Backup.Packs
-	(*Backup_Setting)(nil),   // 4: turntable.Backup.Setting
-	(*VersionLog_Entry)(nil), // 5: turntable.VersionLog.Entry
-	(*History)(nil),          // 6: turntable.History
-	(*Root)(nil),             // 7: turntable.Root
-	(*Record)(nil),           // 8: turntable.Record
+	(*Backup)(nil),            // 0: turntable.Backup
+	(*VersionLog)(nil),        // 1: turntable.VersionLog
+	(*SettingsLog)(nil),       // 2: turntable.SettingsLog
+	(*Backup_Table)(nil),      // 3: turntable.Backup.Table
+	(*Backup_Packs)(nil),      // 4: turntable.Backup.Packs
+	(*Backup_Setting)(nil),    // 5: turntable.Backup.Setting
+	(*VersionLog_Entry)(nil),  // 6: turntable.VersionLog.Entry
+	(*SettingsLog_Entry)(nil), // 7: turntable.SettingsLog.Entry
+	(*History)(nil),           // 8: turntable.History
+	(*Root)(nil),              // 9: turntable.Root
+	(*Record)(nil),            // 10: turntable.Record
 }
 var file_backup_proto_depIdxs = []int32{
-	2, // 0: turntable.Backup.tables:type_name -> turntable.Backup.Table
-	4, // 1: turntable.Backup.settings:type_name -> turntable.Backup.Setting
-	3, // 2: turntable.Backup.packs:type_name -> turntable.Backup.Packs
-	6, // 3: turntable.Backup.history:type_name -> turntable.History
-	5, // 4: turntable.VersionLog.entries:type_name -> turntable.VersionLog.Entry
-	6, // 5: turntable.VersionLog.history:type_name -> turntable.History
-	7, // 6: turntable.Backup.Table.root:type_name -> turntable.Root
-	8, // 7: turntable.Backup.Table.tail:type_name -> turntable.Record
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: turntable.Backup.tables:type_name -> turntable.Backup.Table
+	5,  // 1: turntable.Backup.settings:type_name -> turntable.Backup.Setting
+	4,  // 2: turntable.Backup.packs:type_name -> turntable.Backup.Packs
+	8,  // 3: turntable.Backup.history:type_name -> turntable.History
+	6,  // 4: turntable.VersionLog.entries:type_name -> turntable.VersionLog.Entry
+	8,  // 5: turntable.VersionLog.history:type_name -> turntable.History
+	7,  // 6: turntable.SettingsLog.entries:type_name -> turntable.SettingsLog.Entry
+	9,  // 7: turntable.Backup.Table.root:type_name -> turntable.Root
+	10, // 8: turntable.Backup.Table.tail:type_name -> turntable.Record
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -583,7 +706,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,7 +4,7 @@
 // refers to, and later its data files. But it deletes only what a newer manifest has replaced,
 // and a manifest describes a table completely. So Restore rolls each table forward to its newest
 // manifest, and takes from the backup only what that lacks. A backup never goes stale.
-// The version log has the versions that came after both (log.go). A backup or a catalog that comes from
+// The version log has the versions that came after both (log.go), and the settings log has the tokens (settings.go). A backup or a catalog that comes from
 // a restore on another copy of the store is passed over (lineage.go).
 //
 // A restore first only reads. It chooses each table's newest state (roll.go), and looks in the store for all
@@ -51,6 +51,8 @@ type Backup struct {
 	// History had made all that the backup holds by its swap at the revision LastSwap.
 	History  table.History
 	LastSwap int64
+	// SettingsRevision says how far Settings goes in the settings log. It is 0 before the first change since format 5 or the last restore.
+	SettingsRevision int64
 }
 
 // Take reads a backup. Nodes may be writing meanwhile.
@@ -78,7 +80,7 @@ func Take(ctx context.Context, c *catalog.Client) (*Backup, error) {
 		}
 		b.LastTable = max(b.LastTable, id)
 	}
-	if b.Settings, err = c.Settings(ctx, ""); err != nil {
+	if b.Settings, b.SettingsRevision, err = c.SettingsAndRevision(ctx, ""); err != nil {
 		return nil, err
 	}
 	if b.Traces, err = c.Traces(ctx); err != nil {

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// The epochs may have been shortened after the backup, whose settings the restore brings back.
+// Without the settings log, the epochs may have been shortened after the backup, whose settings the restore brings back.
 func TestARestoreCountsOnlyTheEpochsWhoseLengthItKnows(t *testing.T) {
 	s, ctx := newSite(t, openCatalog(t)), t.Context()
 	s.write(1)
@@ -20,7 +21,6 @@ func TestARestoreCountsOnlyTheEpochsWhoseLengthItKnows(t *testing.T) {
 	old.Position.Epoch = 11
 	old.Settings, err = s.catalog.Settings(ctx, "")
 	must(t, err)
-	must(t, NoteShorterEpochs(ctx, s.store, 11, time.Second))
 	must(t, rollback.Leave(ctx, s.store, rollback.Marker{Cluster: "c", Position: table.Position{Epoch: 500}}))
 
 	for b, want := range map[*Backup]time.Duration{old: 10 * time.Minute, nil: 0} {
@@ -36,6 +36,7 @@ func TestARestoreCountsOnlyTheEpochsWhoseLengthItKnows(t *testing.T) {
 
 func TestARestoreCountsTheEpochsSinceItsBackupUntilTheyMayHaveBeenShorter(t *testing.T) {
 	s, ctx := newSite(t, openCatalog(t)), t.Context()
+	must(t, s.catalog.Overwrite(ctx, catalog.Contents{Cluster: "c", Epoch: 101, View: member.View{Format: table.NewestFormat()}}))
 	s.write(1)
 	s.checkpoint(0)
 	_, err := s.catalog.SwapTiming(ctx, catalog.Timing{}, catalog.Timing{EpochLength: time.Minute, EraseWithin: 9 * time.Hour})
@@ -55,13 +56,17 @@ func TestARestoreCountsTheEpochsSinceItsBackupUntilTheyMayHaveBeenShorter(t *tes
 			t.Errorf("the epochs before %d count for %v, not %v", now, got, want)
 		}
 	}
-	must(t, NoteShorterEpochs(ctx, s.store, 10, time.Second)) // before the backup
-	must(t, NoteShorterEpochs(ctx, s.store, 20, time.Minute)) // from longer ones
+	must(t, s.settings(settingsKey).Tend(ctx))
+	_, err = s.catalog.SwapTiming(ctx, catalog.Timing{EpochLength: time.Minute, EraseWithin: 9 * time.Hour}, catalog.Timing{EpochLength: time.Second, EraseWithin: time.Hour})
+	must(t, err)
+	shortened := s.logged(settingsKey)
+	part, err := s.store.Get(ctx, shortened[0], 0, -1)
+	must(t, err)
+	s.lose(shortened...)
 	restoreIn(501, 500*time.Minute)
 	restoreIn(900, 500*time.Minute) // The backup does not know what settings the first restore had.
-	must(t, NoteShorterEpochs(ctx, s.store, 101, time.Second))
-	s.lose(s.keys(shorterEpochsPrefix + "101-")[0])
-	restoreIn(1000, 100*time.Minute)
+	must(t, s.store.Put(ctx, shortened[1], part))
+	restoreIn(1000, 100*time.Minute+400*time.Second)
 }
 
 // Only a backup, or the old catalog, says how long the epochs were. But a dropped table's time must not begin again.

@@ -54,7 +54,7 @@ func (b *Backup) proto() *pb.Backup {
 	p := &pb.Backup{Cluster: b.Cluster, Time: b.Time.UnixMicro(), LastTable: uint64(b.LastTable), Format: uint32(b.Format)}
 	p.Epoch, p.Revision, p.Quiet = uint64(b.Position.Epoch), b.Position.Revision, b.Quiet
 	p.RestoredIn, p.Groups = uint64(b.RestoredIn), uint32(b.Groups)
-	p.History, p.LastSwap = b.History.Proto(), b.LastSwap
+	p.History, p.LastSwap, p.SettingsRevision = b.History.Proto(), b.LastSwap, b.SettingsRevision
 	if b.Packs != nil {
 		p.Packs = &pb.Backup_Packs{Digests: slices.Sorted(maps.Keys(b.Packs))}
 	}
@@ -86,7 +86,7 @@ func fromProto(p *pb.Backup) (*Backup, error) {
 	}
 	b.Position, b.Quiet = table.Position{Epoch: table.Epoch(p.Epoch), Revision: p.Revision}, p.Quiet
 	b.RestoredIn, b.Groups = table.Epoch(p.RestoredIn), int(p.Groups)
-	b.History, b.LastSwap = table.HistoryFromProto(p.History), p.LastSwap
+	b.History, b.LastSwap, b.SettingsRevision = table.HistoryFromProto(p.History), p.LastSwap, p.SettingsRevision
 	if p.Packs != nil {
 		b.Packs = map[uint64]bool{}
 		for _, digest := range p.Packs.Digests {

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -246,7 +245,7 @@ func TestTheLogContinuesAHistoryThatARestoreHasKept(t *testing.T) {
 
 func TestATableWithoutVersionsComesBackFromItsNote(t *testing.T) {
 	r := newRunning(t, openCatalog(t))
-	Notes{Catalog: r.catalog, Store: r.store, Log: slog.Default()}.Created(t.Context(), "scans")
+	must(t, Notes{Catalog: r.catalog, Store: r.store, Log: slog.Default()}.Created(t.Context(), "scans"))
 	want := r.snap.Root
 	r.crash()
 	r.refuses(nil, "only its creation is known") // It looks just like one that has lost all its objects.
@@ -306,50 +305,6 @@ func TestTheLogMayRenameOrDropATableThatARestoreHasRenamed(t *testing.T) {
 		if got := r.restore(nil, false).Tables[0]; got.Table != r.snap.Root.Name || got.Dropped != (change.Kind == table.DropTable) || got.Rows != 2 {
 			t.Errorf("after a %s it restored %+v", change.Kind, got)
 		}
-	}
-}
-
-func TestALostCatalogIsExpectedToCostNewTokensAndEmptyNamespaces(t *testing.T) {
-	r, ctx := newRunning(t, openCatalog(t)), t.Context()
-	b, err := Take(ctx, r.catalog)
-	must(t, err)
-	_, err = r.catalog.PutToken(ctx, catalog.TokenID{}, catalog.TokenID{Name: "depot", Hash: strings.Repeat("0", 64)}, []byte("{}"))
-	must(t, err)
-	must(t, r.catalog.ChangeNamespace(ctx, "empty", func(map[string]string) (map[string]string, error) { return map[string]string{}, nil }))
-	kept := func() (n int) {
-		for _, err := range r.catalog.Tokens(ctx) {
-			must(t, err)
-			n++
-		}
-		namespaces, err := r.catalog.Namespaces(ctx)
-		if must(t, err); slices.Contains(namespaces, "empty") {
-			n++
-		}
-		return n
-	}
-	if r.append(0); kept() != 2 {
-		t.Fatal("they were not made")
-	}
-	r.crash()
-	if r.restore(b, false); kept() < 2 {
-		t.Skip("the version log has neither tokens nor namespaces")
-	}
-}
-
-func TestALostCatalogIsExpectedToUndoOtherChangesThatAreNoVersions(t *testing.T) {
-	r, ctx := newRunning(t, openCatalog(t)), t.Context()
-	must(t, r.catalog.ChangeNamespace(ctx, "dropped", func(map[string]string) (map[string]string, error) { return map[string]string{}, nil }))
-	b, err := Take(ctx, r.catalog)
-	must(t, err)
-	must(t, r.catalog.ChangeNamespace(ctx, "dropped", func(map[string]string) (map[string]string, error) { return nil, nil }))
-	id, err := r.catalog.CreateRoot(ctx, table.NewRoot("empty", r.snap.Root.Schema))
-	must(t, err)
-	must(t, r.store.Put(ctx, table.CreatedPrefixOf(id)+"empty", nil)) // all that a full store takes
-	r.crash()
-	report := r.restore(b, true)
-	properties, err := r.catalog.Namespace(ctx, "dropped")
-	if must(t, err); properties != nil || len(report.LeftOut) > 0 {
-		t.Skip("a dropped namespace is back, or an empty table is left out")
 	}
 }
 

@@ -235,7 +235,7 @@ func TestARevokedTokenStaysRevoked(t *testing.T) {
 	}
 	b, err := Take(t.Context(), s.catalog)
 	must(t, err)
-	must(t, Notes{Store: s.store}.Revoked(t.Context(), strings.Repeat("a", 64), "a"))
+	must(t, Notes{Store: s.store}.Revoked(t.Context(), strings.Repeat("a", 64)))
 	s.loseCatalog()
 	s.restore(nil, true) // The backup turns up only afterwards.
 	if report := s.restore(b, false); !slices.Equal(s.tokens(), []string{"b"}) || !slices.Equal(report.Revoked, []string{"a"}) {

@@ -19,8 +19,8 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// noteWait bounds how long a request waits for the store.
-const noteWait = 2 * time.Second
+// noteWait bounds how long a request waits for the store, and createdWait does for a new table.
+const noteWait, createdWait = 2 * time.Second, 5 * time.Second
 
 // Notes tells the store of new tables and of changes to them, which otherwise only the catalog
 // knows until the next checkpoint. A restore can then name what it would lose.
@@ -30,22 +30,26 @@ type Notes struct {
 	Log     *slog.Logger
 }
 
-// Created notes the name and the root of a table that has just been created. If that fails, rollback markers still have
-// its id, and the version log gets its root with its first version.
-func (n Notes) Created(ctx context.Context, name string) {
-	n.leave(ctx, name, func(ctx context.Context) error {
-		t, err := n.Catalog.Read(ctx, name, catalog.NoTail)
-		if err != nil {
-			return err
+// Created notes the first root of a table that has had no checkpoint. Its creation must not be acknowledged if that fails.
+func (n Notes) Created(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), createdWait)
+	defer cancel()
+	t, err := n.Catalog.Read(ctx, name, catalog.NoTail)
+	if err == nil && t.Head.Version > 0 && t.Root.Manifest == "" {
+		t, err = n.Catalog.ReadID(ctx, t.ID, 0)
+	}
+	if errors.Is(err, table.ErrNotFound) || t.Root.Manifest != "" { // The log of its drop or renaming has that root.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	key := table.CreatedPrefixOf(t.ID) + t.FirstRoot().Name
+	if err = n.Store.Put(ctx, key, table.Log{Entries: []table.LogEntry{t.FirstRootEntry()}}.Marshal()); errors.Is(err, store.ErrFull) {
+		if earlier, _ := n.Store.Get(ctx, key, 0, -1); len(earlier) > 0 {
+			return nil
 		}
-		key := table.CreatedPrefixOf(t.ID) + t.Root.Name
-		if t.Head.Version == 0 {
-			if err := n.Store.Put(ctx, key, table.Log{Entries: []table.LogEntry{t.FirstRootEntry()}}.Marshal()); !errors.Is(err, store.ErrFull) {
-				return err
-			}
-		}
-		return n.Store.Put(ctx, key, nil)
-	})
+	}
+	return err
 }
 
 // Changing notes a change to t, which must not be made if that fails. The caller withdraws the note if the
@@ -69,18 +73,14 @@ func (n Notes) Changing(ctx context.Context, t *table.Snapshot, c table.Change) 
 	return withdraw, nil
 }
 
-// Revoked notes the hash of a revoked token, and takes its name away. A revocation must work while the store is down, so the note comes
+// Revoked notes the hash of a revoked token, if the settings log can't take that. A revocation must work while the store is down, so the note comes
 // after it, and is then tried again until ctx ends. At most every token that there is can be waiting.
 // The error is that of the first try, after which the revocation must not be acknowledged.
-func (n Notes) Revoked(ctx context.Context, hash, name string) error {
+func (n Notes) Revoked(ctx context.Context, hash string) error {
 	put := func() error {
 		ctx, cancel := context.WithTimeout(ctx, noteWait)
 		defer cancel()
-		err := n.Store.Put(ctx, table.RevokedPrefix+hash, nil)
-		if err == nil { // Otherwise a restore would ask for the token to be made again.
-			n.Named(table.TokenNamesPrefix)(ctx, false, name)
-		}
-		return err
+		return n.Store.Put(ctx, table.RevokedPrefix+hash, nil)
 	}
 	err := put()
 	if err == nil {
@@ -128,51 +128,6 @@ func listRevoked(ctx context.Context, s store.Store) (map[string]bool, error) {
 		hashes[strings.TrimPrefix(o.Key, table.RevokedPrefix)] = true
 	}
 	return hashes, nil
-}
-
-// Named returns a function that notes under a prefix that some names now exist, or no longer do. Nothing is restored from these notes, so
-// whoever can write to the store gains nothing by them, and no request fails for their sake.
-func (n Notes) Named(prefix string) func(ctx context.Context, exist bool, names ...string) {
-	return func(ctx context.Context, exist bool, names ...string) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteWait)
-		defer cancel()
-		var gone []string
-		var err error
-		for _, name := range names {
-			if exist {
-				err = cmp.Or(err, n.Store.Put(ctx, prefix+name, nil))
-			} else {
-				gone = append(gone, prefix+name)
-			}
-		}
-		if gone != nil {
-			err = n.Store.Delete(ctx, gone)
-		}
-		if err != nil {
-			n.Log.Warn("a restore may be wrong about which tokens and namespaces it has lost", "error", err)
-		}
-	}
-}
-
-// lostNames returns the names that are noted under a prefix, and that a restore does not have.
-func lostNames(ctx context.Context, s store.Store, prefix string, has func(name string) bool) (lost []string, _ error) {
-	for o, err := range s.List(ctx, prefix, "") {
-		if err != nil {
-			return nil, err
-		}
-		if name := strings.TrimPrefix(o.Key, prefix); !has(name) {
-			lost = append(lost, name)
-		}
-	}
-	return lost, nil
-}
-
-func (n Notes) leave(ctx context.Context, name string, put func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteWait)
-	defer cancel()
-	if err := put(ctx); err != nil {
-		n.Log.Warn("a restore will know of this change only after the table's next checkpoint", "table", name, "error", err)
-	}
 }
 
 // listCreated returns the notes of the tables' creations.

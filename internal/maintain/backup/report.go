@@ -31,11 +31,13 @@ type Report struct {
 	OtherCopy bool `json:"follows_another_copy,omitempty"`
 	// SetAside is the folder of the store that has copies of what was left out.
 	SetAside string `json:"set_aside,omitempty"`
-	// Revoked names the tokens of the backup that have been revoked since, and are not restored.
+	// Revoked names the tokens of the backup that have since been revoked or have expired, and are not restored.
 	Revoked []string `json:"revoked_tokens,omitempty"`
-	// LostTokens and LostNamespaces are not in the backup. They hold no rows and can be made again, so they are not among the Losses.
-	LostTokens     []string `json:"lost_tokens,omitempty"`
-	LostNamespaces []string `json:"lost_namespaces,omitempty"`
+	// NoSettingsLog says that tokens and namespaces are as of the backup, as they are before format 5.
+	NoSettingsLog bool `json:"no_settings_log,omitempty"`
+	// SettingsGap and UnsignedSettings name objects. See settingslog.State.
+	SettingsGap      string `json:"settings_gap,omitempty"`
+	UnsignedSettings string `json:"unsigned_settings,omitempty"`
 }
 
 // Outcome tells what became of one table.
@@ -110,6 +112,14 @@ func (r *Report) Losses() (losses []string) {
 		if !t.Already {
 			losses = append(losses, t.String())
 		}
+	}
+	if r.UnsignedSettings != "" {
+		losses = append(losses, r.UnsignedSettings+" is not signed with this cluster's secret, so the tokens and namespaces that only such objects have are left out. "+
+			"If the secret has been changed since nodes last ran, give the former one as --previous-secret-file.")
+	}
+	if r.SettingsGap != "" {
+		losses = append(losses, "the settings log is damaged or has a gap at "+r.SettingsGap+". Any earlier token may have been revoked there, "+
+			"so all of those are left out, and namespaces may be out of date. A later backup has what is missing.")
 	}
 	if r.StrayPacks > 0 {
 		losses = append(losses, fmt.Sprintf("the main store has %d packs that the pack stores lack, so it may be a copy from before the packs were moved. "+

@@ -15,6 +15,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/maintain/settingslog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -43,6 +44,8 @@ type Options struct {
 	OwnStores bool
 	// Groups, unless it is zero, replaces the number that the cluster had. Nothing in the store depends on it.
 	Groups int
+	// SettingsKeys are those with which the settings log may be signed.
+	SettingsKeys []settingslog.Key
 	// PackStores, if set, makes the store lead to the cluster's packs. It is given the last known
 	// table.PackStoresSetting, and returns the one that the catalog is to have.
 	PackStores func(ctx context.Context, cluster, known string) ([]byte, error)

@@ -13,6 +13,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/maintain/settingslog"
 	"github.com/turntable-db/turntable/internal/maintain/verify"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
@@ -142,7 +143,7 @@ func (s *site) refuses(b *Backup, naming string) {
 	stored := s.keys("")
 	before, err := s.catalog.State(s.t.Context())
 	must(s.t, err)
-	_, err = Restore(s.t.Context(), s.catalog, s.store, b, Options{Overwrite: true})
+	_, err = Restore(s.t.Context(), s.catalog, s.store, b, Options{Overwrite: true, SettingsKeys: []settingslog.Key{settingsKey}})
 	if !errors.As(err, new(*LossError)) || !strings.Contains(err.Error(), naming) || !strings.Contains(err.Error(), "--accept-loss") {
 		s.t.Fatalf("want a refusal that names %q, got %v", naming, err)
 	}
@@ -153,7 +154,7 @@ func (s *site) refuses(b *Backup, naming string) {
 
 func (s *site) restore(b *Backup, acceptLoss bool) *Report {
 	s.t.Helper()
-	report, err := Restore(s.t.Context(), s.catalog, s.store, b, Options{Overwrite: true, AcceptLoss: acceptLoss})
+	report, err := Restore(s.t.Context(), s.catalog, s.store, b, Options{Overwrite: true, AcceptLoss: acceptLoss, SettingsKeys: []settingslog.Key{settingsKey}})
 	must(s.t, err)
 	return report
 }

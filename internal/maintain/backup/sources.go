@@ -181,12 +181,11 @@ func checkNoMarkersAppear(ctx context.Context, s store.Store) error {
 // contents returns all that the restored catalog is to have but its tables.
 func (s *sources) contents(ctx context.Context, objects store.Store, o Options, report *Report) (all catalog.Contents, err error) {
 	newest := s.newest()
-	all = catalog.Contents{Cluster: newest.Cluster, Groups: o.Groups, Settings: map[string][]byte{}, Traces: slices.Clone(newest.Traces), Since: s.since}
+	all = catalog.Contents{Cluster: newest.Cluster, Settings: map[string][]byte{}, Traces: slices.Clone(newest.Traces), Since: s.since}
 	maps.Copy(all.Settings, newest.Settings)
 	for _, b := range s.all {
 		// What an older one has and the newest lacks has been removed, unless a restore in between has lost it.
 		if b.RestoredIn < newest.RestoredIn {
-			catalog.AddOlderSettings(all.Settings, b.Settings)
 			all.Traces = slices.Concat(b.Traces, all.Traces)
 		}
 		all.Groups, all.LastTable = cmp.Or(all.Groups, b.Groups), max(all.LastTable, b.LastTable)
@@ -204,20 +203,11 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		return all, err
 	}
 	all.Epoch = max(all.Epoch, spare)
-	revoked, err := listRevoked(ctx, objects)
+	known, err := s.rollSettings(ctx, objects, &all, o, report)
 	if err != nil {
 		return all, err
 	}
-	report.Revoked = catalog.RemoveTokens(all.Settings, revoked)
-	slices.Sort(report.Revoked)
-	report.LostTokens, err = lostNames(ctx, objects, table.TokenNamesPrefix, func(name string) bool { return catalog.HasToken(all.Settings, name) })
-	if err != nil {
-		return all, err
-	}
-	report.LostNamespaces, err = lostNames(ctx, objects, table.NamespacesPrefix, func(name string) bool { return catalog.HasNamespace(all.Settings, name) })
-	if err != nil {
-		return all, err
-	}
+	all.Groups = cmp.Or(o.Groups, all.Groups)
 
 	for move, err := range objects.List(ctx, table.PackMovesPrefix, table.PackMovesPrefix+newest.position().String()) {
 		if err == nil {
@@ -252,10 +242,6 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 		noPackStores := len(value) == 0 && key == table.PackStoresSetting
 		return noPackStores || strings.HasPrefix(key, publicationSettings) || strings.HasPrefix(key, table.MainStoreSettings)
 	})
-	known, err := s.noShorterUntil(ctx, objects, all.EpochLength())
-	if err != nil {
-		return all, err
-	}
 	all.Epoch, err = unusedEpoch(ctx, objects, all.Epoch)
 	all.EndEras(known)
 	first := table.Incarnation(all.Epoch) * incarnationsPerEpoch

@@ -41,12 +41,10 @@ type Keyring struct {
 	// OnRevoked is told the IDOf each token that could read, once it has left the copy. It must not
 	// block, and may be set before the Keyring is used.
 	OnRevoked func(id string)
-	// NoteRevocation, if it is set before the Keyring is used, is given the hash and the name of each token that a user has or may have revoked through this node.
-	NoteRevocation func(hash, name string) error
-	// NoteNames is told of the tokens that have been made or swept through this node. It may be set before the Keyring is used.
-	NoteNames func(ctx context.Context, exist bool, names ...string)
-	// AwaitStamp must succeed before a user's change is acknowledged. It may be set before the Keyring is used.
-	AwaitStamp func(context.Context) error
+	// NoteRevocation, if it is set before the Keyring is used, is given the hash of each token that a user has or may have revoked through this node.
+	NoteRevocation func(hash string) error
+	// AwaitLog must succeed before a new token is acknowledged, and AwaitStamp before a revocation is. They may be set before the Keyring is used.
+	AwaitLog, AwaitStamp func(context.Context) error
 
 	admin    AdminToken
 	key      markKey
@@ -76,7 +74,7 @@ type flight struct {
 func NewKeyring(admin AdminToken, key []byte, c Catalog) *Keyring {
 	return &Keyring{
 		SlowestClock: func(context.Context) time.Time { return time.Now() },
-		NoteNames:    func(context.Context, bool, ...string) {},
+		AwaitLog:     func(context.Context) error { return nil },
 		AwaitStamp:   func(context.Context) error { return nil },
 		admin:        admin, key: key, catalog: c, grants: map[digest]grant{},
 		changing: make(chan struct{}, maxChanging), loading: make(chan struct{}, 1),

@@ -379,7 +379,7 @@ func TestAClockThatRunsAheadDestroysNoTokenAndStillRevokes(t *testing.T) {
 func TestARevocationThatCannotBeNotedIsInForceButNotAcknowledged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := newKeyring(&fakeCatalog{})
-		k.NoteRevocation = func(_, _ string) error { return errors.New("the store is down") }
+		k.NoteRevocation = func(string) error { return errors.New("the store is down") }
 		secret := create(t, k, Token{Name: "depot", Right: Read})
 		if err := k.Revoke(t.Context(), "root", "depot"); !errors.Is(err, ErrNotNoted) {
 			t.Errorf("revoking it: %v", err)

@@ -149,10 +149,9 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 		return k.catalog.PutToken(ctx, asker, id, value)
 	})
 	if err == nil {
-		if err := k.AwaitStamp(ctx); err != nil {
+		if err := k.AwaitLog(ctx); err != nil {
 			return "", fmt.Errorf("%w, so revoke the token and make it again", err)
 		}
-		k.NoteNames(ctx, true, t.Name)
 	}
 	return secret, err
 }
@@ -179,7 +178,7 @@ func (k *Keyring) revoke(ctx context.Context, by, name string, only func(hash st
 	})
 	var unnoted error
 	if k.NoteRevocation != nil && revoked != "" && (err == nil || errors.Is(err, table.ErrOutcomeUnknown)) {
-		unnoted = k.NoteRevocation(revoked, name)
+		unnoted = k.NoteRevocation(revoked)
 	}
 	if err == nil && expired {
 		return ErrNoSuchToken
@@ -214,21 +213,15 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 			return
 		case <-ticks:
 		}
-		var swept []string
 		if !isMyJob() || len(k.expiredNames(time.Now())) == 0 {
 			continue
 		}
 		now := k.SlowestClock(ctx)
 		for _, name := range k.expiredNames(now) {
-			outcome, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now))
-			if err != nil {
+			if _, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now)); err != nil {
 				break // until the next sweep
 			}
-			if outcome == catalog.TokenChanged {
-				swept = append(swept, name)
-			}
 		}
-		k.NoteNames(ctx, false, swept...)
 	}
 }
 

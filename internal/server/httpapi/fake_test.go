@@ -318,7 +318,7 @@ func (*fake) AwaitLog(table.ID) error { return nil }
 
 type noNotes struct{}
 
-func (noNotes) Created(context.Context, string) {}
+func (noNotes) Created(context.Context, string) error { return nil }
 func (noNotes) Changing(context.Context, *table.Snapshot, table.Change) (func(), error) {
 	return func() {}, nil
 }

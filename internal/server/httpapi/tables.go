@@ -122,14 +122,11 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 		return fmt.Errorf("table %s %w", name, table.ErrExists)
 	case err != nil:
 		return err
-	case !created:
-		if err := h.Writes.AwaitStamp(r.Context()); err != nil {
-			return err
-		}
-		return h.describeTable(w, r)
 	}
 	if err := h.alterer.Created(r.Context(), name); err != nil {
 		return err
+	} else if !created {
+		return h.describeTable(w, r)
 	}
 	w.Header().Set("Location", r.URL.Path)
 	sendJSON(w, http.StatusCreated, jsonType, description{shape: shape{Name: name, Columns: request.Columns}})

@@ -97,8 +97,8 @@ type Config struct {
 	Renew func(table.ID)
 	// MayHaveForgotten reports whether Statements.FormerTables may lack a table that has had a name. It may be nil.
 	MayHaveForgotten func(ctx context.Context, name string) (bool, error)
-	// NoteNamespace is told of each namespace that has been created, changed or dropped. It may be nil.
-	NoteNamespace func(ctx context.Context, exists bool, names ...string)
+	// AwaitSettings must succeed before a change to a namespace is acknowledged. It may be nil.
+	AwaitSettings func(context.Context) error
 	// StoreClock returns the time of the store's last answer by its own clock, or zero. It may be nil.
 	StoreClock func() time.Time
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.

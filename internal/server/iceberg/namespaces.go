@@ -108,22 +108,17 @@ func (s *Server) changeNamespace(r *http.Request, name string, change func(map[s
 	if err := mayAdminister(r)(auth.AllTables); err != nil {
 		return err
 	}
-	exists := false
 	err := s.cfg.Catalog.ChangeNamespace(r.Context(), name, func(old map[string]string) (map[string]string, error) {
 		next, err := change(old)
 		if _, chosen := next["location"]; chosen && err == nil {
 			err = unsupported("choosing a namespace's location")
 		}
-		exists = next != nil
 		return next, err
 	})
-	if err != nil {
+	if err != nil || s.cfg.AwaitSettings == nil {
 		return err
 	}
-	if s.cfg.NoteNamespace != nil {
-		defer s.cfg.NoteNamespace(r.Context(), exists, name)
-	}
-	return s.cfg.Alterer.Writes.AwaitStamp(r.Context())
+	return s.cfg.AwaitSettings(r.Context())
 }
 
 func (s *Server) createNamespace(r *http.Request) (any, error) {

@@ -36,7 +36,7 @@ func (n *Node) tendCatalog() {
 		look()
 		owns := n.ownsClusterJobs()
 		// A failure of either is only a delay, and is tried again.
-		if owns && time.Since(seen) >= n.config.EpochLength {
+		if owns && time.Since(seen) >= n.epochLength() {
 			_ = n.catalog.AdvanceEpoch(n.ctx, epoch)
 			look()
 		}

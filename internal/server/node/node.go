@@ -26,6 +26,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/maintain/backup"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/maintain/settingslog"
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -98,6 +99,7 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
+	settings   *settingslog.Log
 	vendor     *store.Vendor
 	door       *door.Door
 	watchlist  *door.Watchlist
@@ -219,6 +221,7 @@ func (n *Node) start() {
 	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
 	n.background.Go(func() { n.catalog.WatchRoom(n.ctx, n.config.CompactCatalog, n.log) })
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
+	n.background.Go(func() { n.settings.Run(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.vendor.Run(n.ctx) })
 	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
@@ -328,9 +331,7 @@ func (n *Node) connect() (err error) {
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLostIndex = n.maintainer.LostIndex
 	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
-	n.keyring.NoteRevocation = func(hash, name string) error { return notes.Revoked(n.ctx, hash, name) }
-	n.keyring.NoteNames = notes.Named(table.TokenNamesPrefix)
-	n.keyring.AwaitStamp = n.writes.AwaitStamp
+	n.logSettings(notes)
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
 	exports := iceberg.New(iceberg.Config{
@@ -338,7 +339,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
 		HasColumns: scanner.HasColumns, Narrower: scanner.Narrower, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
-		NoteNamespace: notes.Named(table.NamespacesPrefix),
+		AwaitSettings: n.settings.Await,
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
 			t, err := n.catalog.Tenures(ctx, name)
 			return !t.Forgotten.At.IsZero(), err

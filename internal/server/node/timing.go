@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
-	"github.com/turntable-db/turntable/internal/maintain/backup"
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
@@ -61,29 +59,14 @@ func (n *Node) tryTiming(ctx context.Context) error {
 			return n.checkTiming(ctx)
 		}
 	}
-	if swapped, err := n.swapTiming(ctx, clusters, own); err != nil || !swapped {
+	// If an earlier release has stored no settings, this node's may be a change or not. So the length of its epochs is unknown.
+	if swapped, err := n.catalog.ChangeTiming(ctx, clusters, own); err != nil || !swapped {
 		return errors.Join(err, errors.New("the settings may not have been stored"))
 	}
 	if clusters != (catalog.Timing{}) {
 		n.log.Warn("changed the cluster's settings", "from", clusters.String(), "to", own.String())
 	}
 	return n.checkTiming(ctx) // That reads the new calendar.
-}
-
-// swapTiming stores this node's settings, and what erasure must know of those before.
-func (n *Node) swapTiming(ctx context.Context, old, own catalog.Timing) (bool, error) {
-	if own.EpochLength < old.EpochLength {
-		return n.catalog.ChangeTiming(ctx, old, own, func(now table.Epoch) error {
-			err := backup.NoteShorterEpochs(ctx, n.bucket, now, own.EpochLength)
-			if err != nil {
-				n.log.Warn("the epochs can't be shortened until the store has taken a note of it", "error", err)
-				time.Sleep(time.Second)
-			}
-			return err
-		})
-	}
-	// If an earlier release has stored no settings, this node's may be a change or not. So the length of its epochs is unknown.
-	return n.catalog.ChangeTiming(ctx, old, own, nil)
 }
 
 // checkTiming also stores the settings again, if a restore from an older backup has left none.

@@ -38,6 +38,7 @@ func (n *Node) finishUpgrade(ctx context.Context) error {
 		if taken {
 			n.log.Info("raised the cluster's format", "from", view.Format, "to", next.Format, "view", next.ID)
 			n.liveness.onView(next)
+			_ = n.settings.Tend(ctx) // Otherwise the tokens reach the store a few seconds later.
 			return nil
 		}
 	}

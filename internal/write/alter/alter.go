@@ -39,7 +39,7 @@ type Catalog interface {
 
 // Notes tells a later restore of what it could undo. See backup.Notes.
 type Notes interface {
-	Created(ctx context.Context, name string)
+	Created(ctx context.Context, name string) error
 	Changing(ctx context.Context, t *table.Snapshot, c table.Change) (withdraw func(), _ error)
 }
 
@@ -138,7 +138,10 @@ func (a Alterer) Created(ctx context.Context, name string) error {
 	if err := a.Writes.AwaitStamp(ctx); err != nil {
 		return err
 	}
-	a.Notes.Created(ctx, name) // A restore believes that note, so it must not be of a creation that the catalog may yet forget.
+	// A restore believes that note, so it must not be of a creation that the catalog may yet forget.
+	if err := a.Notes.Created(ctx, name); err != nil {
+		return fmt.Errorf("%w: the table is made, but the store has no copy of its columns: %v", table.ErrOutcomeUnknown, err) //nolint:errorlint // the cause must not decide the status
+	}
 	return nil
 }
 

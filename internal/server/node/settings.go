@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/maintain/backup"
+	"github.com/turntable-db/turntable/internal/maintain/settingslog"
+)
+
+// revocationWait is how long a revocation waits for the settings log, before it makes do with a note that even a full store takes.
+const revocationWait = 2 * time.Second
+
+// logSettings makes changes to the tokens wait until they would outlive the catalog.
+func (n *Node) logSettings(notes backup.Notes) {
+	n.settings = settingslog.New(n.ctx, settingslog.Config{
+		Catalog: n.catalog, Store: notes.Store, Key: n.config.Trust.SettingsKey(), AwaitStamp: n.writes.AwaitStamp, Log: n.log,
+	})
+	n.keyring.AwaitLog, n.keyring.AwaitStamp = n.settings.Await, n.writes.AwaitStamp
+	n.keyring.NoteRevocation = func(hash string) error {
+		ctx, cancel := context.WithTimeout(n.ctx, revocationWait)
+		defer cancel()
+		if n.settings.Flush(ctx) == nil {
+			return nil
+		}
+		return notes.Revoked(n.ctx, hash)
+	}
+}
+
+// epochLength keeps the epochs from getting shorter before the settings log says so. A restore would count them at their former length.
+func (n *Node) epochLength() time.Duration {
+	length := n.config.EpochLength
+	if !n.settings.Flushed() {
+		for _, era := range n.catalog.Calendar() {
+			length = max(length, era.Length)
+		}
+	}
+	return length
+}
