@@ -79,6 +79,9 @@ func openLocal(ctx context.Context, info up.Info) (*backends, error) {
 	return local.connect(ctx, store.Config{URL: info.Store.Endpoint, AccessKey: info.Store.AccessKey, SecretKey: info.Store.SecretKey})
 }
 
+// commandsLastWait is how slow a store may be at a command's first request. See store.Config.
+const commandsLastWait = 15 * time.Second
+
 func (b *backendFlags) connect(ctx context.Context, config store.Config) (*backends, error) {
 	trust, err := b.secret.trust()
 	if err != nil {
@@ -89,6 +92,7 @@ func (b *backendFlags) connect(ctx context.Context, config store.Config) (*backe
 		return nil, err
 	}
 	config.FallbackAccessKey, config.FallbackSecretKey = trust.StoreKeys()
+	config.LastWait = commandsLastWait
 	bucket, err := store.Open(ctx, config)
 	if err != nil {
 		return nil, err

@@ -72,7 +72,9 @@ type (
 		Record *HeartbeatRecord // to store as Self's, or nil
 		// ReadRecords reads every member's record, and leaves a request for new ones.
 		ReadRecords bool
-		Timeout     time.Duration
+		// Vet fails like an old View unless the catalog would take a proposal from this node.
+		Vet     bool
+		Timeout time.Duration
 	}
 	// Propose replaces view Next.ID-1 with Next, if that is still current.
 	Propose struct {
@@ -96,6 +98,8 @@ type Status struct {
 	Isolated, NoCatalog bool
 	// Slow means that it is clearly slower than its peers, and should leave every role to them.
 	Slow bool
+	// SlowCatalog means that the catalog answers it, but slowly. It is only for operators.
+	SlowCatalog bool
 	// MayHang means that it was lately evicted because its commits hung, and should have no role either.
 	// Only a real swap would show that it is cured, and a few such nodes could pass a turn round for ever.
 	MayHang bool
@@ -134,4 +138,6 @@ type Probe struct {
 	// CatalogSilence is for how long the sender's heartbeats, or swaps that seem hung, have gone unanswered.
 	CatalogSilence time.Duration
 	Pace           Pace // the sender's
+	// Application makes the probe neither a ping nor a pong. Earlier releases answer it with a pong that counts for nothing.
+	Application *Application
 }

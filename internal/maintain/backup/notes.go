@@ -32,7 +32,7 @@ type Notes struct {
 
 // Created notes the first root of a table that has had no checkpoint. Its creation must not be acknowledged if that fails.
 func (n Notes) Created(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), createdWait)
+	ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), n.Store, createdWait)
 	defer cancel()
 	t, err := n.Catalog.Read(ctx, name, catalog.NoTail)
 	if err == nil && t.Head.Version > 0 && t.Root.Manifest == "" {
@@ -61,11 +61,11 @@ func (n Notes) Changing(ctx context.Context, t *table.Snapshot, c table.Change) 
 	}
 	key := table.NewChangeKey(t.ID, t.Epoch, t.Head.Version+1)
 	withdraw = func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteWait)
+		ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), n.Store, noteWait)
 		defer cancel()
 		_ = n.Store.Delete(ctx, []string{key}) // If it stays, a restore may ask for --accept-loss without cause.
 	}
-	put, cancel := context.WithTimeout(ctx, noteWait)
+	put, cancel := store.WithTimeout(ctx, n.Store, noteWait)
 	defer cancel()
 	if err := n.Store.Put(put, key, table.Marshal(c.Proto())); err != nil {
 		return nil, fmt.Errorf("%w: it cannot write to the store: %w", table.ErrUnavailable, err)
@@ -78,7 +78,7 @@ func (n Notes) Changing(ctx context.Context, t *table.Snapshot, c table.Change) 
 // The error is that of the first try, after which the revocation must not be acknowledged.
 func (n Notes) Revoked(ctx context.Context, hash string) error {
 	put := func() error {
-		ctx, cancel := context.WithTimeout(ctx, noteWait)
+		ctx, cancel := store.WithTimeout(ctx, n.Store, noteWait)
 		defer cancel()
 		return n.Store.Put(ctx, table.RevokedPrefix+hash, nil)
 	}

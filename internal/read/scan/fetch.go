@@ -105,7 +105,7 @@ func (f *fetcher) do(ctx context.Context, r request, keep bool) (err error) {
 // get shares one GET among all who want the same range at the same time.
 func (f *fetcher) get(ctx context.Context, r request) ([]byte, error) {
 	flight := f.flights.DoChan(fmt.Sprint(r.start, r.end, " ", r.object), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), f.store, requestTimeout)
 		defer cancel()
 		return f.store.Get(store.WithCheck(ctx, r.check), r.object, r.start, r.end-r.start)
 	})
