@@ -429,6 +429,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore records from which version each table went on](r5-restore-ancestry.md)
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
+- [Tokens, namespaces and settings outlive the catalog](r5-settings-log.md)
 - [Simulating what ships](r5-simulator-defaults.md)
 - [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
