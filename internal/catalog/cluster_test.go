@@ -16,7 +16,7 @@ func TestANodeWithOtherSettingsFailsItsVetting(t *testing.T) {
 	defer c.Close()
 	var was catalog.Timing
 	for _, next := range []catalog.Timing{own, {EpochLength: time.Second, EraseWithin: 2 * time.Hour}} {
-		_, err := c.ChangeTiming(t.Context(), was, next, nil)
+		_, err := c.ChangeTiming(t.Context(), was, next)
 		must(t, err)
 		done, _, err := c.Heartbeat(t.Context(), member.Heartbeat{Vet: true, Timeout: time.Minute})
 		must(t, err)
