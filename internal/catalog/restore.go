@@ -121,8 +121,9 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 				puts, written[key] = append(puts, p), true
 			}
 		}
-		for i := range t.Tail {
-			puts = append(puts, putRecord(t.ID, &t.Tail[i]))
+		for _, record := range t.Tail {
+			record.Anchor = 0 // It is a revision of another catalog.
+			puts = append(puts, putRecord(t.ID, &record))
 		}
 		if head := &heads[t.ID.Group(groups)]; head.Ticket.Less(t.Head.Ticket) {
 			*head = table.GroupHead{Ticket: t.Head.Ticket, Sequence: 1} // so that no table's tickets fall

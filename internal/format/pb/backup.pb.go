@@ -202,6 +202,7 @@ type VersionLog struct {
 	Entries       []*VersionLog_Entry    `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	History       *History               `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	Through       int64                  `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	After         int64                  `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *VersionLog) GetHistory() *History {
 func (x *VersionLog) GetThrough() int64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *VersionLog) GetAfter() int64 {
+	if x != nil {
+		return x.After
 	}
 	return 0
 }
@@ -631,14 +639,15 @@ const file_backup_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\x06R\adigests\x1a1\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x82\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x98\x02\n" +
 	"\n" +
 	"VersionLog\x12\x1f\n" +
 	"\vrestored_in\x18\x01 \x01(\x04R\n" +
 	"restoredIn\x125\n" +
 	"\aentries\x18\x02 \x03(\v2\x1b.turntable.VersionLog.EntryR\aentries\x12,\n" +
 	"\ahistory\x18\x03 \x01(\v2\x12.turntable.HistoryR\ahistory\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x03R\athrough\x1aT\n" +
+	"\athrough\x18\x04 \x01(\x03R\athrough\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\x03R\x05after\x1aT\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1d\n" +

@@ -81,7 +81,8 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 		}
 		of.Files = files
 	}
-	return r.findLostWrites(ctx, t)
+	t.lostWrites = map[table.File]bool{}
+	return r.findLostWrites(ctx, t, t.Tail)
 }
 
 // findLostHistory gives up the lists of removed rows and the history that can't be read.
@@ -171,14 +172,13 @@ func epochOf(key string) table.Epoch {
 	return epoch
 }
 
-// findLostWrites reads the tail's writes.
-func (r *roller) findLostWrites(ctx context.Context, t *rolled) error {
+// findLostWrites reads the writes in a part of t's tail.
+func (r *roller) findLostWrites(ctx context.Context, t *rolled, tail []table.Record) error {
 	var mu sync.Mutex
-	t.lostWrites = map[table.File]bool{}
 	group, ctx := errgroup.WithContext(ctx)
-	for i := range t.Tail {
-		for _, w := range t.Tail[i].Writes {
-			if w.File.Length == 0 {
+	for i := range tail {
+		for _, w := range tail[i].Writes {
+			if w.File.Length == 0 || r.scanned.hasSeen(w.File) {
 				continue
 			}
 			r.goRead(ctx, group, w.File.Length, func() error {
@@ -197,16 +197,16 @@ func (r *roller) findLostWrites(ctx context.Context, t *rolled) error {
 	}
 	const maxNamed = 20
 	named := 0
-	for i := range t.Tail {
-		for _, w := range t.Tail[i].Writes {
+	for i := range tail {
+		for _, w := range tail[i].Writes {
 			if !t.lostWrites[w.File] {
 				continue
 			}
 			switch t.needsRepair, named = true, named+1; {
 			case w.Rows+w.Rejects == 0:
-				t.lose("%s is lost or damaged, so the rows that version %d removed are back", w.File.Object, t.Tail[i].Version)
+				t.lose("%s is lost or damaged, so the rows that version %d removed are back", w.File.Object, tail[i].Version)
 			case named <= maxNamed:
-				t.lose("%s is lost or damaged, and with it the %d rows of the write %q in version %d", w.File.Object, w.Rows+w.Rejects, w.Name, t.Tail[i].Version)
+				t.lose("%s is lost or damaged, and with it the %d rows of the write %q in version %d", w.File.Object, w.Rows+w.Rejects, w.Name, tail[i].Version)
 			}
 		}
 	}

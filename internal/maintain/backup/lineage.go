@@ -234,7 +234,8 @@ func (r *roller) findFork(ctx context.Context, t *rolled) error {
 				return err
 			}
 			own := record.Head()
-			same := own.Ticket == other.Ticket && own.Time == other.Time && own.NextRow == other.NextRow
+			sameTicket := own.Ticket == other.Ticket || record.Node == table.Replayer
+			same := sameTicket && sameVersion(own, other)
 			if !same && own.Version == other.Version && restoredIn(own.Ticket.Incarnation) == restoredIn(other.Ticket.Incarnation) {
 				t.lose("there are two versions %d, as when nodes have run on copies of both the catalog and the store. Only the longer history is kept", own.Version)
 				return nil

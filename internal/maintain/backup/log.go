@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -31,6 +30,7 @@ type logReader struct {
 	mu      sync.Mutex
 	roots   map[table.ID]firstRoot
 	records map[place][]byte // empty where two parts disagree
+	extents []extent
 }
 
 // firstRoot is the one from after the latest restore, which may have given the id of a table that it did not know to another.
@@ -52,33 +52,28 @@ type place struct {
 func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]int64) (map[table.ID]logged, error) {
 	newest := r.sources.newest()
 	all := newLogReader()
-	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(packsAtOnce)
-	read := func(key string, offset, size int64) {
-		reads.Go(func() error {
-			log, err := archive.ReadLog(reading, r.store, key, offset, size)
-			dealtWith := log.RestoredIn < newest.RestoredIn // by that restore
-			if !dealtWith && !r.sources.forgot(log.RestoredIn, log.History, log.Through) {
-				all.add(log)
-			}
-			return err
-		})
-	}
-	for _, prefix := range []string{table.PackPrefix, table.StampPrefix} {
-		for o, err := range r.store.List(reading, prefix, "") {
-			if err != nil {
-				return nil, cmp.Or(reads.Wait(), err)
-			}
-			// A pack is named after an epoch by which its versions had landed.
-			if offset, ok := table.LogOffset(o.Key); ok && (epochOf(o.Key) >= newest.position().Epoch || newest.Unreadable != nil) {
-				read(o.Key, offset, o.Size)
-			}
+	add := func(key string, log table.Log) {
+		dealtWith := log.RestoredIn < newest.RestoredIn // by that restore
+		if !dealtWith && !r.sources.forgot(log.RestoredIn, log.History, log.Through) {
+			all.add(log)
+			all.addExtent(key, log)
 		}
 	}
+	if err := r.scanPacks(ctx, add); err != nil {
+		return nil, err
+	}
+	if r.logWasOn {
+		r.hole = r.sources.findHole(all.extents)
+	}
+	reads, reading := errgroup.WithContext(ctx)
 	for _, sizes := range objects {
 		for key, size := range sizes {
 			if _, ok := table.TailVersion(key); ok {
-				read(key, 0, size)
+				r.goRead(reading, reads, size, func() error {
+					log, err := archive.ReadLog(reading, r.store, key, 0, size)
+					add(key, log)
+					return err
+				})
 			}
 		}
 	}
@@ -207,6 +202,18 @@ func (l *logged) replay(states []*state) (further []*state) {
 		}
 	}
 	return further
+}
+
+// find returns the log's copy of a version, or none.
+func (l *logged) find(head table.Head) []table.Record {
+	for _, run := range l.runs {
+		if first := run.records[0].Version; first <= head.Version && head.Version-first < uint64(len(run.records)) {
+			if found := run.records[head.Version-first:][:1]; found[0].Head() == head {
+				return found
+			}
+		}
+	}
+	return nil
 }
 
 // findGap notes a loss if the log has versions beyond t's, which it could not reach.

@@ -17,8 +17,8 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// A write that came after both the backup and its table's last checkpoint is in the version log, unless that is off or
-// has lost its end. Then it has left nothing but its rows in a pack.
+// This file is for a restore that can't rely on the version log (see roller.reliesOnLog). An acknowledged write may then have
+// left nothing but its rows in a pack.
 // Tails and the log say where their writes are, so a pack that they fill is not read at all. But a pack does not say whose
 // rows it has, and the history does not say in which pack a write was. So for the other packs a restore counts: if those
 // from some epoch on have more rows than the restored tables got from that epoch on, the rest may have been acknowledged.
@@ -84,6 +84,9 @@ func (p pack) isFilledBy(files []table.File) bool {
 
 // lostPacks returns all such packs that known writes do not fill, unless the restored tables account for every row in them.
 func (r *roller) lostPacks(ctx context.Context, all []restored) ([]pack, error) {
+	if r.reliesOnLog() && !slices.ContainsFunc(all, func(t restored) bool { return t.leftOut != "" && !t.already || len(t.Losses) > 0 }) {
+		return nil, nil
+	}
 	packs, err := r.laterPacks(ctx)
 	if err != nil || len(packs) == 0 {
 		return nil, err
@@ -240,7 +243,8 @@ func (r *roller) readRests(ctx context.Context, packs []pack) ([]rest, error) {
 			if err != nil && !archive.IsDamage(err) {
 				return err
 			}
-			files, ok := rows.SplitPack(without(body[:min(p.rowBytes, int64(len(body)))], r.placed.in(p.key)))
+			known := append([]table.File{{Length: table.IndexLength(body)}}, r.placed.in(p.key)...)
+			files, ok := rows.SplitPack(without(body[:min(p.rowBytes, int64(len(body)))], known))
 			rests[i].damaged = err != nil || !ok
 			for _, f := range files {
 				rests[i].batches = append(rests[i].batches, batch{fingerprint{int64(len(f.Bytes)), table.Checksum(f.Bytes)}, f.Records})
@@ -326,7 +330,7 @@ func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epo
 			if err != nil {
 				return nil, landed, err
 			}
-			logged := t.loggedAs(&record)
+			logged := t.log.find(record.Head()) // Only that copy says where its writes were.
 			placed.add(logged)
 			for _, w := range record.Writes {
 				if w.Name.Kind != table.ByPart {
@@ -336,18 +340,6 @@ func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epo
 		}
 	}
 	return placed, landed, nil
-}
-
-// loggedAs returns the log's copy of an archived record, or none. Only that copy says where its writes were.
-func (t *rolled) loggedAs(archived *table.Record) []table.Record {
-	for _, run := range t.log.runs {
-		if first := run.records[0].Version; first <= archived.Version && archived.Version-first < uint64(len(run.records)) {
-			if found := run.records[archived.Version-first:][:1]; found[0].Head() == archived.Head() {
-				return found
-			}
-		}
-	}
-	return nil
 }
 
 // archivedSince yields those of t's archived records above after that may be of an epoch or a later one.

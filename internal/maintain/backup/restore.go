@@ -131,6 +131,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 
 	r := newRoller(s, contents.Epoch)
 	r.sources, r.keepRetention = from, o.KeepRetention
+	r.hasLanes, r.logWasOn = report.Format.Allows(table.FormatLanes), !report.NoSettingsLog // which nodes store as soon as they run at that format
 	all, err := r.surveyAll(ctx, contents.LastTable)
 	if err != nil {
 		return nil, err
@@ -142,7 +143,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if packs, err = r.addLostCopies(ctx, all, packs); err != nil {
 		return nil, err
 	}
-	report.LostPacks = len(packs)
+	report.LostPacks, report.LogHole = len(packs), r.hole
 	report.describe(all)
 	losses := report.Losses()
 	if len(losses) > 0 && !o.AcceptLoss {
@@ -159,13 +160,18 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			return nil, fmt.Errorf("setting aside what is left out: %w", err)
 		}
 	}
+	if contents.Settings[table.PackStoresSetting] != nil {
+		if err := r.secureReplayed(ctx, all); err != nil {
+			return nil, err
+		}
+	}
 	dropOtherRenewals(contents.Settings, all)
 	for _, t := range all {
 		if key := table.AncestrySetting(t.id); t.table != nil {
 			contents.Settings[key] = parseAncestry(contents.Settings[key]).then(r.epoch, t.table.Head)
 		}
 	}
-	lostWrites := len(packs) > 0 || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
+	lostWrites := len(packs) > 0 || r.hole != "" || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
 		slices.ContainsFunc(report.Foreign, func(f Foreign) bool { return f.Used })
 	if err := eachTable(ctx, all, repairsAtOnce, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err

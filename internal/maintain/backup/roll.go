@@ -39,7 +39,10 @@ type roller struct {
 	placed      places              // where the restored writes are, once lostPacks has run
 	reading     *semaphore.Weighted // of packBytesAtOnce
 
-	keepRetention bool
+	scanned scanned
+	hole    string // see findHole
+
+	keepRetention, hasLanes, logWasOn bool
 }
 
 func newRoller(s store.Store, epoch table.Epoch) *roller {
@@ -47,6 +50,7 @@ func newRoller(s store.Store, epoch table.Epoch) *roller {
 	return &roller{
 		store: s, archive: a, scanner: scan.New(scan.Config{Store: s, Archive: a}), reading: semaphore.NewWeighted(packBytesAtOnce),
 		epoch: epoch, incarnation: table.Incarnation(epoch) * incarnationsPerEpoch, sources: &sources{all: []*Backup{{}}},
+		scanned: scanned{convoys: map[table.ID]map[table.Cursor]table.Convoy{}, sound: map[string][]fingerprint{}},
 	}
 }
 
@@ -67,6 +71,8 @@ func (s *stock) lacks(object string) bool {
 	_, ok := s.objects[object]
 	return !ok
 }
+
+func (s *stock) isEmpty() bool { return len(s.objects) == 0 && len(s.log.runs) == 0 }
 
 // hasArchive reports whether the table has had a checkpoint, or one was begun.
 func (s *stock) hasArchive() bool {
@@ -135,6 +141,7 @@ type rolled struct {
 	manifest *archive.Manifest // as the root names it, but without what has been given up
 	reached  uint64            // the head's version before this restore adds any
 	progress progress
+	replayed []table.Record // the end of its tail, which no log had
 	damage
 }
 
@@ -160,6 +167,13 @@ func (r *roller) roll(ctx context.Context, s *stock) (*rolled, error) {
 	}
 	if best == nil {
 		return nil, nil
+	}
+	foreseen, err := r.foreseen(ctx, s, states)
+	if err := r.addForeseen(best, foreseen, err); err != nil {
+		return nil, err
+	}
+	if err := r.findLostWrites(ctx, best, best.replayed); err != nil {
+		return nil, err
 	}
 	s.log.findGap(best)
 	return best, r.findAbandoned(ctx, best)
@@ -287,7 +301,15 @@ func continuation(saved *table.Snapshot, head table.Head, own *archive.Manifest)
 }
 
 // assemble makes a table of a state, and finds what that has lost.
-func (r *roller) assemble(ctx context.Context, s *stock, from *state) (_ *rolled, err error) {
+func (r *roller) assemble(ctx context.Context, s *stock, from *state) (*rolled, error) {
+	t, err := s.tableAt(from)
+	if err != nil {
+		return nil, err
+	}
+	return t, r.findDamage(ctx, t, from)
+}
+
+func (s *stock) tableAt(from *state) (*rolled, error) {
 	t := &rolled{stock: s, manifest: from.manifest, progress: from.progress}
 	t.Snapshot = table.Snapshot{ID: s.id, Root: from.manifest.Root(from.key), Head: from.manifest.Head, Tail: from.tail}
 	if from.key == "" {
@@ -307,7 +329,7 @@ func (r *roller) assemble(ctx context.Context, s *stock, from *state) (_ *rolled
 		t.Root.Rules = max(t.Root.Rules, saved.Root.Rules)
 	}
 	t.Tail, t.reached = append(slices.Clip(t.Tail), from.logged.records...), t.Head.Version
-	return t, r.findDamage(ctx, t, from)
+	return t, nil
 }
 
 // apply brings t's root and head forward.

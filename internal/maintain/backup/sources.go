@@ -55,6 +55,14 @@ func (s *sources) lastMarker() table.Position { return s.markers[len(s.markers)-
 
 func (s *sources) newest() *Backup { return s.all[0] }
 
+// knownUntil returns an epoch that had begun before any version was made that the sources lack.
+func (s *sources) knownUntil() table.Epoch {
+	if s.newest().Unreadable != nil {
+		return 0
+	}
+	return s.newest().position().Epoch
+}
+
 // wentOn reports whether a node has run since the newest was taken.
 func (s *sources) wentOn() bool {
 	return slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return s.newest().position().Less(m.Position) })

@@ -50,30 +50,26 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	if err != nil {
 		return result, err
 	}
+	if neverAcknowledged := r.reliesOnLog() && s.isEmpty() && result.Table == ""; t == nil && neverAcknowledged && id > r.sources.newest().LastTable {
+		return result, nil
+	}
 	if t == nil {
 		return result, r.leaveOut(ctx, &result, s)
 	}
 	if slices.Contains(r.sources.newest().Unreadable, id) {
 		t.lose("the catalog's copy of the table is damaged, so any version after %d is lost", t.reached)
 	}
-	if len(saved) == 0 && t.reached == 0 {
+	if len(saved) == 0 && t.reached == 0 && !r.reliesOnLog() {
 		t.lose("only its creation is known, so it comes back empty. That is right unless it had versions, and the store has lost all of its objects")
 	}
 	// Only an old copy of the store lacks the note of an erasure. A table that an earlier restore has left out looks the same there, so it is kept.
 	if _, gone := r.sources.noted(id); gone && t.Root.Dropped == 0 && r.sources.lastMarker().Epoch < r.sources.newest().position().Epoch {
 		t.lose("the table itself comes back, although the newest backup or catalog no longer had it. If it had been dropped and erased, drop it again")
 	}
-	if err := r.findLostParts(ctx, t); err != nil {
-		return result, err
-	}
-	if result.changes, err = r.lostChanges(ctx, t); err != nil {
-		return result, err
-	}
-	for _, c := range result.changes {
-		result.LostChanges = append(result.LostChanges, undone(c))
-	}
-	if result.LostDeletes, err = r.lostDeletes(ctx, t); err != nil {
-		return result, err
+	if !r.reliesOnLog() || len(t.losses) > 0 {
+		if err := r.findUnlanded(ctx, t, &result); err != nil {
+			return result, err
+		}
 	}
 	if result.releases, err = r.releases(ctx, t, first, result.Table); err != nil {
 		return result, err
@@ -89,6 +85,21 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	// All tables are held at once, and only a repair needs any of their manifests again.
 	s.manifests = nil
 	return result, nil
+}
+
+// findUnlanded names the requests that have left something in the store, and that t lacks.
+func (r *roller) findUnlanded(ctx context.Context, t *rolled, result *restored) (err error) {
+	if err := r.findLostParts(ctx, t); err != nil {
+		return err
+	}
+	if result.changes, err = r.lostChanges(ctx, t); err != nil {
+		return err
+	}
+	for _, c := range result.changes {
+		result.LostChanges = append(result.LostChanges, undone(c))
+	}
+	result.LostDeletes, err = r.lostDeletes(ctx, t)
+	return err
 }
 
 // finish gives a table the restore's own versions. lostWrites says that some table has lost writes, and it is not known which.

@@ -30,7 +30,7 @@ func Find(ctx context.Context, s store.Store, from table.Position) (map[table.ID
 	reads.SetLimit(packsAtOnce)
 	err := list(reading, s, from, func(pack store.Object) {
 		reads.Go(func() error {
-			convoys, err := read(reading, s, pack)
+			convoys, err := Read(reading, s, pack)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, c := range convoys {
@@ -59,8 +59,8 @@ func list(ctx context.Context, s store.Store, from table.Position, found func(st
 	return nil
 }
 
-// read passes over a pack that is damaged or gone. Its convoys may have other copies, and one pack must not stop all tables.
-func read(ctx context.Context, s store.Store, pack store.Object) (convoys []table.Convoy, err error) {
+// Read returns one pack's convoys. It passes over a pack that is damaged or gone. Its convoys may have other copies, and one pack must not stop all tables.
+func Read(ctx context.Context, s store.Store, pack store.Object) (convoys []table.Convoy, err error) {
 	sound := store.WithCheck(ctx, func(b []byte) (err error) {
 		if table.IndexLength(b) <= int64(len(b)) {
 			_, err = table.ParseIndex(pack.Key, b)

@@ -82,6 +82,7 @@ type Log struct {
 	changed chan struct{} // is closed and replaced whenever anything below has
 	// The store has every version up to the revision logged, and pending has the others up to seen, in order. Both leave out the gaps.
 	logged, seen      int64
+	covered           int64 // like logged, but only by parts that are not empty
 	hasGaps           bool
 	pending           []*version
 	epoch, restoredIn table.Epoch
@@ -162,8 +163,10 @@ func (l *Log) Stored(p Part) {
 	if p.History != l.history {
 		return
 	}
-	l.unnoted += l.advance(p.Stamp)
-	if l.unnoted < noteBytes || l.noting {
+	if l.unnoted += l.advance(p.Stamp); p.Bytes == nil {
+		return
+	}
+	if l.covered = max(l.covered, p.Stamp); l.unnoted < noteBytes || l.noting {
 		return
 	}
 	l.unnoted, l.noting = 0, true
@@ -172,7 +175,7 @@ func (l *Log) Stored(p Part) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.noting = false
-	}(l.logged)
+	}(l.covered)
 }
 
 // Failed says that a part could not be stored.
@@ -189,7 +192,7 @@ func (l *Log) enter(h table.History) {
 	if !l.history.Before(h) {
 		return
 	}
-	l.history, l.logged, l.seen, l.pending = h, 0, 0, nil
+	l.history, l.logged, l.covered, l.seen, l.pending = h, 0, 0, 0, nil
 	if w := l.watch; w != nil && !w.heard.IsZero() {
 		w.end()
 	}
@@ -307,14 +310,15 @@ func ifCheckpoint(record []byte) []byte {
 }
 
 func (l *Log) part(versions []*version, stamp int64) Part {
-	log := table.Log{RestoredIn: l.restoredIn, History: l.history, Through: stamp}
+	log := table.Log{RestoredIn: l.restoredIn, History: l.history, Through: stamp, After: l.covered}
 	for _, v := range versions {
 		if v.parent.Record != nil || v.parent.FirstRoot != nil {
 			log.Entries = append(log.Entries, v.parent)
 		}
 		log.Entries = append(log.Entries, table.LogEntry{Table: v.Table, Record: v.Record})
 	}
-	if log.Entries == nil {
+	// Other nodes will rely on a part that is noted, so a restore must be able to find it.
+	if toBeNoted := l.unnoted >= noteBytes && stamp > l.logged; log.Entries == nil && !toBeNoted {
 		return Part{History: l.history, Stamp: stamp, Gaps: l.hasGaps}
 	}
 	return Part{History: l.history, Stamp: stamp, Gaps: l.hasGaps, Epoch: l.epoch, Bytes: log.Marshal()}
@@ -387,6 +391,7 @@ func (l *Log) onChanges(w *watch, c catalog.Changes) {
 	}
 	l.seen, l.epoch, l.restoredIn, w.heard = max(l.seen, c.Through), max(l.epoch, c.Epoch), c.RestoredIn, time.Now()
 	w.wanted = time.Time{}
+	l.covered = max(l.covered, c.Logged)
 	l.advance(c.Logged)
 	if l.abandoned(w) {
 		w.end()

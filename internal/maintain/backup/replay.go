@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/replay"
+)
+
+// A foreseen version (table/lane.go) is acknowledged before the version log has it, so a restore makes it again from its pack.
+// It starts only from the furthest record that it has. From an earlier one it could pass an anchor by, and make other versions than clients were told of.
+
+// foreseen returns the versions that follow the furthest of a table's states, which are in that order. They have no tickets yet.
+func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]table.Record, error) {
+	i := slices.IndexFunc(states, func(from *state) bool { return s.headRecord(from) != nil })
+	if i < 0 {
+		return nil, nil
+	}
+	from, furthest := s.headRecord(states[i]), states[0].head()
+	lastRestore := max(r.sources.newest().RestoredIn, restoredIn(furthest.Ticket.Incarnation), states[0].logged.restoredIn)
+	next := commit.NextConvoys(from, r.sources.knownUntil(), r.scanned.convoysSince(s.id, lastRestore))
+	if len(next) == 0 {
+		return nil, nil
+	}
+	t, err := s.tableAt(states[i])
+	if err != nil {
+		return nil, err
+	}
+	t.Epoch = r.sources.knownUntil()
+	records, err := replay.Table(ctx, r.archive, &t.Snapshot, next, table.Ticket{})
+	if err != nil || from.Head() == furthest {
+		return records, err
+	}
+	// A manifest has gone beyond the log, which happens in a gap. The replay counts if it has come the same way.
+	if at := slices.IndexFunc(records, func(r table.Record) bool { return sameVersion(r.Head(), furthest) }); at >= 0 {
+		return records[at+1:], nil
+	}
+	return nil, nil
+}
+
+// sameVersion passes over the tickets, in which a replay differs.
+func sameVersion(a, b table.Head) bool {
+	return a.Version == b.Version && a.Time == b.Time && a.NextRow == b.NextRow
+}
+
+func (s *state) head() table.Head {
+	if r := s.lastRecord(); r != nil {
+		return r.Head()
+	}
+	return s.manifest.Head
+}
+
+func (s *state) lastRecord() *table.Record {
+	for _, records := range [][]table.Record{s.logged.records, s.tail} {
+		if n := len(records); n > 0 {
+			return &records[n-1]
+		}
+	}
+	return nil
+}
+
+// headRecord returns nil for a manifest whose last version is not in the log. The history's copy has no cursor.
+func (s *stock) headRecord(of *state) *table.Record {
+	if r := of.lastRecord(); r != nil {
+		return r
+	}
+	if found := s.log.find(of.manifest.Head); found != nil {
+		return &found[0]
+	}
+	return nil
+}
+
+// addForeseen gives t those versions, if they follow its head. They take its ticket, since one of the restore's own would
+// say that no client has been told of them. unknown is why they could not be made.
+func (r *roller) addForeseen(t *rolled, records []table.Record, unknown error) error {
+	if archive.IsDamage(unknown) {
+		t.lose("the writes after version %d are only in packs, and can't be told from repeats: %v", t.reached, unknown)
+		return nil
+	}
+	t.Tail = slices.Clip(t.Tail)
+	for _, record := range records {
+		if record.Ticket, record.Epoch = t.Head.Ticket, r.epoch; !follows(&record, t.Head) {
+			t.lose("the writes after version %d are only in packs, and do not follow it", t.reached)
+			break
+		}
+		t.Tail, t.replayed = append(t.Tail, record), append(t.replayed, record)
+		t.Head, t.reached, t.progress.version = record.Head(), record.Version, record.Version
+	}
+	return unknown
+}
+
+// secureReplayed is for pack stores. See replay.Secure.
+func (r *roller) secureReplayed(ctx context.Context, all []restored) error {
+	var records []table.Record
+	for _, result := range all {
+		if t := result.table; t != nil && !t.needsRepair { // A repair takes the rows out of their packs.
+			records = append(records, t.replayed...)
+		}
+	}
+	return replay.Secure(ctx, r.store, records)
+}

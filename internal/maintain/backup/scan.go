@@ -1,0 +1,141 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/replay"
+)
+
+// A restore needs three things of the packs: their parts of the version log, their convoys, and whether each write is sound.
+// Its time goes by the number of requests, so it gets all three from one read of each pack that is no larger than smallPack.
+const smallPack = 256 << 10
+
+// scanned is the last two of those.
+type scanned struct {
+	mu      sync.Mutex
+	convoys map[table.ID]map[table.Cursor]table.Convoy
+	sound   map[string][]fingerprint // each pack's batches in order, from its first byte
+}
+
+// scanPacks reads the packs that may have something newer than the sources.
+func (r *roller) scanPacks(ctx context.Context, addLog func(key string, _ table.Log)) error {
+	since := r.sources.knownUntil()
+	reads, reading := errgroup.WithContext(ctx)
+	var lists errgroup.Group
+	for _, prefix := range []string{table.PackPrefix, table.StampPrefix} {
+		listed := make(chan store.Object, 4096) // so that no read waits for the next page
+		lists.Go(func() error {
+			defer close(listed)
+			for o, err := range r.store.List(reading, prefix, "") {
+				if err != nil {
+					return err
+				}
+				listed <- o
+			}
+			return nil
+		})
+		for o := range listed {
+			// A pack is named after an epoch by which its part's versions had landed.
+			_, hasLog := table.LogOffset(o.Key)
+			p := packToRead{o, hasLog && epochOf(o.Key) >= since, r.hasLanes && prefix == table.PackPrefix && o.Size > 0 && !epochOf(o.Key).ClosedAt(since)}
+			if p.forLog || p.forConvoys {
+				r.goRead(reading, reads, 0, func() error { return r.scanPack(reading, p, addLog) })
+			}
+		}
+	}
+	return cmp.Or(reads.Wait(), lists.Wait())
+}
+
+type packToRead struct {
+	store.Object
+	forLog, forConvoys bool
+}
+
+func (r *roller) scanPack(ctx context.Context, p packToRead, addLog func(string, table.Log)) (err error) {
+	log, convoys, ok := r.readWhole(ctx, p)
+	// These look for a sound copy, and tell damage from other errors.
+	if !ok && p.forLog {
+		log, err = archive.ReadLog(ctx, r.store, p.Key, p.endOfRows(), p.Size)
+	}
+	if !ok && p.forConvoys && err == nil {
+		convoys, err = replay.Read(ctx, r.store, p.Object)
+	}
+	addLog(p.Key, log)
+	r.scanned.add(convoys)
+	return err
+}
+
+func (p packToRead) endOfRows() int64 {
+	if end, ok := table.LogOffset(p.Key); ok {
+		return min(end, p.Size)
+	}
+	return p.Size
+}
+
+func (r *roller) readWhole(ctx context.Context, p packToRead) (log table.Log, convoys []table.Convoy, ok bool) {
+	if p.Size > smallPack || !strings.HasPrefix(p.Key, table.PackPrefix) {
+		return log, nil, false
+	}
+	body, err := r.store.Get(ctx, p.Key, 0, p.Size)
+	if err == nil && p.forLog {
+		log, err = table.ParseLog(body[p.endOfRows():])
+	}
+	if err == nil {
+		convoys, err = table.ParseIndex(p.Key, body[:p.endOfRows()])
+	}
+	if err != nil {
+		return table.Log{}, nil, false
+	}
+	index := table.IndexLength(body)
+	batches, _ := rows.SplitPack(body[index:p.endOfRows()]) // Without them, each write is read by itself.
+	sound := append(make([]fingerprint, 0, 1+len(batches)), fingerprint{length: index})
+	for _, b := range batches {
+		sound = append(sound, fingerprint{int64(len(b.Bytes)), table.Checksum(b.Bytes)})
+	}
+	r.scanned.mu.Lock()
+	defer r.scanned.mu.Unlock()
+	r.scanned.sound[p.Key] = sound
+	return log, convoys, true
+}
+
+// add keeps each convoy's last copy, whose epoch closes last.
+func (s *scanned) add(convoys []table.Convoy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range convoys {
+		if s.convoys[c.Table] == nil {
+			s.convoys[c.Table] = map[table.Cursor]table.Convoy{}
+		}
+		if s.convoys[c.Table][c.Cursor].Object < c.Object {
+			s.convoys[c.Table][c.Cursor] = c
+		}
+	}
+}
+
+// convoysSince returns a table's, but for those from before a restore.
+func (s *scanned) convoysSince(id table.ID, restore table.Epoch) []table.Convoy {
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.convoys[id])), func(c table.Convoy) bool { return c.Cursor.Lane.RestoredIn < restore })
+}
+
+// hasSeen reports whether the scan has found a write's bytes to be sound.
+func (s *scanned) hasSeen(f table.File) bool {
+	var at int64
+	for _, batch := range s.sound[f.Object] {
+		if at == f.Offset && batch == (fingerprint{f.Length, f.Checksum}) {
+			return true
+		}
+		at += batch.length
+	}
+	return false
+}
