@@ -105,6 +105,9 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	}
 	forget(next, snap.Epoch)
 	for _, content := range table.Contents {
+		if err := m.Archive.SignRowLists(ctx, next.Of(content), m.namer(&snap, 0, removedFolder, "ids")); err != nil {
+			return nil, err
+		}
 		of := snap.Of(content)
 		if done.hidden[content], err = m.advanceErasure(ctx, &of, of.Tail[:taken], next, content, applied, lost); err != nil {
 			return nil, err

@@ -188,9 +188,12 @@ func (m *Maintainer) compact(ctx context.Context, snap *table.Snapshot, c *compa
 		if c.series == archive.History {
 			newKey = m.namer(snap, c.extraLead, historyFolder, "history")
 		}
-		if c.rebuild {
+		switch {
+		case c.sign:
+			c.segment, err = m.Archive.Sign(ctx, c.base, c.series, c.from, newKey)
+		case c.rebuild:
 			c.segment, err = m.Archive.Rebuild(ctx, c.base, c.series, c.from, newKey)
-		} else {
+		default:
 			c.segment, err = m.Archive.Compact(ctx, c.base, c.series, c.from, c.to, c.final, newKey)
 		}
 		return err

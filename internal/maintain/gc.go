@@ -369,7 +369,7 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]markedRoo
 		return nil
 	}
 	c.probeRuns(ctx, t.id, manifest, func(object string) bool { return Garbage(object, m.epoch, nil) && t.lacks(object) })
-	if c.repairs(manifest) != nil {
+	if c.repairs(manifest) != nil || c.signings(manifest, root.Manifest) != nil {
 		c.Repair(t.id) // An earlier one may have failed, and lookups that have what they need do not ask again.
 	}
 	reached := objectSet(manifest)

@@ -178,6 +178,7 @@ type compaction struct {
 	ofFiles bool
 	series  archive.Series
 	rebuild bool // its one input is damaged, and is made again from the history
+	sign    bool // its one input is unsigned, and is copied
 	// without is the hidden rows in its files, and erases says that a round of erasure waits for one of those files.
 	without   table.RowSet
 	erases    bool
@@ -260,7 +261,7 @@ func (m *compaction) apply(next *archive.Manifest) (ok bool) {
 	}
 	next.Segments[m.series], ok = replace(next.Segments[m.series], 0, m.base.Segments[m.series][m.from:m.to], m.segment,
 		func(p archive.Segment) string { return fmt.Sprint(p.Object, " ", p.Offset) })
-	if ok && m.rebuild && m.final {
+	if inPlace := m.rebuild || m.sign; ok && inPlace && m.final {
 		next.Unchunk()
 	}
 	return ok

@@ -46,7 +46,11 @@ func (m *Maintainer) repair(ctx context.Context, t *tableState, lostIndexes []st
 	if !m.note("repair", t.id, err) && batch != nil {
 		m.Log.Warn("rebuilding runs of a table's dedup index from its history", "table", snap.Root.Name, "runs", len(batch))
 	}
-	m.runLane(ctx, t, &t.repairs, &snap, append(batch, lost...), m.repairSlots)
+	work := slices.Concat(batch, lost)
+	if err == nil && len(work) == 0 { // Writes may be waiting for a repair.
+		work = m.signings(manifest, snap.Root.Manifest)
+	}
+	m.runLane(ctx, t, &t.repairs, &snap, work, m.repairSlots)
 	if batch != nil { // What has taken those runs may have taken others, which no write has needed yet.
 		m.probeRuns(ctx, t.id, manifest, func(string) bool { return true })
 	}

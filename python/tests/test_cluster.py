@@ -137,6 +137,36 @@ def test_a_depots_token(own_cluster):
     assert db.tokens() == []
 
 
+def test_a_stolen_tokens_tokens_are_named_and_can_be_revoked(own_cluster):
+    urls = [p["url"] for p in own_cluster["processes"] if p["role"] == "node"]
+    db = turntable.Client(urls, own_cluster["token"])
+    db.create_token("innocent", "read")
+    thief = turntable.Client(urls, db.create_token("stolen", "admin"))
+    turntable.Client(urls, thief.create_token("child", "admin")).create_token("grandchild", "read")
+    assert db.revoke_token("stolen") == ["child", "grandchild"]
+    assert sorted(t["name"] for t in db.tokens()) == ["child", "grandchild", "innocent"]
+    assert db.revoke_token("stolen", made=True) == ["child", "grandchild"]
+    assert [t["name"] for t in db.tokens()] == ["innocent"]
+
+
+def test_a_read_goes_on_only_in_its_own_table(db):
+    db.create_table("resumed", {"n": "long"})
+    db.append("resumed", {"n": 1})
+    seen = db.read("resumed").schema.metadata
+    place = {"after": int(seen[b"turntable.version"]), "generation": seen[b"turntable.generation"].decode()}
+    db.append("resumed", {"n": 2})
+    assert db.read("resumed", **place).to_pylist() == [{"n": 2}]
+    assert db.read("resumed", after=seen[b"turntable.version"], generation=seen[b"turntable.generation"]).to_pylist() == [{"n": 2}]
+    db.drop_table("resumed")
+    db.create_table("resumed", {"n": "long"})
+    first, _ = db.append("resumed", {"n": 3}), db.append("resumed", {"n": 4})
+    for stale in (place, {"after": place["after"]}):
+        with pytest.raises(turntable.Refused) as refusal:
+            db.read("resumed", **stale)
+        assert refusal.value.code == "table_altered"
+    assert db.read("resumed", after=first.version, generation=db.generation("resumed")).to_pylist() == [{"n": 4}]
+
+
 @pytest.mark.parametrize("call", ["delete", "retain"])
 def test_a_retry_spares_the_table_that_took_the_name(db, monkeypatch, call):
     for name in (call, f"{call}_staging"):

@@ -132,8 +132,9 @@ def test_a_stream_whose_snapshot_is_gone_fails_and_repeats_nothing(hasty, warm, 
 
 
 @pytest.mark.parametrize("loaded", ["never", "after the first write", "just before that time"])
-def test_a_stream_from_a_time_gets_no_older_row(patient, tmp_path, loaded):
-    table, spark, starts = Table(patient), spark_on(patient), {}
+@pytest.mark.parametrize("base", ["iceberg", "iceberg/rw"])
+def test_a_stream_from_a_time_gets_no_older_row(patient, tmp_path, loaded, base):
+    table, spark, starts = Table(patient), engines.Spark(patient.token_only("admin"), patient.urls[0], base), {}
     for write in range(6):
         if loaded == {1: "after the first write", 4: "just before that time"}.get(write):
             snapshot_id(table)

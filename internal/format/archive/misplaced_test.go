@@ -110,14 +110,32 @@ func TestAnotherTablesLargeRunIsDamage(t *testing.T) {
 	}
 }
 
-// This shows an open bug, and is skipped for as long as it does. An earlier release has left no checksum of a large run.
-func TestAnotherRunIsExpectedToPassForOneOfAnEarlierRelease(t *testing.T) {
-	own, _ := misplace(t, 5000, true, keyOfTable)
+// An earlier release has left no checksum of a large run.
+func TestNoOtherRunPassesForTheCopyOfAnEarlierReleases(t *testing.T) {
+	misplaced, _ := misplace(t, 5000, true, keyOfTable)
+	own, ctx := newFixture(t), t.Context()
+	var names []table.Name
+	for i := range 5000 {
+		names = append(names, keyOfTable(0, i))
+	}
+	own.add(names)
+	own.compact(Keys, 0, 1, true)
 	p, plain := &own.m.Segments[Keys][0], newKey()
-	_ = own.spy.Put(t.Context(), plain, must(own.spy.Get(t.Context(), p.Object, 0, -1)))
-	p.Object = plain
-	if _, found, err := must(own.Names(t.Context(), own.save().Root)).Lookup(t.Context(), keyOfTable(0, 0)); err == nil && !found {
-		t.Skip("a name that has landed is taken for new")
+	_ = own.spy.Put(ctx, plain, must(own.spy.Get(ctx, p.Object, 0, -1)))
+	if p.Object = plain; !p.Unsigned() {
+		t.Fatal("the run is taken for signed")
+	}
+	if *p = must(own.Sign(ctx, own.m, Keys, 0, newKey)); p.Unsigned() || !p.Final {
+		t.Fatalf("its copy is %+v", p)
+	}
+	root := own.save().Root
+	if _, found, err := must(own.Names(ctx, root)).Lookup(ctx, names[0]); err != nil || !found {
+		t.Errorf("in the copy, a lookup says %v, %v", found, err)
+	}
+	_ = own.spy.Put(ctx, p.Object, must(misplaced.spy.Get(ctx, misplaced.m.Segments[Keys][0].Object, 0, -1)))
+	own.restart()
+	if _, found, err := must(own.Names(ctx, root)).Lookup(ctx, names[0]); !IsDamage(err) {
+		t.Errorf("in another run, a lookup says %v, %v", found, err)
 	}
 }
 

@@ -67,8 +67,16 @@ func (a *Archive) Compact(ctx context.Context, m *Manifest, s Series, from, to i
 	if finals := CountFinal(m.Segments[s]); from < finals || final && from > finals {
 		return Segment{}, fmt.Errorf("a compaction from segment %d would leave the %d final segments out of order", from, finals)
 	}
-	inputs := m.Segments[s][from:to]
-	p := Segment{First: inputs[0].First, Last: inputs[len(inputs)-1].Last, Final: final}
+	var before *Segment
+	if s == Producers && final && from > 0 {
+		before = &m.Segments[s][from-1]
+	}
+	return a.combine(ctx, m.Table, s, Segment{Final: final}, m.Segments[s][from:to], before, newKey)
+}
+
+// combine completes p with all that some neighbours hold, and uploads it. before is as for compactRuns.
+func (a *Archive) combine(ctx context.Context, id table.ID, s Series, p Segment, inputs []Segment, before *Segment, newKey func() string) (Segment, error) {
+	p.First, p.Last = inputs[0].First, inputs[len(inputs)-1].Last
 	var size int64
 	for i := range inputs {
 		p.Epoch, size = max(p.Epoch, inputs[i].Epoch), size+inputs[i].Size
@@ -78,14 +86,11 @@ func (a *Archive) Compact(ctx context.Context, m *Manifest, s Series, from, to i
 		out []byte
 		err error
 	)
-	switch {
-	case s == History:
+	if s == History {
 		out = make([]byte, 0, size)
 		err = a.compactHistory(ctx, &out, &p, inputs)
-	case s == Producers && final && from > 0:
-		err = a.compactRuns(ctx, &out, m.Table, &p, inputs, &m.Segments[s][from-1])
-	default:
-		err = a.compactRuns(ctx, &out, m.Table, &p, inputs, nil)
+	} else {
+		err = a.compactRuns(ctx, &out, id, &p, inputs, before)
 	}
 	if err != nil {
 		return Segment{}, err

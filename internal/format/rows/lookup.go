@@ -161,9 +161,12 @@ func signatureOf(index *table.LookupIndex) uint32 {
 	return table.Checksum([]byte(path.Base(index.Object)))
 }
 
+// IsSigned reports whether the stripes of the index with that key have signatures.
+func IsSigned(key string) bool { return strings.HasSuffix(key, signedInfix+path.Ext(key)) }
+
 // AreStripesOf is false for sound stripes of another index, as when the wrong object has been put back. They would hide rows.
 func AreStripesOf(index *table.LookupIndex, stripes [][]byte) bool {
-	return !strings.HasSuffix(index.Object, signedInfix+path.Ext(index.Object)) || !slices.ContainsFunc(stripes, func(stripe []byte) bool {
+	return !IsSigned(index.Object) || !slices.ContainsFunc(stripes, func(stripe []byte) bool {
 		at := len(stripe) - checksumSize - signatureSize
 		return at < 0 || binary.LittleEndian.Uint32(stripe[at:]) != signatureOf(index)
 	})

@@ -226,8 +226,10 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {
 		result.Metadata.logForDuckDB(p, pastUntil(r))
-	} else if fromJava(r) && !forWriter(r) {
-		result.Metadata.guardStarts(p)
+	} else if fromJava(r) && !mayPin(r, name) {
+		result.Metadata.guardStarts(p, anyVersion)
+	} else if first, _ := versionOf(pin.view); fromJava(r) && pinned {
+		result.Metadata.guardStarts(p, first)
 	}
 	if !pinned && mayPin(r, name) {
 		result.Config["token"] = newPin(r, p, now)

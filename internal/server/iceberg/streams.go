@@ -7,19 +7,19 @@ import "slices"
 //
 // Spark opens the snapshot at which a stream starts, and passes over any later `replace` without opening it. So Java's readers are shown two
 // of those before such a snapshot. A start up to the gap's beginning finds the first, which adds nothing. A start inside the gap finds
-// the second, whose manifest list does not exist. Writers cannot be shown them, since their checks open every `replace`.
+// the second, whose manifest list does not exist. A writer's checks open every `replace` after its first load, so it is shown only those up to that.
 
 // noStartList is the name that the user finds in the engine's error.
 const noStartList = "iceberg/no-stream-can-start-exactly-at-this-time.avro"
 
-// guardStarts adds those snapshots to m, which shows p.
-func (m *tableMetadata) guardStarts(p *publication) {
+// guardStarts adds those snapshots to m, which shows p, up to a version.
+func (m *tableMetadata) guardStarts(p *publication, through uint64) {
 	gaps := map[int64]int64{}
 	for i, v := range p.Snapshots {
 		gaps[v.ID] = p.gapBefore(i) / 1000
 	}
 	for i, v := range slices.Backward(slices.Clone(m.Snapshots)) {
-		if gaps[v.ID] == 0 || v.Summary["operation"] != "append" || v.count("added-records") == 0 {
+		if gaps[v.ID] == 0 || v.SequenceNumber > through || v.Summary["operation"] != "append" || v.count("added-records") == 0 {
 			continue
 		}
 		before := v

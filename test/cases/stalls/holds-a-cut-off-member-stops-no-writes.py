@@ -1,0 +1,40 @@
+# takes: 60
+"""Promise 4, with each member of the catalog cut from the others in turn, which includes the leader.
+Members all dialled from one address, so such a cut used to drop no packet. Its counter must show that it does."""
+import itertools
+import threading
+import time
+
+from harness import Cluster, expect, main
+
+
+def case():
+    c, acknowledged, waits, stop = Cluster("--nodes 3 --catalog-members 3"), [], [], threading.Event()
+    c.create("t")
+
+    def write(node):
+        for n in itertools.takewhile(lambda _: not stop.wait(0.05), itertools.count(node, 3)):
+            began = time.monotonic()
+            while time.monotonic() < began + 30 and n not in acknowledged:
+                if c.append("t", [{"id": n}], key=str(n), node=node).status == 200:
+                    acknowledged.append(n)
+            waits.append(time.monotonic() - began)
+
+    writers, members = [threading.Thread(target=write, args=(node,), daemon=True) for node in range(3)], c.names("catalog")
+    for writer in writers:
+        writer.start()
+    for member in members:
+        time.sleep(2)
+        c.cut([member], [other for other in members if other != member])
+        time.sleep(16)
+        assert c.packets_cut(), f"the cut of {member} met no packet"
+        c.heal()
+    stop.set()
+    for writer in writers:
+        writer.join()
+    expect(max(waits) < 15, f"a write waited {max(waits):.1f} s")
+    expect(sorted(row["id"] for row in c.rows("t")) == sorted(acknowledged), "rows were lost or doubled")
+    return f"the longest wait was {max(waits):.1f} s"
+
+
+main(case)
