@@ -427,7 +427,7 @@ _NAME_HEADERS = {
 
 
 def _headers_of(name):
-    return {_NAME_HEADERS[part]: str(value) for part, value in name.items()}
+    return {_NAME_HEADERS[part]: value.decode() if part == "generation" and isinstance(value, bytes) else str(value) for part, value in name.items()}
 
 
 def _piece_name(own, number):

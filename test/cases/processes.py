@@ -1,7 +1,7 @@
 """The processes of a cluster that `turntable up` started, and the faults that they and their links can be given.
 
 The cases and the independent check (test/independent) both build on this."""
-import contextlib, json, os, pathlib, re, subprocess, time
+import contextlib, json, os, pathlib, subprocess, time
 
 
 def wait_until(condition, seconds, step=0.1):
@@ -65,13 +65,8 @@ class Processes:
     def cut(self, these, those, verdict="drop", one_way=False):
         """Applies an nftables verdict to what these parts send to those, and unless one_way to the reverse."""
         a, b = (", ".join(self.parts[name]["host"] for name in side) for side in (these, those))
-        rules = "".join(f"ip saddr {{ {x} }} ip daddr {{ {y} }} meta l4proto tcp counter {verdict};" for x, y in [(a, b), (b, a)][:1 if one_way else 2])
+        rules = "".join(f"ip saddr {{ {x} }} ip daddr {{ {y} }} meta l4proto tcp {verdict};" for x, y in [(a, b), (b, a)][:1 if one_way else 2])
         subprocess.run(["nft", "-f", "-"], input=f"table ip cuts {{ chain input {{ type filter hook input priority 0; {rules} }}; }}\n", text=True, check=True)
 
     def heal(self):
         subprocess.run(["nft", "flush", "ruleset"], check=True)
-
-    def packets_cut(self):
-        """How many packets the present cuts have met."""
-        rules = subprocess.check_output(["nft", "list", "ruleset"], text=True)
-        return sum(map(int, re.findall(r"counter packets (\d+)", rules)))

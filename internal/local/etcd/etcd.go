@@ -250,7 +250,6 @@ func (m *Member) run(from origin) error {
 	c.AdvertiseClientUrls = []url.URL{{Scheme: "https", Host: m.cfg.Advertise}}
 	c.EnableGRPCGateway = false
 	c.PeerTLSInfo = m.disk.peerTLS()
-	c.PeerTLSInfo.LocalAddr = m.sourceHost()
 	c.TlsMinVersion = "TLS1.3"
 
 	var peers []string

@@ -27,14 +27,19 @@ func (k *Keyring) makersOfNew(by string, holder Identity) (makers, error) {
 	if holder.Name == "" {
 		return "", nil
 	}
-	g, _, _ := k.lookUp(hash(by))
+	g, known, _ := k.lookUp(hash(by))
+	if !known { // It has just been revoked.
+		return "", ErrUnauthenticated
+	}
 	list := strings.Fields(string(g.shared.Value().makers))
 	if len(list) >= maxMakers {
-		ended := slices.IndexFunc(list, func(maker string) bool {
-			_, digits, _ := strings.Cut(maker, "=")
-			_, exists, _ := k.lookUp(digestOf(digits))
-			return !exists
-		})
+		ended := len(list) - 1 // The newest goes, or a thief could push the stolen token out with a long chain.
+		for ; ended >= 0; ended-- {
+			_, digits, _ := strings.Cut(list[ended], "=")
+			if _, exists, _ := k.lookUp(digestOf(digits)); !exists {
+				break
+			}
+		}
 		if ended < 0 {
 			return "", table.Invalidf("token %s descends from %d others, which is the limit: make the new one with one of those", holder.Name, maxMakers)
 		}
@@ -60,10 +65,16 @@ func (k *Keyring) descendants(maker catalog.TokenID) map[string]string {
 // RevokeAndTrace is Revoke, and returns the names of the tokens that this one has made, and of theirs.
 // With all, it revokes those too, even if this one has gone already.
 func (k *Keyring) RevokeAndTrace(ctx context.Context, by, name string, all bool) (made []string, _ error) {
+	if all {
+		_ = k.load(ctx, time.Now()) // The token is revoked even if this fails, and revokeDescendants loads again.
+	}
 	maker, mayHaveMade := catalog.TokenID{Name: name}, true
 	err := k.revoke(ctx, by, name, func(hash string) bool {
 		g, known, _ := k.lookUp(digestOf(hash))
 		maker.Hash, mayHaveMade = hash, !known || g.right == Admin
+		if known && strings.Contains(" "+string(g.shared.Value().makers), " "+name+"=") { // A thief may have given the stolen token's name to a decoy.
+			maker.Hash, mayHaveMade = "", true
+		}
 		return true
 	})
 	if all && (err == nil || errors.Is(err, ErrNoSuchToken) || errors.Is(err, ErrNotNoted)) {

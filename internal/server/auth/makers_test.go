@@ -75,3 +75,23 @@ func TestOnlyLivingMakersCountTowardTheLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAThiefHidesNoTokenBehindADecoyOfTheStolenName(t *testing.T) {
+	f := newFamily(t)
+	f.chain("first", "stolen", "hidden")
+	f.end("hidden", "stolen", false, []string{"hidden"}, []string{"hidden"})
+	f.chain("hidden", "stolen")
+	f.end("first", "stolen", true, []string{"hidden"}, nil)
+}
+
+func TestAThiefHidesNoTokenAtTheEndOfALongChain(t *testing.T) {
+	f, last := newFamily(t), "stolen"
+	f.chain("first", last)
+	for i := range maxMakers + 2 {
+		next := fmt.Sprint("t", i)
+		f.chain(last, next)
+		f.end(next, last, false, []string{next}, []string{next})
+		last = next
+	}
+	f.end("first", "stolen", true, []string{last}, nil)
+}

@@ -226,9 +226,9 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {
 		result.Metadata.logForDuckDB(p, pastUntil(r))
-	} else if fromJava(r) && !mayPin(r, name) {
+	} else if fromJava(r) && !pinned {
 		result.Metadata.guardStarts(p, anyVersion)
-	} else if first, _ := versionOf(pin.view); fromJava(r) && pinned {
+	} else if first, _ := versionOf(pin.view); fromJava(r) {
 		result.Metadata.guardStarts(p, first)
 	}
 	if !pinned && mayPin(r, name) {

@@ -7,7 +7,7 @@ import "slices"
 //
 // Spark opens the snapshot at which a stream starts, and passes over any later `replace` without opening it. So Java's readers are shown two
 // of those before such a snapshot. A start up to the gap's beginning finds the first, which adds nothing. A start inside the gap finds
-// the second, whose manifest list does not exist. A writer's checks open every `replace` after its first load, so it is shown only those up to that.
+// the second, whose manifest list does not exist. A writer's checks open every `replace` after its first load, so one with a pin is shown only those up to that.
 
 // noStartList is the name that the user finds in the engine's error.
 const noStartList = "iceberg/no-stream-can-start-exactly-at-this-time.avro"

@@ -18,7 +18,7 @@ def case():
         return {key for kind in ("manifests", "history", "index", "removed") for key in keys(c, f"tables/{folder}/{kind}/")}
 
     for table in "a", "b":
-        c.create(table)
+        c.create(table, id="long")
         for n in range(1, 21):
             write(table, n)
         c.call("DELETE", f"/v1/tables/{table}/rows?where=id.eq.{int(table == 'a')}").ok()

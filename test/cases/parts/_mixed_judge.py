@@ -5,6 +5,7 @@ from _mixed_clients import COLUMNS, EXPIRING, FIXED, RESCUING, STRICT, TRIMMED, 
 from _mixed_model import ALTERATIONS, NEVER, SLACK, Table, described, seconds, table_id
 
 BOUND = 15
+LONGEST_EXCUSED = 60  # seconds; no known issue covers a longer wait
 LOSS = "lose the catalog"
 RESTORES = "overwrite the catalog", "move the catalog", LOSS
 PAUSES = "pause", "stutter"
@@ -453,6 +454,7 @@ class Judge:
                     during = [fault["kind"] for fault in faults if fault["begin"] <= end and fault["end"] >= begin]
                     self.longest[promise, door] = max(self.longest.get((promise, door), (0,)), (round(end - begin, 1), during))
                     why = "-beside-a-paused-node" * any(kind in PAUSES for kind in during) or "-after-a-restore" * self.spans(RESTORES, wait["begin"] - BOUND, wait["end"])
+                    why *= end - begin <= LONGEST_EXCUSED
                     self.check(promise, f"{door}-waited-over-15-s{why}", end - begin <= BOUND, lambda: f"{wait['what']} waited {end - begin:.1f} s, during {during}: {self.show(wait)}")
         for fault in faults:
             for event in self.events["append"] + self.events["delete"] + self.events["commit"] if fault["refusing"] else []:

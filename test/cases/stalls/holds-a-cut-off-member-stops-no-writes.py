@@ -5,6 +5,7 @@ import itertools
 import threading
 import time
 
+from _member_cut import cut_member
 from harness import Cluster, expect, main
 
 
@@ -23,12 +24,12 @@ def case():
     writers, members = [threading.Thread(target=write, args=(node,), daemon=True) for node in range(3)], c.names("catalog")
     for writer in writers:
         writer.start()
-    for member in members:
+    for member, verdict in zip(members, ["drop", "reject with tcp reset", "drop"], strict=True):
         time.sleep(2)
-        c.cut([member], [other for other in members if other != member])
+        before, heal = len(c.log(member)), cut_member(c, member, verdict)
         time.sleep(16)
-        assert c.packets_cut(), f"the cut of {member} met no packet"
-        c.heal()
+        assert heal(), f"the cut of {member} met no packet"
+        print(c.log(member)[before:][:900])
     stop.set()
     for writer in writers:
         writer.join()

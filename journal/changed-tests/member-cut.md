@@ -1,0 +1,10 @@
+# "Cut a member off" drops packets
+
+The histories and errands cut members by address, but all members dial from 127.0.0.1, so the fault met no packet. It now cuts the member's own links, and one of 3 s that meets no packet fails the run.
+Its draws, lengths and limits are the same. While it lasts, a new link between the two other members takes a second.
+
+No known issue excuses a wait of over 60 s any more. That for kafka-python had no upper limit.
+
+`TestAnotherRunIsExpectedToPassForOneOfAnEarlierRelease` skipped on its bug. `TestNoOtherRunPassesForTheCopyOfAnEarlierReleases` and the case `an-earlier-releases-object-passes-for-another` replace it.
+
+Checked: not yet
