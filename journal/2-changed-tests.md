@@ -17,6 +17,9 @@ These tests still demand less than they once did. Every other that is called wea
 | `TestOverloadEvictsNoOne` | That `/metrics` answers within 2 s under overload. | It did so only by chance, and no promise needs it. |
 | `TestCostsAreCountedFromTheEndOfTheWarmUp` | That sampling does not start late. | It is a test of the benchmark, and its bound depended on the machine. |
 | The Kafka door's invalid batches | That a real producer goes on after one, and the order after a batch of too many values. | Bad records no longer fail a batch. The simulator and hand-made requests still go on after a failure. |
+| The mixed histories | That an HTTP delete gets no 409 across a restore, and that kafka-python waits under 15 s after one. | Both are known issues. The wait is excused up to 60 s. |
+| `TestASlowNodeLosesItsRoles` | That it notices a slow uploader to which a peer delegates five writes or fewer in half a second. | The wider probe raised false alarms. |
+| `TestManyDeletes` | That one of 200 searches ends within 5 s. | They get only idle CPU. The depots' limits are the same. |
 | CI as a whole | That deadlines hold on a starved machine. | Fewer clusters run at once. No test's own load or limit changed. |
 
 ## The first check

@@ -410,6 +410,7 @@ The names of packages, tests and scripts in an entry are also those of its time.
 Each test that this round changed has its record in [changed-tests](changed-tests).
 
 <!-- go generate ./test/docs writes the rest. -->
+- [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
@@ -427,6 +428,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore records from which version each table went on](r5-restore-ancestry.md)
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
+- [Objects without checksums are written again](r5-signing-old-objects.md)
 - [Simulating what ships](r5-simulator-defaults.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
 - [Each token lists all its makers](r5-who-made-a-token.md)

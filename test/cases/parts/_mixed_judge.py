@@ -369,7 +369,10 @@ class Judge:
                 table = self.tables.get(described(event["described"])) if "described" in event else None
                 since = range(event["described"]["version"] + 1, table.ceiling(event["end"]) + 1) if table and status == 409 else []
                 why = "-across-a-restore" * any(table.history[v].get("node") == "restore" for v in since)
-                self.check("P7", f"conflict{why}", status != 409 or table and table.next_alteration(event["described"]["version"]) <= table.ceiling(event["end"]), shown)
+                # A repeat without a generation is refused if it has landed in a table that was then dropped (P50).
+                repeat = status == 409 and write.get("key") and any(
+                    shape.name is None for home in self.tables.values() if event["w"] in home.landed for shape in during(home))
+                self.check("P7", f"conflict{why}", status != 409 or repeat or table and table.next_alteration(event["described"]["version"]) <= table.ceiling(event["end"]), shown)
                 if status == 422:
                     self.check("P17", "own-name-called-reused", write.get("rival"), shown)
                 if name == STRICT and status == 400 and event["answer"]["code"] != "incomplete_body":
@@ -378,6 +381,8 @@ class Judge:
             if event["op"] != "commit" and not (name == STRICT and event["op"] == "append"):
                 expired = status == 410 and (name in (EXPIRING, TRIMMED) or self.may_have_lost_rows(event))
                 self.check("P10", "good-request-refused", status not in (400, 410) or expired or event["answer"].get("code") == "incomplete_body", shown)
+            if event["op"] == "read":  # Only tables that keep their names are read with after=.
+                self.check("P50", "read-refused-for-a-former-table", status != 409 or "another table has had" not in event["answer"].get("detail", ""), shown)
             if status == 404 and event["op"] != "commit":
                 holders = [table.id for table in self.tables.values() if table.floor(event["begin"]) >= 0 and all(shape.name == name for shape in during(table))]
                 self.check("P50", "table-not-found-though-there", not holders, lambda: f"{holders} had the name: {shown()}")

@@ -1,6 +1,6 @@
 # takes: 60
 """Promise 4, with each member of the catalog cut from the others in turn, which includes the leader.
-Members all dialled from one address, so such a cut used to drop no packet. Its counter must show that it does."""
+Members all dial from one address, so a cut by address drops no packet. The counters must show that this one does."""
 import itertools
 import threading
 import time
@@ -26,10 +26,9 @@ def case():
         writer.start()
     for member, verdict in zip(members, ["drop", "reject with tcp reset", "drop"], strict=True):
         time.sleep(2)
-        before, heal = len(c.log(member)), cut_member(c, member, verdict)
+        heal = cut_member(c, member, verdict)
         time.sleep(16)
         assert heal(), f"the cut of {member} met no packet"
-        print(c.log(member)[before:][:900])
     stop.set()
     for writer in writers:
         writer.join()
