@@ -1,10 +1,18 @@
 """With no setting and no property, a statement that has missed rows is refused, and changes nothing."""
 
 import pytest
-from pyspark.sql import functions
-
 import writers
-from test_overwrites import NOT_ALLOWED, REFUSED, SELF_MERGE, Busy, insert_from_a_thread, proxy, site  # noqa: F401
+from pyiceberg.exceptions import CommitFailedException, ValidationException
+from pyspark.sql import functions
+from test_overwrites import (  # noqa: F401
+    NOT_ALLOWED,
+    REFUSED,
+    SELF_MERGE,
+    Busy,
+    insert_from_a_thread,
+    proxy,
+    site,
+)
 from test_readers import wait_until
 from test_statements import TEN, kinds, new_table
 from writers import OVERWRITABLE, SNAPSHOT, append, commits_in, rows_in
@@ -118,8 +126,7 @@ def test_pyicebergs_retry_misses_no_row_whose_file_has_been_compacted(site, wher
         append(node, table, [(100, 1, 0)])
     try:
         loaded.overwrite(engine.arrow(new), where) if new else loaded.delete(where)
-    except Exception as error:
-        print(repr(error))
+    except (CommitFailedException, ValidationException) as error:
         assert REFUSED in str(error) or "Missing required files" in str(error)
         want = before
     assert rows_in(node, table, "n.lt.100") == want

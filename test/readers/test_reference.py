@@ -6,13 +6,12 @@ import os
 import socket
 import subprocess
 
-import pytest
-from pyiceberg.catalog import load_catalog
-from pyiceberg.types import StringType
-
 import local
+import pytest
 import writers
 from proxy import Proxy
+from pyiceberg.catalog import load_catalog
+from pyiceberg.types import StringType
 from test_overwrites import SELF_MERGE
 from test_readers import wait_until
 from test_statements import TEN
