@@ -92,6 +92,9 @@ func (b *backendFlags) connect(ctx context.Context, config store.Config) (*backe
 	config.FallbackAccessKey, config.FallbackSecretKey = trust.StoreKeys()
 	config.LastWait = commandsLastWait
 	bucket, err := store.Open(ctx, config)
+	if err == nil {
+		err = bucket.CheckAsMain()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -141,7 +142,11 @@ func (a *attempts) send(ctx context.Context, fallenBack bool) *exchange {
 }
 
 func (a *attempts) roundTrip(ctx context.Context, e *exchange, body io.ReadCloser, fallenBack bool) ([]byte, error) {
-	req, err := a.sign(ctx, a.request, a.payloadHash, fallenBack)
+	keys, err := a.credentials(ctx, fallenBack)
+	if err != nil {
+		return nil, fmt.Errorf("finding keys for the store: %w", err)
+	}
+	req, err := a.sign(ctx, a.request, a.payloadHash, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -154,9 +159,14 @@ func (a *attempts) roundTrip(ctx context.Context, e *exchange, body io.ReadClose
 	}
 	defer resp.Body.Close()
 	a.noteClock(resp)
+	a.versioning.note(resp)
 	e.header = resp.Header
 	if resp.StatusCode/100 != 2 {
 		err := readRefusal(resp)
+		err.keys = keys
+		if region := resp.Header.Get("X-Amz-Bucket-Region"); region != a.region && resp.StatusCode <= http.StatusBadRequest {
+			err.region = region
+		}
 		if isThrottled(err) && a.method == http.MethodPut && a.onThrottled != nil {
 			a.onThrottled()
 		}

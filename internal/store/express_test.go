@@ -15,7 +15,9 @@ import (
 // This shows only that requests look as Amazon's documents describe them.
 func TestADirectoryBucketIsSignedForWithASession(t *testing.T) {
 	config := store.Config{URL: "s3://packs--use1-az4--x-s3/ours", Region: "us-east-1", AccessKey: "own", SecretKey: "secret"}
-	t.Setenv("AWS_ENDPOINT_URL", "")
+	withoutAWSConfiguration(t)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	t.Setenv("AWS_ENDPOINT_URL_STS", "http://127.0.0.1:1")
 	s, err := store.Open(t.Context(), config)
 	if err != nil || s.Endpoint() != "https://packs--use1-az4--x-s3.s3express-use1-az4.us-east-1.amazonaws.com" {
 		t.Fatal(s.Endpoint(), err)

@@ -17,7 +17,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
-	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
+	"github.com/aws/aws-sdk-go-v2/service/sts"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -36,7 +36,7 @@ var Methods = []string{http.MethodGet, http.MethodHead, http.MethodPut, http.Met
 // Config says where a bucket is and how to sign for it.
 type Config struct {
 	// URL is http[s]://host:port[/bucket[/prefix]], or s3://bucket[/prefix] for Amazon S3
-	// (or for the server that AWS_ENDPOINT_URL names).
+	// (or for the server that the AWS configuration names). It may end in ?sse=KIND&kms-key=ARN.
 	URL string
 	// Region defaults to that of the AWS configuration, and then to DefaultRegion.
 	Region string
@@ -47,6 +47,8 @@ type Config struct {
 	// FallbackAccessKey and FallbackSecretKey are used with an http[s] URL if the chain has no
 	// keys short of asking EC2's metadata service, or if the store says that it doesn't know them.
 	FallbackAccessKey, FallbackSecretKey string
+	// ShortLived has the folders in which Delete leaves no versions behind, if the bucket keeps those.
+	ShortLived []string
 	// LastWait is the least time that a request waits after it has timed out and been sent again. It is for a
 	// command, which ends at its first error, and so cannot learn from one that the store is slow.
 	LastWait time.Duration
@@ -64,9 +66,14 @@ type S3 struct {
 	endpoint        url.URL // scheme and host
 	host, root      string  // of requests: the bucket is named in one or the other
 	bucket, prefix  string
-	region, service string  // that requests are signed for
-	stsEndpoint     *string // nil for Amazon's
-	amazon          bool    // it is Amazon S3 itself, which has no disk that could be swapped
+	region, service string      // that requests are signed for
+	sts             sts.Options // says only where roles are assumed
+	amazon          bool        // it is Amazon S3 itself, which has no disk that could be swapped
+
+	encryption encryption
+	versioning versioning
+	// These are true unless the AWS configuration wants checksums only when they are required.
+	sendsCRC, asksForCRC bool
 
 	keys, fallback aws.CredentialsProvider
 	fallenBack     atomic.Bool
@@ -98,10 +105,14 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the AWS configuration: %w", err)
 	}
+	chain.Region = cmp.Or(c.Region, chain.Region, DefaultRegion)
 	s := &S3{
-		region:      cmp.Or(c.Region, chain.Region, DefaultRegion),
+		region:      chain.Region,
 		service:     "s3",
-		keys:        chain.Credentials,
+		keys:        chainKeys(chain),
+		versioning:  versioning{folders: c.ShortLived},
+		sendsCRC:    chain.RequestChecksumCalculation != aws.RequestChecksumCalculationWhenRequired,
+		asksForCRC:  chain.ResponseChecksumValidation != aws.ResponseChecksumValidationWhenRequired,
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		transport:   newTransport(c.LocalIP),
 		lastWait:    c.LastWait,
@@ -114,7 +125,10 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {
 		s.transport.TLSClientConfig = &tls.Config{RootCAs: sdk.GetTransport().TLSClientConfig.RootCAs}
 	}
-	if err := s.locate(u, aws.ToString(chain.BaseEndpoint)); err != nil {
+	if err := s.locate(ctx, u, chain); err != nil {
+		return nil, fmt.Errorf("the store's endpoint: %w", err)
+	}
+	if s.encryption, err = parseEncryption(u.RawQuery); err != nil {
 		return nil, err
 	}
 	switch {
@@ -123,38 +137,12 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 	case c.FallbackAccessKey != "" && u.Scheme != "s3":
 		s.fallback = credentials.NewStaticCredentialsProvider(c.FallbackAccessKey, c.FallbackSecretKey, "")
 		// The metadata service is the chain's last resort, and off EC2 asking it takes seconds.
-		s.fallenBack.Store(aws.IsCredentialsProvider(s.keys, (*ec2rolecreds.Provider)(nil)))
+		s.fallenBack.Store(isInstanceRole(chain))
 	}
 	if u.Scheme == "s3" && isDirectoryBucket(s.bucket) {
-		return s, s.signInToDirectoryBucket(ctx, chain)
+		s.signInToDirectoryBucket(chain)
 	}
 	return s, nil
-}
-
-func (s *S3) locate(u *url.URL, customEndpoint string) error {
-	path, amazon := strings.Trim(u.Path, "/"), false
-	if u.Scheme == "s3" {
-		s.bucket, s.prefix, amazon = u.Host, path, customEndpoint == ""
-		var err error
-		if u, err = url.Parse(cmp.Or(customEndpoint, "https://s3."+s.region+".amazonaws.com")); err != nil {
-			return fmt.Errorf("the store's endpoint: %w", err)
-		}
-	} else {
-		s.bucket, s.prefix, _ = strings.Cut(cmp.Or(path, DefaultBucket), "/")
-	}
-	if s.prefix != "" {
-		s.prefix += "/"
-	}
-	s.endpoint, s.amazon = url.URL{Scheme: u.Scheme, Host: u.Host}, amazon
-	if !amazon {
-		s.stsEndpoint = new(s.Endpoint())
-	}
-	s.host, s.root = u.Host, "/"+s.bucket
-	// Amazon prefers the bucket in the host name, but its certificates don't cover one with dots.
-	if amazon && !strings.Contains(s.bucket, ".") {
-		s.host, s.root = s.bucket+"."+u.Host, ""
-	}
-	return nil
 }
 
 // Location returns s3://bucket or s3://bucket/prefix: an object's URI is that, a slash and its key.

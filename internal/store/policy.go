@@ -49,19 +49,21 @@ type listCondition struct {
 }
 
 // Policy returns the policy for a cluster whose keys, in bucket, all start with root.
-func (a Access) Policy(bucket, root string) Policy {
+func (a Access) Policy(bucket, root string) Policy { return a.policyFor(arnPrefix+bucket, root) }
+
+func (a Access) policyFor(bucketARN, root string) Policy {
 	patterns := func(start string, prefixes []string) (all []string) {
 		for _, prefix := range prefixes {
 			all = append(all, start+root+prefix+"*")
 		}
 		return all
 	}
-	readable, objects := slices.Concat(a.Read, a.Write), arnPrefix+bucket+"/"
+	readable, objects := slices.Concat(a.Read, a.Write), bucketARN+"/"
 	var listable listCondition
 	listable.StringLike.Prefix = patterns("", readable)
 	p := Policy{Version: "2012-10-17", Statement: []Statement{
 		{Allow, []string{ActionGet}, patterns(objects, readable), nil},
-		{Allow, []string{ActionList}, []string{arnPrefix + bucket}, &listable},
+		{Allow, []string{ActionList}, []string{bucketARN}, &listable},
 	}}
 	writable := patterns(objects, a.Write)
 	for _, pattern := range a.Stray {

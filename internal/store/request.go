@@ -67,9 +67,15 @@ func (r request) countedAs() string {
 type refusal struct {
 	Status        int `xml:"-"`
 	Code, Message string
+
+	keys   aws.Credentials // that the request was signed with
+	region string          // the bucket's, if the request was signed for another
 }
 
 func (r *refusal) Error() string {
+	if r.region != "" {
+		return fmt.Sprintf("the store answered %d %s: the bucket is in the region %s, so set AWS_REGION to that", r.Status, r.Code, r.region)
+	}
 	return fmt.Sprintf("the store answered %d %s %s", r.Status, r.Code, r.Message)
 }
 
@@ -135,7 +141,7 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 				again, err = false, old
 			}
 		} else if ok {
-			again = refused.passing()
+			again = refused.passing() || s.hasNewerKeys(ctx, refused)
 			// Someone's own AWS keys in the environment must not lock them out of the bundled store.
 			if refused.Code == "InvalidAccessKeyId" && s.fallback != nil && !fallenBack {
 				s.fallenBack.Store(true)
@@ -166,11 +172,7 @@ func (s *S3) credentials(ctx context.Context, fallenBack bool) (aws.Credentials,
 	return s.keys.Retrieve(ctx)
 }
 
-func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack bool) (*http.Request, error) {
-	keys, err := s.credentials(ctx, fallenBack)
-	if err != nil {
-		return nil, fmt.Errorf("finding keys for the store: %w", err)
-	}
+func (s *S3) sign(ctx context.Context, r request, payloadHash string, keys aws.Credentials) (*http.Request, error) {
 	path := s.root
 	if r.key != "" || path == "" {
 		path += "/" + r.key
@@ -185,7 +187,7 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack
 			header[StartHeader] = start
 		}
 	}
-	if s.service != "s3" {
+	if s.service == expressService {
 		header[sessionHeader], keys.SessionToken = []string{keys.SessionToken}, ""
 	}
 	header["X-Amz-Content-Sha256"] = []string{payloadHash}
@@ -199,7 +201,7 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, fallenBack
 	return req, s.signer.SignHTTP(ctx, keys, req, payloadHash, s.service, s.region, time.Now())
 }
 
-func readRefusal(resp *http.Response) error {
+func readRefusal(resp *http.Response) *refusal {
 	refused := &refusal{Status: resp.StatusCode}
 	if resp.Request.Method == http.MethodHead && resp.StatusCode == http.StatusNotFound {
 		refused.Code = "NoSuchKey" // HEAD has no body to say so in.

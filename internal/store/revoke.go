@@ -28,7 +28,7 @@ type revocation struct {
 
 // Revoke has the keys that were made for a holder, on any node, stop working if the store can do that. It does not block.
 func (v *Vendor) Revoke(holder string) {
-	if v.role != "" || v.store.stsEndpoint == nil {
+	if v.role != "" || v.store.amazon {
 		return
 	}
 	v.mu.Lock()

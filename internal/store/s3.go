@@ -41,6 +41,19 @@ func Checksum(crc uint32) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc))
 }
 
+// checksumOf falls back on MD5, which every store knows but a directory bucket. Object Lock demands one or the other.
+func (s *S3) checksumOf(object []byte) http.Header {
+	if s.sendsCRC || s.service == expressService {
+		return http.Header{ChecksumHeader: {Checksum(crc32.Checksum(object, castagnoli))}}
+	}
+	return md5Header(object)
+}
+
+func md5Header(body []byte) http.Header {
+	sum := md5.Sum(body)
+	return http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}}
+}
+
 // Put implements Store. The signature covers the body, so the store refuses one damaged on the way.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {
 	if segments := "/" + key + "/"; strings.Contains(segments, "/../") || strings.Contains(segments, "/./") {
@@ -48,7 +61,7 @@ func (s *S3) Put(ctx context.Context, key string, body []byte) error {
 	}
 	return s.create(ctx, request{
 		method: http.MethodPut, key: s.prefix + key, body: body,
-		header: http.Header{ChecksumHeader: {Checksum(crc32.Checksum(body, castagnoli))}},
+		header: s.encryption.addTo(s.checksumOf(body)),
 	})
 }
 
@@ -62,7 +75,9 @@ func (s *S3) get(ctx context.Context, do sender, key string, offset, length int6
 	r := request{method: http.MethodGet, key: s.prefix + key}
 	switch {
 	case length < 0:
-		r.header, r.check = http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}, checkWhole
+		if r.check = checkWhole; s.asksForCRC {
+			r.header = http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}
+		}
 		return do(ctx, r)
 	case offset < 0:
 		return nil, fmt.Errorf("%s: no object has bytes at %d", key, offset)
@@ -180,36 +195,49 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 				return err
 			}
 		}
-		type object struct{ Key string }
-		ask := struct {
-			XMLName xml.Name `xml:"Delete"`
-			Quiet   bool
-			Object  []object
-		}{Quiet: true}
+		batch, err := s.deleteShortLived(ctx, batch)
+		if err != nil {
+			return err
+		}
+		var objects []objectID
 		for _, key := range batch {
 			if fitsXML(key) {
-				ask.Object = append(ask.Object, object{s.prefix + key})
+				objects = append(objects, objectID{Key: s.prefix + key})
 			} else if _, err := s.do(ctx, request{method: http.MethodDelete, key: s.prefix + key}); err != nil {
 				return err
 			}
 		}
-		if ask.Object == nil {
-			continue
-		}
-		body, err := xml.Marshal(ask)
-		if err != nil {
-			return err
-		}
-		sum := md5.Sum(body) // S3 demands it of this one request.
-		if _, err := s.do(ctx, request{
-			method: http.MethodPost, query: "delete=", body: body, check: checkDeleted,
-			header:   http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
-			patience: time.Duration(len(batch)) * deletePatience,
-		}); err != nil {
+		if err := s.deleteObjects(ctx, objects); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// objectID names an object, or one version of it.
+type objectID struct {
+	Key     string
+	Version string `xml:"VersionId,omitempty"`
+}
+
+func (s *S3) deleteObjects(ctx context.Context, objects []objectID) error {
+	if len(objects) == 0 {
+		return nil
+	}
+	body, err := xml.Marshal(struct {
+		XMLName xml.Name `xml:"Delete"`
+		Quiet   bool
+		Object  []objectID
+	}{Quiet: true, Object: objects})
+	if err != nil {
+		return err
+	}
+	_, err = s.do(ctx, request{
+		method: http.MethodPost, query: "delete=", body: body, check: checkDeleted,
+		header:   md5Header(body), // S3 demands it of this request.
+		patience: time.Duration(len(objects)) * deletePatience,
+	})
+	return err
 }
 
 func deleteBatches(keys []string) iter.Seq[[]string] {
@@ -227,6 +255,11 @@ func deleteBatches(keys []string) iter.Seq[[]string] {
 	}
 }
 
+// keyRefusal is the store's error for one key of a delete.
+type keyRefusal struct{ code, message string }
+
+func (k *keyRefusal) Error() string { return k.code + ": " + k.message }
+
 // checkDeleted looks for the failures that S3 reports key by key, under a status of 200.
 func checkDeleted(header http.Header, body []byte) error {
 	var answer struct {
@@ -238,7 +271,7 @@ func checkDeleted(header http.Header, body []byte) error {
 	}
 	for _, e := range answer.Error {
 		if e.Code != "NoSuchKey" {
-			return fmt.Errorf("deleting %s: %s: %s", e.Key, e.Code, e.Message)
+			return fmt.Errorf("deleting %s: %w", e.Key, &keyRefusal{e.Code, e.Message})
 		}
 	}
 	return nil

@@ -51,7 +51,7 @@ func (s *S3) Upload(ctx context.Context, key string, body io.Reader) error {
 		XMLName xml.Name `xml:"InitiateMultipartUploadResult"`
 		ID      string   `xml:"UploadId"`
 	}
-	begin := request{method: http.MethodPost, key: s.prefix + key, query: "uploads=", check: decodeInto(&begun)}
+	begin := request{method: http.MethodPost, key: s.prefix + key, query: "uploads=", header: s.encryption.addTo(http.Header{}), check: decodeInto(&begun)}
 	if _, err := s.do(ctx, begin); err != nil {
 		return err
 	}
@@ -72,8 +72,12 @@ func (s *S3) sendParts(ctx context.Context, upload request, part *bytes.Buffer, 
 	}
 	for part.Len() > 0 {
 		p := uploadedPart{PartNumber: len(sent.Part) + 1}
+		var header http.Header
+		if s.service != expressService { // Object Lock demands a checksum. A directory bucket has neither that nor MD5.
+			header = md5Header(part.Bytes())
+		}
 		_, err := s.do(ctx, request{
-			method: http.MethodPut, key: upload.key, body: part.Bytes(),
+			method: http.MethodPut, key: upload.key, body: part.Bytes(), header: header,
 			query: "partNumber=" + strconv.Itoa(p.PartNumber) + "&" + upload.query,
 			check: func(header http.Header, _ []byte) error {
 				p.ETag = header.Get("ETag")

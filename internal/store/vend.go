@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/arn"
 	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/sts"
+	"github.com/aws/aws-sdk-go-v2/service/sts/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/singleflight"
 
@@ -57,10 +60,14 @@ type vended struct {
 
 // Vendor returns a Vendor that assumes a role, given by its ARN. Without one, only the bundled store makes keys.
 func (s *S3) Vendor(role string) *Vendor {
+	endpoint := s.sts.BaseEndpoint
+	if role == "" {
+		endpoint = new(s.Endpoint())
+	}
 	return &Vendor{
 		store: s, role: role, made: lru.New[string, vended](lru.Config{Bytes: cachedKeyBytes}), revoked: make(chan struct{}, 1),
 		sts: sts.New(sts.Options{
-			Region: s.region, BaseEndpoint: s.stsEndpoint, HTTPClient: &http.Client{Transport: s.transport},
+			Region: s.region, BaseEndpoint: endpoint, EndpointOptions: s.sts.EndpointOptions, HTTPClient: &http.Client{Transport: s.transport},
 			RetryMaxAttempts: 1, // The engine tries its load again. SeaweedFS answers 503 for good, which must not take seconds.
 			Credentials: aws.CredentialsProviderFunc(func(ctx context.Context) (aws.Credentials, error) {
 				return s.credentials(ctx, s.fallenBack.Load())
@@ -71,10 +78,10 @@ func (s *S3) Vendor(role string) *Vendor {
 
 // Keys returns keys that have the access and no more, and that work for at least half of KeyLife.
 func (v *Vendor) Keys(ctx context.Context, access Access) (aws.Credentials, error) {
-	if v.role == "" && v.store.stsEndpoint == nil {
+	if v.role == "" && v.store.amazon {
 		return aws.Credentials{}, ErrNoKeys
 	}
-	document, err := json.Marshal(access.Policy(v.store.bucket, v.store.prefix))
+	document, err := v.sessionPolicy(access)
 	if err != nil {
 		return aws.Credentials{}, err
 	}
@@ -98,6 +105,24 @@ func (v *Vendor) Keys(ctx context.Context, access Access) (aws.Credentials, erro
 	}
 }
 
+// sessionPolicy names the bucket in the role's partition, such as aws-cn, since no role reaches into another.
+func (v *Vendor) sessionPolicy(access Access) ([]byte, error) {
+	role, _ := arn.Parse(v.role) // Other stores may take any text for a role.
+	bucket := arn.ARN{Partition: "aws", Service: "s3", Resource: v.store.bucket}
+	if strings.HasPrefix(role.Partition, "aws") { // MinIO's roles are in arn:minio, and its buckets in arn:aws.
+		bucket.Partition = role.Partition
+	}
+	policy := access.policyFor(bucket.String(), v.store.prefix)
+	var statements []any
+	for _, statement := range policy.Statement {
+		statements = append(statements, statement)
+	}
+	if v.store.amazon || v.store.encryption.usesKMS() {
+		statements = append(statements, kmsStatement(access))
+	}
+	return json.Marshal(map[string]any{"Version": policy.Version, "Statement": statements})
+}
+
 func (v *Vendor) assumeRole(ctx context.Context, policy, session string) vended {
 	ctx, cancel := WithTimeout(ctx, v.store, stsTimeout)
 	defer cancel()
@@ -108,6 +133,9 @@ func (v *Vendor) assumeRole(ctx context.Context, policy, session string) vended 
 	})
 	if v.role == "" && fromAnotherStore(answer, err) {
 		return vended{err: ErrNoKeys, until: asked.Add(askAgain)}
+	}
+	if _, ok := errors.AsType[*types.PackedPolicyTooLargeException](err); ok {
+		err = fmt.Errorf("%w; under EKS Pod Identity, disable the session tags of the nodes' association", err)
 	}
 	if err == nil && answer.Credentials == nil {
 		err = errors.New("the answer has none")

@@ -17,6 +17,7 @@ import (
 	"context"
 	"iter"
 	"log/slog"
+	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -72,10 +73,14 @@ type Bucket struct {
 	Location string // s3://bucket or s3://bucket/prefix
 	Endpoint string // the server, without the bucket
 	Region   string
+	// Encryption has the properties that make an engine's uploads ask for it.
+	Encryption map[string]string
 }
 
 func (b Bucket) settings() map[string]string {
-	return map[string]string{"s3.endpoint": b.Endpoint, "s3.path-style-access": "true", "client.region": b.Region}
+	settings := map[string]string{"s3.endpoint": b.Endpoint, "s3.path-style-access": "true", "client.region": b.Region}
+	maps.Copy(settings, b.Encryption)
+	return settings
 }
 
 // Config is what a Server is made from.

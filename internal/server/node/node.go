@@ -252,10 +252,13 @@ func (n *Node) connect() (err error) {
 	open := func(url, label string, onThrottled func()) (*store.S3, error) {
 		return store.Open(n.ctx, store.Config{
 			URL: url, LocalIP: c.DialFrom, FallbackAccessKey: access, FallbackSecretKey: secret,
-			OnRequest: n.metrics.storeRequests(label), OnThrottled: onThrottled,
+			OnRequest: n.metrics.storeRequests(label), OnThrottled: onThrottled, ShortLived: []string{table.PackPrefix, table.StampPrefix},
 		})
 	}
 	n.bucket, err = open(c.Store, "main", func() { n.writes.Throttled() })
+	if err == nil {
+		err = n.bucket.CheckAsMain()
+	}
 	if err != nil {
 		return err
 	}
@@ -335,7 +338,8 @@ func (n *Node) connect() (err error) {
 	exports := iceberg.New(iceberg.Config{
 		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
-		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
+		Bucket:     iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region(), Encryption: n.bucket.EncryptionSettings()},
+		Vendor:     n.vendor,
 		HasColumns: scanner.HasColumns, Narrower: scanner.Narrower, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
 		NoteNamespace: notes.Named(table.NamespacesPrefix),
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
