@@ -53,6 +53,7 @@ import (
 // The switches that are off by default are explained at their flags, in cmd/turntable/node.go.
 type Config struct {
 	Name           string // defaults to its peer address
+	Zone           string
 	Listen         string
 	PeerListen     string
 	KafkaListen    string // empty for no Kafka door
@@ -123,10 +124,10 @@ type Node struct {
 
 // Run serves until ctx ends, and then drains.
 //
-// A node that has slept through a restore starts afresh, since nothing that it remembers can be trusted.
+// A node that has slept through a restore, or has seen what the catalog has forgotten, starts afresh, since nothing that it remembers can be trusted.
 func Run(ctx context.Context, c Config) error {
 	for {
-		if err := new(Node).run(ctx, c); !errors.Is(err, catalog.ErrRestored) {
+		if err := new(Node).run(ctx, c); !errors.Is(err, catalog.ErrReplaced) {
 			return err
 		} else if ctx.Err() != nil {
 			return nil
@@ -155,7 +156,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 		scheme = "https://"
 	}
 	me := member.Member{Process: rand.Uint64(), URL: scheme + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
-	me.Name, me.NewestFormat = cmp.Or(c.Name, me.Address), table.NewestFormat()
+	me.Name, me.Zone, me.NewestFormat = cmp.Or(c.Name, me.Address), c.Zone, table.NewestFormat()
 	if producers != nil {
 		me.Kafka = cmp.Or(c.KafkaAdvertise, advertised(c.Advertise, producers))
 	}
@@ -199,8 +200,8 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	case <-ctx.Done():
 	case err = <-failed:
 	case <-n.catalog.Restored():
-		err = catalog.ErrRestored
-		n.log.Warn("starting afresh", "reason", err)
+		err = catalog.ErrReplaced
+		n.log.Warn("starting afresh", "reason", n.catalog.Barred())
 	}
 
 	n.drain(server)
@@ -265,6 +266,7 @@ func (n *Node) connect() (err error) {
 	c.Catalog.LocalIP, c.Catalog.Latency, c.Catalog.OnCall, c.Catalog.Held = c.DialFrom, c.CatalogLatency, n.metrics.catalogCalls.Inc, true
 	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
 	c.Catalog.Timing, c.Catalog.BeforeShowing = c.timing(), n.beforeShowing
+	c.Catalog.NoteHistory = func(ctx context.Context, l table.Lineage) error { return n.guard.NoteHistory(ctx, l) }
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err

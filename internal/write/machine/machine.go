@@ -23,13 +23,14 @@ import (
 const DrainWait = 6 * time.Second
 
 var (
-	errDraining  = fmt.Errorf("%w: it is shutting down", table.ErrUnavailable)
-	errNoMember  = fmt.Errorf("%w: it is not a member of the cluster, and joins once it reaches the catalog and every member", table.ErrUnavailable)
-	errIsolated  = fmt.Errorf("%w: it cannot reach most of its peers", table.ErrUnavailable)
-	errNoCatalog = fmt.Errorf("%w: it cannot reach the catalog", table.ErrUnavailable)
-	errNotStored = fmt.Errorf("%w: neither it nor its peers could upload the rows to the store", table.ErrUnavailable)
-	errNoNames   = fmt.Errorf("%w: the store does not deliver to it the dedup indexes that writes need", table.ErrUnavailable)
-	errThrottled = fmt.Errorf("%w: the store is telling it to slow down", table.ErrBusy)
+	errDraining    = fmt.Errorf("%w: it is shutting down", table.ErrUnavailable)
+	errNoMember    = fmt.Errorf("%w: it is not a member of the cluster, and joins once it reaches the catalog and every member", table.ErrUnavailable)
+	errIsolated    = fmt.Errorf("%w: it cannot reach most of its peers", table.ErrUnavailable)
+	errSlowCatalog = fmt.Errorf("%w in time: the catalog has been slow, so look at its leader's disk", errNoCatalog)
+	errNoCatalog   = fmt.Errorf("%w: it cannot reach the catalog", table.ErrUnavailable)
+	errNotStored   = fmt.Errorf("%w: neither it nor its peers could upload the rows to the store", table.ErrUnavailable)
+	errNoNames     = fmt.Errorf("%w: the store does not deliver to it the dedup indexes that writes need", table.ErrUnavailable)
+	errThrottled   = fmt.Errorf("%w: the store is telling it to slow down", table.ErrBusy)
 )
 
 // Config is what a Machine starts from.
@@ -57,7 +58,7 @@ type Machine struct {
 
 	current *Session   // nil while the node is no member
 	fenced  []*Session // those that are still settling their writes
-	// early holds messages from or for an incarnation that the view does not have yet.
+	// early holds messages from or for an incarnation that the view does not have yet, or of a history that the node has not heard of.
 	early []commit.Message
 
 	store   storeHealth
@@ -103,6 +104,10 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.stepUploads(e)
 	case commit.Message:
 		m.receive(e)
+	case Confirmed:
+		m.onConfirmed(e)
+	case table.Lineage:
+		m.onLineage(e)
 	case Returned:
 		m.onReturned(e)
 	default:
@@ -111,6 +116,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 	}
 	m.uploadAgain()
 	m.askForStamp()
+	m.confirmStamps()
 	return m.effects
 }
 
@@ -215,6 +221,8 @@ func (m *Machine) giveOutRoles(s *Session, own Fitness) {
 // noQuorum says why the node can commit nothing, or is nil.
 func (m *Machine) noQuorum() error {
 	switch {
+	case m.status.NoCatalog && m.status.SlowCatalog:
+		return errSlowCatalog
 	case m.status.NoCatalog:
 		return errNoCatalog
 	case m.status.Self == 0:
@@ -330,8 +338,11 @@ func (m *Machine) Next() time.Duration {
 	return m.uploads.Next()
 }
 
-// Stamped returns the highest stamp that the node knows to be durable.
-func (m *Machine) Stamped() int64 { return m.evidence.stored }
+// Stamped returns the highest stamp that the node knows to count.
+func (m *Machine) Stamped() int64 { return m.evidence.confirmed.stored }
+
+// History returns the current one of the last table.Lineage.
+func (m *Machine) History() table.History { return m.evidence.lineage.Current() }
 
 // Ready is nil while the node takes writes, and otherwise says why it does not.
 func (m *Machine) Ready() error { return m.refusal }
