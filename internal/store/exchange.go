@@ -191,6 +191,7 @@ func (s *S3) linger(e *exchange) {
 		go func() {
 			select {
 			case <-e.done:
+			case <-s.open.Done():
 			case <-time.After(tier.lasts):
 			}
 			e.hangUp()

@@ -89,6 +89,8 @@ type S3 struct {
 
 	readPace, changePace pace
 	lingering            [len(lingerTiers)]atomic.Int64 // the places that are taken
+	open                 context.Context                // ends with Close
+	close                context.CancelFunc
 	lastWait             time.Duration
 }
 
@@ -121,6 +123,7 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		waitingOut:  make(chan struct{}, 1),
 		reads:       semaphore.NewWeighted(maxReads),
 	}
+	s.open, s.close = context.WithCancel(context.Background())
 	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {
 		s.transport.TLSClientConfig = &tls.Config{RootCAs: sdk.GetTransport().TLSClientConfig.RootCAs}
@@ -154,5 +157,8 @@ func (s *S3) Endpoint() string { return s.endpoint.String() }
 // Region returns the region that requests are signed for.
 func (s *S3) Region() string { return s.region }
 
-// Close hangs up idle connections.
-func (s *S3) Close() { s.transport.CloseIdleConnections() }
+// Close hangs up idle connections, and the requests that linger.
+func (s *S3) Close() {
+	s.close()
+	s.transport.CloseIdleConnections()
+}

@@ -120,7 +120,10 @@ func (v *Vendor) sessionPolicy(access Access) ([]byte, error) {
 	if v.store.amazon || v.store.encryption.usesKMS() {
 		statements = append(statements, kmsStatement(access))
 	}
-	return json.Marshal(map[string]any{"Version": policy.Version, "Statement": statements})
+	return json.Marshal(struct {
+		Version   string
+		Statement []any
+	}{policy.Version, statements})
 }
 
 func (v *Vendor) assumeRole(ctx context.Context, policy, session string) vended {
