@@ -23,5 +23,6 @@ func (c *Cluster) Proxy(address string, serve func(w http.ResponseWriter, r *htt
 	next.Transport = &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(w, r, next) }))
 	c.t.Cleanup(server.Close)
+	c.t.Cleanup(server.CloseClientConnections) // Close would wait for the requests that nodes let linger.
 	return server.URL
 }
