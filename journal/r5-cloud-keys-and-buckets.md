@@ -13,7 +13,7 @@ A directory bucket's renewal was cancelled with the request that began it.
 | Give the SDK's session cache a context that lasts | Not built. By its source, it can't be told that a session was refused, and requests wait whenever the node's own keys change. |
 | **One cache for both, which renews in the background at half of the keys' life** | Chosen. With keys of 20 s, and STS hanging or failing for their last 6 s, none of 4,001 writes was refused, and the longest took 0.36 s. |
 
-Each renewal reads the AWS configuration anew, which also finds keys that another program has rewritten: 601 writes waited at most 0.07 s across two such changes.
+Each renewal reads the AWS configuration anew, which also finds keys that another program has rewritten: 601 writes waited at most 0.07 s across two such changes. In a second run, beside other tests, one waited 2.4 s, which was not traced.
 
 ## Versioned buckets
 

@@ -30,6 +30,7 @@ All runs had three nodes, on a machine with a load of 150 to 250. Each figure is
 | a late look at a pack store goes on, and a slower answer is believed at once | three pack stores 2.5 s slow, 20 writes/s | 27 of 661 writes over 15 s | median 5.3 s, worst 8.5 s |
 | admission leaves out the writes that are in a slow store (run together with the last step) | 6 s slow, 20 writes/s | 429 after the first 15 s | no refusal, median 12.6 s, worst 18.8 s |
 
+A later run had a worst wait of 11.4 s with pack stores, and a median of 13.1 s at 6 s.
 At 500 writes/s and 2.5 s, the median was 6.4 to 7.1 s and the worst 10.3 s. Of 22,011 attempts, 2,077 got 503 and 1,039 got 429.
 
 ## Wrong guesses
